@@ -1,0 +1,1 @@
+//! Accounts, payment rules, blocks and the state digest of the Kedge ledger.

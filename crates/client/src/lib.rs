@@ -1,0 +1,1 @@
+//! A bank's client for the Kedge ledger, with the retry rules.

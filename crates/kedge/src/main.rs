@@ -1,0 +1,3 @@
+//! A replicated payments ledger that restarts safely from any old snapshot.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! Consensus, disaster recovery, mirrors and the HTTPS API of a Kedge node.

@@ -1,0 +1,1 @@
+//! From files and an anchor to a verified Kedge state.

@@ -1,0 +1,1 @@
+//! Identities, Merkle proofs, receipts and the chain of endorsements for the Kedge ledger.
