@@ -1,0 +1,12 @@
+//! Commands that work on files alone, with no running service.
+
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub enum Command {}
+
+impl Command {
+    pub fn run(self, _out: Output) -> anyhow::Result<()> {
+        match self {}
+    }
+}

@@ -1,0 +1,134 @@
+//! How every command reports: one result on standard output, everything else on standard error.
+//!
+//! A command calls [`Output::print`] once, or returns an error; never both. An error that is or
+//! wraps a [`Refusal`] keeps its code under `--json`; any other has the code `failed`.
+
+use std::fmt::{self, Display};
+use std::io::{self, IsTerminal, Write};
+use std::process::ExitCode;
+
+use serde::Serialize;
+use serde_json::json;
+use tracing_subscriber::EnvFilter;
+
+const WRONG_USAGE: u8 = 2;
+
+/// Where a command's result goes, and in which form.
+#[derive(Clone, Copy)]
+pub struct Output {
+    json: bool,
+}
+
+impl Output {
+    pub fn new(json: bool) -> Self {
+        Self { json }
+    }
+
+    /// Prints the result: `value`, which must be an object, under `--json`, and otherwise `text`.
+    pub fn print(self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
+        let result = if self.json {
+            serde_json::to_string(value)?
+        } else {
+            text.to_string()
+        };
+        Ok(write_line(io::stdout(), result.trim_end())?)
+    }
+
+    /// Tells the user what is happening, on standard error.
+    pub fn say(self, progress: impl Display) {
+        // Losing a progress line must not stop the work that it describes.
+        let _ = write_line(io::stderr(), progress);
+    }
+
+    /// Reports a command's error, if it had one, and gives the exit status.
+    pub fn finish(self, result: anyhow::Result<()>) -> ExitCode {
+        let Err(error) = result else {
+            return ExitCode::SUCCESS;
+        };
+        self.refuse(&Refusal::of(&error));
+        ExitCode::FAILURE
+    }
+
+    fn refuse(self, refusal: &Refusal) {
+        if self.json {
+            let _ = write_line(io::stdout(), json!({ "error": refusal }));
+        } else {
+            self.say(format_args!("error ({}): {refusal}", refusal.code));
+        }
+    }
+}
+
+/// An error with a code for scripts. Its message names the cause and the next step.
+#[derive(Debug, Serialize)]
+pub struct Refusal {
+    pub code: String,
+    pub message: String,
+}
+
+impl Refusal {
+    pub fn new(code: impl Into<String>, message: impl Display) -> Self {
+        Self {
+            code: code.into(),
+            message: message.to_string(),
+        }
+    }
+
+    /// The whole story of an error, under the code of its outermost cause that has one.
+    pub fn of(error: &anyhow::Error) -> Self {
+        let code = error.chain().find_map(code_of).unwrap_or("failed");
+        Self::new(code, format_args!("{error:#}"))
+    }
+}
+
+/// The error types that carry a code, so that commands can pass them up with `?`.
+fn code_of<'a>(cause: &'a (dyn std::error::Error + 'static)) -> Option<&'a str> {
+    cause
+        .downcast_ref::<Refusal>()
+        .map(|refusal| refusal.code.as_str())
+}
+
+impl Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for Refusal {}
+
+/// Reports arguments that did not parse, or the help that they asked for.
+pub fn usage(error: &clap::Error) -> ExitCode {
+    let json = std::env::args_os()
+        .take_while(|argument| argument != "--")
+        .any(|argument| argument == "--json");
+    let text = error.render().to_string();
+    match (json, error.use_stderr()) {
+        (true, true) => Output::new(true).refuse(&Refusal::new("usage", text.trim_end())),
+        (true, false) => drop(write_line(io::stdout(), json!({ "text": text }))),
+        (false, _) => drop(error.print()),
+    }
+    if error.use_stderr() {
+        ExitCode::from(WRONG_USAGE)
+    } else {
+        ExitCode::SUCCESS
+    }
+}
+
+/// Sends logs to standard error, as `KEDGE_LOG` says or else by the filter `default`.
+pub fn log_to_stderr(default: &str) {
+    let filter = EnvFilter::try_from_env("KEDGE_LOG").unwrap_or_else(|_| EnvFilter::new(default));
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(io::stderr().is_terminal())
+        // A full disk under the log file must not take the node down.
+        .log_internal_errors(false)
+        .with_writer(io::stderr)
+        .init();
+}
+
+/// Writes a line. A reader that has left, as `head` does, is no failure.
+fn write_line(mut stream: impl Write, line: impl Display) -> io::Result<()> {
+    match writeln!(stream, "{line}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result,
+    }
+}

@@ -1,0 +1,12 @@
+//! Makes a synthetic history with the product's own writer.
+
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub enum Command {}
+
+impl Command {
+    pub fn run(self, _out: Output) -> anyhow::Result<()> {
+        match self {}
+    }
+}

@@ -1,0 +1,1 @@
+//! The HTTPS API, and the commands that call it.

@@ -1,0 +1,169 @@
+//! A local cluster, driven only through `kedge cluster`, `cluster.json` and signals.
+
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+
+use parking_lot::{Condvar, Mutex};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::{Caller, Kedge, eventually, kedge, scratch};
+
+/// Stops its nodes and removes its files when dropped. A test holds one at a time: few run at
+/// once, and a test that waited for a second could wait for ever.
+pub struct Cluster {
+    dir: tempfile::TempDir,
+    _turn: Turn,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: String,
+    pub url: String,
+    pub pid: i32,
+    pub data: PathBuf,
+}
+
+impl Cluster {
+    /// Runs `cluster up` with `flags`, such as `--replicas 3 --banks 2`.
+    pub fn up(flags: &str) -> Self {
+        let cluster = Self::empty();
+        cluster.command("up").words(flags).ok();
+        cluster
+    }
+
+    /// A cluster that the test brings up itself, with `command("up")`.
+    pub fn empty() -> Self {
+        Self {
+            _turn: Turn::wait(),
+            dir: scratch(),
+        }
+    }
+
+    /// `kedge cluster WORDS --dir D`.
+    pub fn command(&self, words: &str) -> Kedge {
+        kedge("cluster").words(words).with("--dir", self.dir())
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    pub fn identity(&self) -> PathBuf {
+        self.dir().join("service.pem")
+    }
+
+    pub fn nodes(&self) -> Vec<Node> {
+        let listing = std::fs::read(self.dir().join("cluster.json")).unwrap();
+        let listing: Value = serde_json::from_slice(&listing).unwrap();
+        Vec::deserialize(&listing["nodes"]).unwrap()
+    }
+
+    pub fn node(&self, name: &str) -> Node {
+        let mut nodes = self.nodes().into_iter();
+        nodes.find(|node| node.name == name).expect(name)
+    }
+
+    pub fn replicas(&self) -> Vec<Node> {
+        let nodes = self.nodes().into_iter();
+        nodes.filter(|node| node.role == "replica").collect()
+    }
+
+    /// The operator, trusting today's identity. Ask again after a recovery.
+    pub fn operator(&self) -> Caller {
+        Caller::new(&self.identity(), &self.dir().join("operator"))
+    }
+
+    /// A bank, such as `bank01`, trusting today's identity. Ask again after a recovery.
+    pub fn bank(&self, name: &str) -> Caller {
+        Caller::new(&self.identity(), &self.dir().join("banks").join(name))
+    }
+
+    /// The node's `/v1/status`, if it answers.
+    pub fn status(&self, node: &Node) -> Option<Value> {
+        let reply = self.operator().get(&node.url, "/v1/status").ok()?;
+        (reply.status == 200).then(|| reply.json())
+    }
+
+    /// Waits until the node is open, and gives its status.
+    pub fn wait_open(&self, node: &Node) -> Value {
+        eventually(&format!("{} is open", node.name), || {
+            self.status(node).filter(|status| status["state"] == "open")
+        })
+    }
+
+    /// Waits until a replica leads.
+    pub fn leader(&self) -> Node {
+        let leads = |node: &Node| {
+            self.status(node)
+                .is_some_and(|status| status["role"] == "leader" && status["state"] == "open")
+        };
+        eventually("a leader", || self.replicas().into_iter().find(leads))
+    }
+
+    fn print_logs(&self) {
+        let Ok(logs) = std::fs::read_dir(self.dir().join("logs")) else {
+            return;
+        };
+        for log in logs.flatten() {
+            let text = std::fs::read_to_string(log.path()).unwrap_or_default();
+            let lines: Vec<_> = text.lines().collect();
+            let end = lines[lines.len().saturating_sub(15)..].join("\n");
+            eprintln!("--- {}\n{end}", log.file_name().display());
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.print_logs();
+        }
+        self.command("down").output();
+    }
+}
+
+impl Node {
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_raw(self.pid).unwrap(), signal).unwrap();
+    }
+
+    /// Sends SIGKILL, and waits until the process has let go of its files.
+    pub fn kill(&self) {
+        self.signal(Signal::KILL);
+        eventually("the killed node is gone", || {
+            (!self.is_running()).then_some(())
+        });
+    }
+
+    /// A process that has ended but was not reaped has one thread, in state Z.
+    pub fn is_running(&self) -> bool {
+        std::fs::read_to_string(format!("/proc/{}/status", self.pid))
+            .is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
+    }
+}
+
+/// Leave to run a cluster. There is one for every four cores.
+struct Turn;
+
+static RUNNING: Mutex<usize> = Mutex::new(0);
+static FREED: Condvar = Condvar::new();
+
+impl Turn {
+    fn wait() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let mut running = RUNNING.lock();
+        FREED.wait_while(&mut running, |running| *running >= cores.div_ceil(4));
+        *running += 1;
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *RUNNING.lock() -= 1;
+        FREED.notify_one();
+    }
+}

@@ -1,0 +1,32 @@
+//! Runs the real program, and real clusters that always stop when their test ends.
+
+mod caller;
+mod cluster;
+mod command;
+
+use std::time::{Duration, Instant};
+
+pub use caller::{Caller, Reply};
+pub use cluster::{Cluster, Node};
+pub use command::{Kedge, Refusal, kedge};
+
+/// How long a test waits for what must happen. It only ends a hung test; it measures nothing.
+const PATIENCE: Duration = Duration::from_secs(180);
+
+/// Polls until `probe` gives a value.
+#[track_caller]
+pub fn eventually<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(value) = probe() {
+            return value;
+        }
+        assert!(start.elapsed() < PATIENCE, "gave up waiting: {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// A folder that is removed with its test. Its name has a space and an accent, as users' do.
+pub fn scratch() -> tempfile::TempDir {
+    tempfile::TempDir::with_prefix("kedge é ").unwrap()
+}

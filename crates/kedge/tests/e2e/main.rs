@@ -1,0 +1,11 @@
+//! Tests of the real program: real processes, sockets, disks and TLS.
+
+#[allow(dead_code, unused_imports)]
+mod harness;
+
+mod api;
+mod conventions;
+mod inspect;
+mod mirrors;
+mod offline;
+mod synth;

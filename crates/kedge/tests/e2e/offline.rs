@@ -1,0 +1,1 @@
+//! `rehearse`, `sidecars`, `verify` and `audit`.
