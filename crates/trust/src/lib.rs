@@ -1,1 +1,47 @@
 //! Identities, Merkle proofs, receipts and the chain of endorsements for the Kedge ledger.
+//!
+//! This crate decides what may be believed, and does no I/O. All belief starts at one public key,
+//! the [`Anchor`], which the operator supplies, and flows only backwards in time:
+//!
+//! ```text
+//! Anchor ──signs──► Receipt ─────────────────────────────────► ProvenLeaf ──► ProvenEvidence
+//!    ├────signs──► BlockHeader ──► TrustedRoot ──► TrustedSpan ───┘
+//!    └────signs──► Link ──hashes──► Link … = Chain ──► TrustedRoot
+//! ```
+//!
+//! [`Chain`], [`TrustedRoot`], [`TrustedSpan`], [`ProvenLeaf`] and [`ProvenEvidence`] have no
+//! public constructors, so holding one shows that its check ran. A retired key's signature alone
+//! yields none of them, and no check reads a clock.
+//!
+//! Suggested reading order: `merkle`, `envelope`, `link`, `chain`, `proven`, `receipt`. The byte
+//! formats are in `docs/formats/signed.md`.
+
+mod block;
+mod certificate;
+mod chain;
+mod envelope;
+mod error;
+mod evidence;
+mod ids;
+mod keys;
+pub mod leaf;
+mod link;
+pub mod merkle;
+mod proven;
+mod receipt;
+mod sidecar;
+
+pub use block::BlockHeader;
+pub use certificate::{
+    Anchor, Credentials, certificate_fingerprint, certificate_from_pem, certificate_spki,
+    generate_credentials,
+};
+pub use chain::Chain;
+pub use error::{Error, Result};
+pub use evidence::Evidence;
+pub use ids::{Epoch, Fingerprint, Hash, LedgerId, Seqno, Term};
+pub use keys::{PublicKey, ServiceKey};
+pub use link::{Completeness, Endorsement, Link};
+pub use proven::{ProvenEvidence, ProvenLeaf, TrustedRoot, TrustedSpan};
+pub use receipt::Receipt;
+pub use sidecar::Sidecar;

@@ -1,0 +1,183 @@
+//! X.509 certificates: how keys travel to operators, banks and TLS libraries.
+//!
+//! Kedge reads nothing from a certificate but its public key. Names and dates are there for TLS
+//! clients, so an expired or reissued certificate anchors a recovery as well as the original.
+
+use std::sync::Arc;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, SanType, SubjectPublicKeyInfo,
+};
+use rustls_pki_types::CertificateDer;
+use rustls_pki_types::pem::{self, PemObject};
+
+use crate::{Epoch, Error, Fingerprint, LedgerId, PublicKey, Result, ServiceKey};
+
+/// The longest PEM text that is read. A certificate is under a thousandth of it.
+const MAX_PEM_LEN: usize = 1 << 20;
+const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+
+/// The current identity, as the operator supplied it: the one key that is trusted outright.
+#[derive(Clone, Debug)]
+pub struct Anchor {
+    key: PublicKey,
+    pem: Arc<str>,
+}
+
+impl Anchor {
+    /// Takes the key of the first certificate in `pem`.
+    pub fn from_pem(pem: &[u8]) -> Result<Self> {
+        Ok(Self {
+            key: PublicKey::from_certificate_pem(pem)?,
+            pem: String::from_utf8_lossy(without_mark(pem)).into(),
+        })
+    }
+
+    /// The trusted key.
+    pub fn key(&self) -> PublicKey {
+        self.key
+    }
+
+    /// The trusted key's fingerprint.
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.key.fingerprint()
+    }
+
+    /// The text that was supplied, less any byte-order mark.
+    pub fn pem(&self) -> &str {
+        &self.pem
+    }
+}
+
+impl PartialEq for Anchor {
+    fn eq(&self, other: &Self) -> bool {
+        self.key == other.key
+    }
+}
+
+impl Eq for Anchor {}
+
+impl PublicKey {
+    /// The key of the first certificate in `pem`, which must be Ed25519.
+    pub fn from_certificate_pem(pem: &[u8]) -> Result<Self> {
+        Self::from_spki(certificate_spki(&certificate_from_pem(pem)?)?)
+    }
+}
+
+/// The first certificate in `pem`, as DER. Text around it, CRLF and a byte-order mark are fine.
+pub fn certificate_from_pem(pem: &[u8]) -> Result<Vec<u8>> {
+    if pem.len() > MAX_PEM_LEN {
+        return Err(Error::Certificate("it is larger than 1 MiB".into()));
+    }
+    match CertificateDer::from_pem_slice(without_mark(pem)) {
+        Ok(der) => Ok(der.to_vec()),
+        Err(pem::Error::NoItemsFound) => Err(Error::Certificate(
+            "it has no line -----BEGIN CERTIFICATE-----; it must be a certificate in PEM form, \
+             saved as ASCII or UTF-8 (not DER, UTF-16 or a private key)"
+                .into(),
+        )),
+        Err(pem::Error::MissingSectionEnd { .. }) => Err(Error::Certificate(
+            "it is cut short: the -----END line is missing".into(),
+        )),
+        Err(_) => Err(Error::Certificate(
+            "its PEM block is garbled; copy it again with its line breaks".into(),
+        )),
+    }
+}
+
+/// The fingerprint of the key in a DER certificate, of any key type.
+pub fn certificate_fingerprint(der: &[u8]) -> Result<Fingerprint> {
+    certificate_spki(der).map(Fingerprint::of_spki)
+}
+
+/// The DER `SubjectPublicKeyInfo` in a DER certificate.
+pub fn certificate_spki(der: &[u8]) -> Result<&[u8]> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(der)
+        .map_err(|error| Error::Certificate(format!("it is not X.509 ({error})")))?;
+    Ok(certificate.tbs_certificate.subject_pki.raw)
+}
+
+fn without_mark(text: &[u8]) -> &[u8] {
+    text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text)
+}
+
+impl ServiceKey {
+    /// This identity's certificate in PEM form: a CA, valid from 1975 to 4096. The same arguments
+    /// always give the same bytes. The ledger and epoch are in it only for people to read.
+    pub fn certificate(&self, ledger: LedgerId, epoch: Epoch) -> String {
+        let mut params = self.authority();
+        let note = format!("urn:kedge:ledger:{ledger}:epoch:{epoch}");
+        params.subject_alt_names = vec![SanType::URI(note.try_into().expect("it is ASCII"))];
+        let certificate = params.self_signed(&self.pair);
+        certificate.expect("the parameters are valid").pem()
+    }
+
+    /// This identity as an anchor.
+    pub fn anchor(&self, ledger: LedgerId, epoch: Epoch) -> Anchor {
+        Anchor {
+            key: self.public(),
+            pem: self.certificate(ledger, epoch).into(),
+        }
+    }
+
+    /// A DER server certificate for a node's own key, which chains to [`ServiceKey::certificate`].
+    /// Each host is a DNS name or an IP address.
+    pub fn issue(&self, subject_spki_der: &[u8], hosts: &[String]) -> Result<Vec<u8>> {
+        let issue = || {
+            let mut params = CertificateParams::new(hosts)?;
+            params.distinguished_name = common_name("Kedge node");
+            params.is_ca = IsCa::ExplicitNoCa;
+            params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+            params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+            params.use_authority_key_identifier_extension = true;
+            let subject = SubjectPublicKeyInfo::from_der(subject_spki_der)?;
+            params.signed_by(&subject, &Issuer::new(self.authority(), &self.pair))
+        };
+        issue()
+            .map(|certificate| certificate.der().to_vec())
+            .map_err(|error| Error::Certificate(format!("cannot issue one for {hosts:?}: {error}")))
+    }
+
+    fn authority(&self) -> CertificateParams {
+        let mut params = CertificateParams::default();
+        let name = format!("Kedge service {:.32}", self.public().fingerprint());
+        params.distinguished_name = common_name(&name);
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![
+            KeyUsagePurpose::KeyCertSign,
+            KeyUsagePurpose::DigitalSignature,
+        ];
+        params
+    }
+}
+
+/// A key and its self-signed certificate, for a bank, an operator or a node.
+#[derive(Clone)]
+pub struct Credentials {
+    /// The certificate.
+    pub certificate_pem: String,
+    /// The secret, as PKCS #8.
+    pub key_pem: String,
+    /// The name under which the ledger records the key.
+    pub fingerprint: Fingerprint,
+}
+
+/// Mints credentials with an ECDSA P-256 key, which every TLS library can present.
+pub fn generate_credentials(name: &str) -> Credentials {
+    let key = KeyPair::generate().expect("the system supplies random bytes");
+    let mut params = CertificateParams::default();
+    params.distinguished_name = common_name(name);
+    let certificate = params.self_signed(&key).expect("the parameters are valid");
+    Credentials {
+        certificate_pem: certificate.pem(),
+        key_pem: key.serialize_pem(),
+        fingerprint: certificate_fingerprint(certificate.der()).expect("it was just made"),
+    }
+}
+
+fn common_name(name: &str) -> DistinguishedName {
+    let mut distinguished = DistinguishedName::new();
+    distinguished.push(DnType::CommonName, name);
+    distinguished
+}
