@@ -1,0 +1,1 @@
+"""A black-box check of Kedge's promises: clients record, faults strike, a judge compares."""

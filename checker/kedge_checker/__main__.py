@@ -1,0 +1,126 @@
+"""The checker's command line. Exit status 0 means that every check ran and held."""
+
+import argparse
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from kedge_checker import run
+from kedge_checker.clients import load
+from kedge_checker.clients.collect import collect
+from kedge_checker.clients.site import Site
+from kedge_checker.faults import sandbox
+from kedge_checker.faults.drills import drill
+from kedge_checker.judge import CHECKS, judge
+from kedge_checker.program import Program
+from kedge_checker.record import Record, Writer
+
+
+def main() -> int:
+    arguments = _parser().parse_args()
+    status: int = arguments.act(arguments)
+    return status
+
+
+def _run(given: argparse.Namespace) -> int:
+    no_partitions = sandbox.enter()
+    directory = given.dir or Path(tempfile.mkdtemp(prefix="kedge-check-"))
+    if directory.exists() and any(directory.iterdir()):
+        sys.exit(f"{directory} is not empty; give a new directory")
+    print(f"seed {given.seed}, record in {directory}", flush=True)
+    settings = {name: getattr(given, name) for name in run.Plan.__match_args__[2:]}
+    run.run(run.Plan(given.kedge, directory, **settings), no_partitions)
+    status = _verdict(directory, given.without)
+    if status == 0 and not given.dir:
+        shutil.rmtree(directory)
+    return status
+
+
+def _record(given: argparse.Namespace) -> int:
+    load.record(_site(given), given.dir, given.rate, given.seed, given.seconds)
+    return 0
+
+
+def _collect(given: argparse.Namespace) -> int:
+    collect(_site(given), given.dir, _program(given))
+    return 0
+
+
+def _drill(given: argparse.Namespace) -> int:
+    record = Writer(given.dir, "drills")
+    with tempfile.TemporaryDirectory() as scratch:
+        drill(_program(given), given.data, given.identity, record, Path(scratch))
+    return 0
+
+
+def _verdict(directory: Path, excused: list[str]) -> int:
+    judgement = judge(Record.load(directory), excused)
+    print(judgement)
+    return 0 if judgement.passed else 1
+
+
+def _site(given: argparse.Namespace) -> Site:
+    return Site(given.keys, given.replicas, given.mirrors)
+
+
+def _program(given: argparse.Namespace) -> Program:
+    return Program(given.kedge, given.dir / "commands.log")
+
+
+def _path(text: str) -> Path:
+    return Path(text).resolve()
+
+
+def _parser() -> argparse.ArgumentParser:
+    record, program, site, clients, verdict = (
+        argparse.ArgumentParser(add_help=False) for _ in range(5)
+    )
+    record.add_argument("--dir", type=_path, required=True, help="the record's directory")
+    program.add_argument("--kedge", type=_path, default="target/release/kedge", help="the program")
+    site.add_argument("--keys", type=_path, required=True, help="service.pem, operator.*, banks/")
+    site.add_argument("--replicas", nargs="+", required=True, metavar="URL")
+    site.add_argument("--mirrors", nargs="*", default=[], metavar="URL")
+    clients.add_argument("--rate", type=float, default=3000, help="payments a second, at most")
+    clients.add_argument("--seed", type=int, default=1)
+    verdict.add_argument(
+        "--without",
+        nargs="+",
+        default=[],
+        choices=CHECKS,
+        metavar="CHECK",
+        help="checks that cannot run here; the result is then a pass in part",
+    )
+
+    parser = argparse.ArgumentParser(prog="check", description="Checks Kedge's promises.")
+    add = parser.add_subparsers(required=True).add_parser
+
+    whole = add("run", parents=[program, clients, verdict], help="do it all on a local cluster")
+    whole.add_argument("--dir", type=_path, help="keep the record here, even after a pass")
+    whole.add_argument("--recoveries", type=int, default=30)
+    whole.add_argument("--faults", type=int, default=57, help="faults besides the recoveries")
+    whole.add_argument("--only", nargs="+", default=[], metavar="NAME", help="kinds to draw from")
+    whole.add_argument("--replicas", type=int, default=7, choices=[5, 7, 9])
+    whole.add_argument("--mirrors", type=int, default=2)
+    whole.add_argument("--snapshot-every", type=int, default=2000)
+    whole.set_defaults(act=_run)
+
+    recording = add("record", parents=[record, site, clients], help="load a new, running service")
+    recording.add_argument("--seconds", type=float, help="default: until SIGTERM or SIGINT")
+    recording.set_defaults(act=_record)
+
+    collecting = add("collect", parents=[record, site, program], help="add the final ledger")
+    collecting.set_defaults(act=_collect)
+
+    drilling = add("drill", parents=[record, program], help="tamper with copies of a stopped disk")
+    drilling.add_argument("--data", type=_path, required=True)
+    drilling.add_argument("--identity", type=_path, required=True)
+    drilling.set_defaults(act=_drill)
+
+    judging = add("judge", parents=[record, verdict], help="compare a record with the promises")
+    judging.set_defaults(act=lambda given: _verdict(given.dir, given.without))
+    return parser
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,1 @@
+"""Banks and an operator that use the service and write down all that they send and get."""

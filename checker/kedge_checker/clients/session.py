@@ -1,0 +1,69 @@
+"""What the client threads share, and one thread's connections."""
+
+import json
+import threading
+import time
+from collections import deque
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from kedge import NewAccount
+from kedge.model import Json
+from kedge.transport import Broken, Connection, NotSent, Response
+from kedge_checker.clients.site import TIMEOUT, Site
+from kedge_checker.record import BROKEN, Request, Writer
+
+
+@dataclass
+class Session:
+    site: Site
+    record: Writer
+    trusted: Path
+    """Every identity so far, so that a node that lives on under a retired one is heard too."""
+    stop: threading.Event = field(default_factory=threading.Event)
+    accounts: list[NewAccount] = field(default_factory=list)
+    recent: deque[tuple[Request, int]] = field(default_factory=lambda: deque(maxlen=4))
+    """The newest acknowledged requests, each with its first seqno."""
+
+    def trust_current_identity(self) -> None:
+        known = self.trusted.read_text() if self.trusted.exists() else ""
+        current = self.site.identity.read_text()
+        if current not in known:
+            draft = self.trusted.with_suffix(".new")
+            draft.write_text(known + current)
+            draft.replace(self.trusted)
+
+
+@dataclass(frozen=True)
+class Exchange:
+    start: float
+    end: float
+    response: Response
+
+    def json(self) -> Json:
+        try:
+            return self.response.json()
+        except json.JSONDecodeError:
+            return {"text": self.response.body.decode(errors="replace")}
+
+
+class Lines:
+    """One thread's connections, by caller and node."""
+
+    def __init__(self, session: Session) -> None:
+        self._session = session
+        self._open: dict[tuple[str, str], Connection] = {}
+
+    def send(self, caller: str, node: str, path: str, body: Json | None = None) -> Exchange | None:
+        """Makes one timed attempt. None means that nothing was sent."""
+        if (caller, node) not in self._open:
+            credentials = self._session.site.credentials(caller, self._session.trusted)
+            self._open[caller, node] = Connection(node, credentials, TIMEOUT)
+        start = time.monotonic()
+        try:
+            response = self._open[caller, node].send(path, body)
+        except NotSent:
+            return None
+        except Broken:
+            response = Response(BROKEN, b"{}")
+        return Exchange(start, time.monotonic(), response)

@@ -1,0 +1,76 @@
+"""Where the service is, and the keys with which to call it."""
+
+import contextlib
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from kedge import Client
+from kedge.model import Json
+from kedge.transport import Broken, Connection, Credentials, NotSent
+from kedge_checker.program import PATIENCE, Stalled
+from kedge_checker.record import OPERATOR
+
+TIMEOUT = 1.5
+"""Short, so that clients give up on attempts that are later applied."""
+
+
+@dataclass(frozen=True)
+class Site:
+    """`keys` is laid out as `kedge cluster up` does: service.pem, operator.*, banks/NAME.*."""
+
+    keys: Path
+    replicas: list[str]
+    mirrors: list[str]
+
+    @property
+    def identity(self) -> Path:
+        return self.keys / "service.pem"
+
+    @property
+    def nodes(self) -> list[str]:
+        return self.replicas + self.mirrors
+
+    def banks(self) -> list[str]:
+        return sorted(path.stem for path in (self.keys / "banks").glob("*.key"))
+
+    def credentials(self, caller: str, identity: Path | None = None) -> Credentials:
+        folder = self.keys if caller == OPERATOR else self.keys / "banks"
+        return Credentials(
+            identity or self.identity, folder / f"{caller}.pem", folder / f"{caller}.key"
+        )
+
+    def operator(self, urls: list[str]) -> Client:
+        keys = self.credentials(OPERATOR)
+        return Client(
+            urls,
+            identity=keys.identity,
+            certificate=keys.certificate,
+            key=keys.key,
+            patience=PATIENCE,
+        )
+
+    def status(self, url: str) -> Json:
+        """The node's status under today's identity, or `{"state": why there is none}`."""
+        with contextlib.closing(Connection(url, self.credentials(OPERATOR), TIMEOUT)) as node:
+            try:
+                response = node.send("/v1/status")
+            except (NotSent, Broken) as error:
+                return {"state": str(error)}
+        return response.json() if response.status == 200 else {"state": repr(response)}
+
+    def wait_until_open(self) -> None:
+        """Returns once every node is open and has seen a commit made after this call."""
+        deadline = time.monotonic() + PATIENCE
+        first: int | None = None
+        while True:
+            statuses = {url: self.status(url) for url in self.nodes}
+            if first is None and all(each["state"] == "open" for each in statuses.values()):
+                first = max(each["commit"] for each in statuses.values())
+            if first is not None and all(
+                each["state"] == "open" and each["commit"] > first for each in statuses.values()
+            ):
+                return
+            if time.monotonic() > deadline:
+                raise Stalled(f"no progress {PATIENCE:.0f} s after the fault ended: {statuses}")
+            time.sleep(0.1)

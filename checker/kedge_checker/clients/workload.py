@@ -1,0 +1,41 @@
+"""Accounts and payments that make every outcome occur, and make outcomes depend on order."""
+
+import random
+
+from kedge import NewAccount, Payment
+from kedge.model import Json
+
+LARGEST = 2**63 - 1
+TEXTS = ["", "invoice", 'a "quote", a \\ and a\nnew line', "Zürich 東京 🙂", "\x00", "x" * 600]
+SIZES = [1, 1, 1, 2, 3, 5, 8, 20]
+MEAN_SIZE = sum(SIZES) / len(SIZES)
+
+
+def first_accounts(banks: list[str]) -> list[NewAccount]:
+    """Few accounts with tight limits, and for each bank one that can overflow a payee."""
+    shapes = [("EUR", 0), ("EUR", 5_000), ("EUR", 50_000), ("USD", 5_000), ("XAU", LARGEST)]
+    return [
+        NewAccount(f"{bank}/é {number}", bank, currency, limit)
+        for bank in banks
+        for number, (currency, limit) in enumerate(shapes)
+    ]
+
+
+def payments(rng: random.Random, request: str, bank: str, accounts: list[NewAccount]) -> list[Json]:
+    own = [account for account in accounts if account.bank == bank]
+    return [
+        _payment(rng, f"{request}/{index} {rng.choice(TEXTS)}", own, accounts).to_json()
+        for index in range(rng.choice(SIZES))
+    ]
+
+
+def _payment(
+    rng: random.Random, reference: str, own: list[NewAccount], accounts: list[NewAccount]
+) -> Payment:
+    payer = rng.choice(accounts if rng.random() < 0.02 else own)
+    payee = rng.choice(accounts)
+    while payee.currency != payer.currency and rng.random() < 0.99:
+        payee = rng.choice(accounts)
+    payee_id = "no such account" if rng.random() < 0.01 else payee.id
+    amount = rng.randint(1, LARGEST if payer.currency == "XAU" else 3_000)
+    return Payment(payer.id, payee_id, amount, payer.currency, reference)

@@ -1,0 +1,98 @@
+"""A local cluster, driven through the `kedge` program, `cluster.json` and signals alone."""
+
+import contextlib
+import json
+import os
+import signal
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+from kedge_checker.clients.site import Site
+from kedge_checker.program import Program
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    role: str
+    url: str
+    data: Path
+
+
+class Cluster:
+    def __init__(self, program: Program, directory: Path) -> None:
+        self.program = program
+        self.directory = directory
+        self.nodes = [
+            Node(each["name"], each["role"], each["url"], Path(each["data"]))
+            for each in self._listed()
+        ]
+        self.replicas = [node for node in self.nodes if node.role == "replica"]
+        self.mirrors = [node for node in self.nodes if node.role == "mirror"]
+        self.minority = (len(self.replicas) - 1) // 2
+        self.site = Site(directory, urls(self.replicas), urls(self.mirrors))
+
+    def pids(self) -> dict[Node, int]:
+        """The nodes that are running now."""
+        listed = {each["name"]: int(str(each["pid"] or 0)) for each in self._listed()}
+        return {node: listed[node.name] for node in self.nodes if self._runs(listed[node.name])}
+
+    def leader(self) -> Node:
+        """The replica that says it leads, or any if none does at the moment."""
+        leads = (n for n in self.replicas if self.site.status(n.url).get("role") == "leader")
+        return next(leads, self.replicas[0])
+
+    def signal(self, nodes: Iterable[Node], number: signal.Signals) -> list[int]:
+        running = self.pids()
+        pids = [running[node] for node in nodes if node in running]
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+        return pids
+
+    def kill(self, nodes: Iterable[Node]) -> None:
+        for pid in self.signal(nodes, signal.SIGKILL):
+            while _thread_states(pid) - {"Z", "X"}:
+                time.sleep(0.005)
+
+    def pause(self, nodes: Iterable[Node]) -> None:
+        for pid in self.signal(nodes, signal.SIGSTOP):
+            while _thread_states(pid) - {"T", "Z", "X"}:
+                time.sleep(0.005)
+
+    def resume(self, nodes: Iterable[Node]) -> None:
+        self.signal(nodes, signal.SIGCONT)
+
+    def start(self, nodes: Iterable[Node]) -> None:
+        if chosen := names(nodes):
+            self.program.must("cluster", "start", "--dir", self.directory, *chosen)
+
+    def _listed(self) -> list[dict[str, str]]:
+        return list(json.loads((self.directory / "cluster.json").read_text())["nodes"])
+
+    def _runs(self, pid: int) -> bool:
+        """A dead node's pid may have gone to a stranger, which must never get a signal."""
+        try:
+            command = Path(f"/proc/{pid}/cmdline").read_bytes()
+        except OSError:
+            return False
+        return os.fsencode(self.directory) in command
+
+
+def names(nodes: Iterable[Node]) -> list[str]:
+    return [node.name for node in nodes]
+
+
+def urls(nodes: Iterable[Node]) -> list[str]:
+    return [node.url for node in nodes]
+
+
+def _thread_states(pid: int) -> set[str]:
+    states = set()
+    with contextlib.suppress(OSError):
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                states.add((task / "stat").read_text().rpartition(")")[2].split()[0])
+    return states

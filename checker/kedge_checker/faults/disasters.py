@@ -1,0 +1,118 @@
+"""Disasters, each ended by `kedge cluster recover` while the clients keep sending."""
+
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Sequence
+
+from kedge_checker.faults import episodes, tampering
+from kedge_checker.faults.network import between
+from kedge_checker.faults.stage import Stage
+from kedge_checker.program import Stalled, finish
+from kedge_checker.record import Restore
+
+
+class Disasters:
+    def __init__(self, stage: Stage) -> None:
+        self._stage = stage
+        self._cluster = stage.cluster
+        self._usual_seconds = 0.3
+        """How long the last whole recovery took, to aim the kills at."""
+
+    def all(self) -> list[Callable[[], None]]:
+        return [
+            self.everything_dies,
+            self.nothing_is_wrong,
+            self.one_disk_is_spoilt,
+            self.leader_is_ahead,
+            self.snapshots_are_tampered_with,
+            self.snapshots_are_tampered_with,
+            self.operator_is_killed,
+            self.all_die_halfway,
+            self.all_die_halfway,
+            self.two_operators,
+        ]
+
+    def everything_dies(self) -> None:
+        self._cluster.kill(self._cluster.nodes)
+        self._recover("recover after a crash", self._stage.rng.choice([[], ["--full-replay"]]))
+
+    def nothing_is_wrong(self) -> None:
+        """Old replicas still take payments while the recovery begins."""
+        self._cluster.kill(self._stage.some_replicas(self._stage.rng.randint(0, 2)))
+        self._recover("recover while running")
+
+    def one_disk_is_spoilt(self) -> None:
+        victim = self._stage.some_replicas(1)[0]
+        self._cluster.kill(self._cluster.nodes)
+        episodes.spoil(self._stage, victim)
+        self._recover("recover with a spoilt disk")
+
+    def leader_is_ahead(self) -> None:
+        """A cut-off leader's log ends in blocks that nobody else has, and others have moved on."""
+        side = [self._cluster.leader()]
+        with self._stage.partition(between(side, self._stage.others(side))):
+            self._stage.linger(0.2, 2.5)
+            self._cluster.kill(self._cluster.nodes)
+        self._recover("recover from diverged logs")
+
+    def snapshots_are_tampered_with(self) -> None:
+        self._cluster.kill(self._cluster.nodes)
+        how = self._stage.rng.choice(list(tampering.WAYS))
+        identity = self._cluster.site.identity
+        for node in self._cluster.replicas:
+            self._cluster.program.run("sidecars", "--data", node.data, "--identity", identity)
+        forged = [tampering.apply(how, self._stage.rng, node.data) for node in self._cluster.nodes]
+        on_all = set.intersection(*forged[: len(self._cluster.replicas)])
+        self._recover("recover after tampering", how=how, forged=sorted(on_all))
+
+    def operator_is_killed(self) -> None:
+        self._recover("recover, command killed", interruptions=self._interrupt(nodes_too=False))
+
+    def all_die_halfway(self) -> None:
+        self._recover("recover, all killed", interruptions=self._interrupt(nodes_too=True))
+
+    def two_operators(self) -> None:
+        """Either command may lose and say so; then running it again finishes the job."""
+        with self._stage.fault("two recoveries at once", []):
+            first = self._begin()
+            self._stage.linger(0, self._usual_seconds / 2)
+            for process in [self._begin(), first]:
+                finish(process)
+        self._recover("recover after rivals")
+
+    def _interrupt(self, nodes_too: bool) -> int:
+        """Kills up to three recoveries at random moments. Returns how many had not ended."""
+        killed = 0
+        for _ in range(self._stage.rng.randint(1, 3)):
+            process = self._begin()
+            self._stage.linger(0, self._usual_seconds)
+            process.kill()
+            if nodes_too:
+                self._cluster.kill(self._cluster.nodes)
+            process.communicate()
+            killed += process.returncode == -signal.SIGKILL
+        return killed
+
+    def _begin(self, flags: Sequence[str] = ()) -> "subprocess.Popen[bytes]":
+        directory = self._cluster.directory
+        return self._cluster.program.start("cluster", "recover", "--dir", directory, *flags)
+
+    def _recover(
+        self,
+        name: str,
+        flags: Sequence[str] = (),
+        how: str = "none",
+        forged: Sequence[str] = (),
+        interruptions: int = 0,
+    ) -> None:
+        with self._stage.fault(name, []):
+            start = time.monotonic()
+            result = finish(self._begin(flags))
+            end = time.monotonic()
+        if result.status != 0:
+            raise Stalled(f"{name}: {result}")
+        self._usual_seconds = min(end - start, 2.0)
+        self._stage.record.add(
+            Restore("recovery", start, end, result.output, how, list(forged), interruptions)
+        )

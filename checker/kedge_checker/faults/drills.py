@@ -1,0 +1,45 @@
+"""Drills on copies of one stopped disk: full replay first, then each way of tampering."""
+
+import csv
+import random
+import time
+from pathlib import Path
+
+from kedge_checker.faults import disks, tampering
+from kedge_checker.program import Program
+from kedge_checker.record import Restore, Writer
+
+
+def drill(program: Program, data: Path, identity: Path, record: Writer, scratch: Path) -> None:
+    copy, balances = scratch / "drill", scratch / "balances.csv"
+    disk = f"{data.parent.name}/{data.name} at {time.monotonic():.0f}"
+    rng = random.Random(disk)
+
+    def rehearse(how: str, forged: set[str], *flags: object) -> None:
+        balances.unlink(missing_ok=True)
+        start = time.monotonic()
+        report = program.run(
+            "rehearse", "--data", copy, "--identity", identity, "--balances", balances, *flags
+        ).output
+        end = time.monotonic()
+        record.add(
+            Restore("drill", start, end, report, how, sorted(forged), 0, disk, _read(balances))
+        )
+
+    disks.replace(copy, data)
+    rehearse("full replay", set(), "--full-replay")
+    rehearse("none", set())
+    for how in tampering.WAYS:
+        disks.replace(copy / "snapshots", data / "snapshots")
+        program.run("sidecars", "--data", copy, "--identity", identity)
+        forged = tampering.apply(how, rng, copy)
+        rehearse(how, forged)
+        for oldest in tampering.snapshots(copy)[:1]:
+            rehearse(f"{how}, from the oldest", forged, "--snapshot", oldest)
+
+
+def _read(balances: Path) -> dict[str, int] | None:
+    if not balances.exists():
+        return None
+    with balances.open(newline="", encoding="utf-8") as rows:
+        return {row["account"]: int(row["balance"]) for row in csv.DictReader(rows)}

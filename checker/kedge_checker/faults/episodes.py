@@ -1,0 +1,206 @@
+"""Faults that the service must ride out under one identity.
+
+Each starts from a healthy cluster and ends with every process running and the network whole.
+The caller then waits until all nodes are open, so spoilt disks catch up before the next fault.
+"""
+
+from collections.abc import Callable
+
+from kedge_checker.faults import disks, tampering
+from kedge_checker.faults.cluster import Node
+from kedge_checker.faults.network import between, one_way
+from kedge_checker.faults.stage import Skipped, Stage
+
+
+def kill_minority(stage: Stage) -> None:
+    _kill(stage, "kill minority", stage.minority())
+
+
+def kill_majority(stage: Stage) -> None:
+    count = stage.rng.randint(stage.cluster.minority + 1, len(stage.cluster.replicas) - 1)
+    _kill(stage, "kill majority", stage.some_replicas(count))
+
+
+def kill_all(stage: Stage) -> None:
+    _kill(stage, "kill all", stage.cluster.nodes)
+
+
+def kill_all_twice(stage: Stage) -> None:
+    """The second blow lands in or just after the roll call, on any number of replicas."""
+    _kill(stage, "kill all", stage.cluster.replicas)
+    stage.linger(0, 1.0)
+    count = stage.rng.randint(1, len(stage.cluster.replicas))
+    _kill(stage, "kill in roll call", stage.rng.sample(stage.cluster.replicas, count))
+
+
+def kill_all_and_spoil_one(stage: Stage) -> None:
+    victims = stage.some_replicas(1)
+    with stage.fault("kill all, spoil one disk", victims):
+        stage.cluster.kill(stage.cluster.replicas)
+        spoil(stage, victims[0])
+        stage.cluster.start(stage.cluster.replicas)
+
+
+def pause_some(stage: Stage) -> None:
+    victims = stage.some_replicas(stage.rng.randint(1, len(stage.cluster.replicas) - 1))
+    _pause(stage, "pause replicas", victims)
+
+
+def pause_leader(stage: Stage) -> None:
+    _pause(stage, "pause leader", [stage.cluster.leader()])
+
+
+def cut_off_leader(stage: Stage) -> None:
+    _cut_off(stage, "cut off leader", stage.cluster.leader())
+
+
+def cut_off_replica(stage: Stage) -> None:
+    _cut_off(stage, "cut off replica", stage.rng.choice(stage.cluster.replicas))
+
+
+def cut_off_mirror(stage: Stage) -> None:
+    _cut_off(stage, "cut off mirror", _a_mirror(stage))
+
+
+def strand_leader(stage: Stage) -> None:
+    """The old leader keeps the largest minority, and the mirrors."""
+    leader = stage.cluster.leader()
+    followers = [node for node in stage.cluster.replicas if node != leader]
+    side = [leader, *stage.rng.sample(followers, stage.cluster.minority - 1)]
+    side += stage.cluster.mirrors
+    with stage.partition(between(side, stage.others(side))), stage.fault("strand leader", side):
+        stage.linger(2.0, 4.0)
+
+
+def partition_one_way(stage: Stage) -> None:
+    side = stage.minority()
+    cuts = stage.rng.choice([one_way(side, stage.others(side)), one_way(stage.others(side), side)])
+    with stage.partition(cuts), stage.fault("one-way partition", side):
+        stage.linger(2.0, 4.0)
+
+
+def partition_at_random(stage: Stage) -> None:
+    """Three partitions in a row, each cutting half of all links, so that majorities overlap."""
+    nodes = stage.cluster.nodes
+    for _ in range(3):
+        pairs = [(a, b) for a in nodes for b in nodes if a.name < b.name]
+        cut = stage.rng.sample(pairs, len(pairs) // 2)
+        with stage.partition({*cut, *((b, a) for a, b in cut)}), stage.fault("cut links", []):
+            stage.linger(1.0, 2.0)
+
+
+def empty_minority(stage: Stage) -> None:
+    _restart_after(stage, "empty disks", stage.minority(), lambda node: disks.empty(node.data))
+
+
+def roll_back_minority(stage: Stage) -> None:
+    victims = stage.minority()
+    _restart_after(stage, "roll back disks", victims, stage.roll_back)
+    stage.cluster.site.wait_until_open()
+    stage.back_up(victims[0])  # So that backups come to be of all ages.
+
+
+def damage_minority(stage: Stage) -> None:
+    def damage(node: Node) -> None:
+        disks.damage_ledger(stage.rng, node.data)
+
+    _restart_after(stage, "damage ledgers", stage.minority(), damage)
+
+
+def tamper_with_all(stage: Stage) -> None:
+    how = stage.rng.choice(list(tampering.WAYS))
+
+    def tamper(node: Node) -> None:
+        tampering.apply(how, stage.rng, node.data)
+
+    _restart_after(stage, "tamper and restart", stage.cluster.nodes, tamper)
+
+
+def spoil_mirror(stage: Stage) -> None:
+    _restart_after(stage, "spoil mirror", [_a_mirror(stage)], lambda node: spoil(stage, node))
+
+
+def forgetful_voter(stage: Stage) -> None:
+    """A bare majority holds payments. One of them forgets, and meets only those that lag."""
+    cluster = stage.cluster
+    followers = [node for node in cluster.replicas if node != cluster.leader()]
+    lagging = stage.rng.sample(followers, cluster.minority)
+    holders = [node for node in cluster.replicas if node not in lagging]
+    witness = stage.rng.choice(holders)
+    holders.remove(witness)
+    cuts = between(lagging, [*holders, witness])
+    with stage.partition(cuts), stage.fault("forgetful voter", [witness]):
+        stage.linger(1.0, 2.0)
+        cluster.pause(holders)
+        cluster.kill([witness])
+    spoil(stage, witness)
+    cluster.start([witness])
+    stage.linger(3.0, 4.0)
+    cluster.resume(holders)
+
+
+def spoil(stage: Stage, node: Node) -> None:
+    """Empties a stopped node's disk, or rolls it back."""
+    if stage.rng.random() < 0.4:
+        disks.empty(node.data)
+    else:
+        stage.roll_back(node)
+
+
+def _a_mirror(stage: Stage) -> Node:
+    if not stage.cluster.mirrors:
+        raise Skipped("the cluster has no mirrors")
+    return stage.rng.choice(stage.cluster.mirrors)
+
+
+def _kill(stage: Stage, name: str, victims: list[Node]) -> None:
+    with stage.fault(name, victims):
+        stage.cluster.kill(victims)
+        stage.linger(0, 2.0)
+        stage.cluster.start(victims)
+
+
+def _pause(stage: Stage, name: str, victims: list[Node]) -> None:
+    with stage.fault(name, victims):
+        stage.cluster.pause(victims)
+        stage.linger()
+        stage.cluster.resume(victims)
+
+
+def _cut_off(stage: Stage, name: str, node: Node) -> None:
+    cuts = between([node], stage.others([node]))
+    with stage.partition(cuts), stage.fault(name, [node], cut_off=True):
+        stage.linger(2.0, 4.0)
+
+
+def _restart_after(
+    stage: Stage, name: str, victims: list[Node], harm: Callable[[Node], None]
+) -> None:
+    with stage.fault(name, victims):
+        stage.cluster.kill(victims)
+        for node in victims:
+            harm(node)
+        stage.cluster.start(victims)
+
+
+ALL: list[Callable[[Stage], None]] = [
+    cut_off_leader,
+    cut_off_mirror,
+    cut_off_replica,
+    damage_minority,
+    empty_minority,
+    forgetful_voter,
+    kill_all,
+    kill_all_and_spoil_one,
+    kill_all_twice,
+    kill_majority,
+    kill_minority,
+    partition_at_random,
+    partition_one_way,
+    pause_leader,
+    pause_some,
+    roll_back_minority,
+    spoil_mirror,
+    strand_leader,
+    tamper_with_all,
+]

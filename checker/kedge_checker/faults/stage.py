@@ -1,0 +1,69 @@
+"""What every fault needs: the cluster, chance, and the record."""
+
+import contextlib
+import random
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from kedge_checker.faults import disks, network
+from kedge_checker.faults.cluster import Cluster, Node, names, urls
+from kedge_checker.record import Fault, Writer
+
+
+class Skipped(Exception):
+    """This machine or this cluster cannot have the fault."""
+
+
+@dataclass
+class Stage:
+    cluster: Cluster
+    rng: random.Random
+    record: Writer
+    scratch: Path
+    no_partitions: str | None
+    """Why this machine cannot partition, if it cannot."""
+
+    def some_replicas(self, count: int) -> list[Node]:
+        """Replicas drawn at random, half of the time with the leader among them."""
+        drawn = self.rng.sample(self.cluster.replicas, len(self.cluster.replicas))
+        if self.rng.random() < 0.5:
+            drawn.sort(key=self.cluster.leader().__ne__)
+        return drawn[:count]
+
+    def minority(self) -> list[Node]:
+        return self.some_replicas(self.rng.randint(1, self.cluster.minority))
+
+    def others(self, nodes: Sequence[Node]) -> list[Node]:
+        return [node for node in self.cluster.nodes if node not in nodes]
+
+    def linger(self, shortest: float = 0.5, longest: float = 3.0) -> None:
+        time.sleep(self.rng.uniform(shortest, longest))
+
+    @contextlib.contextmanager
+    def fault(self, name: str, nodes: Sequence[Node], cut_off: bool = False) -> Iterator[None]:
+        print(time.strftime("%X"), name, *names(nodes), flush=True)
+        start = time.monotonic()
+        try:
+            yield
+        finally:
+            isolated = urls(nodes) if cut_off else []
+            self.record.add(Fault(name, names(nodes), start, time.monotonic(), isolated))
+
+    def partition(self, cuts: network.Cuts) -> contextlib.AbstractContextManager[None]:
+        if self.no_partitions:
+            raise Skipped(self.no_partitions)
+        return network.partition(self.cluster, cuts)
+
+    def back_up(self, node: Node) -> None:
+        """Copies the disk as a crash at this moment would leave it."""
+        self.cluster.pause([node])
+        disks.replace(self.backup(node), node.data)
+        self.cluster.resume([node])
+
+    def backup(self, node: Node) -> Path:
+        return self.scratch / f"backup of {node.name}"
+
+    def roll_back(self, node: Node) -> None:
+        disks.replace(node.data, self.backup(node))

@@ -1,0 +1,82 @@
+"""Compares a record with the promises. It passes only if every check ran and held."""
+
+from collections import Counter
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+
+from kedge_checker.judge import reads, restores, writes
+from kedge_checker.judge.history import History
+from kedge_checker.judge.verdict import Check
+from kedge_checker.record import Fault, Record, Restore
+
+CHECKS: dict[str, Callable[[History], Check]] = {
+    "survival": writes.acknowledged_survive,
+    "accounts": writes.accounts_survive,
+    "order": writes.order_is_real_time,
+    "once": writes.applied_once_and_whole,
+    "resends": writes.resends_agree,
+    "refusals": writes.refused_never_applied,
+    "conflicts": writes.answers_are_allowed,
+    "rules": writes.outcomes_follow_the_rules,
+    "agreement": writes.nodes_agree,
+    "replica-reads": reads.on_replicas,
+    "mirror-reads": reads.on_mirrors,
+    "cut-off-reads": reads.when_cut_off,
+    "recoveries": restores.recoveries_are_complete,
+    "chains": restores.bad_chains_are_never_used,
+    "tampering": restores.tampering_changes_no_state,
+    "receipts": restores.receipts_verify,
+    "progress": restores.service_returns,
+}
+
+
+@dataclass
+class Judgement:
+    checks: dict[str, Check]
+    excused: Collection[str]
+    """Checks that the caller knows could not run. They are reported as such, never as held."""
+    faults: Counter[str]
+    skipped: dict[str, str]
+    recoveries: list[Restore]
+
+    @property
+    def passed(self) -> bool:
+        return all(
+            check.verdict == "held" or (check.verdict == "not run" and name in self.excused)
+            for name, check in self.checks.items()
+        )
+
+    def __str__(self) -> str:
+        lines = []
+        for name, check in self.checks.items():
+            lines.append(f"{check.verdict:9}{name:14}{check.examined:>10,}  {check.promise}")
+            lines += [f"    {example}" for example in check.examples]
+        survival = self.checks["survival"]
+        interrupted = sum(recovery.interruptions > 0 for recovery in self.recoveries)
+        kinds = ", ".join(f"{name} {count}" for name, count in sorted(self.faults.items()))
+        lines += [
+            f"faults: {self.faults.total()} ({kinds})",
+            *(f"skipped: {name}, because {why}" for name, why in self.skipped.items()),
+            f"recoveries: {len(self.recoveries)}, of which {interrupted} were killed and repeated",
+            f"payments acknowledged: {survival.examined:,}; lost: {survival.violations:,}",
+            self._conclusion(),
+        ]
+        return "\n".join(lines)
+
+    def _conclusion(self) -> str:
+        if not self.passed:
+            return "FAILED"
+        missing = [name for name, check in self.checks.items() if check.verdict == "not run"]
+        return f"PASSED IN PART, without {', '.join(missing)}" if missing else "PASSED"
+
+
+def judge(record: Record, excused: Collection[str] = ()) -> Judgement:
+    history = History(record)
+    faults = record.all(Fault)
+    return Judgement(
+        checks={name: check(history) for name, check in CHECKS.items()},
+        excused=excused,
+        faults=Counter(fault.name for fault in faults if not fault.skipped),
+        skipped={fault.name: fault.skipped for fault in faults if fault.skipped},
+        recoveries=[restore for restore in record.all(Restore) if restore.kind == "recovery"],
+    )

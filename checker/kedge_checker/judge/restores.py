@@ -1,0 +1,64 @@
+"""Checks of recoveries, drills and receipts."""
+
+from pathlib import PurePath
+
+from kedge_checker.judge.history import History
+from kedge_checker.judge.verdict import Check
+from kedge_checker.record import Restore, Stall, Verified
+
+STATE = ("seqno", "epoch", "state_digest")
+
+
+def recoveries_are_complete(history: History) -> Check:
+    check = Check("P1: each recovery restores all that was acknowledged, under a later epoch")
+    epoch = -1
+    for recovery in _restores(history, "recovery"):
+        floor, report = history.floor.before(recovery.start), recovery.report
+        complete = report.get("seqno", -1) >= floor and report.get("epoch", -1) > epoch
+        check.expect(complete, recovery, "began after seqno", floor, "and epoch", epoch)
+        epoch = report.get("epoch", epoch)
+    return check
+
+
+def bad_chains_are_never_used(history: History) -> Check:
+    check = Check("P2: a snapshot is never used on the strength of a bad chain")
+    for restore in history.record.all(Restore):
+        if restore.forged:
+            used = restore.report.get("snapshot") or {}
+            trusted = used.get("chain_from") == "sidecar"
+            misled = trusted and PurePath(used["file"]).name in restore.forged
+            check.expect(not misled, restore.tampering, restore.report)
+    return check
+
+
+def tampering_changes_no_state(history: History) -> Check:
+    check = Check("P2, P3: whatever is done to sidecars and snapshots, the state is the same")
+    replays: dict[str, Restore] = {}
+    for drill in _restores(history, "drill"):
+        replay = replays.setdefault(drill.disk, drill)
+        same = all(drill.report.get(name, ()) == replay.report.get(name) for name in STATE)
+        right = same and drill.balances == history.books.balances(drill.report["seqno"])
+        check.expect(right, drill.tampering, drill.report, "; full replay gave", replay.report)
+    return check
+
+
+def receipts_verify(history: History) -> Check:
+    check = Check("Receipts from every epoch verify against the last identity; spoilt ones do not")
+    for verified in history.record.all(Verified):
+        right = verified.accepted == verified.genuine
+        if verified.accepted:
+            right &= verified.output.get("transaction") == history.books.at(verified.seqno)
+        check.expect(right, verified, "; the ledger holds", history.books.at(verified.seqno))
+    return check
+
+
+def service_returns(history: History) -> Check:
+    check = Check("The service comes back after every fault")
+    for stall in history.record.all(Stall):
+        check.expect(False, stall.what)
+    check.expect(bool(history.record.ledger), "no ledger was collected")
+    return check
+
+
+def _restores(history: History, kind: str) -> list[Restore]:
+    return [restore for restore in history.record.all(Restore) if restore.kind == kind]

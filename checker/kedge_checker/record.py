@@ -1,0 +1,176 @@
+"""The record: a directory of JSON lines, one event a line, that the judge reads.
+
+Times come from one machine's monotonic clock. An event's `start` is taken before anything is
+sent and its `end` after the answer, so `a.end < b.start` means that `a` really came first.
+"""
+
+import hashlib
+import json
+import threading
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TypeVar
+
+from kedge.model import Json
+
+BROKEN = 0
+"""In place of an HTTP status: the request was sent, and no answer came."""
+
+OPERATOR = "operator"
+
+
+@dataclass(slots=True)
+class Request:
+    """A payment request, noted before its first attempt. Its references start with `id/`."""
+
+    id: str
+    bank: str
+    channel: str
+    sequence: int
+    payments: list[Json]
+    conflicting: bool = False
+    """It reuses a spent sequence number on purpose."""
+
+
+@dataclass(slots=True)
+class Attempt:
+    """One sending of a request to one node."""
+
+    request: str
+    node: str
+    start: float
+    end: float
+    status: int
+    body: Json
+
+
+@dataclass(slots=True)
+class Opened:
+    """An account whose opening was acknowledged."""
+
+    account: Json
+    end: float
+
+
+@dataclass(slots=True)
+class Read:
+    """An answered read of an `account`, a `channel`, a `page` or a `receipt`."""
+
+    kind: str
+    target: str
+    caller: str
+    node: str
+    mirror: bool
+    start: float
+    end: float
+    status: int
+    body: Json
+
+
+@dataclass(slots=True)
+class Fault:
+    """A fault, from when it struck until it was lifted, or why it could not be caused."""
+
+    name: str
+    nodes: list[str]
+    start: float
+    end: float
+    cut_off: list[str] = field(default_factory=list)
+    """The URLs of nodes that could reach no other node all that time."""
+    skipped: str | None = None
+
+
+@dataclass(slots=True)
+class Restore:
+    """A finished `recovery`, or a `drill` on a stopped disk, with the report that it printed."""
+
+    kind: str
+    start: float
+    end: float
+    report: Json
+    tampering: str = "none"
+    forged: list[str] = field(default_factory=list)
+    """The names of snapshots that had a forged chain beside them on every disk."""
+    interruptions: int = 0
+    disk: str = ""
+    """Drills with the same `disk` read the same ledger."""
+    balances: dict[str, int] | None = None
+
+
+@dataclass(slots=True)
+class Verified:
+    """What `kedge verify` said about a saved receipt, against the last identity."""
+
+    seqno: int
+    genuine: bool
+    """False if the checker altered the receipt first."""
+    accepted: bool
+    output: Json
+
+
+@dataclass(slots=True)
+class Stall:
+    """The service or a command did not do, in ample time, what it had to."""
+
+    what: str
+
+
+@dataclass(slots=True)
+class Final:
+    """What one node served once the faults and the load had ended."""
+
+    node: str
+    length: int
+    digest: str
+    balances: dict[str, int]
+
+
+Event = Request | Attempt | Opened | Read | Fault | Restore | Verified | Stall | Final
+KINDS = (Request, Attempt, Opened, Read, Fault, Restore, Verified, Stall, Final)
+E = TypeVar("E", bound=Event)
+
+LEDGER = "ledger.jsonl"
+
+
+class Writer:
+    """Appends events to one file of the record, from any thread."""
+
+    def __init__(self, directory: Path, name: str) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self._file = (directory / f"{name}.events").open("a", encoding="utf-8")
+        self._lock = threading.Lock()
+
+    def add(self, event: Event) -> None:
+        values = {name: getattr(event, name) for name in event.__slots__}
+        line = json.dumps([type(event).__name__, values])
+        with self._lock:
+            self._file.write(line + "\n")
+            self._file.flush()
+
+
+@dataclass
+class Record:
+    """All events, and the ledger as the service gave it at the end."""
+
+    events: list[Event]
+    ledger: list[Json]
+
+    @staticmethod
+    def load(directory: Path) -> "Record":
+        kinds = {kind.__name__: kind for kind in KINDS}
+        events = []
+        for path in sorted(directory.glob("*.events")):
+            with path.open(encoding="utf-8") as lines:
+                events += [kinds[name](**values) for name, values in map(json.loads, lines)]
+        if not (directory / LEDGER).exists():
+            return Record(events, [])
+        with (directory / LEDGER).open(encoding="utf-8") as lines:
+            return Record(events, [json.loads(line) for line in lines])
+
+    def all(self, kind: type[E]) -> list[E]:
+        return [event for event in self.events if isinstance(event, kind)]
+
+
+def digest(transactions: list[Json]) -> str:
+    """A short stand-in for transactions, so that the record need not repeat them."""
+    return hashlib.sha256(json.dumps(transactions, sort_keys=True).encode()).hexdigest()[:16]

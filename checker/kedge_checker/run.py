@@ -1,0 +1,110 @@
+"""A whole run on this machine: a new cluster, clients in their own process, and faults."""
+
+import random
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from kedge_checker.clients.collect import collect
+from kedge_checker.faults import episodes
+from kedge_checker.faults.cluster import Cluster, names
+from kedge_checker.faults.disasters import Disasters
+from kedge_checker.faults.drills import drill
+from kedge_checker.faults.stage import Skipped, Stage
+from kedge_checker.program import Program, Stalled
+from kedge_checker.record import Fault, Stall, Writer
+
+Blow = tuple[str, Callable[[], None]]
+
+
+@dataclass(frozen=True)
+class Plan:
+    kedge: Path
+    directory: Path
+    seed: int
+    recoveries: int
+    faults: int
+    only: list[str]
+    rate: float
+    replicas: int
+    mirrors: int
+    snapshot_every: int
+
+
+def run(plan: Plan, no_partitions: str | None) -> None:
+    """Leaves a record in `plan.directory`, beside the nodes' disks and logs."""
+    record = Writer(plan.directory, "faults")
+    program = Program(plan.kedge, plan.directory / "commands.log")
+    home = plan.directory / "cluster"
+    try:
+        program.must(
+            *("cluster", "up", "--dir", home, "--banks", 4, "--replicas", plan.replicas),
+            *("--mirrors", plan.mirrors, "--snapshot-every", plan.snapshot_every),
+        )
+        cluster = Cluster(program, home)
+        stage = Stage(cluster, random.Random(plan.seed), record, plan.directory, no_partitions)
+        try:
+            _strike_under_load(plan, stage)
+            collect(cluster.site, plan.directory, program)
+            program.must("cluster", "down", "--dir", home)
+        finally:
+            cluster.kill(cluster.nodes)
+        disk = stage.rng.choice(cluster.replicas).data
+        drill(program, disk, cluster.site.identity, record, plan.directory)
+    except Stalled as stall:
+        record.add(Stall(str(stall)))
+
+
+def _strike_under_load(plan: Plan, stage: Stage) -> None:
+    site = stage.cluster.site
+    command = [
+        *(sys.executable, "-m", "kedge_checker", "record", "--dir", plan.directory),
+        *("--keys", site.keys, "--rate", plan.rate, "--seed", plan.seed),
+        *("--replicas", *site.replicas, "--mirrors", *site.mirrors),
+    ]
+    with subprocess.Popen(list(map(str, command))) as clients:
+        try:
+            site.wait_until_open()
+            for node in stage.cluster.nodes:
+                stage.back_up(node)
+            for blow in _schedule(plan, stage):
+                _strike(stage, blow)
+        finally:
+            clients.terminate()
+
+
+def _schedule(plan: Plan, stage: Stage) -> list[Blow]:
+    """Deals faults and disasters from shuffled decks, so that each comes up before any repeats."""
+    faults: list[Blow] = [(each.__name__, partial(each, stage)) for each in episodes.ALL]
+    disasters: list[Blow] = [(each.__name__, each) for each in Disasters(stage).all()]
+    blows = []
+    for deck, count in ((faults, plan.faults), (disasters, plan.recoveries)):
+        dealt = _deal(stage.rng, [blow for blow in deck if blow[0] in plan.only] or deck)
+        blows += [next(dealt) for _ in range(count)]
+    stage.rng.shuffle(blows)
+    return blows
+
+
+def _deal(rng: random.Random, deck: list[Blow]) -> Iterator[Blow]:
+    while True:
+        yield from rng.sample(deck, len(deck))
+
+
+def _strike(stage: Stage, blow: Blow) -> None:
+    name, strike = blow
+    cluster = stage.cluster
+    try:
+        strike()
+    except Skipped as why:
+        now = time.monotonic()
+        stage.record.add(Fault(name, [], now, now, skipped=str(why)))
+    try:
+        cluster.site.wait_until_open()
+    except Stalled as stall:
+        dead = names(node for node in cluster.nodes if node not in cluster.pids())
+        raise Stalled(f"after {name}, with {dead or 'no node'} dead: {stall}") from None
+    stage.linger(0, 1.0)

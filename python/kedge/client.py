@@ -1,0 +1,172 @@
+"""The client and its retry rules.
+
+- A 503, or a node that cannot be reached, applied nothing: try the next node.
+- A 504 or a broken connection may have applied the request: send the very same one again.
+- A channel has one request in flight, and takes no other until that one's outcome is known.
+"""
+
+import random
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import asdict, fields
+from os import PathLike
+from pathlib import Path
+from typing import Self
+
+from kedge.errors import OutcomeUnknown, Refused, SequenceConflict, Unavailable
+from kedge.model import Account, Json, NewAccount, Outcome, Payment
+from kedge.transport import Broken, Connection, Credentials, NotSent, Response, segment
+
+FIRST_PAUSE = 0.02
+LONGEST_PAUSE = 2.0
+PAGE = 10_000
+
+
+class Client:
+    """Talks to whichever of `urls` answers. Use one client in each thread.
+
+    `timeout` bounds the wait for one node, and `patience` the retries of one call, in seconds.
+    """
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        *,
+        identity: str | PathLike[str],
+        certificate: str | PathLike[str],
+        key: str | PathLike[str],
+        timeout: float = 10.0,
+        patience: float = 60.0,
+    ) -> None:
+        if not urls:
+            raise ValueError("give the URL of at least one node")
+        credentials = Credentials(Path(identity), Path(certificate), Path(key))
+        credentials.context()  # A missing or unreadable file is an error now, not a retry later.
+        self._nodes = [Connection(url, credentials, timeout) for url in urls]
+        self._current = 0
+        self._patience = patience
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        for node in self._nodes:
+            node.close()
+
+    def channel(self, name: str, sequence: int | None = None) -> "Channel":
+        """The channel `name`, going on after `sequence`, or after the last request applied."""
+        if sequence is None:
+            sequence = self.call(f"/v1/channels/{segment(name)}").json()["sequence"]
+        return Channel(self, name, sequence)
+
+    def open_accounts(self, accounts: Sequence[NewAccount]) -> list[Json]:
+        """Opens accounts, as the operator. One opened by a lost attempt comes back as `exists`."""
+        body = {"accounts": [asdict(account) for account in accounts]}
+        return list(self.call("/v1/accounts", body).json()["results"])
+
+    def account(self, account_id: str) -> Account:
+        found = self.call(f"/v1/accounts/{segment(account_id)}").json()
+        return Account(**{field.name: found[field.name] for field in fields(Account)})
+
+    def transactions(self, start: int = 1) -> Iterator[Json]:
+        """Every transaction that the caller may read, from the seqno `start`, in ledger order."""
+        following: int | None = start
+        while following is not None:
+            page = self.call(f"/v1/transactions?from={following}&limit={PAGE}").json()
+            yield from page["transactions"]
+            following = page["next"]
+
+    def receipt(self, seqno: int) -> bytes:
+        return self.call(f"/v1/transactions/{seqno}/receipt").body
+
+    def chain(self, seqno: int) -> bytes:
+        """The sidecar with which an old receipt for `seqno` verifies against today's identity."""
+        return self.call(f"/v1/identity/chain?seqno={seqno}").body
+
+    def status(self) -> Json:
+        return self.call("/v1/status").json()
+
+    def call(self, path: str, body: Json | None = None) -> Response:
+        """Sends one request, unchanged, until a node answers it or patience runs out."""
+        deadline = time.monotonic() + self._patience
+        pause = FIRST_PAUSE
+        in_doubt = False
+        while True:
+            asked = 0.0
+            for _ in self._nodes:
+                try:
+                    response = self._nodes[self._current].send(path, body)
+                except (NotSent, Broken) as error:
+                    in_doubt |= isinstance(error, Broken)
+                    last = str(error)
+                else:
+                    if response.status == 200:
+                        return response
+                    refusal = _refusal(response)
+                    if response.status < 500 and refusal.code != "read_only":
+                        raise refusal
+                    in_doubt |= response.status >= 500 and response.status != 503
+                    asked = max(asked, _seconds(response.retry_after))
+                    last = str(refusal)
+                self._current = (self._current + 1) % len(self._nodes)
+            wait = asked + random.uniform(0, pause)
+            if time.monotonic() + wait >= deadline:
+                raise OutcomeUnknown(last) if in_doubt and body is not None else Unavailable(last)
+            time.sleep(wait)
+            pause = min(2 * pause, LONGEST_PAUSE)
+
+
+class Channel:
+    """A numbered line of one bank's requests. `sequence` is the last number known applied."""
+
+    def __init__(self, client: Client, name: str, sequence: int) -> None:
+        self.name = name
+        self.sequence = sequence
+        self._client = client
+        self._in_doubt: tuple[Payment, ...] | None = None
+
+    def pay(self, payments: Sequence[Payment]) -> list[Outcome]:
+        """Applies `payments` exactly once, and returns their outcomes in order.
+
+        After `OutcomeUnknown`, call it again with the same payments: no others are taken.
+        """
+        request = tuple(payments)
+        earlier = self._in_doubt
+        if earlier not in (None, request):
+            raise OutcomeUnknown(f"the last request on {self.name!r} is in doubt; send it again")
+        body = {
+            "channel": self.name,
+            "sequence": self.sequence + 1,
+            "payments": [payment.to_json() for payment in request],
+        }
+        self._in_doubt = request  # Stays set if the call is interrupted.
+        try:
+            results = self._client.call("/v1/payments", body).json()["results"]
+        except Unavailable as error:
+            if earlier is not None:
+                raise OutcomeUnknown(str(error)) from error
+            self._in_doubt = None
+            raise
+        except Refused:
+            self._in_doubt = earlier
+            raise
+        self._in_doubt = None
+        self.sequence += 1
+        return [Outcome(each["seqno"], each["status"], each.get("reason")) for each in results]
+
+
+def _refusal(response: Response) -> Refused:
+    try:
+        error = response.json()["error"]
+        if error["code"] == "sequence_conflict":
+            return SequenceConflict(error["message"], error["expected"])
+        return Refused(response.status, error["code"], error["message"])
+    except (ValueError, KeyError, TypeError):
+        return Refused(response.status, f"http_{response.status}", repr(response.body[:200]))
+
+
+def _seconds(retry_after: str | None) -> float:
+    return float(retry_after) if retry_after and retry_after.isdecimal() else 0.0

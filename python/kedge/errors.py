@@ -1,0 +1,30 @@
+"""What can go wrong, sorted by what the caller may conclude about its money."""
+
+
+class KedgeError(Exception):
+    """The base of every error that the client raises."""
+
+
+class Refused(KedgeError):
+    """The service refused the request, and would refuse it again."""
+
+    def __init__(self, status: int, code: str, message: str) -> None:
+        super().__init__(f"{code}: {message}")
+        self.status = status
+        self.code = code
+
+
+class SequenceConflict(Refused):
+    """The channel stands at another number, so something else has used it."""
+
+    def __init__(self, message: str, expected: int) -> None:
+        super().__init__(409, "sequence_conflict", message)
+        self.expected = expected
+
+
+class Unavailable(KedgeError):
+    """No node took the request in time. It was not applied and never will be."""
+
+
+class OutcomeUnknown(KedgeError):
+    """The request may have been applied. Only sending the same one again settles it."""

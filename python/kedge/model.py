@@ -1,0 +1,61 @@
+"""The values that a bank sends and gets. Amounts are integers in minor units."""
+
+from dataclasses import dataclass
+from typing import Any
+
+Json = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Payment:
+    """An order to move `amount` from the account `payer` to the account `payee`."""
+
+    payer: str
+    payee: str
+    amount: int
+    currency: str
+    reference: str = ""
+
+    def to_json(self) -> Json:
+        return {
+            "from": self.payer,
+            "to": self.payee,
+            "amount": self.amount,
+            "currency": self.currency,
+            "reference": self.reference,
+        }
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """A payment's place in the ledger, and why it was rejected if it was."""
+
+    seqno: int
+    status: str
+    reason: str | None = None
+
+    @property
+    def settled(self) -> bool:
+        return self.status == "settled"
+
+
+@dataclass(frozen=True)
+class NewAccount:
+    """An account for the operator to open."""
+
+    id: str
+    bank: str
+    currency: str
+    credit_limit: int = 0
+
+
+@dataclass(frozen=True)
+class Account:
+    """An account as it stood at the committed seqno `as_of`."""
+
+    id: str
+    bank: str
+    currency: str
+    credit_limit: int
+    balance: int
+    as_of: int

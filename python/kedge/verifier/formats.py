@@ -1,0 +1,226 @@
+"""Reads the anchor, links, receipts and sidecars. Reading proves nothing about them.
+
+A signed thing has one encoding, so each reader builds it again from its fields and compares.
+"""
+
+import hashlib
+import io
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Self
+
+import cbor2
+from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+from scitt_cose import CoseError, verify_sign1
+
+LONGEST_CERTIFICATE = 2**20
+LONGEST_RECEIPT = 256 * 2**10
+LONGEST_SIDECAR = 64 * 2**20
+LONGEST_LINK = 512
+
+COSE_SIGN1 = 18
+LINK_HEADER = {1: -8, 3: "application/kedge.endorsement.v1"}
+RECEIPT_HEADER = {1: -8, 3: "application/kedge.receipt.v1", 395: 1}
+PROOFS, INCLUSION, CLAIMS, LEAF = 396, -1, -70001, -70002
+COMPLETE_CASES = ("quorum", "majority_running", "majority_attested")
+KINDS = {1: "payment", 2: "account", 3: "evidence", 4: "endorsement", 5: "genesis", 6: "change"}
+MALFORMED = (cbor2.CBORError, ValueError, TypeError, LookupError, AttributeError, RecursionError)
+
+
+class Rejected(Exception):
+    """The input proves nothing. `code` is the one that `kedge verify` gives."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(f"{code}: {message}")
+        self.code = code
+        self.message = message
+
+
+@dataclass(frozen=True)
+class Anchor:
+    """The service's current identity, as a raw Ed25519 key."""
+
+    key: bytes
+
+    @classmethod
+    def from_pem(cls, pem: bytes) -> Self:
+        try:
+            _require(len(pem) <= LONGEST_CERTIFICATE, "it is over 1 MiB")
+            key = x509.load_pem_x509_certificate(pem).public_key()
+        except (ValueError, x509.InvalidVersion) as error:
+            raise Rejected("certificate_invalid", f"not a PEM certificate: {error}") from error
+        except UnsupportedAlgorithm:
+            key = None
+        if not isinstance(key, Ed25519PublicKey):
+            raise Rejected("unknown_identity", "the certificate's key is not Ed25519")
+        return cls(key.public_bytes_raw())
+
+    @property
+    def fingerprint(self) -> str:
+        return hashlib.sha256(_public_key_info(self.key, Encoding.DER)).hexdigest()
+
+
+@dataclass(frozen=True)
+class Link:
+    """What the identity `signer` says about its parent, `previous`."""
+
+    data: bytes
+    signer: bytes
+    ledger: bytes
+    epoch: int
+    previous: bytes
+    first: int
+    last: int
+    root: bytes
+    previous_link: bytes | None
+    completeness: list[Any]
+
+    @classmethod
+    def read(cls, data: bytes) -> Self:
+        _require(len(data) <= LONGEST_LINK, "a link is too long")
+        _, _, payload, signature = cbor2.loads(data).value
+        claims = cbor2.loads(payload)
+        signer, ledger, epoch, previous, first, last, root, previous_link, completeness = claims
+        link = cls(
+            data,
+            _bytes(signer, 32),
+            _bytes(ledger, 16),
+            _uint(epoch),
+            _bytes(previous, 32),
+            _uint(first),
+            _uint(last),
+            _bytes(root, 32),
+            None if previous_link is None else _bytes(previous_link, 32),
+            _completeness(*completeness),
+        )
+        fields = [signer, ledger, epoch, previous, first, last, root, previous_link]
+        payload = cbor2.dumps([*fields, link.completeness])
+        _require_envelope(data, LINK_HEADER, {}, payload, signature)
+        return link
+
+    @property
+    def hash(self) -> bytes:
+        return hashlib.sha256(self.data).digest()
+
+    def is_signed(self) -> bool:
+        return is_signed(self.data, self.signer)
+
+
+@dataclass(frozen=True)
+class Receipt:
+    data: bytes
+    signer: bytes
+    ledger: bytes
+    epoch: int
+    size: int
+    path: list[bytes]
+    leaf: bytes
+
+    @classmethod
+    def read(cls, data: bytes) -> Self:
+        try:
+            _require(len(data) <= LONGEST_RECEIPT, "it is too long")
+            protected, unprotected, _, signature = cbor2.loads(data).value
+            signer, ledger, epoch, size = cbor2.loads(protected)[CLAIMS]
+            path = [_bytes(node, 32) for node in cbor2.loads(unprotected[PROOFS][INCLUSION][0])[2]]
+            leaf = unprotected[LEAF]
+            _require(type(leaf) is bytes and len(leaf) > 8, "its leaf is cut short")
+            claims = (_bytes(signer, 32), _bytes(ledger, 16), _uint(epoch), _uint(size))
+            receipt = cls(data, *claims, path, leaf)
+            _require(1 <= receipt.seqno <= size and leaf[8] in KINDS, "its leaf is malformed")
+            # Built from the signed size and the leaf's own seqno, so a relabelled proof differs.
+            proof = cbor2.dumps([size, receipt.seqno - 1, path])
+            unprotected = {PROOFS: {INCLUSION: [proof]}, LEAF: leaf}
+            _require_envelope(data, RECEIPT_HEADER | {CLAIMS: claims}, unprotected, None, signature)
+        except MALFORMED as error:
+            raise Rejected("receipt_invalid", f"the receipt is malformed: {error}") from error
+        return receipt
+
+    @property
+    def seqno(self) -> int:
+        return int.from_bytes(self.leaf[:8])
+
+
+@dataclass(frozen=True)
+class Sidecar:
+    seqno: int
+    leaf_hash: bytes
+    path: list[bytes]
+    links: list[Link]
+
+    @classmethod
+    def read(cls, data: bytes) -> Self:
+        stream = io.BytesIO(data[:-32])
+
+        def take(count: int) -> bytes:
+            taken = stream.read(count)
+            _require(len(taken) == count, "it is cut short")
+            return taken
+
+        def counted(item: Callable[[], Any]) -> list[Any]:
+            return [item() for _ in range(int.from_bytes(take(4)))]
+
+        try:
+            _require(len(data) <= LONGEST_SIDECAR, "it is too long")
+            _require(hashlib.sha256(data[:-32]).digest() == data[-32:], "its checksum is wrong")
+            _require(take(8) == b"KEDGECH1", "it is not a sidecar of version 1")
+            sidecar = cls(
+                seqno=int.from_bytes(take(8)),
+                leaf_hash=take(32),
+                path=counted(lambda: take(32)),
+                links=counted(lambda: Link.read(take(int.from_bytes(take(4))))),
+            )
+            _require(not stream.read(1), "bytes are left over")
+        except MALFORMED as error:
+            raise Rejected("sidecar_damaged", f"the sidecar is damaged: {error}") from error
+        return sidecar
+
+
+def is_signed(message: bytes, key: bytes, detached: bytes | None = None) -> bool:
+    """Whether the COSE_Sign1 `message` bears a good signature by `key`."""
+    pem = _public_key_info(key, Encoding.PEM)
+    try:
+        verify_sign1(message, public_key_pem=pem, detached_payload=detached)
+    except CoseError:
+        return False
+    return True
+
+
+def _public_key_info(key: bytes, encoding: Encoding) -> bytes:
+    public = Ed25519PublicKey.from_public_bytes(key)
+    return public.public_bytes(encoding, PublicFormat.SubjectPublicKeyInfo)
+
+
+def _require_envelope(
+    data: bytes, protected: object, unprotected: object, payload: bytes | None, signature: object
+) -> None:
+    fields = [cbor2.dumps(protected), unprotected, payload, _bytes(signature, 64)]
+    _require(
+        cbor2.dumps(cbor2.CBORTag(COSE_SIGN1, fields)) == data, "it is not in its one encoding"
+    )
+
+
+def _completeness(case: object, disks: object, of: object, *after: object) -> list[Any]:
+    known = (case == "loss_accepted" and len(after) == 1) or (case in COMPLETE_CASES and not after)
+    _require(known, "a link's completeness is unknown")
+    return [case, _uint(disks, 32), _uint(of, 32), *map(_uint, after)]
+
+
+def _bytes(value: object, length: int) -> bytes:
+    if type(value) is not bytes or len(value) != length:
+        raise ValueError(f"a field is not {length} bytes")
+    return value
+
+
+def _uint(value: object, bits: int = 64) -> int:
+    if type(value) is not int or not 0 <= value < 2**bits:
+        raise ValueError(f"a field is not a {bits}-bit count")
+    return value
+
+
+def _require(holds: bool, otherwise: str) -> None:
+    if not holds:
+        raise ValueError(otherwise)

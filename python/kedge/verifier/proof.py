@@ -1,0 +1,57 @@
+"""From an anchor, a receipt and perhaps a sidecar to a proven transaction."""
+
+from dataclasses import dataclass
+
+from scitt_cose import merkle
+
+from kedge.verifier.chain import walk
+from kedge.verifier.formats import KINDS, Anchor, Receipt, Rejected, Sidecar, is_signed
+
+
+@dataclass(frozen=True)
+class Proven:
+    """`leaf` is the transaction at `seqno` in the anchor's ledger."""
+
+    seqno: int
+    kind: str
+    leaf: bytes
+    chain_links: int
+
+
+def verify_receipt(anchor: Anchor, receipt: bytes, chain: bytes | None = None) -> Proven:
+    """Raises `Rejected` unless `receipt` is proved under `anchor`, directly or through `chain`."""
+    claimed = Receipt.read(receipt)
+    root = _root(claimed, claimed.size, claimed.path)
+    if root is None or not is_signed(receipt, claimed.signer, root):
+        raise Rejected("receipt_invalid", "the signature does not cover this transaction")
+    links = 0
+    if claimed.signer != anchor.key:
+        if chain is None:
+            raise Rejected("not_endorsed", "another identity signed the receipt; give its chain")
+        links = _prove_through(anchor, claimed, Sidecar.read(chain))
+    return Proven(claimed.seqno, KINDS[claimed.leaf[8]], claimed.leaf, links)
+
+
+def _prove_through(anchor: Anchor, receipt: Receipt, sidecar: Sidecar) -> int:
+    leaf_hash = bytes.fromhex(merkle.leaf_hash(receipt.leaf.hex()))
+    if (sidecar.seqno, sidecar.leaf_hash) != (receipt.seqno, leaf_hash):
+        raise Rejected("sidecar_foreign", f"the sidecar is for another seqno {sidecar.seqno}")
+    path = walk(anchor, sidecar.links, receipt.seqno)
+    signer = (receipt.epoch + 1, receipt.signer, receipt.ledger)
+    if not any(
+        (link.epoch, link.previous, link.ledger) == signer and link.last >= receipt.size
+        for link in path
+    ):
+        raise Rejected("not_endorsed", "the chain does not endorse the receipt's signer")
+    # A retired key may be stolen, so the leaf must also lie under a root that the anchor fixes.
+    oldest = path[-1]
+    covered = oldest.first <= receipt.seqno <= oldest.last
+    if not covered or _root(receipt, oldest.last, sidecar.path) != oldest.root:
+        raise Rejected("not_endorsed", "the transaction is not under its epoch's endorsed root")
+    return len(path)
+
+
+def _root(receipt: Receipt, size: int, path: list[bytes]) -> bytes | None:
+    nodes = [node.hex() for node in path]
+    root = merkle.root_from_inclusion_proof(receipt.leaf.hex(), receipt.seqno - 1, size, nodes)
+    return None if root is None else bytes.fromhex(root)

@@ -1,0 +1,115 @@
+"""The retry rules, against a node that answers from a script over real TLS."""
+
+import json
+import ssl
+import subprocess
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from kedge import Client, Outcome, OutcomeUnknown, Payment, Refused, SequenceConflict, Unavailable
+
+HANG_UP = (None, None)
+SETTLED = (200, {"results": [{"seqno": 7, "status": "settled"}]})
+ONE, OTHER = [Payment("A", "B", 1, "EUR")], [Payment("A", "B", 2, "EUR")]
+
+
+def error(status, code, **more):
+    return status, {"error": {"code": code, "message": "as scripted", **more}}
+
+
+class Scripted(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_POST(self):
+        self.server.seen.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+        status, body = self.server.script.pop(0)
+        self.close_connection = status is None
+        if status:
+            data = json.dumps(body).encode()
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(data)))
+            self.end_headers()
+            self.wfile.write(data)
+
+    def log_message(self, *_):
+        pass
+
+
+def make_certificate(folder, name):
+    command = (
+        f"openssl req -x509 -newkey ed25519 -nodes -subj /CN={name} -keyout {name}.key"
+        f" -out {name}.pem -addext subjectAltName=IP:127.0.0.1"
+    )
+    subprocess.run(command.split(), cwd=folder, check=True, capture_output=True)
+    return folder / f"{name}.pem", folder / f"{name}.key"
+
+
+@pytest.fixture
+def node(tmp_path):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(*make_certificate(tmp_path, "service"))
+    with ThreadingHTTPServer(("127.0.0.1", 0), Scripted) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        server.seen, server.script = [], []
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def connect(node, tmp_path):
+    def channel(*script, patience=60, identity=tmp_path / "service.pem"):
+        node.script += script
+        certificate, key = make_certificate(tmp_path, "bank")
+        urls = [f"https://127.0.0.1:{node.server_port}"]
+        client = Client(
+            urls, identity=identity, certificate=certificate, key=key, patience=patience
+        )
+        return client.channel("gw", sequence=0)
+
+    return channel
+
+
+def test_the_same_request_is_sent_until_it_is_answered(connect, node):
+    troubles = [error(503, "no_leader"), HANG_UP, error(504, "outcome_unknown")]
+    channel = connect(*troubles, error(405, "read_only"), SETTLED, SETTLED)
+    assert channel.pay(ONE) == [Outcome(7, "settled")]
+    channel.pay(OTHER)
+    assert node.seen[:5] == [node.seen[0]] * 5
+    assert [request["sequence"] for request in node.seen[4:]] == [1, 2]
+
+
+def test_a_refused_request_leaves_its_number_free(connect, node):
+    channel = connect(error(503, "recovering"), error(400, "malformed"), SETTLED, patience=0)
+    with pytest.raises(Unavailable):
+        channel.pay(ONE)
+    with pytest.raises(Refused, match="malformed"):
+        channel.pay(OTHER)
+    channel.pay(ONE)
+    assert [request["sequence"] for request in node.seen] == [1, 1, 1]
+
+
+def test_a_request_in_doubt_stays_so_and_blocks_all_others(connect, node):
+    channel = connect(HANG_UP, error(503, "recovering"), SETTLED, patience=0)
+    for payments in (ONE, OTHER, ONE, OTHER):
+        with pytest.raises(OutcomeUnknown):
+            channel.pay(payments)
+    assert channel.pay(ONE)[0].settled
+    assert node.seen == [node.seen[0]] * 3
+
+
+def test_a_conflict_names_the_expected_number_and_is_not_retried(connect):
+    with pytest.raises(SequenceConflict) as raised:
+        connect(error(409, "sequence_conflict", expected=9)).pay(ONE)
+    assert raised.value.expected == 9
+
+
+def test_only_the_identity_in_the_file_is_trusted_and_the_file_is_read_again(connect, tmp_path):
+    identity, _ = make_certificate(tmp_path, "retired")
+    channel = connect(SETTLED, patience=0, identity=identity)
+    with pytest.raises(Unavailable, match="CERTIFICATE_VERIFY_FAILED"):
+        channel.pay(ONE)
+    identity.write_bytes((tmp_path / "service.pem").read_bytes())
+    assert channel.pay(ONE)[0].settled
