@@ -1,1 +1,41 @@
 //! Accounts, payment rules, blocks and the state digest of the Kedge ledger.
+//!
+//! Nothing here does I/O or reads a clock, so a state is a function of its ledger alone.
+//!
+//! - A [`Request`] is what a caller asks for. The [`Executor`] turns requests into a signed
+//!   [`Block`] of leaves, or checks a block by executing it again.
+//! - A [`State`] is what the ledger adds up to. It is made of canonical [`Piece`]s, which its
+//!   [`Outline`] lists; the hash of the outline is the state digest.
+//! - A [`Shadow`] follows committed blocks off the write path, and at each cut gives the
+//!   segment's [`Delta`] and the evidence for both.
+
+mod account;
+mod batch;
+mod bits;
+mod block;
+mod directory;
+mod effects;
+mod executor;
+pub mod limits;
+mod payment;
+mod record;
+mod request;
+mod shadow;
+mod state;
+mod transaction;
+mod wire;
+
+pub use account::{Account, AccountOutcome, NewAccount};
+pub use batch::Batch;
+pub use block::{Block, Leaves};
+pub use directory::{Change, Directory, Member, Principal};
+pub use effects::Effects;
+pub use executor::{Committed, Divergence, Executor, Signer, View};
+pub use limits::Invalid;
+pub use payment::{Outcome, Payment, PaymentRef, Reason};
+pub use record::{Parties, parties};
+pub use request::{NewAccounts, Reply, Request};
+pub use shadow::Shadow;
+pub use state::{Delta, Outline, Piece, PieceEntry, PieceId, State, StateError, Unverified};
+pub use transaction::{Detail, RecordedEndorsement, RecordedPayment, Transaction};
+pub use wire::Malformed;

@@ -1,0 +1,66 @@
+//! An account as the operator opens it and as a bank reads it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{self, Invalid};
+
+/// The terms of an account, which never change once it is open.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewAccount {
+    pub id: String,
+    pub bank: String,
+    pub currency: String,
+    /// How far below zero the balance may go.
+    #[serde(default)]
+    pub credit_limit: u64,
+}
+
+impl NewAccount {
+    pub(crate) fn check(&self) -> Result<(), Invalid> {
+        limits::check_name("id", &self.id)?;
+        limits::check_name("bank", &self.bank)?;
+        limits::check_currency(&self.currency)?;
+        limits::check_amount("credit_limit", self.credit_limit, 0)
+    }
+}
+
+/// An open account with its balance.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    pub id: String,
+    pub bank: String,
+    pub currency: String,
+    pub credit_limit: u64,
+    pub balance: i64,
+}
+
+/// What became of a [`NewAccount`]. Only `Opened` takes a place in the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccountOutcome {
+    Opened,
+    /// The same account, on the same terms, was open already.
+    Exists,
+    UnknownBank,
+    /// An account with that id is open on other terms.
+    IdTaken,
+}
+
+impl AccountOutcome {
+    /// `opened`, `exists` or `rejected`.
+    pub fn status(self) -> &'static str {
+        match self {
+            Self::Opened => "opened",
+            Self::Exists => "exists",
+            Self::UnknownBank | Self::IdTaken => "rejected",
+        }
+    }
+
+    pub fn reason(self) -> Option<&'static str> {
+        match self {
+            Self::Opened | Self::Exists => None,
+            Self::UnknownBank => Some("unknown_bank"),
+            Self::IdTaken => Some("id_taken"),
+        }
+    }
+}

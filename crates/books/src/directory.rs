@@ -1,0 +1,246 @@
+//! Who is who: the keys of the operator, the banks and the nodes, as the ledger records them.
+//!
+//! Invariants: a key has one role; a node's name is unique among replicas and mirrors; banks keep
+//! their numbers for ever; once there is an operator key, there is always one.
+
+use std::collections::BTreeMap;
+
+use kedge_trust::Fingerprint;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{self, MAX_BANKS, MAX_KEYS, MAX_URL_BYTES};
+
+/// A replica or a mirror.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub name: String,
+    pub url: String,
+    pub key: Fingerprint,
+}
+
+/// The role of a key.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Principal {
+    Operator,
+    Bank(String),
+    Replica(String),
+    Mirror(String),
+}
+
+impl std::fmt::Display for Principal {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Operator => f.write_str("the operator"),
+            Self::Bank(name) => write!(f, "the bank {name:?}"),
+            Self::Replica(name) => write!(f, "the replica {name:?}"),
+            Self::Mirror(name) => write!(f, "the mirror {name:?}"),
+        }
+    }
+}
+
+/// One change to the [`Directory`]. Each says what should hold afterwards, so making it twice is
+/// harmless. The order of the variants is part of the ledger's format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Change {
+    /// Adds a bank, or another key to a bank.
+    AddBank {
+        name: String,
+        key: Fingerprint,
+    },
+    /// Revokes a key of a bank or of the operator.
+    RevokeKey {
+        key: Fingerprint,
+    },
+    AddOperator {
+        key: Fingerprint,
+    },
+    /// Adds a replica, or gives a new URL to the one with that name and key.
+    AddReplica(Member),
+    RemoveReplica {
+        name: String,
+    },
+    /// Admits a mirror, or gives a new URL to the one with that name and key.
+    AddMirror(Member),
+    RemoveMirror {
+        name: String,
+    },
+    /// How many transactions a segment holds before it closes.
+    SnapshotEvery(u64),
+}
+
+/// A bank's place in the order in which banks were added.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct BankNumber(pub u16);
+
+/// The part of the state that says who may do what.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directory {
+    banks: Vec<String>,
+    replicas: BTreeMap<String, Member>,
+    mirrors: BTreeMap<String, Member>,
+    keys: BTreeMap<Fingerprint, Principal>,
+    snapshot_every: u64,
+}
+
+impl Default for Directory {
+    fn default() -> Self {
+        Self {
+            banks: Vec::new(),
+            replicas: BTreeMap::new(),
+            mirrors: BTreeMap::new(),
+            keys: BTreeMap::new(),
+            snapshot_every: Self::DEFAULT_SNAPSHOT_EVERY,
+        }
+    }
+}
+
+impl Directory {
+    pub const DEFAULT_SNAPSHOT_EVERY: u64 = 200_000;
+
+    pub fn principal(&self, key: &Fingerprint) -> Option<Principal> {
+        self.keys.get(key).cloned()
+    }
+
+    /// Every key that is in force, with its role.
+    pub fn keys(&self) -> impl Iterator<Item = (&Fingerprint, &Principal)> {
+        self.keys.iter()
+    }
+
+    /// The keys that `principal` holds.
+    pub fn keys_of<'a>(
+        &'a self,
+        principal: &'a Principal,
+    ) -> impl Iterator<Item = Fingerprint> + 'a {
+        self.keys()
+            .filter(move |(_, holder)| *holder == principal)
+            .map(|(key, _)| *key)
+    }
+
+    /// The banks' names, in the order in which they were added.
+    pub fn banks(&self) -> &[String] {
+        &self.banks
+    }
+
+    /// The replicas, in order of name.
+    pub fn replicas(&self) -> impl ExactSizeIterator<Item = &Member> + Clone {
+        self.replicas.values()
+    }
+
+    /// The mirrors, in order of name.
+    pub fn mirrors(&self) -> impl ExactSizeIterator<Item = &Member> + Clone {
+        self.mirrors.values()
+    }
+
+    pub fn replica(&self, name: &str) -> Option<&Member> {
+        self.replicas.get(name)
+    }
+
+    pub fn mirror(&self, name: &str) -> Option<&Member> {
+        self.mirrors.get(name)
+    }
+
+    pub fn snapshot_every(&self) -> u64 {
+        self.snapshot_every
+    }
+
+    /// Makes one change, and says whether it made a difference. An error changes nothing.
+    pub fn apply(&mut self, change: &Change) -> Result<bool, String> {
+        match change {
+            Change::AddBank { name, key } => self.add_bank(name, key),
+            Change::RevokeKey { key } => self.revoke(key),
+            Change::AddOperator { key } => self.grant(key, Principal::Operator),
+            Change::AddReplica(member) => {
+                self.grant_node(member, Principal::Replica(member.name.clone()))?;
+                Ok(insert(&mut self.replicas, member))
+            }
+            Change::AddMirror(member) => {
+                self.grant_node(member, Principal::Mirror(member.name.clone()))?;
+                Ok(insert(&mut self.mirrors, member))
+            }
+            Change::RemoveReplica { name } => Ok(remove(&mut self.replicas, &mut self.keys, name)),
+            Change::RemoveMirror { name } => Ok(remove(&mut self.mirrors, &mut self.keys, name)),
+            Change::SnapshotEvery(0) => Err("snapshot_every must be at least 1".to_owned()),
+            Change::SnapshotEvery(every) => {
+                Ok(std::mem::replace(&mut self.snapshot_every, *every) != *every)
+            }
+        }
+    }
+
+    pub(crate) fn bank_number(&self, name: &[u8]) -> Option<BankNumber> {
+        let position = self.banks.iter().position(|bank| bank.as_bytes() == name)?;
+        Some(BankNumber(position as u16))
+    }
+
+    pub(crate) fn bank_name(&self, bank: BankNumber) -> &str {
+        &self.banks[usize::from(bank.0)]
+    }
+
+    fn add_bank(&mut self, name: &str, key: &Fingerprint) -> Result<bool, String> {
+        limits::check_name("a bank's name", name).map_err(|invalid| invalid.to_string())?;
+        let is_new = self.bank_number(name.as_bytes()).is_none();
+        if is_new && self.banks.len() >= MAX_BANKS {
+            return Err(format!("a ledger has at most {MAX_BANKS} banks"));
+        }
+        let granted = self.grant(key, Principal::Bank(name.to_owned()))?;
+        if is_new {
+            self.banks.push(name.to_owned());
+        }
+        Ok(granted)
+    }
+
+    fn grant_node(&mut self, member: &Member, role: Principal) -> Result<bool, String> {
+        limits::check_name("a node's name", &member.name)
+            .and_then(|()| limits::check_length("a node's URL", &member.url, 1..=MAX_URL_BYTES))
+            .map_err(|invalid| invalid.to_string())?;
+        match self.replica(&member.name).or(self.mirror(&member.name)) {
+            Some(known) if known.key != member.key => Err(format!(
+                "a node named {:?} exists with the key {}; remove it first, or choose another name",
+                member.name, known.key
+            )),
+            _ => self.grant(&member.key, role),
+        }
+    }
+
+    fn grant(&mut self, key: &Fingerprint, role: Principal) -> Result<bool, String> {
+        match self.keys.get(key) {
+            Some(holder) if *holder == role => Ok(false),
+            Some(holder) => Err(format!(
+                "the key {key} belongs to {holder}; {role} needs a key of its own"
+            )),
+            None if self.keys.len() >= MAX_KEYS => Err(format!(
+                "a ledger has at most {MAX_KEYS} keys in force; revoke some first"
+            )),
+            None => Ok(self.keys.insert(*key, role).is_none()),
+        }
+    }
+
+    fn revoke(&mut self, key: &Fingerprint) -> Result<bool, String> {
+        match self.keys.get(key) {
+            Some(Principal::Operator) if self.keys_of(&Principal::Operator).count() == 1 => Err(
+                format!("{key} is the last operator key; add another before revoking it"),
+            ),
+            Some(node @ (Principal::Replica(_) | Principal::Mirror(_))) => Err(format!(
+                "the key {key} belongs to {node}; remove that node instead"
+            )),
+            _ => Ok(self.keys.remove(key).is_some()),
+        }
+    }
+}
+
+fn insert(nodes: &mut BTreeMap<String, Member>, member: &Member) -> bool {
+    nodes.insert(member.name.clone(), member.clone()).as_ref() != Some(member)
+}
+
+fn remove(
+    nodes: &mut BTreeMap<String, Member>,
+    keys: &mut BTreeMap<Fingerprint, Principal>,
+    name: &str,
+) -> bool {
+    nodes
+        .remove(name)
+        .and_then(|member| keys.remove(&member.key))
+        .is_some()
+}

@@ -1,0 +1,101 @@
+//! What executing did to a state, with the values before and after.
+//!
+//! One journal serves three ends: undoing a block that was not committed, reading past
+//! uncommitted blocks, and keeping a [`crate::Shadow`] current without executing twice.
+
+use std::sync::Arc;
+
+use kedge_trust::merkle::Frontier;
+
+use crate::bits::Bits;
+use crate::directory::{BankNumber, Directory};
+use crate::limits::MAX_BANKS;
+use crate::state::State;
+use crate::state::accounts::AccountNumber;
+use crate::state::channels::Channel;
+
+/// The changes that a block, or a run of blocks, made.
+#[derive(Clone, Debug)]
+pub struct Effects {
+    pub(crate) before: Before,
+    /// The tree afterwards.
+    pub(crate) frontier: Frontier,
+    /// The directory afterwards, if any change was recorded.
+    pub(crate) directory: Option<Arc<Directory>>,
+    /// The encoded terms of each account opened, after its length in two bytes.
+    pub(crate) opened: Vec<u8>,
+    pub(crate) balances: Vec<BalanceChange>,
+    pub(crate) channels: Vec<ChannelChange>,
+    /// The banks that sent a payment or received a settled one.
+    pub(crate) parties: Bits<{ MAX_BANKS / 64 }>,
+}
+
+/// The parts of a state that are cheap to remember whole.
+#[derive(Clone, Debug)]
+pub(crate) struct Before {
+    pub frontier: Frontier,
+    pub directory: Arc<Directory>,
+    pub accounts: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BalanceChange {
+    pub account: AccountNumber,
+    pub before: i64,
+    pub after: i64,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct ChannelChange {
+    pub bank: BankNumber,
+    pub before: Option<Arc<Channel>>,
+    pub after: Arc<Channel>,
+}
+
+impl Effects {
+    /// An empty journal for changes to `state`, with room for that many payments.
+    pub(crate) fn begin(state: &State, payments: usize) -> Self {
+        Self {
+            before: Before {
+                frontier: state.frontier.clone(),
+                directory: state.directory.clone(),
+                accounts: state.account_count(),
+            },
+            frontier: state.frontier.clone(),
+            directory: None,
+            opened: Vec::new(),
+            balances: Vec::with_capacity(2 * payments),
+            channels: Vec::new(),
+            parties: Bits::default(),
+        }
+    }
+
+    /// The names of the banks that may read some payment among these changes.
+    pub fn banks(&self) -> impl Iterator<Item = &str> {
+        let directory = self.directory.as_ref().unwrap_or(&self.before.directory);
+        self.parties
+            .iter()
+            .map(|bank| directory.banks()[bank].as_str())
+    }
+
+    /// Whether a bank or the operator changed anything, as against the service's own records.
+    pub(crate) fn has_business(&self) -> bool {
+        !self.channels.is_empty() || !self.opened.is_empty() || self.directory.is_some()
+    }
+
+    /// Takes `state` back to where it was before these changes.
+    pub(crate) fn undo(self, state: &mut State) {
+        for change in self.balances.iter().rev() {
+            state.accounts.set_balance(change.account, change.before);
+        }
+        state.accounts.truncate(self.before.accounts);
+        for change in self.channels.into_iter().rev() {
+            match change.before {
+                Some(channel) => _ = state.channels.set(change.bank, channel),
+                None => state.channels.remove(change.bank, &change.after.name),
+            }
+        }
+        state.directory = self.before.directory;
+        state.frontier = self.before.frontier;
+    }
+}

@@ -1,0 +1,161 @@
+//! The leader's side: from requests to leaves.
+
+use kedge_trust::leaf::Kind;
+
+use super::rules::{Books, Plan, Sent, Standing};
+use crate::account::{AccountOutcome, NewAccount};
+use crate::batch::Batch;
+use crate::block::{Block, LeafWriter};
+use crate::directory::{BankNumber, Change};
+use crate::effects::Effects;
+use crate::record::{AccountRecord, PaymentRecord};
+use crate::request::{Reply, Request};
+use crate::state::channels::Channel;
+use crate::wire;
+
+/// Executes `requests` in order, and returns their unsigned block and a reply to each.
+pub(super) fn execute(
+    books: &mut Books,
+    requests: &[Request],
+    effects: &mut Effects,
+) -> (Block, Vec<Reply>) {
+    let first = kedge_trust::Seqno(books.state.seqno().0 + 1);
+    let leaves = LeafWriter::new(first, requests.iter().map(Request::weight).sum());
+    let mut draft = Draft {
+        books,
+        effects,
+        leaves,
+    };
+    let mut replies = Vec::with_capacity(requests.len());
+    let is_payments = |request: &Request| matches!(request, Request::Payments(_));
+    for run in requests.chunk_by(|a, b| is_payments(a) && is_payments(b)) {
+        match &run[0] {
+            Request::Payments(_) => draft.pay_all(run, &mut replies),
+            Request::Accounts(accounts) => {
+                let outcomes = accounts
+                    .as_slice()
+                    .iter()
+                    .map(|account| draft.open(account));
+                replies.push(Reply::Accounts(outcomes.collect()));
+            }
+            Request::Changes(changes) => replies.push(Reply::Changes(draft.change(changes))),
+            Request::Evidence(evidence) => {
+                replies.push(draft.record(Kind::Evidence, &evidence.encode()))
+            }
+            Request::Genesis { ledger, key } => {
+                replies.push(draft.record(Kind::Genesis, &wire::pack(&(ledger, key))))
+            }
+            Request::Endorsement(link) => {
+                replies.push(draft.record(Kind::Endorsement, link.bytes()))
+            }
+        }
+    }
+    (draft.leaves.finish(), replies)
+}
+
+/// A block in the making.
+struct Draft<'a> {
+    books: &'a mut Books,
+    effects: &'a mut Effects,
+    leaves: LeafWriter,
+}
+
+impl Draft<'_> {
+    /// Executes a run of batches. No account opens within it, so all are planned at once.
+    fn pay_all(&mut self, run: &[Request], replies: &mut Vec<Reply>) {
+        let mut batches = Vec::with_capacity(run.len());
+        let mut payments = Vec::with_capacity(run.iter().map(Request::items).sum());
+        for request in run {
+            let Request::Payments(batch) = request else {
+                unreachable!("a run holds only payments")
+            };
+            let bank = self.books.state.directory.bank_number(batch.origin().bank);
+            let start = payments.len();
+            if let Some(bank) = bank {
+                payments.extend(batch.orders().map(|order| Sent { bank, order }));
+            }
+            batches.push((batch, bank, start..payments.len()));
+        }
+        let plans = self.books.plan_all(&payments);
+        replies.extend(batches.into_iter().map(|(batch, bank, range)| match bank {
+            Some(bank) => self.pay(batch, bank, &payments[range.clone()], &plans[range]),
+            None => Reply::UnknownBank,
+        }));
+    }
+
+    fn pay(
+        &mut self,
+        batch: &Batch,
+        bank: BankNumber,
+        payments: &[Sent<'_>],
+        plans: &[Plan],
+    ) -> Reply {
+        let origin = batch.origin();
+        match self.books.standing(bank, origin.channel, origin.sequence) {
+            Standing::Next => {}
+            Standing::Repeat(last) if last.digest == *batch.digest() => {
+                return Reply::Payments {
+                    first: last.first,
+                    outcomes: last.outcomes.clone(),
+                };
+            }
+            Standing::Repeat(last) => {
+                return Reply::SequenceConflict {
+                    expected: last.sequence + 1,
+                };
+            }
+            Standing::Conflict { expected } => return Reply::SequenceConflict { expected },
+            Standing::TooManyChannels => return Reply::TooManyChannels,
+        }
+        let first = self.leaves.next();
+        let outcomes: Vec<_> = plans
+            .iter()
+            .map(|&plan| self.books.settle(plan, self.effects))
+            .collect();
+        for (position, (sent, &outcome)) in payments.iter().zip(&outcomes).enumerate() {
+            let record = PaymentRecord {
+                outcome,
+                payee_bank: self.books.payee_bank(plans[position], outcome),
+                origin,
+                order: sent.order,
+                ends_request: (position + 1 == payments.len()).then_some(&batch.digest().0),
+            };
+            self.leaves.push(Kind::Payment, |out| record.put(out));
+        }
+        let channel = Channel {
+            name: origin.channel.into(),
+            sequence: origin.sequence,
+            digest: *batch.digest(),
+            first,
+            outcomes: outcomes.clone(),
+        };
+        self.books.finish_request(bank, channel, self.effects);
+        Reply::Payments { first, outcomes }
+    }
+
+    fn open(&mut self, account: &NewAccount) -> AccountOutcome {
+        let record = AccountRecord {
+            id: &account.id,
+            bank: &account.bank,
+            currency: &account.currency,
+            credit_limit: account.credit_limit,
+        };
+        let outcome = self.books.open(&record, self.effects);
+        if outcome == AccountOutcome::Opened {
+            self.leaves.push(Kind::Account, |out| record.put(out));
+        }
+        outcome
+    }
+
+    fn change(&mut self, changes: &[Change]) -> Result<(), String> {
+        for change in self.books.change(changes, self.effects)? {
+            self.record(Kind::Change, &wire::pack(change));
+        }
+        Ok(())
+    }
+
+    fn record(&mut self, kind: Kind, body: &[u8]) -> Reply {
+        self.leaves.push(kind, |out| out.extend_from_slice(body));
+        Reply::Recorded
+    }
+}

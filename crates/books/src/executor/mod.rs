@@ -1,0 +1,325 @@
+//! The one engine that leaders, followers, mirrors and restores all run.
+//!
+//! Blocks are executed ahead of their commit and kept in a queue with their journals: the newest
+//! can be rolled back, the oldest committed, and a [`View`] sees none of them.
+
+mod execute;
+mod index;
+mod replay;
+mod rules;
+mod view;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use kedge_trust::merkle::{CompactRange, Frontier};
+use kedge_trust::{BlockHeader, Epoch, Hash, LedgerId, Seqno, ServiceKey, Term};
+use rayon::prelude::*;
+
+pub use self::replay::Divergence;
+pub use self::view::View;
+
+use self::rules::Books;
+use crate::block::{Block, LEAVES_PER_TASK};
+use crate::effects::Effects;
+use crate::request::{Reply, Request};
+use crate::state::{Delta, State, StateError};
+
+/// An identity's private key, with the place that it signs for.
+#[derive(Clone)]
+pub struct Signer {
+    pub key: Arc<ServiceKey>,
+    pub ledger: LedgerId,
+    pub epoch: Epoch,
+}
+
+/// A block with all that executing it produced.
+#[derive(Clone, Debug)]
+pub struct Committed {
+    pub block: Block,
+    pub leaf_hashes: Vec<Hash>,
+    pub effects: Effects,
+}
+
+impl Committed {
+    /// The names of the banks that may read some payment in the block.
+    pub fn banks(&self) -> impl Iterator<Item = &str> {
+        self.effects.banks()
+    }
+
+    /// The tree after the block.
+    pub fn frontier(&self) -> &Frontier {
+        &self.effects.frontier
+    }
+}
+
+/// A state that executes blocks.
+#[derive(Clone)]
+pub struct Executor {
+    books: Books,
+    /// Oldest first.
+    uncommitted: VecDeque<Committed>,
+    /// The last cut among committed blocks.
+    cut: Seqno,
+    /// Corruption that the next journal is to carry.
+    #[cfg(feature = "faults")]
+    corrupted: Vec<crate::state::accounts::AccountNumber>,
+}
+
+impl Executor {
+    /// Starts from the state at a cut, and indexes its accounts in parallel.
+    pub fn new(state: State) -> Self {
+        Self {
+            cut: state.seqno(),
+            books: Books::new(state),
+            uncommitted: VecDeque::new(),
+            #[cfg(feature = "faults")]
+            corrupted: Vec::new(),
+        }
+    }
+
+    /// The last seqno executed, committed or not.
+    pub fn tip(&self) -> Seqno {
+        self.books.state.seqno()
+    }
+
+    /// How many blocks are executed and not yet committed.
+    pub fn uncommitted(&self) -> usize {
+        self.uncommitted.len()
+    }
+
+    pub fn committed(&self) -> View<'_> {
+        View {
+            books: &self.books,
+            uncommitted: &self.uncommitted,
+        }
+    }
+
+    /// The state at the tip, uncommitted blocks included. Callers are answered from
+    /// [`Executor::committed`] instead.
+    pub fn state(&self) -> &State {
+        &self.books.state
+    }
+
+    pub fn into_state(self) -> State {
+        self.books.state
+    }
+
+    /// The state digest at the tip.
+    pub fn digest(&mut self) -> Hash {
+        self.books.state.digest()
+    }
+
+    /// Executes `requests` in order as one signed, uncommitted block, with a reply to each.
+    pub fn execute(
+        &mut self,
+        requests: &[Request],
+        signer: &Signer,
+        term: Term,
+    ) -> (Block, Vec<Reply>) {
+        let commit = self.committed().seqno();
+        let mut effects = self.journal(requests.iter().map(Request::items).sum());
+        let (mut block, replies) = execute::execute(&mut self.books, requests, &mut effects);
+        let leaf_hashes = block.leaf_hashes();
+        grow(&mut effects.frontier, &leaf_hashes);
+        let header = BlockHeader {
+            ledger: signer.ledger,
+            epoch: signer.epoch,
+            term,
+            size: block.last(),
+            root: effects.frontier.root(),
+            commit,
+        };
+        block.signature = header.sign(&signer.key);
+        block.closes = self.closes(term, &effects).cloned();
+        self.push(Committed {
+            block: block.clone(),
+            leaf_hashes,
+            effects,
+        });
+        (block, replies)
+    }
+
+    /// Executes another node's block, as uncommitted. Checks every outcome, the root in its header
+    /// and where it closes a segment, but not who signed it. An error changes nothing.
+    pub fn replay(&mut self, block: &Block) -> Result<(), Divergence> {
+        let diverges = |detail: &str| Divergence::at(block.first, detail);
+        let header = BlockHeader::peek(&block.signature)
+            .map_err(|_| diverges("the block's header is unreadable"))?;
+        let leaf_hashes = block.leaf_hashes();
+        let mut effects = self.journal(leaf_hashes.len());
+        grow(&mut effects.frontier, &leaf_hashes);
+        let checked = replay::replay(&mut self.books, std::slice::from_ref(block), &mut effects)
+            .and_then(|()| {
+                if header.size != block.last() || header.root != effects.frontier.root() {
+                    return Err(diverges("the block's header signs another tree"));
+                }
+                if block.closes.as_ref() != self.closes(header.term, &effects) {
+                    return Err(diverges("the block is wrong about where its segment ends"));
+                }
+                Ok(())
+            });
+        match checked {
+            Ok(()) => self.push(Committed {
+                block: block.clone(),
+                leaf_hashes,
+                effects,
+            }),
+            Err(_) => self.books.undo(effects),
+        }
+        checked
+    }
+
+    /// Executes a whole sealed segment, as committed, and stands at the cut that ends it. The
+    /// caller has hashed the leaves and found that they lead to `end`. An error changes nothing.
+    ///
+    /// # Panics
+    /// If any block is uncommitted.
+    pub fn replay_hashed(
+        &mut self,
+        blocks: &[Block],
+        end: Frontier,
+    ) -> Result<Effects, Divergence> {
+        self.assert_all_committed();
+        let last = blocks.last().map_or(self.tip(), Block::last);
+        if last.0 != end.size() {
+            return Err(Divergence::at(
+                last,
+                format!("the segment should end at seqno {}", end.size()),
+            ));
+        }
+        let mut effects = self.journal(
+            blocks
+                .iter()
+                .map(|block| block.leaves.len().min(block.count as usize))
+                .sum(),
+        );
+        if let Err(divergence) = replay::replay(&mut self.books, blocks, &mut effects) {
+            self.books.undo(effects);
+            return Err(divergence);
+        }
+        effects.frontier.clone_from(&end);
+        self.books.state.frontier = end;
+        self.cut = last;
+        Ok(effects)
+    }
+
+    /// [`State::apply_all`], keeping the index: for a restore that executes some segments and
+    /// skips others.
+    ///
+    /// # Panics
+    /// If any block is uncommitted.
+    pub fn apply_all(&mut self, deltas: &[Delta], end: Frontier) -> Result<(), StateError> {
+        self.assert_all_committed();
+        let indexed = self.books.state.account_count();
+        self.books.state.apply_all(deltas, end)?;
+        self.books.index.extend(&self.books.state.accounts, indexed);
+        self.cut = self.tip();
+        Ok(())
+    }
+
+    /// Undoes the newest uncommitted block.
+    ///
+    /// # Panics
+    /// If there is none.
+    pub fn rollback(&mut self) {
+        let newest = self.uncommitted.pop_back().expect("a block to roll back");
+        self.books.undo(newest.effects);
+    }
+
+    /// Commits the oldest uncommitted block.
+    ///
+    /// # Panics
+    /// If there is none.
+    pub fn commit(&mut self) -> Committed {
+        let oldest = self.uncommitted.pop_front().expect("a block to commit");
+        if oldest.block.closes.is_some() {
+            self.cut = oldest.block.last();
+        }
+        oldest
+    }
+
+    /// Makes the tip a cut, as an epoch's end does: the next block starts a segment.
+    ///
+    /// # Panics
+    /// If any block is uncommitted.
+    pub fn begin_epoch(&mut self) {
+        self.assert_all_committed();
+        self.cut = self.tip();
+    }
+
+    /// Adds `by` to a balance behind the ledger's back, as a flipped bit would. The false value
+    /// reaches the shadow with the next block. Says whether the account exists.
+    #[cfg(feature = "faults")]
+    pub fn corrupt_balance(&mut self, id: &str, by: i64) -> bool {
+        let Some((account, _)) = self.books.find(id.as_bytes()) else {
+            return false;
+        };
+        let accounts = &mut self.books.state.accounts;
+        accounts.set_balance(account, accounts.balance(account).wrapping_add(by));
+        self.corrupted.push(account);
+        true
+    }
+
+    fn journal(&mut self, payments: usize) -> Effects {
+        #[cfg_attr(not(feature = "faults"), expect(unused_mut))]
+        let mut effects = Effects::begin(&self.books.state, payments);
+        #[cfg(feature = "faults")]
+        for account in self.corrupted.drain(..) {
+            let balance = self.books.state.accounts.balance(account);
+            effects.balances.push(crate::effects::BalanceChange {
+                account,
+                before: balance,
+                after: balance,
+            });
+        }
+        effects
+    }
+
+    fn push(&mut self, executed: Committed) {
+        self.books
+            .state
+            .frontier
+            .clone_from(&executed.effects.frontier);
+        self.uncommitted.push_back(executed);
+    }
+
+    /// The tree with which the segment ends, if the next block, with these effects, closes it.
+    ///
+    /// An opening block (term 0) never does, so that a dangling branch is one open file. Nor does
+    /// a block of evidence alone, which would call for more evidence without end.
+    fn closes<'a>(&self, term: Term, effects: &'a Effects) -> Option<&'a Frontier> {
+        let closing = self
+            .uncommitted
+            .iter()
+            .rfind(|executed| executed.block.closes.is_some());
+        let cut = closing.map_or(self.cut, |executed| executed.block.last());
+        let is_full =
+            effects.frontier.size() - cut.0 >= self.books.state.directory.snapshot_every();
+        (is_full && term > Term(0) && effects.has_business()).then_some(&effects.frontier)
+    }
+
+    fn assert_all_committed(&self) {
+        assert!(
+            self.uncommitted.is_empty(),
+            "uncommitted blocks are in the way"
+        );
+    }
+}
+
+/// Adds leaves to a tree; in parallel, if there are enough.
+fn grow(frontier: &mut Frontier, leaf_hashes: &[Hash]) {
+    if leaf_hashes.len() < 4 * LEAVES_PER_TASK {
+        return leaf_hashes.iter().for_each(|&hash| frontier.push(hash));
+    }
+    let size = frontier.size();
+    let tasks = leaf_hashes.par_chunks(LEAVES_PER_TASK).enumerate();
+    let ranges: Vec<_> = tasks
+        .map(|(task, hashes)| {
+            CompactRange::of_leaves(size + (task * LEAVES_PER_TASK) as u64, hashes)
+        })
+        .collect();
+    for range in &ranges {
+        frontier.append(range).expect("the ranges are consecutive");
+    }
+}

@@ -1,0 +1,282 @@
+//! Everyone else's side: executing leaves again, and checking that each says what happened.
+//!
+//! A block is first *prepared*: parsed, and its payments planned. That only reads the books, so
+//! all of a segment's blocks are prepared at once. The steps are then taken in order.
+
+use kedge_trust::leaf::Kind;
+use kedge_trust::{Hash, Seqno};
+use rayon::prelude::*;
+
+use super::rules::{Books, Plan, Sent, Standing};
+use crate::account::AccountOutcome;
+use crate::batch::Origin;
+use crate::block::Block;
+use crate::directory::{BankNumber, Change};
+use crate::effects::Effects;
+use crate::payment::{Outcome, Reason};
+use crate::record::{self, AccountRecord, PaymentRecord};
+use crate::state::channels::Channel;
+use crate::transaction::Transaction;
+use crate::wire::{self, Malformed};
+
+/// A block that does not follow from the state that it was given to.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the ledger and the state disagree at seqno {seqno}: {detail}")]
+pub struct Divergence {
+    pub seqno: Seqno,
+    pub detail: String,
+}
+
+impl Divergence {
+    #[cold]
+    pub(super) fn at(seqno: Seqno, detail: impl ToString) -> Self {
+        Self {
+            seqno,
+            detail: detail.to_string(),
+        }
+    }
+}
+
+/// Executes consecutive blocks, leaving the frontier to the caller. After an error, `effects`
+/// hold what must be undone.
+pub(super) fn replay(
+    books: &mut Books,
+    blocks: &[Block],
+    effects: &mut Effects,
+) -> Result<(), Divergence> {
+    let mut next = books.state.seqno().0 + 1;
+    for block in blocks {
+        if block.first.0 != next {
+            return Err(Divergence::at(
+                Seqno(next),
+                format!("the next block starts at seqno {}", block.first),
+            ));
+        }
+        next = next.saturating_add(block.count.into());
+    }
+    let prepared: Vec<_> = match blocks {
+        [block] => vec![Prepared::new(books, block)],
+        _ => blocks
+            .par_iter()
+            .map(|block| Prepared::new(books, block))
+            .collect(),
+    };
+    prepared
+        .into_iter()
+        .try_for_each(|block| block?.take_steps(books, effects))
+}
+
+/// One or more leaves that take effect together.
+enum Step<'a> {
+    Request {
+        origin: Origin<'a>,
+        digest: Hash,
+        count: usize,
+    },
+    Account(AccountRecord<'a>),
+    Changes(Vec<Change>),
+    /// One of the service's own records, which change nothing but the tree.
+    Record,
+}
+
+/// What a payment's leaf says became of it.
+#[derive(Clone, Copy)]
+struct Claim<'a> {
+    outcome: Outcome,
+    payee_bank: &'a [u8],
+}
+
+struct Prepared<'a> {
+    first: Seqno,
+    steps: Vec<Step<'a>>,
+    /// These three have an item for each payment.
+    payments: Vec<Sent<'a>>,
+    claims: Vec<Claim<'a>>,
+    plans: Vec<Plan>,
+    /// The request whose last payment has not been seen yet, with its bank and its first payment.
+    request: Option<(Origin<'a>, BankNumber, usize)>,
+}
+
+/// Stands for a bank that is added after planning. It owns no account that was open by then.
+const LATER_BANK: BankNumber = BankNumber(u16::MAX);
+
+impl<'a> Prepared<'a> {
+    fn new(books: &Books, block: &'a Block) -> Result<Self, Divergence> {
+        block
+            .check_framing()
+            .map_err(|malformed| Divergence::at(block.first, malformed))?;
+        let mut prepared = Self {
+            first: block.first,
+            steps: Vec::new(),
+            payments: Vec::with_capacity(block.count as usize),
+            claims: Vec::with_capacity(block.count as usize),
+            plans: Vec::new(),
+            request: None,
+        };
+        for (seqno, leaf) in (block.first.0..).zip(block.leaves()) {
+            prepared
+                .read(books, leaf)
+                .map_err(|malformed| Divergence::at(Seqno(seqno), malformed))?;
+        }
+        if prepared.request.is_some() {
+            return Err(Divergence::at(
+                block.last(),
+                "the block ends within a request",
+            ));
+        }
+        prepared.plans = books.plan_all(&prepared.payments);
+        Ok(prepared)
+    }
+
+    #[inline]
+    fn read(&mut self, books: &Books, leaf: &'a [u8]) -> Result<(), Malformed> {
+        match record::open(leaf)? {
+            (Kind::Payment, body) => return self.read_payment(books, PaymentRecord::read(body)?),
+            _ if self.request.is_some() => return Err(Malformed("a request is interrupted")),
+            (Kind::Account, body) => self.steps.push(Step::Account(AccountRecord::read(body)?)),
+            (Kind::Change, body) => {
+                let change = wire::unpack(body, "a change is unreadable")?;
+                match self.steps.last_mut() {
+                    Some(Step::Changes(changes)) => changes.push(change),
+                    _ => self.steps.push(Step::Changes(vec![change])),
+                }
+            }
+            (Kind::Evidence | Kind::Endorsement | Kind::Genesis, _) => {
+                Transaction::decode(leaf)?;
+                self.steps.push(Step::Record);
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn read_payment(&mut self, books: &Books, record: PaymentRecord<'a>) -> Result<(), Malformed> {
+        let (origin, bank, start) = *self.request.get_or_insert_with(|| {
+            let bank = books.state.directory.bank_number(record.origin.bank);
+            (
+                record.origin,
+                bank.unwrap_or(LATER_BANK),
+                self.payments.len(),
+            )
+        });
+        if record.origin != origin || self.payments.len() - start >= crate::limits::MAX_ITEMS {
+            return Err(Malformed("a request does not end where it should"));
+        }
+        self.payments.push(Sent {
+            bank,
+            order: record.order,
+        });
+        self.claims.push(Claim {
+            outcome: record.outcome,
+            payee_bank: record.payee_bank,
+        });
+        if let Some(digest) = record.request_digest() {
+            self.steps.push(Step::Request {
+                origin,
+                digest,
+                count: self.payments.len() - start,
+            });
+            self.request = None;
+        }
+        Ok(())
+    }
+
+    fn take_steps(&self, books: &mut Books, effects: &mut Effects) -> Result<(), Divergence> {
+        let (mut seqno, mut payment) = (self.first, 0);
+        for step in &self.steps {
+            seqno.0 += match step {
+                &Step::Request {
+                    origin,
+                    digest,
+                    count,
+                } => {
+                    let bank =
+                        admit(books, &origin).map_err(|detail| Divergence::at(seqno, detail))?;
+                    let outcomes =
+                        self.settle(books, bank, seqno, payment..payment + count, effects)?;
+                    let channel = Channel {
+                        name: origin.channel.into(),
+                        sequence: origin.sequence,
+                        digest,
+                        first: seqno,
+                        outcomes,
+                    };
+                    books.finish_request(bank, channel, effects);
+                    payment += count;
+                    count as u64
+                }
+                Step::Account(account) => match books.open(account, effects) {
+                    AccountOutcome::Opened => 1,
+                    other => {
+                        return Err(Divergence::at(
+                            seqno,
+                            format!("the account cannot be opened: {other:?}"),
+                        ));
+                    }
+                },
+                Step::Changes(changes) => match books.change(changes, effects) {
+                    Ok(made) if made.len() == changes.len() => made.len() as u64,
+                    Ok(_) => {
+                        return Err(Divergence::at(
+                            seqno,
+                            "a recorded change makes no difference",
+                        ));
+                    }
+                    Err(refusal) => return Err(Divergence::at(seqno, refusal)),
+                },
+                Step::Record => 1,
+            };
+        }
+        Ok(())
+    }
+
+    /// Settles one request's payments, of which the first has the seqno `first`.
+    fn settle(
+        &self,
+        books: &mut Books,
+        bank: BankNumber,
+        first: Seqno,
+        payments: std::ops::Range<usize>,
+        effects: &mut Effects,
+    ) -> Result<Vec<Outcome>, Divergence> {
+        let mut outcomes = Vec::with_capacity(payments.len());
+        for (seqno, payment) in (first.0..).zip(payments) {
+            let plan = match self.plans[payment] {
+                Err(Reason::UnknownAccount) if !effects.opened.is_empty() => books.plan(&Sent {
+                    bank,
+                    ..self.payments[payment]
+                }),
+                plan => plan,
+            };
+            let (claim, outcome) = (self.claims[payment], books.settle(plan, effects));
+            if outcome != claim.outcome {
+                let detail = format!(
+                    "the payment is recorded as {}, and here it is {outcome}",
+                    claim.outcome
+                );
+                return Err(Divergence::at(Seqno(seqno), detail));
+            }
+            if claim.payee_bank != books.payee_bank(plan, outcome) {
+                return Err(Divergence::at(
+                    Seqno(seqno),
+                    "the payment names the wrong bank as its payee",
+                ));
+            }
+            outcomes.push(outcome);
+        }
+        Ok(outcomes)
+    }
+}
+
+/// The bank of a request that is next on its channel.
+fn admit(books: &Books, origin: &Origin<'_>) -> Result<BankNumber, &'static str> {
+    let bank = books
+        .state
+        .directory
+        .bank_number(origin.bank)
+        .ok_or("the request's bank is unknown")?;
+    match books.standing(bank, origin.channel, origin.sequence) {
+        Standing::Next => Ok(bank),
+        _ => Err("the request is not the next on its channel"),
+    }
+}

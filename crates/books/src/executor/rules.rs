@@ -1,0 +1,279 @@
+//! The rules of the books: the only code that moves money or opens an account.
+//!
+//! A payment is judged in two steps. *Planning* checks all that depends on the accounts' terms,
+//! which never change, so it can run ahead and in parallel. *Settling* checks and moves the
+//! balances, one payment after another.
+
+use std::sync::Arc;
+
+use rayon::prelude::*;
+
+use super::index::Index;
+use crate::account::AccountOutcome;
+use crate::batch::Order;
+use crate::block::LEAVES_PER_TASK;
+use crate::directory::{BankNumber, Change};
+use crate::effects::{BalanceChange, ChannelChange, Effects};
+use crate::limits::MAX_CHANNELS;
+use crate::payment::{Outcome, Reason};
+use crate::record::AccountRecord;
+use crate::state::State;
+use crate::state::accounts::{AccountNumber, Terms};
+use crate::state::channels::Channel;
+use crate::wire::Put;
+
+/// Payments whose accounts are looked up together, so that their cache misses overlap.
+const LOOKUPS_TOGETHER: usize = 32;
+
+/// A payment that passed every check but those on balances.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Transfer {
+    from: AccountNumber,
+    to: AccountNumber,
+    payee_bank: BankNumber,
+    amount: i64,
+    /// The lowest balance that the payer may be left with.
+    floor: i64,
+}
+
+/// What a payment comes to if the balances allow it.
+///
+/// Only [`Reason::UnknownAccount`] can go stale, when an account is opened after planning.
+pub(super) type Plan = Result<Transfer, Reason>;
+
+/// A payment with the bank that sent it.
+#[derive(Clone, Copy)]
+pub(super) struct Sent<'a> {
+    pub bank: BankNumber,
+    pub order: Order<'a>,
+}
+
+/// Where a request stands on its channel.
+pub(super) enum Standing<'a> {
+    Next,
+    /// It bears the number of the last request, which is given.
+    Repeat(&'a Channel),
+    Conflict {
+        expected: u64,
+    },
+    TooManyChannels,
+}
+
+/// A state with its index. Every change goes into a journal.
+#[derive(Clone)]
+pub(super) struct Books {
+    pub state: State,
+    pub index: Index,
+}
+
+impl Books {
+    pub fn new(state: State) -> Self {
+        Self {
+            index: Index::new(&state.accounts),
+            state,
+        }
+    }
+
+    pub fn find(&self, id: &[u8]) -> Option<(AccountNumber, Terms<'_>)> {
+        self.index.find(&self.state.accounts, id)
+    }
+
+    pub fn plan(&self, sent: &Sent<'_>) -> Plan {
+        judge(sent, self.find(sent.order.from), self.find(sent.order.to))
+    }
+
+    /// [`Books::plan`] for many payments; in parallel, if there are enough.
+    pub fn plan_all(&self, payments: &[Sent<'_>]) -> Vec<Plan> {
+        let mut plans = vec![Err(Reason::UnknownAccount); payments.len()];
+        let plan_group =
+            |(payments, plans): (&[Sent<'_>], &mut [Plan])| self.plan_group(payments, plans);
+        if payments.len() < 4 * LEAVES_PER_TASK {
+            payments
+                .chunks(LOOKUPS_TOGETHER)
+                .zip(plans.chunks_mut(LOOKUPS_TOGETHER))
+                .for_each(plan_group);
+        } else {
+            let groups = payments
+                .par_chunks(LOOKUPS_TOGETHER)
+                .zip(plans.par_chunks_mut(LOOKUPS_TOGETHER));
+            groups
+                .with_min_len(LEAVES_PER_TASK / LOOKUPS_TOGETHER)
+                .for_each(plan_group);
+        }
+        plans
+    }
+
+    /// A lookup is a chain of cache misses. Taking each link for the whole group before the next
+    /// lets the processor wait for many at once.
+    fn plan_group(&self, payments: &[Sent<'_>], plans: &mut [Plan]) {
+        let ids = || {
+            payments
+                .iter()
+                .flat_map(|sent| [sent.order.from, sent.order.to])
+        };
+        let keys: Vec<_> = ids().map(|id| self.index.key(id)).collect();
+        let guesses: Vec<_> = keys.into_iter().map(|key| self.index.guess(key)).collect();
+        let with_terms = |account| (account, self.state.accounts.terms(account));
+        let guesses: Vec<_> = guesses
+            .into_iter()
+            .map(|guess| guess.map(with_terms))
+            .collect();
+        let mut found = ids().zip(guesses).map(|(id, guess)| match guess {
+            Some((_, terms)) if terms.id != id => self.find(id),
+            certain => certain,
+        });
+        for (sent, plan) in payments.iter().zip(plans) {
+            *plan = judge(sent, found.next().flatten(), found.next().flatten());
+        }
+    }
+
+    #[inline]
+    pub fn settle(&mut self, plan: Plan, effects: &mut Effects) -> Outcome {
+        match plan.and_then(|transfer| self.transfer(transfer, effects)) {
+            Ok(()) => Outcome::Settled,
+            Err(reason) => Outcome::Rejected(reason),
+        }
+    }
+
+    #[inline]
+    fn transfer(&mut self, transfer: Transfer, effects: &mut Effects) -> Result<(), Reason> {
+        let Transfer {
+            from,
+            to,
+            payee_bank,
+            amount,
+            floor,
+        } = transfer;
+        let accounts = &mut self.state.accounts;
+        let (payer, payee) = (accounts.balance(from), accounts.balance(to));
+        let debited = payer
+            .checked_sub(amount)
+            .filter(|&left| left >= floor)
+            .ok_or(Reason::InsufficientFunds)?;
+        let credited = payee.checked_add(amount).ok_or(Reason::Overflow)?;
+        accounts.set_balance(from, debited);
+        accounts.set_balance(to, credited);
+        effects.parties.insert(payee_bank.0.into());
+        effects.balances.extend([
+            BalanceChange {
+                account: from,
+                before: payer,
+                after: debited,
+            },
+            BalanceChange {
+                account: to,
+                before: payee,
+                after: credited,
+            },
+        ]);
+        Ok(())
+    }
+
+    /// The name that a payment's leaf gives as the payee's bank: none, unless money moved.
+    #[inline]
+    pub fn payee_bank(&self, plan: Plan, outcome: Outcome) -> &[u8] {
+        match (plan, outcome) {
+            (Ok(transfer), Outcome::Settled) => self
+                .state
+                .directory
+                .bank_name(transfer.payee_bank)
+                .as_bytes(),
+            _ => &[],
+        }
+    }
+
+    pub fn standing(&self, bank: BankNumber, channel: &[u8], sequence: u64) -> Standing<'_> {
+        let last = self.state.channels.get(bank, channel);
+        let expected = last.map_or(1, |last| last.sequence + 1);
+        match last {
+            Some(last) if sequence == last.sequence => Standing::Repeat(last),
+            _ if sequence != expected => Standing::Conflict { expected },
+            None if self.state.channels.count(bank) >= MAX_CHANNELS => Standing::TooManyChannels,
+            _ => Standing::Next,
+        }
+    }
+
+    /// Remembers a request whose payments have all been settled or rejected.
+    pub fn finish_request(&mut self, bank: BankNumber, channel: Channel, effects: &mut Effects) {
+        let after = Arc::new(channel);
+        let before = self.state.channels.set(bank, after.clone());
+        effects.parties.insert(bank.0.into());
+        effects.channels.push(ChannelChange {
+            bank,
+            before,
+            after,
+        });
+    }
+
+    pub fn open(&mut self, account: &AccountRecord<'_>, effects: &mut Effects) -> AccountOutcome {
+        let Some(bank) = self.state.directory.bank_number(account.bank.as_bytes()) else {
+            return AccountOutcome::UnknownBank;
+        };
+        let terms = Terms {
+            id: account.id.as_bytes(),
+            currency: account.currency.as_bytes(),
+            bank,
+            credit_limit: account.credit_limit,
+        };
+        match self.find(terms.id) {
+            Some((_, known)) if known == terms => return AccountOutcome::Exists,
+            Some(_) => return AccountOutcome::IdTaken,
+            None => {}
+        }
+        let mut encoded = Vec::with_capacity(96);
+        terms.put(&mut encoded);
+        self.index
+            .insert(terms.id, self.state.accounts.open(&encoded));
+        effects.opened.put_medium(&encoded);
+        AccountOutcome::Opened
+    }
+
+    /// Makes all of the changes or none, and returns those that made a difference.
+    pub fn change<'a>(
+        &mut self,
+        changes: &'a [Change],
+        effects: &mut Effects,
+    ) -> Result<Vec<&'a Change>, String> {
+        let mut directory = (*self.state.directory).clone();
+        let mut made = Vec::new();
+        for change in changes {
+            if directory.apply(change)? {
+                made.push(change);
+            }
+        }
+        if !made.is_empty() {
+            self.state.directory = Arc::new(directory);
+            effects.directory = Some(self.state.directory.clone());
+        }
+        Ok(made)
+    }
+
+    pub fn undo(&mut self, effects: Effects) {
+        self.index
+            .truncate(&self.state.accounts, effects.before.accounts);
+        effects.undo(&mut self.state);
+    }
+}
+
+type Found<'a> = Option<(AccountNumber, Terms<'a>)>;
+
+#[inline]
+fn judge(sent: &Sent<'_>, payer: Found<'_>, payee: Found<'_>) -> Plan {
+    let ((from, payer), (to, payee)) = payer.zip(payee).ok_or(Reason::UnknownAccount)?;
+    if payer.bank != sent.bank {
+        return Err(Reason::NotOwner);
+    }
+    if from == to {
+        return Err(Reason::SameAccount);
+    }
+    if payer.currency != sent.order.currency || payee.currency != sent.order.currency {
+        return Err(Reason::CurrencyMismatch);
+    }
+    Ok(Transfer {
+        from,
+        to,
+        payee_bank: payee.bank,
+        amount: sent.order.amount,
+        floor: -payer.credit_limit.cast_signed(),
+    })
+}

@@ -1,0 +1,130 @@
+//! Reads of the committed state.
+//!
+//! The executor's state includes its uncommitted blocks. The committed value of a key is the one
+//! that the oldest of them found there, or the present one if none of them touched it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use kedge_trust::Seqno;
+use kedge_trust::merkle::Frontier;
+
+use super::Committed;
+use super::rules::Books;
+use crate::account::Account;
+use crate::directory::{BankNumber, Directory};
+use crate::effects::{Before, ChannelChange};
+
+/// The state as of the last committed block.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub(super) books: &'a Books,
+    pub(super) uncommitted: &'a VecDeque<Committed>,
+}
+
+impl<'a> View<'a> {
+    pub fn seqno(&self) -> Seqno {
+        self.frontier().seqno()
+    }
+
+    pub fn frontier(&self) -> &'a Frontier {
+        self.before()
+            .map_or(&self.books.state.frontier, |before| &before.frontier)
+    }
+
+    pub fn directory(&self) -> Arc<Directory> {
+        self.borrow_directory().clone()
+    }
+
+    pub fn account_count(&self) -> usize {
+        self.before()
+            .map_or(self.books.state.account_count(), |before| before.accounts)
+    }
+
+    pub fn account(&self, id: &str) -> Option<Account> {
+        let (account, terms) = self
+            .books
+            .find(id.as_bytes())
+            .filter(|(account, _)| account.get() < self.account_count())?;
+        let mut changes = self
+            .uncommitted
+            .iter()
+            .flat_map(|block| &block.effects.balances);
+        let oldest = changes.find(|change| change.account == account);
+        Some(Account {
+            id: id.to_owned(),
+            bank: self.borrow_directory().bank_name(terms.bank).to_owned(),
+            currency: String::from_utf8_lossy(terms.currency).into_owned(),
+            credit_limit: terms.credit_limit,
+            balance: oldest.map_or(self.books.state.accounts.balance(account), |change| {
+                change.before
+            }),
+        })
+    }
+
+    /// The last sequence number applied on a channel; 0 for none.
+    pub fn channel(&self, bank: &str, name: &str) -> u64 {
+        let Some(bank) = self.borrow_directory().bank_number(bank.as_bytes()) else {
+            return 0;
+        };
+        let last = match self
+            .channel_changes(bank)
+            .find(|change| *change.after.name == *name.as_bytes())
+        {
+            Some(oldest) => oldest.before.as_deref(),
+            None => self.books.state.channels.get(bank, name.as_bytes()),
+        };
+        last.map_or(0, |channel| channel.sequence)
+    }
+
+    /// A bank's channels in order of name, each with the last sequence number applied.
+    pub fn channels(&self, bank: &str) -> Vec<(String, u64)> {
+        let Some(bank) = self.borrow_directory().bank_number(bank.as_bytes()) else {
+            return Vec::new();
+        };
+        let present = self
+            .books
+            .state
+            .channels
+            .buckets
+            .get(&bank)
+            .into_iter()
+            .flat_map(|bucket| bucket.iter());
+        let mut sequences: BTreeMap<_, _> = present
+            .map(|channel| (&channel.name, channel.sequence))
+            .collect();
+        for change in self.channel_changes(bank).rev() {
+            match &change.before {
+                Some(channel) => sequences.insert(&channel.name, channel.sequence),
+                None => sequences.remove(&change.after.name),
+            };
+        }
+        sequences
+            .into_iter()
+            .map(|(name, sequence)| (String::from_utf8_lossy(name).into_owned(), sequence))
+            .collect()
+    }
+
+    fn before(&self) -> Option<&'a Before> {
+        self.uncommitted
+            .front()
+            .map(|oldest| &oldest.effects.before)
+    }
+
+    fn borrow_directory(&self) -> &'a Arc<Directory> {
+        self.before()
+            .map_or(&self.books.state.directory, |before| &before.directory)
+    }
+
+    /// A bank's uncommitted requests, oldest first.
+    fn channel_changes(
+        &self,
+        bank: BankNumber,
+    ) -> impl DoubleEndedIterator<Item = &'a ChannelChange> {
+        let changes = self
+            .uncommitted
+            .iter()
+            .flat_map(|block| &block.effects.channels);
+        changes.filter(move |change| change.bank == bank)
+    }
+}

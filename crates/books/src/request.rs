@@ -1,0 +1,97 @@
+//! What can be asked of the ledger, and what it answers.
+
+use kedge_trust::{Evidence, LedgerId, Link, PublicKey, Seqno};
+use serde::{Deserialize, Serialize};
+
+use crate::account::{AccountOutcome, NewAccount};
+use crate::batch::Batch;
+use crate::directory::Change;
+use crate::limits::{self, Invalid};
+use crate::payment::Outcome;
+
+/// A unit of work that lands in one block, whole or not at all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Payments(Batch),
+    Accounts(NewAccounts),
+    Changes(Vec<Change>),
+    Evidence(Evidence),
+    Genesis { ledger: LedgerId, key: PublicKey },
+    Endorsement(Link),
+}
+
+impl Request {
+    /// A request to open accounts, if they are all within the limits.
+    pub fn accounts(accounts: Vec<NewAccount>) -> Result<Self, Invalid> {
+        accounts.try_into().map(Self::Accounts)
+    }
+
+    /// The most seqnos that it can take.
+    pub fn items(&self) -> usize {
+        match self {
+            Self::Payments(batch) => batch.count(),
+            Self::Accounts(accounts) => accounts.0.len(),
+            Self::Changes(changes) => changes.len(),
+            Self::Evidence(_) | Self::Genesis { .. } | Self::Endorsement(_) => 1,
+        }
+    }
+
+    /// About how many bytes it adds to a block, for bounding queues and blocks.
+    pub fn weight(&self) -> usize {
+        const RECORD: usize = 128;
+        match self {
+            Self::Payments(batch) => batch.weight(),
+            _ => self.items() * RECORD,
+        }
+    }
+}
+
+/// Accounts to open, all within the limits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<NewAccount>")]
+pub struct NewAccounts(Vec<NewAccount>);
+
+impl NewAccounts {
+    pub fn as_slice(&self) -> &[NewAccount] {
+        &self.0
+    }
+}
+
+impl TryFrom<Vec<NewAccount>> for NewAccounts {
+    type Error = Invalid;
+
+    fn try_from(accounts: Vec<NewAccount>) -> Result<Self, Invalid> {
+        limits::check_items(accounts.len())?;
+        for (index, account) in accounts.iter().enumerate() {
+            account
+                .check()
+                .map_err(|invalid| invalid.within("accounts", index))?;
+        }
+        Ok(Self(accounts))
+    }
+}
+
+/// The answer to a [`Request`].
+///
+/// It may rest on blocks that are not committed yet, even if the request itself added nothing:
+/// a repeated batch is answered from the first one. So no reply may be sent before the block
+/// that came with it is committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The payments hold consecutive seqnos from `first`.
+    Payments {
+        first: Seqno,
+        outcomes: Vec<Outcome>,
+    },
+    /// The sequence number is neither the next one nor a faithful repeat of the last.
+    SequenceConflict {
+        expected: u64,
+    },
+    TooManyChannels,
+    /// The batch names a bank that the directory does not have.
+    UnknownBank,
+    Accounts(Vec<AccountOutcome>),
+    /// On an error, none of the changes was made.
+    Changes(Result<(), String>),
+    Recorded,
+}

@@ -1,0 +1,96 @@
+//! A second copy of the committed state, kept off the write path.
+//!
+//! Hashing the state and gathering a delta take milliseconds that payments must not wait for. The
+//! shadow has its own balances and follows the executor's journal, so at a cut it can stand still
+//! while the executor goes on.
+
+use kedge_trust::{Evidence, Seqno};
+
+use crate::effects::Effects;
+use crate::executor::Committed;
+use crate::state::delta::Changed;
+use crate::state::{Delta, State};
+use crate::wire::Reader;
+
+/// The committed state, with a note of what has changed since the last cut.
+#[derive(Clone)]
+pub struct Shadow {
+    state: State,
+    changed: Changed,
+}
+
+impl Shadow {
+    /// Starts from the state at a cut.
+    pub fn new(state: State) -> Self {
+        Self {
+            changed: Changed::since(&state),
+            state,
+        }
+    }
+
+    /// Follows the next committed block.
+    pub fn apply(&mut self, committed: &Committed) {
+        self.apply_effects(&committed.effects);
+    }
+
+    /// Follows the next block or run of blocks, as from [`crate::Executor::replay_hashed`].
+    ///
+    /// # Panics
+    /// If `effects` do not start where the shadow stands.
+    pub fn apply_effects(&mut self, effects: &Effects) {
+        let Self { state, changed } = self;
+        assert_eq!(
+            effects.before.frontier.size(),
+            state.frontier.size(),
+            "the shadow follows every block, in order"
+        );
+        if let Some(directory) = &effects.directory {
+            state.directory = directory.clone();
+            changed.note_directory();
+        }
+        let mut opened = Reader::new(&effects.opened);
+        while let Ok(terms) = opened.medium() {
+            state.accounts.open(terms);
+        }
+        for change in &effects.balances {
+            state.accounts.set_balance(change.account, change.after);
+            changed.note_balance(change.account);
+        }
+        for change in &effects.channels {
+            state.channels.set(change.bank, change.after.clone());
+            changed.note_channel(change.bank, &change.after.name);
+        }
+        state.frontier.clone_from(&effects.frontier);
+    }
+
+    /// Ends a segment here: its delta, and the evidence that the ledger should record for it.
+    pub fn cut(&mut self) -> (Delta, Evidence) {
+        let delta = self.changed.delta(&self.state);
+        self.changed = Changed::since(&self.state);
+        let evidence = Evidence {
+            after: delta.after(),
+            seqno: delta.seqno(),
+            state: self.state.digest(),
+            delta: delta.hash(),
+        };
+        (delta, evidence)
+    }
+
+    /// The seqno of the last cut.
+    pub fn last_cut(&self) -> Seqno {
+        self.changed.after()
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// [`State::outline`]; right after a cut, nothing is hashed again.
+    pub fn outline(&mut self) -> crate::Outline {
+        self.state.outline()
+    }
+
+    pub fn into_state(self) -> State {
+        self.state
+    }
+}

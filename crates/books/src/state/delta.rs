@@ -1,0 +1,300 @@
+//! The final value of everything that one segment changed.
+//!
+//! A delta is a function of the ledger alone, so every replica computes the same bytes. It is
+//! divided by chunk of accounts: many deltas are applied by giving each thread a chunk and running
+//! all of them over it while it is in cache.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kedge_trust::{Hash, Seqno};
+use rayon::prelude::*;
+
+use super::State;
+use super::accounts::{AccountNumber, Accounts, CHUNK, Chunk};
+use super::channels::{Channel, Channels};
+use crate::bits::Bits;
+use crate::directory::BankNumber;
+use crate::wire::{self, Malformed, Put, Reader};
+
+/// The domain tag and format version with which a delta starts.
+const TAG: &[u8] = b"kedge delta 1\n";
+
+/// What takes the state at one cut to the state at the next. Cloning is cheap.
+#[derive(Clone)]
+pub struct Delta {
+    bytes: Bytes,
+    hash: Hash,
+    after: Seqno,
+    seqno: Seqno,
+    directory: Range<usize>,
+    channels: Range<usize>,
+    /// In order of chunk.
+    sections: Arc<[Section]>,
+}
+
+/// Where a delta keeps its changes to one chunk.
+struct Section {
+    chunk: usize,
+    opened: Range<usize>,
+    balances: Range<usize>,
+}
+
+impl Delta {
+    /// Hashes `bytes` and finds their parts, without copying. The parts are read when applied.
+    pub fn decode(bytes: Bytes) -> Result<Self, Malformed> {
+        let body = bytes
+            .strip_prefix(TAG)
+            .ok_or(Malformed("not a delta of a known version"))?;
+        let mut reader = Reader::new(body);
+        let part = |reader: &mut Reader<'_>| {
+            let len = reader.long()?.len();
+            let end = bytes.len() - reader.rest().len();
+            Ok::<_, Malformed>(end - len..end)
+        };
+        let (after, seqno) = (Seqno(reader.u64()?), Seqno(reader.u64()?));
+        let (directory, channels) = (part(&mut reader)?, part(&mut reader)?);
+        let mut sections = Vec::new();
+        while !reader.is_empty() {
+            sections.push(Section {
+                chunk: reader.u32()? as usize,
+                opened: part(&mut reader)?,
+                balances: part(&mut reader)?,
+            });
+        }
+        if !sections.is_sorted_by(|a, b| a.chunk < b.chunk) {
+            return Err(Malformed("a delta's sections are out of order"));
+        }
+        Ok(Self {
+            hash: wire::blake3(&bytes),
+            bytes,
+            after,
+            seqno,
+            directory,
+            channels,
+            sections: sections.into(),
+        })
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// BLAKE3 of the bytes, as in the segment's evidence.
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    /// The cut that it starts from.
+    pub fn after(&self) -> Seqno {
+        self.after
+    }
+
+    /// The cut that it leads to.
+    pub fn seqno(&self) -> Seqno {
+        self.seqno
+    }
+
+    fn part(&self, range: &Range<usize>) -> &[u8] {
+        &self.bytes[range.clone()]
+    }
+
+    fn apply_to_chunk(&self, index: usize, chunk: &mut Chunk) -> Result<(), Malformed> {
+        let Ok(position) = self
+            .sections
+            .binary_search_by_key(&index, |section| section.chunk)
+        else {
+            return Ok(());
+        };
+        let section = &self.sections[position];
+        chunk.open(self.part(&section.opened))?;
+        let mut reader = Reader::new(self.part(&section.balances));
+        let mut next = 0usize;
+        while !reader.is_empty() {
+            let slot = next.saturating_add(reader.varint()? as usize);
+            if slot >= chunk.balances.len() {
+                return Err(Malformed("a delta changes an account that is not open"));
+            }
+            chunk.balances.set(slot, unzigzag(reader.varint()?));
+            next = slot + 1;
+        }
+        Ok(())
+    }
+
+    fn apply_to_channels(&self, channels: &mut Channels) -> Result<(), Malformed> {
+        let mut reader = Reader::new(self.part(&self.channels));
+        while !reader.is_empty() {
+            channels.set(
+                BankNumber(reader.u16()?),
+                Arc::new(Channel::read(&mut reader)?),
+            );
+        }
+        Ok(())
+    }
+}
+
+impl std::fmt::Debug for Delta {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "Delta({} to {}, {} bytes, {})",
+            self.after,
+            self.seqno,
+            self.bytes.len(),
+            self.hash
+        )
+    }
+}
+
+impl PartialEq for Delta {
+    fn eq(&self, other: &Self) -> bool {
+        self.hash == other.hash
+    }
+}
+
+impl Eq for Delta {}
+
+/// Applies deltas that are known to be consecutive, leaving the frontier to the caller.
+pub(super) fn apply_all(state: &mut State, deltas: &[Delta]) -> Result<(), Malformed> {
+    if let Some(delta) = deltas.iter().rfind(|delta| !delta.directory.is_empty()) {
+        state.directory =
+            wire::unpack(delta.part(&delta.directory), "the directory is unreadable")?;
+    }
+    let (accounts, channels) = rayon::join(
+        || apply_to_accounts(&mut state.accounts, deltas),
+        || {
+            deltas
+                .iter()
+                .try_for_each(|delta| delta.apply_to_channels(&mut state.channels))
+        },
+    );
+    accounts.and(channels)
+}
+
+fn apply_to_accounts(accounts: &mut Accounts, deltas: &[Delta]) -> Result<(), Malformed> {
+    for delta in deltas {
+        let known = delta
+            .sections
+            .partition_point(|section| section.chunk < accounts.chunks.len());
+        for section in &delta.sections[known..] {
+            if section.chunk != accounts.chunks.len() {
+                return Err(Malformed("a delta skips a chunk of accounts"));
+            }
+            accounts.chunks.push(Chunk::default());
+        }
+    }
+    let chunks = accounts.chunks.par_iter_mut().enumerate();
+    chunks.try_for_each(|(index, chunk)| {
+        deltas
+            .iter()
+            .try_for_each(|delta| delta.apply_to_chunk(index, chunk))
+    })?;
+    accounts.check_dense()
+}
+
+/// The keys that have changed since the last cut.
+#[derive(Clone)]
+pub(crate) struct Changed {
+    after: Seqno,
+    accounts_at_cut: usize,
+    /// A bit for each account.
+    balances: Vec<Bits<{ CHUNK / 64 }>>,
+    channels: BTreeSet<(BankNumber, Box<[u8]>)>,
+    directory: bool,
+}
+
+impl Changed {
+    pub fn since(cut: &State) -> Self {
+        Self {
+            after: cut.seqno(),
+            accounts_at_cut: cut.account_count(),
+            balances: Vec::new(),
+            channels: BTreeSet::new(),
+            directory: false,
+        }
+    }
+
+    pub fn after(&self) -> Seqno {
+        self.after
+    }
+
+    #[inline]
+    pub fn note_balance(&mut self, account: AccountNumber) {
+        let (chunk, slot) = account.place();
+        if chunk >= self.balances.len() {
+            self.balances.resize(chunk + 1, Bits::default());
+        }
+        self.balances[chunk].insert(slot);
+    }
+
+    pub fn note_channel(&mut self, bank: BankNumber, name: &[u8]) {
+        self.channels.insert((bank, name.into()));
+    }
+
+    pub fn note_directory(&mut self) {
+        self.directory = true;
+    }
+
+    /// The values that the changed keys have in `state`.
+    pub fn delta(&self, state: &State) -> Delta {
+        let mut channels = Vec::new();
+        for (bank, name) in &self.channels {
+            channels.extend_from_slice(&bank.0.to_le_bytes());
+            state
+                .channels
+                .get(*bank, name)
+                .expect("committed channels stay")
+                .put(&mut channels);
+        }
+        let chunks = state.accounts.chunks.par_iter().enumerate().with_min_len(8);
+        let sections: Vec<_> = chunks
+            .map(|(index, chunk)| self.section(index, chunk))
+            .collect();
+
+        let mut out = TAG.to_vec();
+        out.extend_from_slice(&self.after.0.to_le_bytes());
+        out.extend_from_slice(&state.seqno().0.to_le_bytes());
+        out.put_long(&if self.directory {
+            wire::pack(&state.directory)
+        } else {
+            Vec::new()
+        });
+        out.put_long(&channels);
+        out.reserve_exact(sections.iter().map(Vec::len).sum());
+        sections
+            .iter()
+            .for_each(|section| out.extend_from_slice(section));
+        Delta::decode(out.into()).expect("we encoded it")
+    }
+
+    /// The encoded section for a chunk; nothing, if it has not changed.
+    fn section(&self, index: usize, chunk: &Chunk) -> Vec<u8> {
+        let opened = chunk
+            .terms
+            .since(self.accounts_at_cut.saturating_sub(index * CHUNK));
+        let mut balances = Vec::new();
+        let mut next = 0;
+        for slot in self.balances.get(index).into_iter().flat_map(Bits::iter) {
+            balances.put_varint((slot - next) as u64);
+            balances.put_varint(zigzag(chunk.balances.get(slot)));
+            next = slot + 1;
+        }
+        let mut section = Vec::new();
+        if !opened.is_empty() || !balances.is_empty() {
+            section.extend_from_slice(&(index as u32).to_le_bytes());
+            section.put_long(opened);
+            section.put_long(&balances);
+        }
+        section
+    }
+}
+
+fn zigzag(value: i64) -> u64 {
+    ((value << 1) ^ (value >> 63)).cast_unsigned()
+}
+
+fn unzigzag(value: u64) -> i64 {
+    (value >> 1).cast_signed() ^ -(value & 1).cast_signed()
+}

@@ -1,0 +1,200 @@
+//! What the ledger adds up to at one seqno.
+//!
+//! A state is cut into canonical pieces that depend on its content alone, never on the path by
+//! which it was reached. Each piece's hash is remembered until the piece changes.
+
+pub(crate) mod accounts;
+pub(crate) mod channels;
+pub(crate) mod delta;
+mod load;
+mod outline;
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kedge_trust::merkle::Frontier;
+use kedge_trust::{Hash, Seqno};
+use rayon::prelude::*;
+
+pub use self::delta::Delta;
+pub use self::load::{Piece, Unverified};
+pub use self::outline::{Outline, PieceEntry, PieceId};
+
+use self::accounts::Accounts;
+use self::channels::Channels;
+use crate::directory::{BankNumber, Directory};
+use crate::wire::{self, Malformed};
+
+/// Why pieces or deltas did not make the state that was expected of them.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StateError {
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    #[error("expected something that starts or ends at seqno {expected}, and found seqno {found}")]
+    OutOfPlace { expected: Seqno, found: Seqno },
+    #[error(
+        "the state at seqno {seqno} has the digest {found}, and the ledger's evidence says {expected}"
+    )]
+    WrongDigest {
+        seqno: Seqno,
+        expected: Hash,
+        found: Hash,
+    },
+}
+
+/// Accounts, channels, the directory and the tree's frontier.
+///
+/// A clone shares the accounts' terms, which are most of the bytes, and copies the balances.
+#[derive(Clone)]
+pub struct State {
+    pub(crate) frontier: Frontier,
+    pub(crate) directory: Arc<Directory>,
+    pub(crate) accounts: Accounts,
+    pub(crate) channels: Channels,
+}
+
+impl State {
+    /// The state before genesis.
+    pub fn empty() -> Self {
+        Self {
+            frontier: Frontier::default(),
+            directory: Arc::default(),
+            accounts: Accounts::default(),
+            channels: Channels::default(),
+        }
+    }
+
+    /// The last transaction that it reflects.
+    pub fn seqno(&self) -> Seqno {
+        self.frontier.seqno()
+    }
+
+    pub fn frontier(&self) -> &Frontier {
+        &self.frontier
+    }
+
+    pub fn directory(&self) -> &Arc<Directory> {
+        &self.directory
+    }
+
+    pub fn account_count(&self) -> usize {
+        self.accounts.len()
+    }
+
+    /// Every account's id and balance, in the order of their opening.
+    pub fn balances(&self) -> impl Iterator<Item = (Cow<'_, str>, i64)> {
+        self.accounts.chunks.iter().flat_map(|chunk| {
+            (0..chunk.len()).map(|slot| {
+                (
+                    String::from_utf8_lossy(chunk.terms.get(slot).id),
+                    chunk.balances.get(slot),
+                )
+            })
+        })
+    }
+
+    /// Lists the pieces, hashing in parallel those that changed since the last call.
+    pub fn outline(&mut self) -> Outline {
+        let directory = wire::pack(&self.directory);
+        let mut pieces = vec![PieceEntry::new(
+            PieceId::Directory,
+            directory.len(),
+            wire::blake3(&directory),
+        )];
+        for (bank, bucket) in &mut self.channels.buckets {
+            let (size, hash) = bucket.summary();
+            pieces.push(PieceEntry::new(
+                PieceId::Channels(bank.0.into()),
+                size,
+                hash,
+            ));
+        }
+        let chunks = self
+            .accounts
+            .chunks
+            .par_iter_mut()
+            .enumerate()
+            .with_min_len(2);
+        pieces.par_extend(chunks.flat_map_iter(|(index, chunk)| {
+            [
+                PieceEntry::new(
+                    PieceId::Accounts(index as u32),
+                    chunk.terms.bytes().len(),
+                    chunk.terms.hash(),
+                ),
+                PieceEntry::new(
+                    PieceId::Balances(index as u32),
+                    chunk.balances.bytes().len(),
+                    chunk.balances.hash(),
+                ),
+            ]
+        }));
+        pieces.sort_unstable_by_key(|piece| piece.id);
+        Outline {
+            frontier: self.frontier.clone(),
+            pieces,
+        }
+    }
+
+    /// The state digest: the hash of the outline.
+    pub fn digest(&mut self) -> Hash {
+        self.outline().digest()
+    }
+
+    /// The canonical bytes of a piece, if the state has it.
+    pub fn piece(&self, id: PieceId) -> Option<Bytes> {
+        let chunk = |index: u32| self.accounts.chunks.get(index as usize);
+        Some(match id {
+            PieceId::Directory => wire::pack(&self.directory).into(),
+            PieceId::Channels(bank) => self
+                .channels
+                .buckets
+                .get(&BankNumber(bank.try_into().ok()?))?
+                .encode()
+                .into(),
+            PieceId::Accounts(index) => chunk(index)?.terms.bytes().clone(),
+            PieceId::Balances(index) => Bytes::copy_from_slice(chunk(index)?.balances.bytes()),
+        })
+    }
+
+    /// [`State::apply_all`] for one delta.
+    pub fn apply(&mut self, delta: &Delta, end: Frontier) -> Result<(), StateError> {
+        self.apply_all(std::slice::from_ref(delta), end)
+    }
+
+    /// Moves on over consecutive deltas, each chunk of accounts on its own thread. `end` is the
+    /// tree at the end of the last.
+    ///
+    /// The caller has checked each delta's hash against proven evidence; for deltas that nothing
+    /// vouches for, use [`Unverified`]. [`StateError::OutOfPlace`] changes nothing. After any
+    /// other error the state is spoilt and must be dropped.
+    pub fn apply_all(&mut self, deltas: &[Delta], end: Frontier) -> Result<(), StateError> {
+        let mut reached = self.seqno();
+        for delta in deltas {
+            expect_seqno(reached, delta.after())?;
+            reached = delta.seqno();
+        }
+        expect_seqno(reached, end.seqno())?;
+        delta::apply_all(self, deltas)?;
+        self.frontier = end;
+        Ok(())
+    }
+}
+
+impl std::fmt::Debug for State {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "State(seqno {}, {} accounts)",
+            self.seqno(),
+            self.account_count()
+        )
+    }
+}
+
+fn expect_seqno(expected: Seqno, found: Seqno) -> Result<(), StateError> {
+    (expected == found)
+        .then_some(())
+        .ok_or(StateError::OutOfPlace { expected, found })
+}

@@ -1,0 +1,176 @@
+//! A leaf as people read it: the JSON of `/v1/transactions` and of `kedge verify`.
+//!
+//! These types have only a self-describing form. Between nodes, send the leaf.
+
+use kedge_trust::leaf::{self, Kind};
+use kedge_trust::{
+    Completeness, Epoch, Evidence, Fingerprint, Hash, LedgerId, Link, PublicKey, Seqno,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::account::NewAccount;
+use crate::directory::Change;
+use crate::payment::{Outcome, Payment, Reason};
+use crate::record::{self, AccountRecord, PaymentRecord};
+use crate::wire::{self, Malformed};
+
+/// One decoded leaf of the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transaction {
+    pub seqno: Seqno,
+    #[serde(flatten)]
+    pub detail: Detail,
+}
+
+/// What a [`Transaction`] records, by its `kind`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Detail {
+    Payment(RecordedPayment),
+    Account(NewAccount),
+    Evidence {
+        evidence: Evidence,
+    },
+    Endorsement(RecordedEndorsement),
+    Genesis {
+        ledger: LedgerId,
+        fingerprint: Fingerprint,
+    },
+    Change {
+        change: Change,
+    },
+}
+
+/// A payment with the request that it came in, and its outcome.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordedPayment {
+    pub bank: String,
+    pub channel: String,
+    pub sequence: u64,
+    pub from: String,
+    pub to: String,
+    pub amount: u64,
+    pub currency: String,
+    pub reference: String,
+    /// In JSON, `status` and, for a rejection, `reason`.
+    #[serde(flatten, with = "Status")]
+    pub outcome: Outcome,
+}
+
+impl RecordedPayment {
+    /// The payment as its bank sent it.
+    pub fn payment(&self) -> Payment {
+        Payment {
+            from: self.from.clone(),
+            to: self.to.clone(),
+            amount: self.amount,
+            currency: self.currency.clone(),
+            reference: self.reference.clone(),
+        }
+    }
+
+    fn read(body: &[u8]) -> Result<Self, Malformed> {
+        let record = PaymentRecord::read(body)?;
+        let Payment {
+            from,
+            to,
+            amount,
+            currency,
+            reference,
+        } = record.order.as_text()?.to_payment();
+        Ok(Self {
+            bank: wire::text(record.origin.bank)?.to_owned(),
+            channel: wire::text(record.origin.channel)?.to_owned(),
+            sequence: record.origin.sequence,
+            from,
+            to,
+            amount,
+            currency,
+            reference,
+            outcome: record.outcome,
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(
+    remote = "Outcome",
+    tag = "status",
+    content = "reason",
+    rename_all = "snake_case"
+)]
+enum Status {
+    Settled,
+    Rejected(Reason),
+}
+
+/// A recovery: the identity `fingerprint` took over from `previous`, which wrote `first..=last`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordedEndorsement {
+    pub epoch: Epoch,
+    pub fingerprint: Fingerprint,
+    pub previous: Fingerprint,
+    pub first: Seqno,
+    pub last: Seqno,
+    pub root: Hash,
+    pub completeness: Completeness,
+}
+
+impl RecordedEndorsement {
+    fn read(body: &[u8]) -> Result<Self, Malformed> {
+        let link = Link::from_bytes(body).map_err(|_| Malformed("an endorsement is unreadable"))?;
+        let claims = link.claims();
+        Ok(Self {
+            epoch: claims.epoch,
+            fingerprint: link.signer().fingerprint(),
+            previous: claims.previous.fingerprint(),
+            first: claims.first,
+            last: claims.last,
+            root: claims.root,
+            completeness: claims.completeness,
+        })
+    }
+}
+
+impl Transaction {
+    pub fn decode(leaf: &[u8]) -> Result<Self, Malformed> {
+        let seqno = leaf::seqno(leaf).ok_or(Malformed("a leaf has no seqno"))?;
+        let (kind, body) = record::open(leaf)?;
+        let detail = match kind {
+            Kind::Payment => Detail::Payment(RecordedPayment::read(body)?),
+            Kind::Account => {
+                let record = AccountRecord::read(body)?;
+                Detail::Account(NewAccount {
+                    id: record.id.to_owned(),
+                    bank: record.bank.to_owned(),
+                    currency: record.currency.to_owned(),
+                    credit_limit: record.credit_limit,
+                })
+            }
+            Kind::Evidence => Detail::Evidence {
+                evidence: Evidence::decode(body)
+                    .map_err(|_| Malformed("evidence is unreadable"))?,
+            },
+            Kind::Endorsement => Detail::Endorsement(RecordedEndorsement::read(body)?),
+            Kind::Genesis => {
+                let (ledger, key): (LedgerId, PublicKey) =
+                    wire::unpack(body, "the genesis record is unreadable")?;
+                Detail::Genesis {
+                    ledger,
+                    fingerprint: key.fingerprint(),
+                }
+            }
+            Kind::Change => Detail::Change {
+                change: wire::unpack(body, "a change is unreadable")?,
+            },
+        };
+        Ok(Self { seqno, detail })
+    }
+
+    pub fn payment(&self) -> Option<&RecordedPayment> {
+        match &self.detail {
+            Detail::Payment(payment) => Some(payment),
+            _ => None,
+        }
+    }
+}
