@@ -1,8 +1,9 @@
 """Partitions between processes that share a loopback interface. Only for use in the sandbox.
 
 The firewall cannot tell which process a packet comes from, so during a partition it drops all
-but handshakes, and a thread keeps admitting the connections whose owners may talk. A new
-connection is thus delayed for a moment, and no byte ever crosses a cut. Clients reach everyone.
+that carry data, and a thread keeps admitting the connections whose owners may talk. A new
+connection is thus delayed for a moment, and no byte ever crosses a cut. Handshakes and bare
+acknowledgements (52 bytes) pass, so that a one-way cut stays one-way. Clients reach everyone.
 """
 
 import contextlib
@@ -28,6 +29,7 @@ table inet partition {
   chain input {
     type filter hook input priority 0
     tcp flags & (syn | rst) != 0 accept
+    ip length 52 accept
     tcp sport . tcp dport != @admitted drop
   }
 }
