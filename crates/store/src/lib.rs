@@ -1,1 +1,44 @@
 //! Segments, snapshots and the archive of the Kedge ledger.
+//!
+//! This crate knows where bytes go and in which order they become durable. It checks checksums and
+//! hashes, but believes nothing: what is authentic is for `kedge-trust` to say.
+//!
+//! ```text
+//! Entry ──► Log ──► open segments ──► Tail           (the Raft log)
+//!   └─ once committed ──► Sealer ──► Cut ──► sealed segments ──► Sealed
+//!                            └─────► Staged ──► snapshots ──► snapshot::load
+//! ```
+//!
+//! All calls block. Files are written through [`Disk`], in program order on the calling thread, and
+//! read through [`Shelf`]. The formats are in `docs/formats/`.
+
+mod cut;
+mod disk;
+mod entry;
+mod error;
+mod frame;
+mod log;
+mod note;
+mod sealer;
+mod segment;
+mod shelf;
+pub mod snapshot;
+mod tail;
+
+pub use cut::Cut;
+#[cfg(feature = "faults")]
+pub use disk::MemoryDisk;
+pub use disk::{Disk, DiskFile, LocalDisk, remove_partial_files, write_atomic};
+pub use entry::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
+pub use error::{Error, InFile, Result};
+pub use frame::FrameError;
+pub use log::Log;
+pub use note::{Reach, read_note, write_note};
+pub use sealer::Sealer;
+pub use segment::{
+    EvidenceLeaf, Head, Offsets, OpenPart, Parts, Prefix, Sealed, SegmentBuilder, SegmentFile,
+    SegmentIndex, SegmentName, Stripe, Stripes, Summary, TILE,
+};
+pub use shelf::{LEDGER, PIECES, SET_ASIDE, SNAPSHOTS, Shelf};
+pub use snapshot::{Packing, Retention, Staged};
+pub use tail::{Damage, OpenSegment, Tail};

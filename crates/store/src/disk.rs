@@ -1,0 +1,129 @@
+//! The one way in which Kedge writes files.
+//!
+//! A file's bytes are durable after [`DiskFile::sync`], and its name after [`Disk::sync_folder`].
+//! A rename is atomic. Nothing else is assumed, and in particular no order among unsynced changes.
+
+mod local;
+#[cfg(feature = "faults")]
+mod memory;
+
+use std::{
+    io,
+    sync::atomic::{AtomicU64, Ordering},
+};
+
+pub use local::LocalDisk;
+#[cfg(feature = "faults")]
+pub use memory::MemoryDisk;
+
+use crate::{
+    error::{InFile, Result, if_present},
+    shelf::{self, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS, Shelf},
+};
+
+/// The ending of a file that is still being written.
+const PARTIAL: &str = ".partial";
+
+/// A data directory that can be written.
+pub trait Disk: Shelf {
+    /// Creates an empty file in place of any other of that name, and its folder if need be.
+    fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;
+
+    /// Opens an existing file for appending.
+    fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;
+
+    /// The file's length.
+    fn length(&self, name: &str) -> io::Result<u64>;
+
+    /// Atomically moves a file, replacing any file at `to` and creating its folder if need be.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes a file.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Makes the names in `folder` durable. The top folder is `""`.
+    fn sync_folder(&self, folder: &str) -> io::Result<()>;
+
+    /// Syncs each of a few files, with a result for each. A disk may do them all at once.
+    fn sync_each(&self, files: Vec<Box<dyn DiskFile>>) -> Vec<io::Result<()>> {
+        files.into_iter().map(|mut file| file.sync()).collect()
+    }
+}
+
+/// A file that is open for appending.
+pub trait DiskFile: Send {
+    /// Writes at the end. After an error, any prefix of `bytes` may have been written.
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
+
+    /// Cuts the file to `length`, where later appends continue.
+    fn truncate(&mut self, length: u64) -> io::Result<()>;
+
+    /// Makes the file's bytes and length durable.
+    fn sync(&mut self) -> io::Result<()>;
+}
+
+/// Durably replaces the file `name`. After a crash it holds the old bytes or the new, never a mix.
+pub fn write_atomic(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<()> {
+    place(disk, &[(name.to_owned(), bytes)])?;
+    sync_folder(disk, shelf::split(name).0)
+}
+
+/// [`write_atomic`] for several files, without the sync of their folder.
+pub(crate) fn place(disk: &dyn Disk, files: &[(String, impl AsRef<[u8]>)]) -> Result<()> {
+    let partials: Vec<_> = files.iter().map(|(name, _)| partial_name(name)).collect();
+    let placed = write_and_rename(disk, files, &partials);
+    if placed.is_err() {
+        // Gives a full disk its space back. If this fails too, the next start removes them.
+        partials.iter().for_each(|name| drop(disk.remove(name)));
+    }
+    placed
+}
+
+fn write_and_rename(
+    disk: &dyn Disk,
+    files: &[(String, impl AsRef<[u8]>)],
+    partials: &[String],
+) -> Result<()> {
+    let mut written = Vec::new();
+    for ((name, bytes), partial) in files.iter().zip(partials) {
+        let mut file = disk.create(partial).in_file(name)?;
+        file.append(bytes.as_ref()).in_file(name)?;
+        written.push(file);
+    }
+    let synced = disk.sync_each(written);
+    for (((name, _), partial), synced) in files.iter().zip(partials).zip(synced) {
+        synced.in_file(name)?;
+        disk.rename(partial, name).in_file(name)?;
+    }
+    Ok(())
+}
+
+pub(crate) fn sync_folder(disk: &dyn Disk, folder: &str) -> Result<()> {
+    disk.sync_folder(folder).in_file(folder)
+}
+
+pub(crate) fn exists(disk: &dyn Disk, name: &str) -> Result<bool> {
+    Ok(if_present(disk.length(name).in_file(name))?.is_some())
+}
+
+/// A hidden name beside `name`, since another folder may lie on another file system. No two
+/// writers get the same one.
+fn partial_name(name: &str) -> String {
+    static WRITES: AtomicU64 = AtomicU64::new(0);
+    let (folder, file) = shelf::split(name);
+    let (process, write) = (std::process::id(), WRITES.fetch_add(1, Ordering::Relaxed));
+    shelf::join(folder, &format!(".{file}.{process}-{write}{PARTIAL}"))
+}
+
+/// Removes what crashes left of unfinished [`write_atomic`] calls. Call it when a node starts,
+/// before anything else writes.
+pub fn remove_partial_files(disk: &dyn Disk) -> Result<()> {
+    for folder in ["", LEDGER, SNAPSHOTS, PIECES, SET_ASIDE] {
+        for (name, _) in disk.list(folder).in_file(folder)? {
+            if name.ends_with(PARTIAL) {
+                disk.remove(&name).in_file(&name)?;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,144 @@
+//! A data directory on this machine's file system.
+
+use std::{
+    fs::{self, File},
+    io::{self, Read, Seek, SeekFrom, Write},
+    iter,
+    ops::Range,
+    path::{Path, PathBuf},
+    thread,
+};
+
+use bytes::Bytes;
+
+use super::{Disk, DiskFile};
+use crate::shelf::{self, Shelf};
+
+/// A data directory on this machine. Nothing is created until something is written.
+#[derive(Clone, Debug)]
+pub struct LocalDisk {
+    root: PathBuf,
+}
+
+impl LocalDisk {
+    /// The data directory at `root`, which need not exist yet.
+    pub fn new(root: impl Into<PathBuf>) -> Self {
+        Self { root: root.into() }
+    }
+
+    /// Where the file or folder `name` lies.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.root.join(name)
+    }
+
+    /// The path for a new file, whose folder then exists.
+    fn prepare(&self, name: &str) -> io::Result<PathBuf> {
+        create_folder(&std::path::absolute(self.path(shelf::split(name).0))?)?;
+        Ok(self.path(name))
+    }
+}
+
+/// Creates a folder and its missing parents durably: a synced file in a lost folder is lost too.
+fn create_folder(folder: &Path) -> io::Result<()> {
+    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else {
+        return Ok(());
+    };
+    create_folder(parent)?;
+    fs::create_dir_all(folder)?;
+    File::open(parent)?.sync_all()
+}
+
+impl Shelf for LocalDisk {
+    fn label(&self) -> String {
+        self.root.display().to_string()
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        let entries = match fs::read_dir(self.path(folder)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            other => other?,
+        };
+        let mut files = Vec::new();
+        for entry in entries {
+            let entry = entry?;
+            // Follows symbolic links, which backups use. A file may vanish while it is listed.
+            let metadata = match fs::metadata(entry.path()) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                other => other?,
+            };
+            if let (true, Some(file)) = (metadata.is_file(), entry.file_name().to_str()) {
+                files.push((shelf::join(folder, file), metadata.len()));
+            }
+        }
+        files.sort_unstable();
+        Ok(files)
+    }
+
+    fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let mut file = File::open(self.path(name))?;
+        let end = range.end.min(file.metadata()?.len());
+        let length = end.saturating_sub(range.start);
+        let mut bytes = Vec::new();
+        bytes.try_reserve_exact(usize::try_from(length).map_err(io::Error::other)?)?;
+        file.seek(SeekFrom::Start(range.start.min(end)))?;
+        file.take(length).read_to_end(&mut bytes)?;
+        Ok(bytes.into())
+    }
+}
+
+impl Disk for LocalDisk {
+    fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        Ok(Box::new(File::create(self.prepare(name)?)?))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        Ok(Box::new(
+            File::options().append(true).open(self.path(name))?,
+        ))
+    }
+
+    fn length(&self, name: &str) -> io::Result<u64> {
+        Ok(fs::metadata(self.path(name))?.len())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path(from), self.prepare(to)?)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path(name))
+    }
+
+    fn sync_folder(&self, folder: &str) -> io::Result<()> {
+        File::open(self.path(folder))?.sync_all()
+    }
+
+    /// Syncs that wait together share one commit of the file system's journal.
+    fn sync_each(&self, mut files: Vec<Box<dyn DiskFile>>) -> Vec<io::Result<()>> {
+        let Some((first, rest)) = files.split_first_mut() else {
+            return Vec::new();
+        };
+        thread::scope(|scope| {
+            let others: Vec<_> = (rest.iter_mut())
+                .map(|file| thread::Builder::new().spawn_scoped(scope, || file.sync()))
+                .collect();
+            let others = (others.into_iter()).map(|other| other?.join().expect("a sync returns"));
+            iter::once(first.sync()).chain(others).collect()
+        })
+    }
+}
+
+impl DiskFile for File {
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.write_all(bytes)
+    }
+
+    fn truncate(&mut self, length: u64) -> io::Result<()> {
+        self.set_len(length)?;
+        self.seek(SeekFrom::End(0)).map(drop)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

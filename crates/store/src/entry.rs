@@ -1,0 +1,199 @@
+//! The entries of the Raft log, in the one encoding that disks and the network share.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+
+use bytes::{Buf, BufMut, Bytes};
+use kedge_books::{Block, Member};
+use kedge_trust::{Fingerprint, Term};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::frame::{self, FrameError, Kind};
+
+const BLANK: u8 = 0;
+const MEMBERS: u8 = 1;
+const BLOCK: u8 = 2;
+
+/// An entry's place in its epoch's Raft log, from 0.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Index(pub u64);
+
+impl Index {
+    /// The index that comes next in a log whose last entry is `last`.
+    pub fn after(last: Option<EntryId>) -> Self {
+        Self(last.map_or(0, |last| last.index.0.wrapping_add(1)))
+    }
+}
+
+/// Names an entry within an epoch. Of two logs, the one whose last id is greater is the better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct EntryId {
+    pub term: Term,
+    pub index: Index,
+}
+
+/// What Raft calls a replica.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ReplicaId(pub u64);
+
+impl ReplicaId {
+    /// The id of the replica that holds this key.
+    pub fn of(key: &Fingerprint) -> Self {
+        Self(key.0.as_slice().get_u64())
+    }
+}
+
+impl fmt::Display for Index {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Display for EntryId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} of term {}", self.index, self.term)
+    }
+}
+
+impl fmt::Display for ReplicaId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// The replicas of a Raft group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// The voters: one set, or two in the middle of a change.
+    pub voters: Vec<BTreeSet<ReplicaId>>,
+    /// Every voter, and the replicas that are still catching up to become one.
+    pub members: BTreeMap<ReplicaId, Member>,
+}
+
+impl Membership {
+    /// The group in which all of `replicas` vote.
+    pub fn of(replicas: impl IntoIterator<Item = Member>) -> Self {
+        let members: BTreeMap<_, _> = replicas
+            .into_iter()
+            .map(|member| (ReplicaId::of(&member.key), member))
+            .collect();
+        Self {
+            voters: vec![members.keys().copied().collect()],
+            members,
+        }
+    }
+}
+
+/// One entry of the Raft log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub id: EntryId,
+    pub payload: Payload,
+}
+
+/// What an entry says.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Payload {
+    /// A new leader's first entry.
+    Blank,
+    Members(Membership),
+    Block(Block),
+}
+
+impl Entry {
+    pub fn block(&self) -> Option<&Block> {
+        match &self.payload {
+            Payload::Block(block) => Some(block),
+            Payload::Blank | Payload::Members(_) => None,
+        }
+    }
+
+    /// Whether this is the last entry of its segment.
+    pub fn closes(&self) -> bool {
+        self.block().is_some_and(|block| block.closes.is_some())
+    }
+
+    /// Appends the entry as one checksummed frame.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        frame::put(out, Kind::Entry, |out| self.encode_body(out));
+    }
+
+    fn encode_body(&self, out: &mut Vec<u8>) {
+        out.put_u64(self.id.term.0);
+        out.put_u64(self.id.index.0);
+        match &self.payload {
+            Payload::Blank => out.put_u8(BLANK),
+            Payload::Members(membership) => {
+                out.put_u8(MEMBERS);
+                frame::serialize(out, membership);
+            }
+            Payload::Block(block) => {
+                out.put_u8(BLOCK);
+                block.encode(out);
+            }
+        }
+    }
+
+    /// The length of the frame that [`Self::encode`] appends.
+    pub fn encoded_len(&self) -> usize {
+        let mut rest = Vec::new();
+        let Some(block) = self.block() else {
+            self.encode_body(&mut rest);
+            return frame::HEADER + rest.len();
+        };
+        frame::HEADER + size_of::<EntryId>() + size_of_val(&BLOCK) + block.encoded_len()
+    }
+
+    /// Decodes the one frame that fills `bytes`. A block shares those bytes.
+    pub fn decode(bytes: Bytes) -> Result<Self, FrameError> {
+        Self::decode_body(frame::body(bytes, Kind::Entry)?)
+    }
+
+    /// Decodes the frames that fill `bytes`.
+    pub fn decode_all(mut bytes: Bytes) -> Result<Vec<Self>, FrameError> {
+        let mut entries = Vec::new();
+        while !bytes.is_empty() {
+            entries.push(Self::take(&mut bytes)?);
+        }
+        Ok(entries)
+    }
+
+    /// Takes the first frame off `bytes`.
+    pub fn take(bytes: &mut Bytes) -> Result<Self, FrameError> {
+        Self::decode_body(frame::take(bytes, Kind::Entry)?)
+    }
+
+    fn decode_body(mut body: Bytes) -> Result<Self, FrameError> {
+        let id = EntryId {
+            term: Term(body.try_get_u64().map_err(FrameError::malformed)?),
+            index: Index(body.try_get_u64().map_err(FrameError::malformed)?),
+        };
+        let payload = match body.try_get_u8().map_err(FrameError::malformed)? {
+            BLANK if body.is_empty() => Payload::Blank,
+            MEMBERS => Payload::Members(frame::deserialize(&body)?),
+            BLOCK => Payload::Block(Block::decode(body).map_err(FrameError::malformed)?),
+            _ => return Err(FrameError::malformed("it is no known kind of entry")),
+        };
+        Ok(Self { id, payload })
+    }
+}
+
+impl Serialize for Entry {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut frame = Vec::with_capacity(self.encoded_len());
+        self.encode(&mut frame);
+        serializer.serialize_bytes(&frame)
+    }
+}
+
+impl<'de> Deserialize<'de> for Entry {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::decode(Bytes::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}

@@ -1,0 +1,326 @@
+//! Writes one identity's open segments: the Raft log.
+//!
+//! - An entry is durable once [`Log::sync`] has returned.
+//! - A file appears with its whole head or not at all, and only after the file before it is
+//!   durable to its closing block. So only the last file can end in an unfinished write.
+//! - After a failed write nothing more is written: a failed fsync cannot be retried, because the
+//!   kernel may have dropped the pages.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use kedge_trust::{Fingerprint, Seqno};
+
+use crate::{
+    disk::{self, Disk, DiskFile},
+    entry::{Entry, EntryId, Index, Membership, Payload},
+    error::{Error, InFile, Result},
+    segment::{Head, Position, SegmentFile},
+    shelf::{self, LEDGER, SET_ASIDE},
+    tail::{OpenSegment, Tail},
+};
+
+/// Frames are written once this many bytes wait, which keeps the buffer in the processor's cache.
+const WRITE_AT: usize = 512 << 10;
+
+/// The writer of a node's log.
+pub struct Log {
+    disk: Arc<dyn Disk>,
+    /// The files that were closed but may still be truncated, oldest first.
+    closed: VecDeque<Layout>,
+    current: Layout,
+    file: Box<dyn DiskFile>,
+    end: Position,
+    buffer: Vec<u8>,
+    poisoned: bool,
+}
+
+/// Where the entries of one open file lie: enough to cut it after any of them.
+struct Layout {
+    head: Head,
+    name: String,
+    head_length: u64,
+    marks: Vec<Mark>,
+    memberships: Vec<(EntryId, Membership)>,
+}
+
+/// The state of a file just after an entry.
+#[derive(Clone, Copy)]
+struct Mark {
+    id: EntryId,
+    seqno: Seqno,
+    length: u64,
+}
+
+impl Log {
+    /// Durably starts a log at `head`, in place of any open file of that name.
+    pub fn create(disk: Arc<dyn Disk>, head: Head) -> Result<Self> {
+        let (current, file) = start_file(&*disk, head)?;
+        Ok(Self::assemble(disk, VecDeque::new(), current, file))
+    }
+
+    /// Continues the log that `tail` was read from, and makes all of `tail` durable.
+    ///
+    /// Whatever the files hold beyond `tail` is cut off. If that is damage, the files are copied to
+    /// `set-aside/` first, and the caller must already have noted durably that this disk is behind.
+    pub fn open(disk: Arc<dyn Disk>, tail: &Tail) -> Result<Self> {
+        let mut closed: VecDeque<_> = tail.segments.iter().map(Layout::of).collect();
+        let current = closed.pop_back().expect("a tail has a segment");
+        let identity = current.head.key.fingerprint();
+        set_aside(&*disk, &identity, Some(current.head.first()))?;
+        if tail.damage.is_some() {
+            keep_copy(&*disk, &current.name)?;
+        }
+        let file = current.reopen(&*disk)?;
+        disk::sync_folder(&*disk, LEDGER)?;
+        let mut log = Self::assemble(disk, closed, current, file);
+        if let Some(head) = tail.segments.last().and_then(OpenSegment::next_head) {
+            log.roll(head)?;
+        }
+        Ok(log)
+    }
+
+    /// Moves the open files of `identity` to `set-aside/`. A crash leaves a prefix of the log.
+    pub fn discard(disk: &dyn Disk, identity: &Fingerprint) -> Result<()> {
+        set_aside(disk, identity, None)
+    }
+
+    fn assemble(
+        disk: Arc<dyn Disk>,
+        closed: VecDeque<Layout>,
+        current: Layout,
+        file: Box<dyn DiskFile>,
+    ) -> Self {
+        Self {
+            disk,
+            closed,
+            end: current.end(),
+            current,
+            file,
+            buffer: Vec::new(),
+            poisoned: false,
+        }
+    }
+
+    /// The id of the last entry appended.
+    pub fn last_id(&self) -> Option<EntryId> {
+        self.end.last
+    }
+
+    /// The seqno of the last transaction appended.
+    pub fn last_seqno(&self) -> Seqno {
+        self.end.seqno
+    }
+
+    /// Appends entries, starting a new file after each closing block.
+    /// Unless all of them follow on from the log's end, none is written.
+    pub fn append(&mut self, entries: &[Entry]) -> Result<()> {
+        let mut end = self.end.clone();
+        entries.iter().try_for_each(|entry| end.advance(entry))?;
+        self.guarded(|log| {
+            entries.iter().try_for_each(|entry| log.push(entry))?;
+            log.flush()
+        })
+    }
+
+    /// Makes everything appended durable.
+    pub fn sync(&mut self) -> Result<()> {
+        self.guarded(Self::sync_file)
+    }
+
+    /// Durably removes the entries after `last`, or all of the epoch's for `None`.
+    pub fn truncate_after(&mut self, last: Option<Index>) -> Result<()> {
+        if last >= self.end.last.map(|id| id.index) {
+            return Ok(());
+        }
+        self.forget_sealed()?;
+        let oldest = self.closed.front().unwrap_or(&self.current);
+        if oldest.begins_after(last) {
+            let reason = format!("the entries before {} are sealed", oldest.name);
+            return Err(Error::OutOfOrder(reason));
+        }
+        self.guarded(|log| {
+            while log.current.begins_after(last) {
+                log.remove_current()?;
+            }
+            log.current.forget_after(last);
+            log.file = log.current.reopen(&*log.disk)?;
+            log.end = log.current.end();
+            Ok(())
+        })
+    }
+
+    fn guarded(&mut self, write: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        if self.poisoned {
+            return Err(Error::Poisoned);
+        }
+        let result = write(self);
+        self.poisoned = result.is_err();
+        result
+    }
+
+    fn push(&mut self, entry: &Entry) -> Result<()> {
+        entry.encode(&mut self.buffer);
+        self.end.skip(entry);
+        self.current.record(entry);
+        if let Some(head) = self.end.next_head(&self.current.head, entry) {
+            self.flush()?;
+            self.sync_file()?;
+            self.roll(head)?;
+        } else if self.buffer.len() >= WRITE_AT {
+            self.flush()?;
+        }
+        Ok(())
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        if !self.buffer.is_empty() {
+            self.file.append(&self.buffer).in_file(&self.current.name)?;
+            self.buffer.clear();
+        }
+        Ok(())
+    }
+
+    fn sync_file(&mut self) -> Result<()> {
+        self.file.sync().in_file(&self.current.name)
+    }
+
+    fn roll(&mut self, head: Head) -> Result<()> {
+        let (next, file) = start_file(&*self.disk, head)?;
+        self.file = file;
+        let closed = std::mem::replace(&mut self.current, next);
+        self.closed.push_back(closed);
+        self.forget_sealed()
+    }
+
+    /// Drops the layouts of files that have been sealed, which bounds the log's memory.
+    fn forget_sealed(&mut self) -> Result<()> {
+        while let Some(Layout { name, .. }) = self.closed.front() {
+            if disk::exists(&*self.disk, name)? {
+                break;
+            }
+            self.closed.pop_front();
+        }
+        Ok(())
+    }
+
+    /// Durably removes the last file, so that it cannot come back after a file that was cut.
+    fn remove_current(&mut self) -> Result<()> {
+        let previous = self.closed.pop_back().expect("the oldest file is kept");
+        let name = std::mem::replace(&mut self.current, previous).name;
+        self.disk.remove(&name).in_file(&name)?;
+        disk::sync_folder(&*self.disk, LEDGER)
+    }
+}
+
+impl Layout {
+    fn new(head: Head) -> Self {
+        Self {
+            name: head.open_name().to_string(),
+            head_length: head.encode().len() as u64,
+            head,
+            marks: Vec::new(),
+            memberships: Vec::new(),
+        }
+    }
+
+    fn of(segment: &OpenSegment) -> Self {
+        let mut layout = Self::new(segment.head.clone());
+        for entry in &segment.entries {
+            layout.record(entry);
+        }
+        layout
+    }
+
+    fn record(&mut self, entry: &Entry) {
+        let mut seqno = self.seqno();
+        match &entry.payload {
+            Payload::Blank => {}
+            Payload::Members(members) => self.memberships.push((entry.id, members.clone())),
+            Payload::Block(block) => seqno = block.last(),
+        }
+        self.marks.push(Mark {
+            id: entry.id,
+            seqno,
+            length: self.length() + entry.encoded_len() as u64,
+        });
+    }
+
+    fn length(&self) -> u64 {
+        let last = self.marks.last();
+        last.map_or(self.head_length, |mark| mark.length)
+    }
+
+    fn seqno(&self) -> Seqno {
+        let last = self.marks.last();
+        last.map_or(Seqno(self.head.start.size()), |mark| mark.seqno)
+    }
+
+    fn end(&self) -> Position {
+        let membership = self.memberships.last().or(self.head.membership.as_ref());
+        Position {
+            last: self.marks.last().map(|mark| mark.id).or(self.head.previous),
+            seqno: self.seqno(),
+            membership: membership.cloned(),
+        }
+    }
+
+    /// Whether the file would not exist in a log that ended at `last`.
+    fn begins_after(&self, last: Option<Index>) -> bool {
+        self.head.previous.map(|id| id.index) > last
+    }
+
+    fn forget_after(&mut self, last: Option<Index>) {
+        self.marks.retain(|mark| Some(mark.id.index) <= last);
+        self.memberships.retain(|(id, _)| Some(id.index) <= last);
+    }
+
+    /// Opens the file, cut durably to this layout.
+    fn reopen(&self, disk: &dyn Disk) -> Result<Box<dyn DiskFile>> {
+        let name = &self.name;
+        if disk.length(name).in_file(name)? < self.length() {
+            return Err(Error::damaged(name, "it has shrunk since it was read"));
+        }
+        let mut file = disk.open(name).in_file(name)?;
+        file.truncate(self.length()).in_file(name)?;
+        file.sync().in_file(name)?;
+        Ok(file)
+    }
+}
+
+fn start_file(disk: &dyn Disk, head: Head) -> Result<(Layout, Box<dyn DiskFile>)> {
+    let layout = Layout::new(head);
+    disk::write_atomic(disk, &layout.name, &layout.head.encode())?;
+    let file = disk.open(&layout.name).in_file(&layout.name)?;
+    Ok((layout, file))
+}
+
+/// Moves away the open files of `identity` that begin after `keep`, newest first.
+fn set_aside(disk: &dyn Disk, identity: &Fingerprint, keep: Option<Seqno>) -> Result<()> {
+    for file in SegmentFile::list(disk)?.iter().rev() {
+        if file.name.is_open_under(identity) && Some(file.name.first()) > keep {
+            let name = file.name.to_string();
+            let aside = name_aside(disk, &name)?;
+            disk.rename(&name, &aside).in_file(&name)?;
+            disk::sync_folder(disk, SET_ASIDE)?;
+            disk::sync_folder(disk, LEDGER)?;
+        }
+    }
+    Ok(())
+}
+
+fn keep_copy(disk: &dyn Disk, name: &str) -> Result<()> {
+    let bytes = disk.read(name, 0..u64::MAX).in_file(name)?;
+    disk::write_atomic(disk, &name_aside(disk, name)?, &bytes)
+}
+
+/// A name in `set-aside/` that replaces nothing there.
+fn name_aside(disk: &dyn Disk, name: &str) -> Result<String> {
+    let mut copy = 0;
+    loop {
+        copy += 1;
+        let aside = format!("{SET_ASIDE}/{}.{copy}", shelf::split(name).1);
+        if !disk::exists(disk, &aside)? {
+            return Ok(aside);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Small files that a node keeps about itself, each replaced atomically.
+
+use kedge_trust::{Fingerprint, Seqno};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{
+    disk::{Disk, write_atomic},
+    error::{InFile, Result, if_present},
+    frame::{self, Kind},
+    shelf::Shelf,
+};
+
+/// No note is longer, so no more of a damaged one is read.
+const LONGEST_NOTE: u64 = 16 << 20;
+
+/// Durably replaces the note `name`.
+pub fn write_note<T: Serialize>(disk: &dyn Disk, name: &str, note: &T) -> Result<()> {
+    write_atomic(disk, name, &frame::of_value(Kind::Note, note))
+}
+
+/// Reads the note `name`, if there is one. A damaged note is an error, never `None`.
+pub fn read_note<T: DeserializeOwned>(shelf: &dyn Shelf, name: &str) -> Result<Option<T>> {
+    if_present(shelf.read(name, 0..LONGEST_NOTE).in_file(name))?
+        .map(|bytes| frame::value(bytes, Kind::Note).in_file(name))
+        .transpose()
+}
+
+/// How far a data directory's ledger is known to reach. A ledger that ends sooner is damaged,
+/// never just an earlier state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    /// The identity whose log reached that far.
+    pub identity: Fingerprint,
+    pub seqno: Seqno,
+}
+
+impl Reach {
+    /// The note's name in a data directory.
+    pub const FILE: &str = "reach";
+
+    pub fn read(shelf: &dyn Shelf) -> Result<Option<Self>> {
+        read_note(shelf, Self::FILE)
+    }
+
+    /// Records the reach. The log must be synced that far first.
+    pub fn write(&self, disk: &dyn Disk) -> Result<()> {
+        write_note(disk, Self::FILE, self)
+    }
+}

@@ -1,0 +1,253 @@
+//! Follows a segment's committed entries in memory, and derives from them what sealing appends.
+
+use std::{ops::Range, slice};
+
+use bytes::Bytes;
+use kedge_books::{Block, Committed};
+use kedge_trust::{
+    Hash, Seqno,
+    leaf::{self, Kind},
+    merkle::{CompactRange, Frontier, Nodes},
+};
+
+use super::{
+    EvidenceLeaf, Head, Offsets, Position, SegmentIndex, SegmentName, Stripe, Stripes, Summary,
+    TILE, shared_vec::SharedVec,
+};
+use crate::{
+    entry::{Entry, EntryId, Index},
+    frame,
+};
+
+/// The committed part of the ledger that is not sealed yet.
+pub type OpenPart = SegmentBuilder;
+
+/// A segment in the making. A clone is cheap, shares the entries, and never changes.
+#[derive(Clone, Debug)]
+pub struct SegmentBuilder {
+    head: Head,
+    position: Position,
+    /// Where the entries lie in the file.
+    body: Range<u64>,
+    entries: SharedVec<Entry>,
+    stripes: Stripes,
+    leaf_hashes: SharedVec<Hash>,
+    full_tiles: SharedVec<CompactRange>,
+    /// The leaves after `full_tiles`.
+    last_tile: CompactRange,
+    /// The leaves of `full_tiles`.
+    tiled: CompactRange,
+    evidence: Vec<Bytes>,
+    signature: Bytes,
+}
+
+impl SegmentBuilder {
+    pub fn new(head: Head) -> Self {
+        let head_length = head.encode().len() as u64;
+        Self {
+            position: Position::at(&head),
+            body: head_length..head_length,
+            entries: SharedVec::new(),
+            stripes: Stripes::default(),
+            leaf_hashes: SharedVec::new(),
+            full_tiles: SharedVec::new(),
+            last_tile: CompactRange::new(head.start.size()),
+            tiled: CompactRange::new(head.start.size()),
+            evidence: Vec::new(),
+            signature: Bytes::new(),
+            head,
+        }
+    }
+
+    /// Adds the next entry. A block comes with what committing it gave.
+    ///
+    /// # Panics
+    /// If the entry is not the next, or a block comes without its own [`Committed`].
+    pub fn push(&mut self, entry: &Entry, committed: Option<&Committed>) {
+        let first = self.seqno().next();
+        if let Err(error) = self.position.advance(entry) {
+            panic!("committed entries must be fed in order: {error}");
+        }
+        let start = self.body.end;
+        self.body.end += entry.encoded_len() as u64;
+        let stripe = Stripe {
+            bytes: start..self.body.end,
+            seqnos: first..self.seqno().next(),
+            entries: entry.id.index..self.position.next_index(),
+        };
+        let banks = committed.into_iter().flat_map(Committed::banks);
+        self.stripes.push(stripe, banks);
+        self.entries.extend(slice::from_ref(entry));
+        if let Some(block) = entry.block() {
+            self.push_block(block, committed.map_or(&[], |done| &done.leaf_hashes));
+        }
+    }
+
+    fn push_block(&mut self, block: &Block, leaf_hashes: &[Hash]) {
+        self.signature = block.signature.clone();
+        let evidence = block
+            .leaves()
+            .filter(|leaf| leaf::kind(leaf) == Some(Kind::Evidence));
+        self.evidence.extend(evidence.map(Bytes::copy_from_slice));
+        self.leaf_hashes.extend(leaf_hashes);
+        for hash in leaf_hashes {
+            self.last_tile.push(*hash);
+            if self.last_tile.end().is_multiple_of(TILE) {
+                self.tiled = self.range();
+                self.full_tiles.extend(slice::from_ref(&self.last_tile));
+                self.last_tile = CompactRange::new(self.tiled.end());
+            }
+        }
+        let hashed = self.last_tile.end();
+        assert_eq!(hashed, block.last().0, "a block comes with its leaf hashes");
+    }
+
+    pub fn head(&self) -> &Head {
+        &self.head
+    }
+
+    /// The seqno of the last transaction, which is the head's if there is none yet.
+    pub fn seqno(&self) -> Seqno {
+        self.position.seqno
+    }
+
+    /// The id of the last entry, which is the head's if there is none yet.
+    pub fn last_id(&self) -> Option<EntryId> {
+        self.position.last
+    }
+
+    /// Whether the segment holds no transaction.
+    pub fn is_empty(&self) -> bool {
+        self.seqno() == self.head.start.seqno()
+    }
+
+    /// The subtree hashes that cover the segment's transactions.
+    pub fn range(&self) -> CompactRange {
+        let mut range = self.tiled.clone();
+        range.merge(&self.last_tile).expect("tiles are adjacent");
+        range
+    }
+
+    /// The tree after the last transaction.
+    pub fn frontier(&self) -> Frontier {
+        let mut end = self.head.start.clone();
+        end.append(&self.range()).expect("it begins at the head");
+        end
+    }
+
+    pub fn stripes(&self) -> &Stripes {
+        &self.stripes
+    }
+
+    /// The entries from `first` on.
+    pub fn entries_from(&self, first: Index) -> impl Iterator<Item = &Entry> {
+        let skipped = first.0.saturating_sub(Index::after(self.head.previous).0);
+        self.entries.iter_from(skipped as usize)
+    }
+
+    /// The entries of one of [`Self::stripes`].
+    pub fn entries_of(&self, stripe: &Stripe) -> impl Iterator<Item = &Entry> + use<'_> {
+        let Range { start, end } = stripe.entries;
+        self.entries_from(start)
+            .take_while(move |entry| entry.id.index < end)
+    }
+
+    /// The blocks that hold `from` and later transactions.
+    pub fn blocks_from(&self, from: Seqno) -> impl Iterator<Item = &Block> {
+        let stripe = self.stripes.from_seqno(from, None).next();
+        let first = stripe.map_or(self.position.next_index(), |stripe| stripe.entries.start);
+        let blocks = self.entries_from(first).filter_map(Entry::block);
+        blocks.skip_while(move |block| block.last() < from)
+    }
+
+    /// The subtree hashes of each tile, in order.
+    pub fn tiles(&self) -> impl Iterator<Item = &CompactRange> {
+        let last = Some(&self.last_tile).filter(|tile| tile.start() < tile.end());
+        self.full_tiles.iter_from(0).chain(last)
+    }
+
+    /// The start frontier and the tiles: with [`Self::add_tile_leaves`], enough for any proof.
+    pub fn nodes(&self) -> Nodes {
+        let mut nodes = Nodes::new();
+        nodes.add_frontier(&self.head.start);
+        self.tiles().for_each(|tile| nodes.add_range(tile));
+        nodes
+    }
+
+    /// Adds the leaf hashes that this segment holds of the tile around `seqno`.
+    pub fn add_tile_leaves(&self, nodes: &mut Nodes, seqno: Seqno) {
+        let (own_start, tile_start) = (self.head.start.size(), seqno.index() / TILE * TILE);
+        let first = tile_start.max(own_start);
+        let hashes = self.leaf_hashes.iter_from((first - own_start) as usize);
+        for (index, hash) in (first..tile_start.saturating_add(TILE)).zip(hashes) {
+            nodes.insert(0, index, *hash);
+        }
+    }
+
+    /// The head of the next segment, if `entry`, the last one pushed, closes this one.
+    pub(crate) fn next_head(&self, entry: &Entry) -> Option<Head> {
+        self.position.next_head(&self.head, entry)
+    }
+
+    /// The segment's name once sealed.
+    pub fn sealed_name(&self) -> SegmentName {
+        SegmentName::sealed(&self.head, &self.frontier())
+    }
+
+    /// Where the entries lie in the file.
+    pub fn body(&self) -> Range<u64> {
+        self.body.clone()
+    }
+
+    /// The whole sealed segment.
+    pub fn encode(&self, delta: &[u8]) -> Vec<u8> {
+        let footer = self.footer(delta);
+        let mut file = self.head.encode();
+        file.reserve_exact(self.body.end as usize + footer.len() - file.len());
+        for entry in self.entries.iter_from(0) {
+            entry.encode(&mut file);
+        }
+        file.extend_from_slice(&footer);
+        file
+    }
+
+    /// What sealing appends to the entries.
+    pub(crate) fn footer(&self, delta: &[u8]) -> Vec<u8> {
+        let index = SegmentIndex {
+            stripes: self.stripes.clone(),
+            tiles: self.tiles().cloned().collect(),
+        };
+        let mut footer = frame::of_value(frame::Kind::Index, &index);
+        let delta_offset = self.body.end + footer.len() as u64;
+        frame::put(&mut footer, frame::Kind::Delta, |out| out.extend(delta));
+        let offsets = Offsets {
+            entries: self.body.start,
+            index: self.body.end,
+            delta: delta_offset,
+            summary: self.body.end + footer.len() as u64,
+        };
+        self.summary(offsets).encode(&mut footer);
+        footer
+    }
+
+    fn summary(&self, offsets: Offsets) -> Summary {
+        let (range, mut nodes) = (self.range(), self.nodes());
+        let prove = |leaf: &Bytes| {
+            let seqno = leaf::seqno(leaf).expect("a leaf of a known kind has a header");
+            self.add_tile_leaves(&mut nodes, seqno);
+            let proof = nodes.range_proof(&range, seqno.index());
+            EvidenceLeaf {
+                leaf: leaf.clone(),
+                proof: proof.expect("the tiles cover the segment"),
+            }
+        };
+        Summary {
+            evidence: self.evidence.iter().map(prove).collect(),
+            head: self.head.clone(),
+            range,
+            last_id: self.last_id().expect("a sealed segment has an entry"),
+            signature: self.signature.clone(),
+            offsets,
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! What a segment begins with, and the rule by which each entry follows the one before.
+
+use bytes::Bytes;
+use kedge_trust::{Epoch, LedgerId, Link, PublicKey, Seqno, merkle::Frontier};
+use serde::{Deserialize, Serialize};
+
+use super::SegmentName;
+use crate::{
+    entry::{Entry, EntryId, Index, Membership, Payload},
+    error::{Error, InFile, Result},
+    frame::{self, FrameError, Kind},
+    shelf::Shelf,
+};
+
+/// One read of this many bytes covers nearly every head.
+const USUAL_HEAD: u64 = 4096;
+/// The longest head or summary that is read.
+pub(super) const LONGEST_RECORD: u64 = 16 << 20;
+
+/// All that is needed to read a segment without the ones before it. None of it is verified here.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub ledger: LedgerId,
+    pub epoch: Epoch,
+    /// The identity of this epoch.
+    pub key: PublicKey,
+    /// That identity's endorsement of the epoch before; `None` in epoch 0.
+    pub link: Option<Link>,
+    /// The tree before the segment's first transaction.
+    pub start: Frontier,
+    /// The entry before the segment's first; `None` in an epoch's first segment.
+    pub previous: Option<EntryId>,
+    /// The newest membership as of `previous`, with the entry that set it.
+    pub membership: Option<(EntryId, Membership)>,
+}
+
+impl Head {
+    /// Reads the head of an open or sealed segment, and nothing of its body.
+    pub fn read(shelf: &dyn Shelf, name: &str) -> Result<Self> {
+        let mut bytes = shelf.read(name, 0..USUAL_HEAD).in_file(name)?;
+        let length = frame::declared_length(&bytes).in_file(name)? as u64;
+        if length > USUAL_HEAD {
+            let whole = 0..length.min(LONGEST_RECORD);
+            bytes = shelf.read(name, whole).in_file(name)?;
+        }
+        Self::take(&mut bytes).in_file(name)
+    }
+
+    /// The seqno that the segment's first transaction has, or will have.
+    pub fn first(&self) -> Seqno {
+        self.start.seqno().next()
+    }
+
+    /// The segment's name while it is open.
+    pub fn open_name(&self) -> SegmentName {
+        SegmentName::Open {
+            first: self.first(),
+            identity: (&self.key.fingerprint()).into(),
+        }
+    }
+
+    /// The head as the first frame of a segment.
+    pub fn encode(&self) -> Vec<u8> {
+        frame::of_value(Kind::Head, self)
+    }
+
+    pub(crate) fn take(bytes: &mut Bytes) -> Result<Self, FrameError> {
+        frame::deserialize(&frame::take(bytes, Kind::Head)?)
+    }
+}
+
+/// The end of a log, from which the next entry and the next segment's head follow.
+#[derive(Clone, Debug)]
+pub(crate) struct Position {
+    pub last: Option<EntryId>,
+    pub seqno: Seqno,
+    pub membership: Option<(EntryId, Membership)>,
+}
+
+impl Position {
+    pub fn at(head: &Head) -> Self {
+        Self {
+            last: head.previous,
+            seqno: head.start.seqno(),
+            membership: head.membership.clone(),
+        }
+    }
+
+    pub fn next_index(&self) -> Index {
+        Index::after(self.last)
+    }
+
+    /// Moves past `entry`, or stays and says why it cannot come next.
+    pub fn advance(&mut self, entry: &Entry) -> Result<()> {
+        self.check(entry).map_err(Error::OutOfOrder)?;
+        self.skip(entry);
+        Ok(())
+    }
+
+    /// Moves past an entry that is known to come next.
+    pub fn skip(&mut self, entry: &Entry) {
+        self.last = Some(entry.id);
+        match &entry.payload {
+            Payload::Blank => {}
+            Payload::Members(members) => self.membership = Some((entry.id, members.clone())),
+            Payload::Block(block) => self.seqno = block.last(),
+        }
+    }
+
+    fn check(&self, entry: &Entry) -> Result<(), String> {
+        let (id, next) = (entry.id, self.next_index());
+        if id.index != next {
+            return Err(format!("entry {id} stands where entry {next} belongs"));
+        }
+        if let Some(last) = self.last.filter(|last| id < *last) {
+            return Err(format!("entry {id} follows entry {last}"));
+        }
+        let Some(block) = entry.block() else {
+            return Ok(());
+        };
+        if Some(block.first.0) != self.seqno.0.checked_add(1) {
+            let (first, end) = (block.first, self.seqno);
+            return Err(format!(
+                "entry {id} begins at seqno {first}, but the log ends at {end}"
+            ));
+        }
+        match &block.closes {
+            Some(end) if end.size() != block.last().0 => {
+                Err(format!("entry {id} closes its segment at another seqno"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The head of the segment that follows `current`, if `entry`, the last one passed, closes it.
+    pub fn next_head(&self, current: &Head, entry: &Entry) -> Option<Head> {
+        Some(Head {
+            start: entry.block()?.closes.clone()?,
+            previous: self.last,
+            membership: self.membership.clone(),
+            ..current.clone()
+        })
+    }
+}

@@ -1,0 +1,251 @@
+//! Reads the parts of a sealed segment, each with one ranged read.
+//!
+//! Only checksums are checked here. Whether the content is authentic is for the caller to verify.
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+use kedge_trust::{
+    Hash, Seqno,
+    merkle::{CompactRange, Frontier, RangeProof},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Head, SegmentIndex, SegmentName, head::LONGEST_RECORD};
+use crate::{
+    entry::{Entry, EntryId},
+    error::{Error, InFile, Result},
+    frame::{self, FrameError, Kind},
+    shelf::Shelf,
+};
+
+/// The last frame of the file, which holds the length of the summary before it.
+const TRAILER: u64 = (frame::HEADER + size_of::<u64>()) as u64;
+/// One read of this many bytes covers nearly every summary and trailer.
+const USUAL_SUMMARY: u64 = 8192;
+
+/// What a sealed segment says about itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub head: Head,
+    /// The subtree hashes that cover the segment's transactions.
+    pub range: CompactRange,
+    /// The segment's last entry.
+    pub last_id: EntryId,
+    /// The signed header of the segment's last block.
+    pub signature: Bytes,
+    /// The evidence records among the segment's transactions. They speak of earlier segments.
+    pub evidence: Vec<EvidenceLeaf>,
+    pub offsets: Offsets,
+}
+
+/// An evidence record, with its path to the segment's compact range.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EvidenceLeaf {
+    pub leaf: Bytes,
+    pub proof: RangeProof,
+}
+
+/// Where the parts of a sealed segment begin. Each ends where the next begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offsets {
+    pub entries: u64,
+    pub index: u64,
+    pub delta: u64,
+    pub summary: u64,
+}
+
+impl Summary {
+    /// Appends the summary and the trailer.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let start = out.len();
+        frame::put_value(out, Kind::Summary, self);
+        let length = (out.len() - start) as u64;
+        frame::put(out, Kind::Trailer, |out| out.put_u64(length));
+    }
+}
+
+/// A sealed segment whose summary has been read. Its other parts are read from any shelf that
+/// holds the same file.
+#[derive(Clone, Debug)]
+pub struct Sealed {
+    name: String,
+    length: u64,
+    summary: Summary,
+    end: Frontier,
+}
+
+impl Sealed {
+    /// Reads the summary of the file `name`, which is `length` bytes long, and checks it against
+    /// that name.
+    pub fn open(shelf: &dyn Shelf, name: &str, length: u64) -> Result<Self> {
+        Self::from_end(name, length, |count| {
+            read_exact(shelf, name, length.saturating_sub(count)..length)
+        })
+    }
+
+    /// Like [`Self::open`], for a whole file in memory.
+    pub fn parse(name: &str, file: &Bytes) -> Result<Self> {
+        Self::from_end(name, file.len() as u64, |_| Ok(file.clone()))
+    }
+
+    /// `read_end(count)` gives at least the last `count` bytes, or else the whole file.
+    fn from_end(name: &str, length: u64, read_end: impl Fn(u64) -> Result<Bytes>) -> Result<Self> {
+        let mut bytes = read_end(USUAL_SUMMARY)?;
+        let footer = summary_length(&bytes).in_file(name)? + TRAILER;
+        if footer > bytes.len() as u64 {
+            bytes = read_end(footer)?;
+        }
+        let mut bytes = last(&bytes, footer).in_file(name)?;
+        let body = frame::take(&mut bytes, Kind::Summary).in_file(name)?;
+        let summary: Summary = frame::deserialize(&body).in_file(name)?;
+        let offsets = summary.offsets;
+        let starts = [offsets.entries, offsets.index, offsets.delta];
+        if !starts.is_sorted() || offsets.delta > offsets.summary {
+            return Err(Error::damaged(name, "its parts are out of order"));
+        }
+        if length.checked_sub(footer) != Some(offsets.summary) {
+            return Err(Error::damaged(name, "it has gained or lost bytes"));
+        }
+        let end = end_of(&summary).ok_or_else(|| Error::damaged(name, "its range is misplaced"))?;
+        let sealed = Self {
+            name: name.to_owned(),
+            length,
+            summary,
+            end,
+        };
+        sealed.check_name()?;
+        Ok(sealed)
+    }
+
+    fn check_name(&self) -> Result<()> {
+        let due = SegmentName::sealed(&self.summary.head, &self.end);
+        if SegmentName::parse(&self.name) == Some(due) {
+            return Ok(());
+        }
+        Err(Error::damaged(&self.name, format!("it holds {due}")))
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The file's length.
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+
+    pub fn summary(&self) -> &Summary {
+        &self.summary
+    }
+
+    pub fn head(&self) -> &Head {
+        &self.summary.head
+    }
+
+    /// The tree after the segment's last transaction, by the summary's word.
+    pub fn end(&self) -> &Frontier {
+        &self.end
+    }
+
+    pub fn first(&self) -> Seqno {
+        self.head().first()
+    }
+
+    pub fn last(&self) -> Seqno {
+        Seqno(self.end.size())
+    }
+
+    pub fn root(&self) -> Hash {
+        self.end.root()
+    }
+
+    /// Where the entries lie in the file.
+    pub fn body(&self) -> Range<u64> {
+        self.summary.offsets.entries..self.summary.offsets.index
+    }
+
+    /// The encoded delta, to be checked against its evidence.
+    pub fn delta(&self, shelf: &dyn Shelf) -> Result<Bytes> {
+        let Offsets { delta, summary, .. } = self.summary.offsets;
+        let bytes = read_exact(shelf, &self.name, delta..summary)?;
+        frame::body(bytes, Kind::Delta).in_file(&self.name)
+    }
+
+    pub fn index(&self, shelf: &dyn Shelf) -> Result<SegmentIndex> {
+        let Offsets { index, delta, .. } = self.summary.offsets;
+        let bytes = read_exact(shelf, &self.name, index..delta)?;
+        frame::value(bytes, Kind::Index).in_file(&self.name)
+    }
+
+    /// All entries. Their blocks share the one buffer that was read.
+    pub fn entries(&self, shelf: &dyn Shelf) -> Result<Vec<Entry>> {
+        self.entries_at(shelf, self.body())
+    }
+
+    /// The entries in `bytes`, a range of whole stripes from the index.
+    pub fn entries_at(&self, shelf: &dyn Shelf, bytes: Range<u64>) -> Result<Vec<Entry>> {
+        let body = self.body();
+        if ![body.start, bytes.start, bytes.end, body.end].is_sorted() {
+            return Err(Error::damaged(&self.name, "its index points outside it"));
+        }
+        Entry::decode_all(read_exact(shelf, &self.name, bytes)?).in_file(&self.name)
+    }
+
+    /// Splits the whole file into its parts, checking the checksum of every byte before the summary.
+    pub fn split(&self, file: &Bytes) -> Result<Parts> {
+        let name = &self.name;
+        if file.len() as u64 != self.length {
+            return Err(Error::damaged(name, "it has gained or lost bytes"));
+        }
+        let at = self.summary.offsets;
+        let part = |from: u64, to: u64| file.slice(from as usize..to as usize);
+        let head: Head = frame::value(part(0, at.entries), Kind::Head).in_file(name)?;
+        if head != self.summary.head {
+            return Err(Error::damaged(name, "its head differs from its summary"));
+        }
+        Ok(Parts {
+            entries: Entry::decode_all(part(at.entries, at.index)).in_file(name)?,
+            index: frame::value(part(at.index, at.delta), Kind::Index).in_file(name)?,
+            delta: frame::body(part(at.delta, at.summary), Kind::Delta).in_file(name)?,
+        })
+    }
+}
+
+/// What lies between a sealed segment's head and its summary.
+#[derive(Clone, Debug)]
+pub struct Parts {
+    pub entries: Vec<Entry>,
+    pub index: SegmentIndex,
+    pub delta: Bytes,
+}
+
+fn end_of(summary: &Summary) -> Option<Frontier> {
+    let mut end = summary.head.start.clone();
+    end.append(&summary.range).ok()?;
+    (end.size() > summary.head.start.size()).then_some(end)
+}
+
+fn summary_length(end: &Bytes) -> Result<u64, FrameError> {
+    let mut body = frame::body(last(end, TRAILER)?, Kind::Trailer)?;
+    match body.try_get_u64() {
+        Ok(length) if length <= LONGEST_RECORD => Ok(length),
+        _ => Err(FrameError::malformed("the summary is too long")),
+    }
+}
+
+fn last(bytes: &Bytes, count: u64) -> Result<Bytes, FrameError> {
+    let start = (bytes.len() as u64).checked_sub(count);
+    Ok(bytes.slice(start.ok_or(FrameError::CutShort)? as usize..))
+}
+
+fn read_exact(shelf: &dyn Shelf, name: &str, range: Range<u64>) -> Result<Bytes> {
+    if range.is_empty() {
+        return Ok(Bytes::new());
+    }
+    let bytes = shelf.read(name, range.clone()).in_file(name)?;
+    if bytes.len() as u64 == range.end - range.start {
+        return Ok(bytes);
+    }
+    Err(Error::damaged(name, "it is cut short"))
+}

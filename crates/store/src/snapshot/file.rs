@@ -1,0 +1,123 @@
+//! The `.snapshot` file and its name.
+
+use bytes::Bytes;
+use kedge_books::Outline;
+use kedge_trust::{Receipt, Seqno, merkle::Frontier};
+use serde::{Deserialize, Serialize};
+
+use super::PieceFile;
+use crate::{
+    error::{Error, InFile, Result},
+    frame::{self, Kind},
+    shelf::{self, SNAPSHOTS, Shelf},
+};
+
+/// The most deltas that a snapshot may stack on its base.
+pub(super) const MOST_DELTAS: usize = 256;
+/// No snapshot file is longer, so no more of a damaged one is read.
+const LONGEST_FILE: u64 = 1 << 20;
+
+/// The name of the snapshot of the cut at `seqno`.
+pub fn name(seqno: Seqno) -> String {
+    format!("{SNAPSHOTS}/{:020}.snapshot", seqno.0)
+}
+
+/// The name of the sidecar beside the snapshot `name`.
+pub fn sidecar_name(name: &str) -> String {
+    let stem = name.strip_suffix(".snapshot").unwrap_or(name);
+    format!("{stem}.endorsements")
+}
+
+/// A snapshot on a shelf.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    pub name: String,
+    /// What the name claims. Only the receipt inside says which cut it is.
+    pub seqno: Seqno,
+}
+
+/// The snapshots on a shelf, oldest first. One whose name is no number counts as the oldest.
+pub fn list(shelf: &dyn Shelf) -> Result<Vec<Listed>> {
+    let parse = |(name, _): (String, u64)| {
+        let stem = shelf::split(&name).1.strip_suffix(".snapshot")?;
+        let seqno = stem.parse().unwrap_or_default();
+        Some(Listed { name, seqno })
+    };
+    let files = shelf.list(SNAPSHOTS).in_file(SNAPSHOTS)?;
+    let mut snapshots: Vec<_> = files.into_iter().filter_map(parse).collect();
+    snapshots.sort_by_key(|snapshot| snapshot.seqno);
+    Ok(snapshots)
+}
+
+/// How a state is put together from shared files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Packing {
+    /// The base's outline, which names the base's pieces.
+    pub outline: PieceFile,
+    /// The deltas since the base, oldest first.
+    pub deltas: Vec<PieceFile>,
+    /// The tree at the snapshot's cut.
+    pub end: Frontier,
+}
+
+impl Packing {
+    /// Reads the base's outline.
+    pub fn read_outline(&self, shelves: &[&dyn Shelf]) -> Result<Outline> {
+        let bytes = self.outline.read_any(shelves)?;
+        Outline::decode(&bytes).map_err(|error| Error::damaged(&self.outline.name(), error))
+    }
+
+    /// Every file that the snapshot needs, given its base's outline.
+    pub fn files(&self, outline: &Outline) -> impl Iterator<Item = PieceFile> {
+        let own = std::iter::once(self.outline).chain(self.deltas.iter().copied());
+        PieceFile::all_in(outline).chain(own)
+    }
+}
+
+/// What a `.snapshot` file holds. None of it is verified yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SnapshotFile {
+    /// The receipt for the evidence record.
+    pub receipt: Receipt,
+    pub packing: Packing,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    receipt: Vec<u8>,
+    packing: Packing,
+}
+
+impl SnapshotFile {
+    pub fn read(shelf: &dyn Shelf, name: &str) -> Result<Self> {
+        Self::decode(name, shelf.read(name, 0..LONGEST_FILE).in_file(name)?)
+    }
+
+    /// Whether `bytes` begin as a snapshot does, rather than as a receipt or anything else.
+    pub fn is_one(bytes: &[u8]) -> bool {
+        frame::claims_kind(bytes, Kind::Snapshot)
+    }
+
+    /// Decodes the bytes of a file, which errors call `name`.
+    pub fn decode(name: &str, bytes: Bytes) -> Result<Self> {
+        let Stored { receipt, packing } = frame::value(bytes, Kind::Snapshot).in_file(name)?;
+        if packing.deltas.len() > MOST_DELTAS {
+            return Err(Error::damaged(name, "it names too many deltas"));
+        }
+        let receipt = Receipt::from_bytes(&receipt).map_err(|error| Error::damaged(name, error))?;
+        Ok(Self { receipt, packing })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let stored = Stored {
+            receipt: self.receipt.to_bytes(),
+            packing: self.packing.clone(),
+        };
+        frame::of_value(Kind::Snapshot, &stored)
+    }
+
+    /// The name under which this snapshot belongs.
+    pub fn name(&self) -> String {
+        name(self.packing.end.seqno())
+    }
+}

@@ -1,0 +1,68 @@
+//! Reads a snapshot's files from wherever good copies lie.
+
+use kedge_books::{Delta, Outline, Piece, PieceEntry, State, Unverified};
+use kedge_trust::ProvenEvidence;
+use rayon::prelude::*;
+
+use super::{Packing, PieceFile, SnapshotFile, name, piece};
+use crate::{
+    disk::{self, Disk},
+    error::{Error, Result},
+    shelf::{PIECES, Shelf},
+};
+
+/// Builds the state that `packing` describes, and releases it if it is the one in `evidence`.
+/// Each file comes from the first of `shelves` that has a good copy.
+pub fn load(shelves: &[&dyn Shelf], packing: &Packing, evidence: &ProvenEvidence) -> Result<State> {
+    let Outline { frontier, pieces } = packing.read_outline(shelves)?;
+    let (pieces, deltas) = rayon::join(
+        || first_error(pieces.par_iter().map(|entry| read_piece(shelves, entry))),
+        || {
+            first_error(
+                packing
+                    .deltas
+                    .par_iter()
+                    .map(|file| read_delta(shelves, file)),
+            )
+        },
+    );
+    let (pieces, deltas) = (pieces?, deltas?);
+    let damaged = |detail: &dyn std::fmt::Display| Error::damaged(&name(evidence.seqno), detail);
+    let state = Unverified::from_pieces(pieces, frontier)
+        .and_then(|base| match deltas.as_slice() {
+            [] => Ok(base),
+            deltas => base.apply_all(deltas, packing.end.clone()),
+        })
+        .and_then(|state| state.verify(evidence))
+        .map_err(|error| damaged(&error))?;
+    if *state.frontier() != packing.end {
+        return Err(damaged(&"it states another tree than its pieces do"));
+    }
+    Ok(state)
+}
+
+/// Collects in parallel, with the same error every time.
+fn first_error<T: Send>(results: impl ParallelIterator<Item = Result<T>>) -> Result<Vec<T>> {
+    results.collect::<Vec<_>>().into_iter().collect()
+}
+
+fn read_piece(shelves: &[&dyn Shelf], entry: &PieceEntry) -> Result<Piece> {
+    PieceFile::from(entry).decode_any(shelves, |bytes| {
+        Piece::decode(entry.id, bytes).map(|piece| (piece.hash(), piece))
+    })
+}
+
+fn read_delta(shelves: &[&dyn Shelf], file: &PieceFile) -> Result<Delta> {
+    file.decode_any(shelves, |bytes| {
+        Delta::decode(bytes).map(|delta| (delta.hash(), delta))
+    })
+}
+
+/// Durably copies a snapshot to `disk`, with those of its files that have no good copy there.
+pub fn copy(shelves: &[&dyn Shelf], snapshot: &SnapshotFile, disk: &dyn Disk) -> Result<()> {
+    let outline = snapshot.packing.read_outline(shelves)?;
+    let lacking = piece::lacking(disk, &snapshot.packing.files(&outline).collect());
+    piece::write_all(disk, &lacking, |file| file.read_any(shelves))?;
+    disk::sync_folder(disk, PIECES)?;
+    disk::write_atomic(disk, &snapshot.name(), &snapshot.encode())
+}

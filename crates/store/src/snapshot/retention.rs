@@ -1,0 +1,129 @@
+//! Which snapshots a node keeps, and the removal of pieces that none of them needs.
+
+use std::collections::{BTreeSet, HashSet};
+
+use kedge_trust::{Epoch, Seqno};
+
+use super::{Listed, Packing, PieceFile, SnapshotFile, list, sidecar_name};
+use crate::{
+    disk::{self, Disk},
+    error::{Error, InFile, Result, if_present},
+    shelf::{self, PIECES, SNAPSHOTS},
+};
+
+/// This many of the newest snapshots are always kept.
+const RECENT: usize = 8;
+
+/// Which snapshots to keep.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Retention {
+    /// The recent ones, each epoch's first, and about one for each doubling of age.
+    #[default]
+    Thin,
+    /// Every one.
+    KeepAll,
+}
+
+/// Thins the snapshots before `newest`, which has just been published from a verified state, then
+/// removes the pieces that neither the rest nor `in_use` name.
+pub(super) fn thin(
+    disk: &dyn Disk,
+    newest: Seqno,
+    in_use: impl Iterator<Item = PieceFile>,
+) -> Result<()> {
+    let mut selection = Selection::new(newest);
+    let mut kept = Vec::new();
+    let listed = list(disk)?;
+    let older = listed.partition_point(|snapshot| snapshot.seqno <= newest);
+    for (place, snapshot) in listed.iter().enumerate() {
+        let file = unless_damaged(SnapshotFile::read(disk, &snapshot.name))?;
+        let epoch = file.as_ref().map(|file| file.receipt.epoch());
+        let is_recent = place + RECENT >= older;
+        if selection.keeps(snapshot, epoch) || is_recent {
+            kept.extend(file.map(|file| file.packing));
+        } else {
+            remove(disk, &sidecar_name(&snapshot.name))?;
+            remove(disk, &snapshot.name)?;
+        }
+    }
+    disk::sync_folder(disk, SNAPSHOTS)?;
+    let mut needed = files_of(disk, &kept)?;
+    needed.extend(in_use);
+    collect(disk, &needed)
+}
+
+/// Picks the snapshots to keep for good, when shown all of them from the oldest on.
+struct Selection {
+    newest: Seqno,
+    epochs: BTreeSet<Epoch>,
+    last_kept: Option<Seqno>,
+}
+
+impl Selection {
+    fn new(newest: Seqno) -> Self {
+        Self {
+            newest,
+            epochs: BTreeSet::new(),
+            last_kept: None,
+        }
+    }
+
+    /// `epoch` is `None` if the file is damaged.
+    fn keeps(&mut self, snapshot: &Listed, epoch: Option<Epoch>) -> bool {
+        if snapshot.name != super::name(snapshot.seqno) {
+            // An operator put it there.
+            return true;
+        }
+        let Some(epoch) = epoch else {
+            return false;
+        };
+        // The ledger is divided into aligned spans that widen with age, and each span keeps its
+        // oldest. Spans only ever merge, so a snapshot that will be wanted later is never dropped.
+        let age = self.newest.0.saturating_sub(snapshot.seqno.0);
+        let span = |seqno: Seqno| seqno.0 >> age.max(1).ilog2();
+        let opens_span = self.last_kept.map(span) != Some(span(snapshot.seqno));
+        let keeps = self.epochs.insert(epoch) || opens_span;
+        if keeps {
+            self.last_kept = Some(snapshot.seqno);
+        }
+        keeps
+    }
+}
+
+/// The files that these snapshots name.
+fn files_of(disk: &dyn Disk, packings: &[Packing]) -> Result<HashSet<PieceFile>> {
+    let mut files = HashSet::new();
+    for packing in packings {
+        files.extend(&packing.deltas);
+        if files.insert(packing.outline)
+            && let Some(outline) = unless_damaged(packing.read_outline(&[disk]))?
+        {
+            files.extend(PieceFile::all_in(&outline));
+        }
+    }
+    Ok(files)
+}
+
+fn collect(disk: &dyn Disk, needed: &HashSet<PieceFile>) -> Result<()> {
+    let needed: HashSet<_> = needed.iter().map(|file| file.hash).collect();
+    for (name, _) in disk.list(PIECES).in_file(PIECES)? {
+        let hash = shelf::split(&name).1.parse();
+        if hash.is_ok_and(|hash| !needed.contains(&hash)) {
+            remove(disk, &name)?;
+        }
+    }
+    Ok(())
+}
+
+/// A damaged file protects no pieces. Any other failure to read it stops the collection, since
+/// what it names is then unknown.
+fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::Damaged { .. }) => Ok(None),
+        other => if_present(other),
+    }
+}
+
+fn remove(disk: &dyn Disk, name: &str) -> Result<()> {
+    if_present(disk.remove(name).in_file(name)).map(drop)
+}

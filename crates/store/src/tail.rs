@@ -1,0 +1,247 @@
+//! Reads one identity's open segments, changing nothing.
+//!
+//! A crash may leave an unfinished write at the very end of the log, which is dropped. Anything
+//! else that does not read is [`Damage`]: the log once went on, so its valid prefix must never pass
+//! for all of it.
+
+use std::fmt;
+
+use bytes::Bytes;
+use kedge_trust::{Fingerprint, Seqno};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    entry::{Entry, EntryId, Membership},
+    error::{Error, InFile, Result},
+    frame::{self, FrameError},
+    segment::{Head, Position, SegmentFile},
+    shelf::Shelf,
+};
+
+/// The unit in which a disk writes, and so in which an unfinished write leaves zeros.
+const SECTOR: usize = 512;
+/// How often reading starts over because a running node sealed a file in the meantime.
+const ATTEMPTS: usize = 8;
+
+/// The part of one identity's log that is not sealed yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tail {
+    /// In order, and never empty. All but the last end in a closing block.
+    pub segments: Vec<OpenSegment>,
+    /// Set if the log went on after `segments`, but cannot be read there.
+    pub damage: Option<Damage>,
+}
+
+/// One open segment file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenSegment {
+    pub head: Head,
+    pub entries: Vec<Entry>,
+}
+
+/// Where a log stops being readable although more was written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Damage {
+    pub file: String,
+    pub offset: u64,
+    /// The last seqno before the damage.
+    pub after: Seqno,
+    pub detail: String,
+}
+
+impl fmt::Display for Damage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "{} is damaged at byte {}, after seqno {}: {}",
+            self.file, self.offset, self.after, self.detail
+        )
+    }
+}
+
+impl Tail {
+    /// A log of one segment, as yet in memory.
+    pub fn new(head: Head, entries: Vec<Entry>) -> Self {
+        Self {
+            segments: vec![OpenSegment { head, entries }],
+            damage: None,
+        }
+    }
+
+    /// Reads the open segments of `identity`; `None` if there are none.
+    /// If even the first one's head is damaged, that is an error.
+    pub fn read(shelf: &dyn Shelf, identity: &Fingerprint) -> Result<Option<Self>> {
+        for _ in 1..ATTEMPTS {
+            match Self::read_once(shelf, identity) {
+                Err(error) if error.is_not_found() => {}
+                other => return other,
+            }
+        }
+        Self::read_once(shelf, identity)
+    }
+
+    fn read_once(shelf: &dyn Shelf, identity: &Fingerprint) -> Result<Option<Self>> {
+        let mut files = SegmentFile::list(shelf)?;
+        files.retain(|file| file.name.is_open_under(identity));
+        let mut tail = Self {
+            segments: Vec::new(),
+            damage: None,
+        };
+        for (place, file) in files.iter().enumerate() {
+            let name = file.name.to_string();
+            // To its end rather than its listed length: a running node may have appended since.
+            let bytes = shelf.read(&name, 0..u64::MAX).in_file(&name)?;
+            let is_last = place + 1 == files.len();
+            tail.damage = tail.add_file(&name, bytes, is_last)?;
+            if tail.damage.is_some() {
+                break;
+            }
+        }
+        Ok((!tail.segments.is_empty()).then_some(tail))
+    }
+
+    /// Adds as much of the next file as is valid.
+    fn add_file(&mut self, name: &str, file: Bytes, is_last: bool) -> Result<Option<Damage>> {
+        let mut rest = file.clone();
+        let head = match self.take_head(name, &mut rest) {
+            Err(Error::Damaged { detail, .. }) if !self.segments.is_empty() => {
+                return Ok(Some(self.damage_at(name, 0, detail)));
+            }
+            other => other?,
+        };
+        let mut segment = OpenSegment {
+            head,
+            entries: Vec::new(),
+        };
+        let stop = segment.take_entries(rest.clone(), file.len() - rest.len());
+        self.segments.push(segment);
+        match stop {
+            None => Ok(None),
+            Some((_, error @ FrameError::Version(_))) => Err(error).in_file(name),
+            Some((offset, error)) if is_last && is_torn(&file, offset, &error) => Ok(None),
+            Some((offset, error)) => Ok(Some(self.damage_at(name, offset, error.to_string()))),
+        }
+    }
+
+    fn take_head(&self, name: &str, bytes: &mut Bytes) -> Result<Head> {
+        let head = Head::take(bytes).in_file(name)?;
+        if head.open_name().to_string() != name {
+            return Err(Error::damaged(name, "its head belongs to another file"));
+        }
+        match self.segments.last() {
+            Some(last) if last.next_head().as_ref() != Some(&head) => Err(Error::damaged(
+                name,
+                "it does not begin where the log before it ends",
+            )),
+            _ => Ok(head),
+        }
+    }
+
+    fn damage_at(&self, file: &str, offset: usize, detail: String) -> Damage {
+        Damage {
+            file: file.to_owned(),
+            offset: offset as u64,
+            after: self.last_seqno(),
+            detail,
+        }
+    }
+
+    /// The head of the first open segment, where the sealed ledger ends.
+    pub fn head(&self) -> &Head {
+        &self.segments[0].head
+    }
+
+    pub fn entries(&self) -> impl DoubleEndedIterator<Item = &Entry> + Clone {
+        self.segments.iter().flat_map(|segment| &segment.entries)
+    }
+
+    /// The id of the log's last entry, even if that entry is sealed.
+    pub fn last_id(&self) -> Option<EntryId> {
+        let last = self.entries().next_back();
+        last.map(|entry| entry.id).or(self.head().previous)
+    }
+
+    /// The seqno of the log's last transaction, committed or not.
+    pub fn last_seqno(&self) -> Seqno {
+        self.end().seqno
+    }
+
+    /// The newest membership in the log, committed or not, with the entry that set it.
+    pub fn membership(&self) -> Option<(EntryId, Membership)> {
+        self.end().membership
+    }
+
+    /// Whether a leader was ever elected under this identity, as far as this log shows.
+    pub fn has_opened(&self) -> bool {
+        self.last_id().is_some_and(|id| id.term.0 >= 1)
+    }
+
+    /// Forgets the entries after `last`. The files stay as they are.
+    pub fn truncate_after(&mut self, last: EntryId) {
+        let begins_later = |segment: &OpenSegment| {
+            let previous = segment.head.previous;
+            previous.is_some_and(|previous| previous.index > last.index)
+        };
+        while self.segments.len() > 1 && self.segments.last().is_some_and(begins_later) {
+            self.segments.pop();
+        }
+        for segment in &mut self.segments {
+            segment.entries.retain(|entry| entry.id.index <= last.index);
+        }
+    }
+
+    fn end(&self) -> Position {
+        self.segments[self.segments.len() - 1].end()
+    }
+}
+
+impl OpenSegment {
+    /// The head of the segment after this one, if this one ends in a closing block.
+    pub fn next_head(&self) -> Option<Head> {
+        self.end().next_head(&self.head, self.entries.last()?)
+    }
+
+    fn end(&self) -> Position {
+        let mut position = Position::at(&self.head);
+        self.entries.iter().for_each(|entry| position.skip(entry));
+        position
+    }
+
+    /// Reads entries from `bytes`, which lie at `start` in their file. If it stops early, returns
+    /// where and why. What follows a closing block is an unfinished seal, and is ignored.
+    fn take_entries(&mut self, mut bytes: Bytes, start: usize) -> Option<(usize, FrameError)> {
+        let end = start + bytes.len();
+        let mut position = Position::at(&self.head);
+        while !bytes.is_empty() && !self.entries.last().is_some_and(Entry::closes) {
+            let offset = end - bytes.len();
+            let next = Entry::take(&mut bytes).and_then(|entry| {
+                position.advance(&entry).map_err(FrameError::malformed)?;
+                Ok(entry)
+            });
+            match next {
+                Ok(entry) => self.entries.push(entry),
+                Err(error) => return Some((offset, error)),
+            }
+        }
+        None
+    }
+}
+
+/// Whether an unfinished write explains the unreadable frame at `offset`.
+///
+/// Such a write ends early or leaves sectors of zeros, and nothing was written after it. A whole
+/// frame with a wrong bit was written in full, so it may have been acknowledged.
+fn is_torn(file: &[u8], offset: usize, error: &FrameError) -> bool {
+    let rest = &file[offset..];
+    match *error {
+        FrameError::CutShort => true,
+        FrameError::BadHeader => !frame::any_in(rest) && !frame::has_lost_its_header(rest),
+        FrameError::BadBody { length } => {
+            let (frame, after) = rest.split_at(length);
+            let to_boundary = offset.next_multiple_of(SECTOR) - offset;
+            let mut sectors = frame.get(to_boundary..).unwrap_or_default().chunks(SECTOR);
+            !frame::any_in(after) && sectors.any(|sector| sector.iter().all(|byte| *byte == 0))
+        }
+        FrameError::Version(_) | FrameError::Malformed(_) => false,
+    }
+}
