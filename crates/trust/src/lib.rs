@@ -19,6 +19,7 @@
 mod block;
 mod certificate;
 mod chain;
+mod dispatch;
 mod envelope;
 mod error;
 mod evidence;
@@ -37,6 +38,7 @@ pub use certificate::{
     generate_credentials,
 };
 pub use chain::Chain;
+pub use dispatch::Dispatch;
 pub use error::{Error, Result};
 pub use evidence::Evidence;
 pub use ids::{Epoch, Fingerprint, Hash, LedgerId, Seqno, Term};
