@@ -7,15 +7,17 @@ use std::collections::BTreeMap;
 
 use kedge_trust::Fingerprint;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::limits::{self, MAX_BANKS, MAX_KEYS, MAX_URL_BYTES};
 
 /// A replica or a mirror.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
     pub name: String,
     pub url: String,
+    #[schema(value_type = String)]
     pub key: Fingerprint,
 }
 
@@ -42,19 +44,22 @@ impl std::fmt::Display for Principal {
 
 /// One change to the [`Directory`]. Each says what should hold afterwards, so making it twice is
 /// harmless. The order of the variants is part of the ledger's format.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Change {
     /// Adds a bank, or another key to a bank.
     AddBank {
         name: String,
+        #[schema(value_type = String)]
         key: Fingerprint,
     },
     /// Revokes a key of a bank or of the operator.
     RevokeKey {
+        #[schema(value_type = String)]
         key: Fingerprint,
     },
     AddOperator {
+        #[schema(value_type = String)]
         key: Fingerprint,
     },
     /// Adds a replica, or gives a new URL to the one with that name and key.

@@ -1,12 +1,13 @@
 //! A payment as a bank sends it, and what can become of it.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::limits::{self, Invalid, MAX_REFERENCE_BYTES};
 use crate::wire::Malformed;
 
 /// An order to move `amount` minor units from one account to another.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Payment {
     pub from: String,
@@ -60,7 +61,7 @@ impl PaymentRef<'_> {
 }
 
 /// Why a payment was rejected, in the order in which the reasons are checked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
     UnknownAccount = 1,

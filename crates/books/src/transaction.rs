@@ -7,6 +7,7 @@ use kedge_trust::{
     Completeness, Epoch, Evidence, Fingerprint, Hash, LedgerId, Link, PublicKey, Seqno,
 };
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::account::NewAccount;
 use crate::directory::Change;
@@ -15,25 +16,29 @@ use crate::record::{self, AccountRecord, PaymentRecord};
 use crate::wire::{self, Malformed};
 
 /// One decoded leaf of the ledger.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Transaction {
+    #[schema(value_type = u64)]
     pub seqno: Seqno,
     #[serde(flatten)]
     pub detail: Detail,
 }
 
 /// What a [`Transaction`] records, by its `kind`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Detail {
     Payment(RecordedPayment),
     Account(NewAccount),
     Evidence {
+        #[schema(value_type = Object)]
         evidence: Evidence,
     },
     Endorsement(RecordedEndorsement),
     Genesis {
+        #[schema(value_type = String)]
         ledger: LedgerId,
+        #[schema(value_type = String)]
         fingerprint: Fingerprint,
     },
     Change {
@@ -42,7 +47,7 @@ pub enum Detail {
 }
 
 /// A payment with the request that it came in, and its outcome.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecordedPayment {
     pub bank: String,
     pub channel: String,
@@ -54,6 +59,7 @@ pub struct RecordedPayment {
     pub reference: String,
     /// In JSON, `status` and, for a rejection, `reason`.
     #[serde(flatten, with = "Status")]
+    #[schema(value_type = Status, inline)]
     pub outcome: Outcome,
 }
 
@@ -92,7 +98,7 @@ impl RecordedPayment {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, ToSchema)]
 #[serde(
     remote = "Outcome",
     tag = "status",
@@ -105,14 +111,21 @@ enum Status {
 }
 
 /// A recovery: the identity `fingerprint` took over from `previous`, which wrote `first..=last`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecordedEndorsement {
+    #[schema(value_type = u64)]
     pub epoch: Epoch,
+    #[schema(value_type = String)]
     pub fingerprint: Fingerprint,
+    #[schema(value_type = String)]
     pub previous: Fingerprint,
+    #[schema(value_type = u64)]
     pub first: Seqno,
+    #[schema(value_type = u64)]
     pub last: Seqno,
+    #[schema(value_type = String)]
     pub root: Hash,
+    #[schema(value_type = Object)]
     pub completeness: Completeness,
 }
 

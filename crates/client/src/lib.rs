@@ -1,1 +1,100 @@
-//! A bank's client for the Kedge ledger, with the retry rules.
+//! A bank's or operator's client for the Kedge ledger, with the retry rules.
+//!
+//! A [`Client`] repeats each call until a node gives a definite answer or its patience runs
+//! out. That is safe because every write can be repeated: payments carry a channel and a
+//! sequence number, and the rest describe a state rather than a step.
+//!
+//! The client trusts only the certificate in its anchor file. When a node stops verifying
+//! against it, as after a disaster recovery, the client reads that same file again; it never
+//! learns an identity from the network.
+//!
+//! ```no_run
+//! # async fn example(payments: &[kedge_client::Payment]) -> Result<(), kedge_client::Error> {
+//! use kedge_client::{Client, Settings};
+//!
+//! let urls = ["https://kedge1.example:7000", "https://kedge2.example:7000"];
+//! let client = Client::new(Settings::new(urls, "service.pem", "bank.pem", "bank.key"))?;
+//! let mut channel = client.channel("gateway-1").await?;
+//! for result in channel.pay(payments).await? {
+//!     println!("{} {:?}", result.seqno, result.status);
+//! }
+//! # Ok(()) }
+//! ```
+
+mod calls;
+mod channel;
+mod error;
+mod retry;
+mod route;
+mod transport;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use channel::Channel;
+pub use error::Error;
+pub use kedge_books::{Change, Member, NewAccount, Payment, Transaction};
+pub use kedge_wire as wire;
+
+use crate::route::Route;
+use crate::transport::Transport;
+
+/// Where the service is, whom to trust, and who is calling.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Nodes to call. One is enough; with all the replicas, calls go straight to the leader.
+    pub urls: Vec<String>,
+    /// The service's current certificate, which the operator hands out.
+    pub anchor: PathBuf,
+    /// The caller's PEM certificate.
+    pub certificate: PathBuf,
+    /// The caller's PEM private key.
+    pub key: PathBuf,
+    /// How long a call goes on trying. With zero, it makes one attempt.
+    pub patience: Duration,
+}
+
+impl Settings {
+    /// Settings with a minute's patience.
+    pub fn new(
+        urls: impl IntoIterator<Item = impl Into<String>>,
+        anchor: impl Into<PathBuf>,
+        certificate: impl Into<PathBuf>,
+        key: impl Into<PathBuf>,
+    ) -> Self {
+        Self {
+            urls: urls.into_iter().map(Into::into).collect(),
+            anchor: anchor.into(),
+            certificate: certificate.into(),
+            key: key.into(),
+            patience: Duration::from_secs(60),
+        }
+    }
+}
+
+/// One caller's connections to the service. Clones share them.
+#[derive(Clone)]
+pub struct Client {
+    route: Arc<Route>,
+    patience: Duration,
+}
+
+impl Client {
+    /// Reads the three files. Connections are made when the first call needs them.
+    pub fn new(settings: Settings) -> Result<Self, Error> {
+        let route = Route::new(&settings.urls, Transport::new(&settings)?)?;
+        Ok(Self {
+            route: Arc::new(route),
+            patience: settings.patience,
+        })
+    }
+
+    /// A client on the same connections whose calls give up after `patience`.
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self {
+            patience,
+            ..self.clone()
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! One method for each endpoint.
+
+use bytes::Bytes;
+use kedge_books::limits::check_name;
+use kedge_books::{Change, NewAccount, Payment};
+use kedge_trust::Seqno;
+use kedge_wire::{
+    Account, AccountResult, AccountsRequest, ChangesRequest, ChannelPosition, Channels, Listing,
+    NamedChannel, Page, PaymentResult, PaymentsRequest, Results, Status,
+};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{Client, Error};
+
+impl Client {
+    /// Makes payments as request number `sequence` on one of the bank's channels. Making the
+    /// same call again returns the same results and moves no money.
+    pub async fn pay(
+        &self,
+        channel: &str,
+        sequence: u64,
+        payments: &[Payment],
+    ) -> Result<Vec<PaymentResult>, Error> {
+        self.send_payments(payments_body(channel, sequence, payments))
+            .await
+    }
+
+    pub(crate) async fn send_payments(&self, body: Bytes) -> Result<Vec<PaymentResult>, Error> {
+        Ok(self.post::<Results<_>>("/v1/payments", body).await?.results)
+    }
+
+    /// Opens accounts, as the operator. If a first attempt's reply was lost, accounts that this
+    /// call opened are reported as `Exists`.
+    pub async fn open_accounts(
+        &self,
+        accounts: &[NewAccount],
+    ) -> Result<Vec<AccountResult>, Error> {
+        let body = json(&AccountsRequest {
+            accounts: accounts.into(),
+        });
+        Ok(self.post::<Results<_>>("/v1/accounts", body).await?.results)
+    }
+
+    /// Changes the directory, as the operator: all of the changes, or none.
+    pub async fn change(&self, changes: &[Change]) -> Result<(), Error> {
+        let body = json(&ChangesRequest {
+            changes: changes.into(),
+        });
+        self.call("/v1/directory", Some(body)).await.map(drop)
+    }
+
+    pub async fn directory(&self) -> Result<Listing, Error> {
+        self.get("/v1/directory").await
+    }
+
+    pub async fn account(&self, id: &str) -> Result<Account, Error> {
+        self.get(&format!("/v1/accounts/{}", segment(id)?)).await
+    }
+
+    /// The number of the last request applied on a channel, or 0 for none.
+    pub async fn sequence(&self, channel: &str) -> Result<u64, Error> {
+        let path = format!("/v1/channels/{}", segment(channel)?);
+        Ok(self.get::<ChannelPosition>(&path).await?.sequence)
+    }
+
+    pub async fn channels(&self) -> Result<Vec<NamedChannel>, Error> {
+        Ok(self.get::<Channels>("/v1/channels").await?.channels)
+    }
+
+    /// Up to `limit` of the transactions that the caller may see, from `from` on.
+    pub async fn transactions(&self, from: Seqno, limit: usize) -> Result<Page, Error> {
+        self.get(&format!("/v1/transactions?from={from}&limit={limit}"))
+            .await
+    }
+
+    /// A transaction with its receipt, as `kedge verify` reads it.
+    pub async fn receipt(&self, seqno: Seqno) -> Result<Bytes, Error> {
+        self.call(&format!("/v1/transactions/{seqno}/receipt"), None)
+            .await
+    }
+
+    /// The sidecar with which an older receipt for `seqno` verifies against today's identity.
+    pub async fn chain(&self, seqno: Seqno) -> Result<Bytes, Error> {
+        self.call(&format!("/v1/identity/chain?seqno={seqno}"), None)
+            .await
+    }
+
+    /// The status of the node at `url`, which need not be one of the client's. One attempt.
+    pub async fn status(&self, url: &str) -> Result<Status, Error> {
+        Ok(serde_json::from_slice(
+            &self.call_once(url, "/v1/status").await?,
+        )?)
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        Ok(kedge_wire::from_json(&self.call(path, None).await?)?)
+    }
+
+    async fn post<T: DeserializeOwned>(&self, path: &str, body: Bytes) -> Result<T, Error> {
+        Ok(kedge_wire::from_json(&self.call(path, Some(body)).await?)?)
+    }
+}
+
+pub(crate) fn payments_body(channel: &str, sequence: u64, payments: &[Payment]) -> Bytes {
+    json(&PaymentsRequest {
+        channel: channel.into(),
+        sequence,
+        payments: payments.into(),
+    })
+}
+
+/// An id or a channel's name as part of a path.
+fn segment(name: &str) -> Result<String, Error> {
+    check_name("an id or a channel's name", name)
+        .map_err(|why| Error::Settings(why.to_string()))?;
+    Ok(utf8_percent_encode(name, NON_ALPHANUMERIC).to_string())
+}
+
+fn json(request: &impl Serialize) -> Bytes {
+    serde_json::to_vec(request)
+        .expect("requests are plain data")
+        .into()
+}

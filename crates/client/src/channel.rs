@@ -1,0 +1,77 @@
+//! A channel that numbers its own requests.
+
+use bytes::Bytes;
+use kedge_books::Payment;
+use kedge_wire::PaymentResult;
+
+use crate::calls::payments_body;
+use crate::{Client, Error};
+
+/// One of a bank's channels, with at most one request in flight.
+///
+/// A request whose outcome is unknown, because patience ran out or the call was dropped, is kept:
+/// the channel takes no other until [`Channel::resolve`] has learnt what became of it.
+pub struct Channel {
+    client: Client,
+    name: String,
+    sequence: u64,
+    in_doubt: Option<Bytes>,
+}
+
+impl Client {
+    /// Opens a channel after the last request that the service applied on it.
+    pub async fn channel(&self, name: &str) -> Result<Channel, Error> {
+        Ok(self.channel_after(name, self.sequence(name).await?))
+    }
+
+    /// Opens a channel whose last applied request is known to be `sequence`: 0 for a new one.
+    pub fn channel_after(&self, name: &str, sequence: u64) -> Channel {
+        Channel {
+            client: self.clone(),
+            name: name.into(),
+            sequence,
+            in_doubt: None,
+        }
+    }
+}
+
+impl Channel {
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The number of the last request known to be applied.
+    pub fn sequence(&self) -> u64 {
+        self.sequence
+    }
+
+    /// Makes the payments exactly once, and returns their results in the same order.
+    pub async fn pay(&mut self, payments: &[Payment]) -> Result<Vec<PaymentResult>, Error> {
+        let sequence = self.sequence + 1;
+        if self.in_doubt.is_some() {
+            return Err(Error::Unresolved { sequence });
+        }
+        let body = payments_body(&self.name, sequence, payments);
+        self.in_doubt = Some(body.clone());
+        let results = self.send(body).await;
+        if let Err(Error::Refused { .. } | Error::Unavailable { .. }) = results {
+            self.in_doubt = None;
+        }
+        results
+    }
+
+    /// Sends the request that is in doubt again, if there is one, and returns its results.
+    pub async fn resolve(&mut self) -> Result<Option<Vec<PaymentResult>>, Error> {
+        match self.in_doubt.clone() {
+            Some(body) => self.send(body).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    async fn send(&mut self, body: Bytes) -> Result<Vec<PaymentResult>, Error> {
+        let results = self.client.send_payments(body).await?;
+        self.sequence += 1;
+        self.in_doubt = None;
+        Ok(results)
+    }
+}

@@ -1,0 +1,31 @@
+//! The JSON bodies of the HTTPS API, written once for the node and the client.
+//!
+//! Requests refuse unknown fields, so that a misspelt one is an error rather than a default.
+//! Replies allow them, so that a client keeps working with a later node.
+
+mod replies;
+mod requests;
+mod status;
+
+pub use kedge_books::limits::MAX_ITEMS;
+pub use replies::*;
+pub use requests::*;
+pub use status::*;
+
+/// The largest request body.
+pub const MAX_BODY_BYTES: usize = 16 << 20;
+/// The most transactions in one page.
+pub const MAX_PAGE: usize = 10_000;
+
+/// Text without the UTF-8 byte-order mark that some editors put first.
+pub fn without_byte_order_mark(text: &[u8]) -> &[u8] {
+    text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
+}
+
+/// Reads JSON as the API does.
+pub fn from_json<T: serde::de::DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
+    use serde::de::Error;
+    let text = std::str::from_utf8(without_byte_order_mark(json))
+        .map_err(|error| serde_json::Error::custom(format!("JSON must be UTF-8: {error}")))?;
+    serde_json::from_str(text)
+}

@@ -1,0 +1,80 @@
+//! What callers send.
+
+use std::borrow::Cow;
+use std::fmt;
+use std::marker::PhantomData;
+
+use kedge_books::{Change, NewAccount, Payment};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
+use utoipa::ToSchema;
+
+use crate::MAX_ITEMS;
+
+/// Payments to apply in order, all or none.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentsRequest<'a> {
+    /// One of the bank's channels: 1 to 64 bytes.
+    pub channel: Cow<'a, str>,
+    /// 1 for a channel's first request, and then one more each time.
+    pub sequence: u64,
+    #[serde(deserialize_with = "items")]
+    #[schema(value_type = Vec<Payment>, min_items = 1, max_items = 8192)]
+    pub payments: Cow<'a, [Payment]>,
+}
+
+/// Accounts to open.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AccountsRequest<'a> {
+    #[serde(deserialize_with = "items")]
+    #[schema(value_type = Vec<NewAccount>, min_items = 1, max_items = 8192)]
+    pub accounts: Cow<'a, [NewAccount]>,
+}
+
+/// Changes to the directory, applied in order, all or none.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ChangesRequest<'a> {
+    #[serde(deserialize_with = "items")]
+    #[schema(value_type = Vec<Change>, min_items = 1, max_items = 8192)]
+    pub changes: Cow<'a, [Change]>,
+}
+
+/// Reads a list, and stops at the first item too many rather than building them all.
+fn items<'de, 'a, D, T>(deserializer: D) -> Result<Cow<'a, [T]>, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de> + Clone,
+{
+    deserializer
+        .deserialize_seq(Items(PhantomData))
+        .map(Cow::Owned)
+}
+
+struct Items<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for Items<T> {
+    type Value = Vec<T>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "a list of 1 to {MAX_ITEMS} items")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Vec<T>, A::Error> {
+        let mut items = Vec::new();
+        while let Some(item) = list.next_element()? {
+            if items.len() == MAX_ITEMS {
+                return Err(A::Error::custom(format!(
+                    "a request holds at most {MAX_ITEMS} items"
+                )));
+            }
+            items.push(item);
+        }
+        match items.is_empty() {
+            true => Err(A::Error::invalid_length(0, &self)),
+            false => Ok(items),
+        }
+    }
+}

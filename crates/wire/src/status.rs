@@ -1,0 +1,92 @@
+//! What a node says about itself.
+
+use kedge_trust::{Epoch, Fingerprint, Seqno};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Leader,
+    Follower,
+    Mirror,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Readiness {
+    Open,
+    Recovering,
+    CatchingUp,
+}
+
+/// How far a long job has come.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Progress {
+    pub phase: String,
+    pub done: u64,
+    pub total: u64,
+    pub seconds_left: Option<f64>,
+}
+
+/// The body of `GET /v1/status`.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    pub name: String,
+    pub role: Role,
+    pub state: Readiness,
+    /// Why the node is not open, and what the operator can do about it.
+    pub message: Option<String>,
+    /// `None` until a ledger has verified against the anchor.
+    #[schema(value_type = Option<u64>)]
+    pub epoch: Option<Epoch>,
+    /// The anchor's.
+    #[schema(value_type = String)]
+    pub fingerprint: Fingerprint,
+    #[schema(value_type = u64)]
+    pub commit: Seqno,
+    pub term: u64,
+    pub leader: Option<String>,
+    /// The replicas that vote. One that was added appears here once it has caught up.
+    pub voters: Vec<String>,
+    /// Whether this node's disk and the archive hold the whole ledger.
+    pub history_complete: bool,
+    /// The newest snapshot that this node has published or verified.
+    #[schema(value_type = Option<u64>)]
+    pub snapshot_seqno: Option<Seqno>,
+    pub snapshot_bytes: u64,
+    pub snapshot_bytes_served: u64,
+    pub bytes_served: u64,
+    /// The restore in progress.
+    pub progress: Option<Progress>,
+    /// The scrub in progress.
+    pub scrub: Option<Progress>,
+    /// Faults in this node's memory or disk that it has found since it started, newest last.
+    pub alarms: Vec<String>,
+}
+
+impl Status {
+    /// The status of a node that has verified nothing yet.
+    pub fn starting(name: &str, role: Role, fingerprint: Fingerprint) -> Self {
+        Self {
+            name: name.into(),
+            role,
+            state: Readiness::CatchingUp,
+            message: None,
+            epoch: None,
+            fingerprint,
+            commit: Seqno(0),
+            term: 0,
+            leader: None,
+            voters: Vec::new(),
+            history_complete: false,
+            snapshot_seqno: None,
+            snapshot_bytes: 0,
+            snapshot_bytes_served: 0,
+            bytes_served: 0,
+            progress: None,
+            scrub: None,
+            alarms: Vec::new(),
+        }
+    }
+}
