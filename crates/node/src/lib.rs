@@ -1,1 +1,10 @@
 //! Consensus, disaster recovery, mirrors and the HTTPS API of a Kedge node.
+
+pub mod api;
+pub mod peer;
+mod refusal;
+pub mod service;
+pub mod tasks;
+pub mod tls;
+
+pub use refusal::Refusal;

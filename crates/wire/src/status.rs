@@ -1,6 +1,6 @@
 //! What a node says about itself.
 
-use kedge_trust::{Epoch, Fingerprint, Seqno};
+use kedge_trust::{Epoch, Fingerprint, Hash, Seqno};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -35,6 +35,8 @@ pub struct Status {
     pub name: String,
     pub role: Role,
     pub state: Readiness,
+    /// When the node first opened after it started, in Unix seconds by its own clock.
+    pub open_since: Option<f64>,
     /// Why the node is not open, and what the operator can do about it.
     pub message: Option<String>,
     /// `None` until a ledger has verified against the anchor.
@@ -54,6 +56,9 @@ pub struct Status {
     /// The newest snapshot that this node has published or verified.
     #[schema(value_type = Option<u64>)]
     pub snapshot_seqno: Option<Seqno>,
+    /// The state digest at `snapshot_seqno`.
+    #[schema(value_type = Option<String>)]
+    pub snapshot_digest: Option<Hash>,
     pub snapshot_bytes: u64,
     pub snapshot_bytes_served: u64,
     pub bytes_served: u64,
@@ -72,6 +77,7 @@ impl Status {
             name: name.into(),
             role,
             state: Readiness::CatchingUp,
+            open_since: None,
             message: None,
             epoch: None,
             fingerprint,
@@ -81,6 +87,7 @@ impl Status {
             voters: Vec::new(),
             history_complete: false,
             snapshot_seqno: None,
+            snapshot_digest: None,
             snapshot_bytes: 0,
             snapshot_bytes_served: 0,
             bytes_served: 0,

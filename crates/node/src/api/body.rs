@@ -1,0 +1,72 @@
+//! Reads a request's body within limits of size, time and the caller's share.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::header::EXPECT;
+use axum::http::request::Parts;
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::Body as _;
+use kedge_wire::MAX_BODY_BYTES;
+use tokio::time::timeout;
+
+use super::caller::Caller;
+use super::error::ApiError;
+
+/// Enough for the largest body at 5 Mbit/s.
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_DISCARDED_BYTES: usize = 4 * MAX_BODY_BYTES;
+
+pub(super) async fn read(body: &mut Body, caller: &mut Caller) -> Result<Vec<u8>, ApiError> {
+    let announced = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
+    make_room(caller, announced)?;
+    let mut bytes = Vec::with_capacity(announced);
+    let receive = async {
+        while let Some(piece) = next_piece(body).await? {
+            make_room(caller, bytes.len() + piece.len())?;
+            bytes.extend_from_slice(&piece);
+        }
+        Ok::<_, ApiError>(())
+    };
+    timeout(READ_TIMEOUT, receive).await.map_err(|_| {
+        let message = format!("the body did not arrive within {READ_TIMEOUT:?}");
+        ApiError::new("body_too_slow", message)
+    })??;
+    Ok(bytes)
+}
+
+/// Reads and drops the body of a refused request. Many clients do not look at a reply until they
+/// have sent everything, and would otherwise see a broken connection instead of the reason.
+pub(super) async fn discard(request: &Parts, mut body: Body) {
+    if request.headers.contains_key(EXPECT) {
+        return;
+    }
+    let drain = async {
+        let mut discarded = 0;
+        while discarded < MAX_DISCARDED_BYTES
+            && let Ok(Some(piece)) = next_piece(&mut body).await
+        {
+            discarded += piece.len();
+        }
+    };
+    let _ = timeout(DISCARD_TIMEOUT, drain).await;
+}
+
+async fn next_piece(body: &mut Body) -> Result<Option<Bytes>, ApiError> {
+    let frame = body
+        .frame()
+        .await
+        .transpose()
+        .map_err(ApiError::malformed)?;
+    Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+}
+
+fn make_room(caller: &mut Caller, bytes: usize) -> Result<(), ApiError> {
+    if bytes > MAX_BODY_BYTES {
+        let message = format!("a request is at most {MAX_BODY_BYTES} bytes; split this one");
+        return Err(ApiError::new("too_large", message));
+    }
+    caller.reserve(bytes)
+}

@@ -1,0 +1,84 @@
+//! The one form of every error reply, and the HTTP status of each code.
+
+use axum::Json;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use kedge_wire::{Problem, ProblemBody};
+
+use crate::Refusal;
+
+/// Parsers quote what they could not read, which can be most of a request.
+const MAX_MESSAGE_BYTES: usize = 1024;
+
+#[derive(Debug)]
+pub(super) struct ApiError(pub(super) Problem);
+
+impl ApiError {
+    pub(super) fn new(code: &str, message: impl Into<String>) -> Self {
+        Refusal::new(code, message).into()
+    }
+
+    pub(super) fn malformed(cause: impl std::fmt::Display) -> Self {
+        let mut message = cause.to_string();
+        if message.len() > MAX_MESSAGE_BYTES {
+            // The end says where the fault is.
+            let keep = MAX_MESSAGE_BYTES / 2;
+            let cut =
+                message.floor_char_boundary(keep)..message.ceil_char_boundary(message.len() - keep);
+            message.replace_range(cut, " ... ");
+        }
+        Self::new("bad_request", message)
+    }
+
+    fn status(&self) -> StatusCode {
+        match self.0.code.as_str() {
+            "bad_request" | "too_many_channels" | "change_refused" => StatusCode::BAD_REQUEST,
+            "certificate_required" => StatusCode::UNAUTHORIZED,
+            "unknown_key" | "forbidden" => StatusCode::FORBIDDEN,
+            "not_found" => StatusCode::NOT_FOUND,
+            "read_only" | "method_not_allowed" => StatusCode::METHOD_NOT_ALLOWED,
+            "body_too_slow" => StatusCode::REQUEST_TIMEOUT,
+            "sequence_conflict" => StatusCode::CONFLICT,
+            "too_large" => StatusCode::PAYLOAD_TOO_LARGE,
+            "outcome_unknown" => StatusCode::GATEWAY_TIMEOUT,
+            // Whatever else a node refuses is its own trouble, which another may not share.
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+}
+
+impl From<Refusal> for ApiError {
+    fn from(Refusal { code, message }: Refusal) -> Self {
+        Self(Problem {
+            code,
+            message,
+            expected: None,
+        })
+    }
+}
+
+impl From<PathRejection> for ApiError {
+    fn from(rejection: PathRejection) -> Self {
+        Self::malformed(rejection.body_text())
+    }
+}
+
+impl From<QueryRejection> for ApiError {
+    fn from(rejection: QueryRejection) -> Self {
+        Self::malformed(rejection.body_text())
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status = self.status();
+        let mut response = (status, Json(ProblemBody { error: self.0 })).into_response();
+        if status == StatusCode::SERVICE_UNAVAILABLE {
+            response
+                .headers_mut()
+                .insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        response
+    }
+}

@@ -1,0 +1,171 @@
+//! `/metrics`: counts of what the API did, and the node's status as gauges.
+//!
+//! No label names a bank, because any listed key may read them.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use kedge_wire::{Readiness, Role, Status};
+use prometheus_client::encoding::text::{encode_eof, encode_registry};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use super::Api;
+use super::caller::Observer;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, prometheus_client::encoding::EncodeLabelSet)]
+struct Labels {
+    route: String,
+    status: u16,
+}
+
+pub(super) struct Metrics {
+    registry: Registry,
+    requests: Family<Labels, Histogram, fn() -> Histogram>,
+    pub(super) payments: Counter,
+}
+
+impl Metrics {
+    pub(super) fn new() -> Self {
+        let histogram: fn() -> Histogram =
+            || Histogram::new(exponential_buckets(0.000_25, 2.0, 16));
+        let requests = Family::new_with_constructor(histogram);
+        let payments = Counter::default();
+        let mut registry = Registry::with_prefix("kedge");
+        registry.register(
+            "request_seconds",
+            "Time to answer an HTTPS request",
+            requests.clone(),
+        );
+        registry.register(
+            "payments",
+            "Payments acknowledged by this node",
+            payments.clone(),
+        );
+        Self {
+            registry,
+            requests,
+            payments,
+        }
+    }
+}
+
+/// Times every request that reaches a route.
+pub(super) async fn observe(
+    State(api): State<Arc<Api>>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    let started = Instant::now();
+    let response = next.run(request).await;
+    let labels = Labels {
+        route: route.as_str().into(),
+        status: response.status().as_u16(),
+    };
+    api.metrics
+        .requests
+        .get_or_create(&labels)
+        .observe(started.elapsed().as_secs_f64());
+    response
+}
+
+/// The node's metrics, for Prometheus.
+#[utoipa::path(get, path = "/metrics", tag = "node",
+    responses((status = 200, description = "Prometheus text", content_type = "text/plain")))]
+pub(super) async fn metrics(State(api): State<Arc<Api>>, _: Observer) -> Response {
+    let mut text = String::new();
+    let now = status_registry(&api.service.status(), super::MEMORY - api.memory.free());
+    encode_registry(&mut text, &api.metrics.registry)
+        .and_then(|()| encode_registry(&mut text, &now))
+        .and_then(|()| encode_eof(&mut text))
+        .expect("writing to a string cannot fail");
+    let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    ([(CONTENT_TYPE, kind)], text).into_response()
+}
+
+fn status_registry(status: &Status, request_bytes: usize) -> Registry {
+    let snapshot_seqno = status.snapshot_seqno.map_or(0, |seqno| seqno.0);
+    let gauges: [(&str, &str, u64); 13] = [
+        (
+            "open",
+            "1 if the node serves requests",
+            (status.state == Readiness::Open).into(),
+        ),
+        (
+            "recovering",
+            "1 while a recovery or roll call closes the node",
+            (status.state == Readiness::Recovering).into(),
+        ),
+        (
+            "leader",
+            "1 on the leader",
+            (status.role == Role::Leader).into(),
+        ),
+        (
+            "epoch",
+            "The epoch of the node's identity",
+            status.epoch.map_or(0, |epoch| epoch.0),
+        ),
+        ("term", "The consensus term", status.term),
+        ("voters", "Replicas that vote", status.voters.len() as u64),
+        (
+            "commit_seqno",
+            "The last committed transaction",
+            status.commit.0,
+        ),
+        (
+            "history_complete",
+            "1 if this disk and the archive hold the whole ledger",
+            status.history_complete.into(),
+        ),
+        (
+            "snapshot_seqno",
+            "The newest snapshot that verified, or 0",
+            snapshot_seqno,
+        ),
+        (
+            "snapshot_bytes",
+            "The size of the newest snapshot",
+            status.snapshot_bytes,
+        ),
+        (
+            "scrubbing",
+            "1 while a scrub runs",
+            status.scrub.is_some().into(),
+        ),
+        (
+            "alarms",
+            "Faults found in this node's memory or disk",
+            status.alarms.len() as u64,
+        ),
+        (
+            "request_bytes",
+            "Memory reserved for requests in flight",
+            request_bytes as u64,
+        ),
+    ];
+    let counters = [
+        ("served_bytes", "Bytes sent to mirrors", status.bytes_served),
+        (
+            "snapshot_served_bytes",
+            "Snapshot bytes sent to mirrors",
+            status.snapshot_bytes_served,
+        ),
+    ];
+    let mut registry = Registry::with_prefix("kedge");
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    for (name, help, value) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    registry
+}

@@ -1,0 +1,120 @@
+//! The table of routes, and the OpenAPI description that is generated from their handlers.
+
+use std::sync::Arc;
+
+use axum::http::{Method, Uri};
+use axum::routing::{get, post};
+use axum::{Json, Router, middleware};
+use kedge_wire::ProblemBody;
+use utoipa::openapi::security::{SecurityRequirement, SecurityScheme};
+use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa::{Modify, OpenApi};
+
+use super::caller::Observer;
+use super::error::ApiError;
+use super::{Api, metrics, reads, writes};
+
+pub(super) fn router(api: Arc<Api>) -> Router {
+    Router::new()
+        .route("/v1/payments", post(writes::pay))
+        .route("/v1/accounts", post(writes::open_accounts))
+        .route("/v1/accounts/{id}", get(reads::account))
+        .route("/v1/channels", get(reads::channels))
+        .route("/v1/channels/{channel}", get(reads::channel))
+        .route("/v1/transactions", get(reads::transactions))
+        .route("/v1/transactions/{seqno}/receipt", get(reads::receipt))
+        .route("/v1/identity/chain", get(reads::chain))
+        .route(
+            "/v1/directory",
+            get(reads::directory).post(writes::change_directory),
+        )
+        .route("/v1/status", get(reads::status))
+        .route(
+            "/v1/openapi.json",
+            get(|_: Observer| async { Json(openapi()) }),
+        )
+        .route("/metrics", get(metrics::metrics))
+        .route_layer(middleware::from_fn_with_state(
+            api.clone(),
+            metrics::observe,
+        ))
+        .method_not_allowed_fallback(wrong_method)
+        .fallback(no_such_path)
+        .with_state(api)
+}
+
+async fn wrong_method(method: Method, uri: Uri) -> ApiError {
+    ApiError::new(
+        "method_not_allowed",
+        format!("{} does not take {method}", uri.path()),
+    )
+}
+
+async fn no_such_path(uri: Uri) -> ApiError {
+    let message = format!(
+        "there is no {}; /v1/openapi.json lists the paths",
+        uri.path()
+    );
+    ApiError::new("not_found", message)
+}
+
+/// The API's OpenAPI description.
+pub fn openapi() -> utoipa::openapi::OpenApi {
+    Description::openapi()
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Kedge", description = "A replicated payments ledger. Callers are known by their TLS client keys."),
+    paths(
+        writes::pay,
+        writes::open_accounts,
+        writes::change_directory,
+        reads::account,
+        reads::channels,
+        reads::channel,
+        reads::transactions,
+        reads::receipt,
+        reads::chain,
+        reads::directory,
+        reads::status,
+        metrics::metrics,
+    ),
+    components(schemas(ProblemBody)),
+    modifiers(&Conventions),
+)]
+struct Description;
+
+/// What holds for every operation: mutual TLS, and the one form of error.
+struct Conventions;
+
+impl Modify for Conventions {
+    fn modify(&self, api: &mut utoipa::openapi::OpenApi) {
+        let scheme = SecurityScheme::MutualTls {
+            description: None,
+            deprecated: None,
+            extensions: None,
+        };
+        api.components
+            .get_or_insert_default()
+            .add_security_scheme("key", scheme);
+        api.security = Some(vec![SecurityRequirement::new("key", [""; 0])]);
+        let error = ResponseBuilder::new()
+            .description("503: never applied, try again. 504: send the same request again.")
+            .content(
+                "application/json",
+                Content::new(Some(Ref::from_schema_name("ProblemBody"))),
+            )
+            .build();
+        let paths = api.paths.paths.values_mut();
+        for operation in paths
+            .flat_map(|path| [&mut path.get, &mut path.post])
+            .flatten()
+        {
+            operation
+                .responses
+                .responses
+                .insert("default".into(), error.clone().into());
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Divides something finite, such as memory or connections, among callers.
+//!
+//! A caller may hold no more than is still free. So one caller alone gets half, `n` greedy ones
+//! settle at `1/(n+1)` each, and that much is always left for a caller who holds nothing. The
+//! rule needs no list of callers and no tuning (Choudhury and Hahne's dynamic threshold).
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use kedge_books::Principal;
+use parking_lot::Mutex;
+
+/// Whose share something counts against. All keys that the directory does not list are `None`.
+pub(super) type Holder = Option<Principal>;
+
+pub(super) struct Shares(Arc<Mutex<Pool>>);
+
+struct Pool {
+    free: usize,
+    held: HashMap<Holder, usize>,
+}
+
+/// Part of a caller's share, given back when dropped.
+pub(super) struct Portion {
+    pool: Arc<Mutex<Pool>>,
+    holder: Holder,
+    amount: usize,
+}
+
+impl Shares {
+    pub(super) fn new(total: usize) -> Self {
+        Self(Arc::new(Mutex::new(Pool {
+            free: total,
+            held: HashMap::new(),
+        })))
+    }
+
+    pub(super) fn take(&self, holder: Holder, amount: usize) -> Option<Portion> {
+        let mut portion = Portion {
+            pool: self.0.clone(),
+            holder,
+            amount: 0,
+        };
+        portion.grow_to(amount).then_some(portion)
+    }
+
+    pub(super) fn free(&self) -> usize {
+        self.0.lock().free
+    }
+}
+
+impl Portion {
+    /// Makes the portion at least `amount`, if the holder's share has room.
+    pub(super) fn grow_to(&mut self, amount: usize) -> bool {
+        let more = amount.saturating_sub(self.amount);
+        if more == 0 {
+            return true;
+        }
+        let Pool { free, held } = &mut *self.pool.lock();
+        let held = match held.get_mut(&self.holder) {
+            Some(held) => held,
+            None => held.entry(self.holder.clone()).or_default(),
+        };
+        if *held + more > *free {
+            return false;
+        }
+        *held += more;
+        *free -= more;
+        self.amount = amount;
+        true
+    }
+}
+
+impl Drop for Portion {
+    fn drop(&mut self) {
+        let mut pool = self.pool.lock();
+        pool.free += self.amount;
+        if let Some(held) = pool.held.get_mut(&self.holder) {
+            *held -= self.amount;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn bank(number: usize) -> Holder {
+        Some(Principal::Bank(format!("bank{number}")))
+    }
+
+    #[test]
+    fn greedy_callers_leave_room_for_a_newcomer() {
+        let shares = Shares::new(1500);
+        let mut held = Vec::new();
+        for turn in 0..10_000 {
+            held.extend(shares.take(bank(turn % 14), 1));
+        }
+        assert!((1400..=1414).contains(&held.len()), "{}", held.len());
+        assert!(shares.take(bank(0), 1).is_none());
+        assert!(shares.take(bank(14), 80).is_some());
+    }
+
+    #[test]
+    fn what_is_dropped_is_free_again() {
+        let shares = Shares::new(100);
+        let mut portion = shares.take(bank(1), 10).unwrap();
+        assert!(portion.grow_to(60));
+        assert!(!portion.grow_to(61));
+        assert_eq!(shares.free(), 40);
+        drop(portion);
+        assert_eq!(shares.free(), 100);
+    }
+}

@@ -1,0 +1,180 @@
+//! The handlers that write.
+//!
+//! A body is parsed, checked, encoded and hashed here, on whichever thread took the request, so
+//! that the one executing thread gets work that is ready to apply.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{self, FromRequestParts, State};
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use kedge_books::limits::MAX_CHANNELS;
+use kedge_books::{Batch, Change, Principal, Reply, Request};
+use kedge_trust::Seqno;
+use kedge_wire::{
+    AccountResult, AccountsRequest, Applied, ChangesRequest, PaymentResult, PaymentsRequest,
+    Results, from_json,
+};
+
+use super::caller::Caller;
+use super::error::ApiError;
+use super::query::forbidden;
+use super::{Api, body};
+use crate::tasks::offload;
+use crate::tls::host_and_port;
+
+/// A larger body takes long enough to parse that it would delay other callers' requests.
+const INLINE_BYTES: usize = 32 << 10;
+
+/// Turns a body from this caller into a request.
+type Parser = fn(&Principal, &[u8]) -> Result<Request, ApiError>;
+
+/// Who may make a kind of write.
+#[derive(Clone, Copy)]
+enum Writer {
+    Bank,
+    Operator,
+}
+
+/// Makes payments, in order and exactly once. A 200 is the acknowledgement.
+#[utoipa::path(post, path = "/v1/payments", tag = "bank", request_body = PaymentsRequest,
+    responses((status = 200, body = Results<PaymentResult>)))]
+pub(super) async fn pay(
+    State(api): State<Arc<Api>>,
+    http: extract::Request,
+) -> Result<Response, ApiError> {
+    write(&api, http, Writer::Bank, |caller, json| {
+        let Principal::Bank(bank) = caller else {
+            unreachable!("only a bank's body is read");
+        };
+        let PaymentsRequest {
+            channel,
+            sequence,
+            payments,
+        } = from_json(json).map_err(ApiError::malformed)?;
+        let batch = Batch::new(bank, &channel, sequence, &payments);
+        batch.map(Request::Payments).map_err(ApiError::malformed)
+    })
+    .await
+}
+
+/// Opens accounts.
+#[utoipa::path(post, path = "/v1/accounts", tag = "operator", request_body = AccountsRequest,
+    responses((status = 200, body = Results<AccountResult>)))]
+pub(super) async fn open_accounts(
+    State(api): State<Arc<Api>>,
+    http: extract::Request,
+) -> Result<Response, ApiError> {
+    write(&api, http, Writer::Operator, |_, json| {
+        let AccountsRequest { accounts } = from_json(json).map_err(ApiError::malformed)?;
+        Request::accounts(accounts.into_owned()).map_err(ApiError::malformed)
+    })
+    .await
+}
+
+/// Adds and revokes keys and nodes: all of the changes, or none. Repeating a change is harmless.
+#[utoipa::path(post, path = "/v1/directory", tag = "operator", request_body = ChangesRequest,
+    responses((status = 200, body = Applied)))]
+pub(super) async fn change_directory(
+    State(api): State<Arc<Api>>,
+    http: extract::Request,
+) -> Result<Response, ApiError> {
+    write(&api, http, Writer::Operator, |_, json| {
+        let ChangesRequest { changes } = from_json(json).map_err(ApiError::malformed)?;
+        for change in changes.iter() {
+            if let Change::AddReplica(node) | Change::AddMirror(node) = change {
+                host_and_port(&node.url).map_err(ApiError::malformed)?;
+            }
+        }
+        Ok(Request::Changes(changes.into_owned()))
+    })
+    .await
+}
+
+async fn write(
+    api: &Arc<Api>,
+    http: extract::Request,
+    writer: Writer,
+    parse: Parser,
+) -> Result<Response, ApiError> {
+    let (mut head, mut body) = http.into_parts();
+    let (caller, json) = match receive(api, &mut head, &mut body, writer).await {
+        Ok(received) => received,
+        Err(error) => {
+            body::discard(&head, body).await;
+            return Err(error);
+        }
+    };
+    let request = if json.len() <= INLINE_BYTES {
+        parse(&caller.principal, &json)?
+    } else {
+        let principal = caller.principal.clone();
+        offload(move || parse(&principal, &json)).await?
+    };
+    let items = request.items();
+    let reply = api.service.submit(caller.key, request).await?;
+    respond(api, reply, items)
+}
+
+async fn receive(
+    api: &Arc<Api>,
+    head: &mut Parts,
+    body: &mut Body,
+    writer: Writer,
+) -> Result<(Caller, Vec<u8>), ApiError> {
+    if api.read_only {
+        return Err(ApiError::new(
+            "read_only",
+            "this node is a mirror; send writes to a replica",
+        ));
+    }
+    let mut caller = Caller::from_request_parts(head, api).await?;
+    match (writer, &caller.principal) {
+        (Writer::Bank, Principal::Bank(_)) | (Writer::Operator, Principal::Operator) => {}
+        (Writer::Bank, other) => return Err(forbidden(other, "banks").into()),
+        (Writer::Operator, other) => return Err(forbidden(other, "the operator").into()),
+    }
+    let json = body::read(body, &mut caller).await?;
+    Ok((caller, json))
+}
+
+fn respond(api: &Api, reply: Reply, items: usize) -> Result<Response, ApiError> {
+    match reply {
+        Reply::Payments { first, outcomes } => {
+            api.metrics.payments.inc_by(outcomes.len() as u64);
+            let results = (first.0..).map(Seqno).zip(outcomes);
+            let results = results.map(|(seqno, outcome)| PaymentResult::new(seqno, outcome));
+            Ok(Json(Results {
+                results: results.collect(),
+            })
+            .into_response())
+        }
+        Reply::Accounts(outcomes) => {
+            let results = outcomes.into_iter().map(AccountResult::from).collect();
+            Ok(Json(Results { results }).into_response())
+        }
+        Reply::Changes(Ok(())) | Reply::Recorded => {
+            Ok(Json(Applied { applied: items }).into_response())
+        }
+        Reply::Changes(Err(why)) => Err(ApiError::new("change_refused", why)),
+        Reply::SequenceConflict { expected } => {
+            let message = format!(
+                "the next request on this channel is number {expected}; only the last may be sent \
+                 again, and only with the same payments"
+            );
+            let mut error = ApiError::new("sequence_conflict", message);
+            error.0.expected = Some(expected);
+            Err(error)
+        }
+        Reply::TooManyChannels => {
+            let message = format!("a bank may have {MAX_CHANNELS} channels; use one that exists");
+            Err(ApiError::new("too_many_channels", message))
+        }
+        Reply::UnknownBank => Err(ApiError::new(
+            "unknown_key",
+            "the directory does not list this bank",
+        )),
+    }
+}

@@ -1,0 +1,64 @@
+//! Why a node will not do what was asked: a code for programs and a message for people.
+
+use serde::{Deserialize, Serialize};
+
+/// A refused or failed request. The message says what was found and what to do next.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Refusal {
+    pub code: String,
+    pub message: String,
+}
+
+impl Refusal {
+    pub fn new(code: &str, message: impl Into<String>) -> Self {
+        Self {
+            code: code.into(),
+            message: message.into(),
+        }
+    }
+
+    /// The service is closed for a recovery or a roll call. The request will never be applied.
+    pub fn recovering(message: impl Into<String>) -> Self {
+        Self::new("recovering", message)
+    }
+
+    /// This node is not yet current. The request will never be applied.
+    pub fn catching_up(message: impl Into<String>) -> Self {
+        Self::new("catching_up", message)
+    }
+
+    /// No leader could be reached. The request will never be applied.
+    pub fn no_leader() -> Self {
+        Self::new(
+            "no_leader",
+            "no leader is in touch with a majority; try again shortly",
+        )
+    }
+
+    /// A queue is full. The request will never be applied.
+    pub fn overloaded() -> Self {
+        Self::new(
+            "overloaded",
+            "too many requests are waiting; try again shortly",
+        )
+    }
+
+    /// The request may or may not have been applied.
+    pub fn outcome_unknown() -> Self {
+        Self::new(
+            "outcome_unknown",
+            "the outcome is not known; send the same request again",
+        )
+    }
+
+    pub fn is(&self, code: &str) -> bool {
+        self.code == code
+    }
+}
+
+impl From<std::io::Error> for Refusal {
+    fn from(error: std::io::Error) -> Self {
+        Self::new("io_error", error.to_string())
+    }
+}

@@ -1,0 +1,39 @@
+//! What a replica or a mirror offers to its listener.
+
+use async_trait::async_trait;
+use kedge_books::{Principal, Reply, Request};
+use kedge_trust::Fingerprint;
+pub use kedge_wire::{Progress, Readiness, Role, Status};
+
+use crate::Refusal;
+use crate::api::query::{Answer, Query};
+use crate::peer::Stream;
+
+/// A running node, apart from its sockets.
+#[async_trait]
+pub trait Service: Send + Sync + 'static {
+    fn status(&self) -> Status;
+
+    /// Who holds `key`; `None` for an unknown or revoked key. Refuses when the node cannot tell yet.
+    ///
+    /// This is the node's own view, which may lag. `submit` and `query` decide again on current
+    /// state.
+    fn principal(&self, key: &Fingerprint) -> Result<Option<Principal>, Refusal>;
+
+    /// The DER certificate that the anchor's key issued for this node's own key, once it has one.
+    fn certificate(&self) -> Option<Vec<u8>>;
+
+    /// Applies a request. `Ok` is the acknowledgement. After `outcome_unknown` it may have been
+    /// applied; after any other refusal it never will be. The leader refuses with `unknown_key`
+    /// if its directory no longer lists `key`, the caller's.
+    async fn submit(&self, key: Fingerprint, request: Request) -> Result<Reply, Refusal>;
+
+    /// Answers from committed state that reflects everything acknowledged before the call.
+    async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal>;
+
+    /// Returns once `principal` reflects everything acknowledged before the call.
+    async fn refresh(&self) -> Result<(), Refusal>;
+
+    /// Serves a node-to-node connection, whose other end proved that it holds `key`, to its end.
+    async fn serve_peer(&self, key: Fingerprint, stream: Stream);
+}

@@ -1,0 +1,58 @@
+//! Running blocking work, and sharing one slow confirmation among many callers.
+
+use std::future::Future;
+
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::Refusal;
+
+/// Runs blocking work off the async threads.
+///
+/// A single-threaded runtime runs it in place, which keeps a simulation deterministic.
+pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+        return work();
+    }
+    match tokio::task::spawn_blocking(work).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and this task with it.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// Gives each caller the result of a run that began after it called; callers that wait together
+/// share a run. A linearizable read needs exactly that of its commit point.
+pub struct Batched<T>(mpsc::Sender<oneshot::Sender<Result<T, Refusal>>>);
+
+impl<T: Clone + Send + 'static> Batched<T> {
+    const WAITING: usize = 65_536;
+
+    /// Returns the handle and the task that serves it, which ends when the handle is dropped.
+    pub fn new<F>(run: impl Fn() -> F + Send + 'static) -> (Self, impl Future<Output = ()> + Send)
+    where
+        F: Future<Output = Result<T, Refusal>> + Send,
+    {
+        let (sender, mut callers) = mpsc::channel(Self::WAITING);
+        let task = async move {
+            let mut batch: Vec<oneshot::Sender<_>> = Vec::new();
+            while callers.recv_many(&mut batch, Self::WAITING).await > 0 {
+                let result = run().await;
+                for caller in batch.drain(..) {
+                    let _ = caller.send(result.clone());
+                }
+            }
+        };
+        (Self(sender), task)
+    }
+
+    pub async fn call(&self) -> Result<T, Refusal> {
+        let (reply, result) = oneshot::channel();
+        self.0.try_send(reply).map_err(|error| match error {
+            mpsc::error::TrySendError::Full(_) => Refusal::overloaded(),
+            mpsc::error::TrySendError::Closed(_) => Refusal::no_leader(),
+        })?;
+        result.await.unwrap_or_else(|_| Err(Refusal::no_leader()))
+    }
+}

@@ -1,0 +1,113 @@
+//! The server's side of a handshake, which tells peers from HTTPS callers by ALPN.
+//!
+//! Peers are always accepted, because a recovery needs them when no identity is open. HTTPS is
+//! spoken only under the certificate last given to [`Acceptor::present`].
+
+use std::io;
+use std::sync::Arc;
+
+use kedge_trust::Fingerprint;
+use parking_lot::Mutex;
+use rustls::ServerConfig;
+use rustls::sign::SingleCertAndKey;
+use tokio::net::TcpStream;
+use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::server::TlsStream;
+use tokio_util::sync::CancellationToken;
+
+use super::verify::{HoldsKey, proven_key};
+use super::{NodeKey, PEER_PROTOCOL};
+
+pub(crate) struct Acceptor {
+    key: NodeKey,
+    peers: Arc<ServerConfig>,
+    https: Mutex<Option<Https>>,
+}
+
+/// One HTTPS certificate's term of service. It has a configuration of its own, so that no TLS
+/// session is resumed across a change of identity.
+struct Https {
+    certificate: Vec<u8>,
+    config: Arc<ServerConfig>,
+    retired: CancellationToken,
+}
+
+/// A connection whose handshake has finished.
+pub(crate) enum Accepted {
+    Peer {
+        key: Fingerprint,
+        stream: TlsStream<TcpStream>,
+    },
+    Https {
+        key: Option<Fingerprint>,
+        stream: TlsStream<TcpStream>,
+        /// Fires when the certificate that the caller verified is no longer the node's.
+        retired: CancellationToken,
+    },
+}
+
+impl Acceptor {
+    pub(crate) fn new(key: NodeKey) -> Self {
+        let mut peers = server_config(key.self_signed(), &[PEER_PROTOCOL]);
+        peers.send_tls13_tickets = 0;
+        Self {
+            key,
+            peers: Arc::new(peers),
+            https: Mutex::new(None),
+        }
+    }
+
+    /// Speaks HTTPS under this certificate from now on, and retires any other.
+    pub(crate) fn present(&self, certificate: Option<Vec<u8>>) {
+        let mut https = self.https.lock();
+        if https.as_ref().map(|https| &https.certificate) == certificate.as_ref() {
+            return;
+        }
+        let next = certificate.map(|certificate| Https {
+            config: Arc::new(server_config(
+                self.key.under(&certificate),
+                &[b"h2", b"http/1.1"],
+            )),
+            certificate,
+            retired: CancellationToken::new(),
+        });
+        if let Some(previous) = std::mem::replace(&mut *https, next) {
+            previous.retired.cancel();
+        }
+    }
+
+    pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<Accepted> {
+        socket.set_nodelay(true)?;
+        let start = LazyConfigAcceptor::new(Default::default(), socket).await?;
+        let is_peer = start
+            .client_hello()
+            .alpn()
+            .is_some_and(|mut names| names.any(|name| name == PEER_PROTOCOL));
+        if is_peer {
+            let stream = start.into_stream(self.peers.clone()).await?;
+            let key = proven_key(stream.get_ref().1)?
+                .ok_or_else(|| io::Error::other("a peer must show a certificate"))?;
+            return Ok(Accepted::Peer { key, stream });
+        }
+        let (config, retired) = (self.https.lock().as_ref())
+            .map(|https| (https.config.clone(), https.retired.clone()))
+            .ok_or_else(|| io::Error::other("this node has no HTTPS certificate yet"))?;
+        let stream = start.into_stream(config).await?;
+        Ok(Accepted::Https {
+            key: proven_key(stream.get_ref().1)?,
+            stream,
+            retired,
+        })
+    }
+}
+
+fn server_config(certificate: Arc<SingleCertAndKey>, protocols: &[&[u8]]) -> ServerConfig {
+    let verifier = HoldsKey::new();
+    let mut config = ServerConfig::builder_with_provider(verifier.provider.clone())
+        .with_safe_default_protocol_versions()
+        .expect("aws-lc-rs supports the default versions")
+        .with_client_cert_verifier(verifier)
+        .with_cert_resolver(certificate);
+    config.alpn_protocols = protocols.iter().map(|name| name.to_vec()).collect();
+    config
+}
