@@ -1,0 +1,8 @@
+//! What the store promises, on real and on failing disks.
+
+mod disks;
+mod fixture;
+mod golden;
+mod log;
+mod sealing;
+mod snapshots;

@@ -1,0 +1,272 @@
+//! Snapshots cost what changed, survive crashes and full disks, and are thinned safely.
+
+use kedge_books::State;
+use kedge_store::{
+    Disk, Error, MemoryDisk, PIECES, Retention, SNAPSHOTS, Sealer, Shelf,
+    snapshot::{self, PieceFile, SnapshotFile},
+    write_atomic,
+};
+use kedge_trust::{Epoch, Evidence, Seqno};
+
+use crate::fixture::{Ledger, Node, anchor, digest_of};
+
+/// Enough accounts for several chunks, so that deltas are stacked between bases.
+const MANY: usize = 50_000;
+
+fn node(disk: &MemoryDisk, accounts: usize) -> Node {
+    Node::new(disk.clone(), Ledger::new(1, accounts, 20))
+}
+
+fn seqnos(disk: &MemoryDisk) -> Vec<Seqno> {
+    let listed = snapshot::list(disk).unwrap();
+    listed.iter().map(|snapshot| snapshot.seqno).collect()
+}
+
+fn read(disk: &MemoryDisk, seqno: Seqno) -> SnapshotFile {
+    SnapshotFile::read(disk, &snapshot::name(seqno)).unwrap()
+}
+
+fn files_of(disk: &MemoryDisk, seqno: Seqno) -> Vec<PieceFile> {
+    let packing = read(disk, seqno).packing;
+    packing
+        .files(&packing.read_outline(&[disk]).unwrap())
+        .collect()
+}
+
+fn piece_bytes(disk: &MemoryDisk) -> u64 {
+    disk.list(PIECES).unwrap().iter().map(|file| file.1).sum()
+}
+
+#[track_caller]
+fn assert_verifies(disk: &MemoryDisk, evidence: Evidence) {
+    assert_eq!(digest_of(&[disk], evidence.seqno).unwrap(), evidence.state);
+}
+
+#[track_caller]
+fn assert_all_verify(disk: &MemoryDisk, story: &str) {
+    for seqno in seqnos(disk) {
+        digest_of(&[disk], seqno).unwrap_or_else(|error| panic!("{story}: {error}"));
+    }
+}
+
+#[test]
+fn a_snapshot_costs_what_changed_and_its_deltas_stay_few() {
+    let disk = MemoryDisk::new(0);
+    let mut node = node(&disk, MANY);
+    node.sealer.set_retention(Retention::KeepAll);
+    node.snapshot().unwrap();
+    let whole = piece_bytes(&disk);
+    assert_verifies(&disk, node.snapshot().unwrap());
+    assert!(piece_bytes(&disk) - whole < whole / 500);
+    assert!(node.sealer.snapshot_bytes() > whole);
+    (0..38).for_each(|_| assert_verifies(&disk, node.snapshot().unwrap()));
+    let deltas = |seqno| read(&disk, seqno).packing.deltas.len();
+    let deltas: Vec<_> = seqnos(&disk).into_iter().map(deltas).collect();
+    assert_eq!(deltas.len(), 40);
+    assert!((5..20).contains(deltas.iter().max().unwrap()), "{deltas:?}");
+}
+
+#[test]
+fn thinning_keeps_the_recent_ones_and_each_epochs_first() {
+    let disk = MemoryDisk::new(0);
+    let mut node = node(&disk, 10);
+    let mut all = Vec::new();
+    for n in 0..300 {
+        node.ledger.epoch = Epoch(n / 70);
+        let seqno = node.snapshot().unwrap().seqno;
+        write_atomic(&disk, &snapshot::sidecar_name(&snapshot::name(seqno)), b"").unwrap();
+        all.push(seqno);
+    }
+    let kept = seqnos(&disk);
+    assert!(kept.ends_with(&all[292..]) && kept.len() < 25, "{kept:?}");
+    assert!(all.iter().step_by(70).all(|first| kept.contains(first)));
+    assert!(kept.iter().any(|seqno| all[281..292].contains(seqno)));
+    assert_eq!(disk.list(SNAPSHOTS).unwrap().len(), 2 * kept.len());
+    assert_all_verify(&disk, "thinned");
+    let mut needed: Vec<_> = kept
+        .iter()
+        .flat_map(|seqno| files_of(&disk, *seqno))
+        .collect();
+    needed.sort_unstable();
+    needed.dedup();
+    assert_eq!(disk.list(PIECES).unwrap().len(), needed.len());
+}
+
+#[test]
+fn removing_one_snapshot_harms_no_other() {
+    let disk = MemoryDisk::new(0);
+    let mut node = node(&disk, MANY);
+    let base = node.snapshot().unwrap();
+    node.snapshot().unwrap();
+    disk.remove(&snapshot::name(base.seqno)).unwrap();
+    node.snapshot().unwrap();
+    assert_all_verify(&disk, "the base's own snapshot is gone");
+}
+
+#[test]
+fn a_crash_at_any_write_leaves_only_snapshots_that_verify() {
+    for writes in 0.. {
+        let disk = MemoryDisk::new(writes);
+        let mut node = node(&disk, 10);
+        let mut newest = (0..14).map(|_| node.snapshot().unwrap()).last().unwrap();
+        disk.fail_after(writes);
+        let published = (0..8).map_while(|_| node.snapshot().ok());
+        newest = published.last().unwrap_or(newest);
+        if !disk.has_failed() {
+            return assert!(writes > 100);
+        }
+        let disk = disk.power_loss();
+        assert_verifies(&disk, newest);
+        assert_all_verify(&disk, &format!("{writes} writes"));
+    }
+}
+
+#[test]
+fn a_failed_write_costs_one_snapshot_and_no_more() {
+    let disk = MemoryDisk::new(0);
+    let mut node = node(&disk, MANY);
+    for writes in (0..40).chain(0..12) {
+        let cut = node.cut().unwrap();
+        disk.fail_once_after(writes);
+        let staged = node.sealer.stage(&disk, &cut);
+        let _ = staged.and_then(|staged| node.publish(staged));
+        disk.fail_once_after(1 << 40);
+        assert_verifies(&disk, node.snapshot().unwrap());
+    }
+    assert_all_verify(&disk.power_loss(), "after failed writes");
+}
+
+#[test]
+fn a_full_disk_spoils_no_snapshot_and_keeps_no_scraps() {
+    let disk = MemoryDisk::new(0);
+    let mut node = node(&disk, MANY);
+    let before = node.snapshot().unwrap();
+    node.cut().unwrap();
+    let cut = node.cut().unwrap();
+    let used = disk.used();
+    disk.set_capacity(used + 200_000);
+    assert!(matches!(
+        node.sealer.stage(&disk, &cut),
+        Err(Error::Io { .. })
+    ));
+    assert_eq!(disk.used(), used);
+    assert_verifies(&disk, before);
+    disk.set_capacity(u64::MAX);
+    assert_verifies(&disk, node.snapshot().unwrap());
+}
+
+#[test]
+fn a_damaged_or_missing_file_is_never_built_on() {
+    for (victim, remove) in (0..14).flat_map(|victim| [(victim, false), (victim, true)]) {
+        let disk = MemoryDisk::new(0);
+        let mut node = node(&disk, MANY);
+        node.snapshot().unwrap();
+        let newest = node.snapshot().unwrap().seqno;
+        let files = files_of(&disk, newest);
+        let name = files[victim % files.len()].name();
+        match remove {
+            true => disk.remove(&name).unwrap(),
+            false => disk.flip_bit(&name, 77).unwrap(),
+        }
+        assert!(matches!(
+            digest_of(&[&disk], newest),
+            Err(Error::Damaged { .. })
+        ));
+        assert_verifies(&disk, node.snapshot().unwrap());
+    }
+}
+
+#[test]
+fn a_restarted_node_builds_on_its_snapshot_only_if_this_disk_has_it() {
+    let source = MemoryDisk::new(0);
+    let mut node = node(&source, MANY);
+    let first = node.snapshot().unwrap();
+    let (file, head) = (
+        read(&source, first.seqno),
+        node.sealer.open_part().head().clone(),
+    );
+    let proven = file
+        .receipt
+        .verify(&anchor(), None)
+        .unwrap()
+        .evidence()
+        .unwrap();
+    let state: State = snapshot::load(&[&source], &file.packing, &proven).unwrap();
+    let skipped = node.ledger.steps.len() - 1;
+    node.ledger.fill_segment(10);
+    for (disk, deltas) in [(source.backup(), 1), (MemoryDisk::new(1), 0)] {
+        let mut sealer = Sealer::new(state.clone(), head.clone(), Some(file.packing.clone()));
+        let mut steps = node.ledger.steps[skipped..].iter();
+        let cut = steps.find_map(|(entry, done)| sealer.feed(entry, done.as_ref()));
+        let staged = sealer.stage(&disk, &cut.unwrap()).unwrap();
+        let evidence = *staged.evidence();
+        let receipt = node.ledger.clone().record(evidence);
+        sealer.publish(&disk, staged, &receipt).unwrap();
+        assert_verifies(&disk, evidence);
+        assert_eq!(read(&disk, evidence.seqno).packing.deltas.len(), deltas);
+    }
+}
+
+#[test]
+fn staged_pieces_outlive_a_collection() {
+    let disk = MemoryDisk::new(0);
+    let mut node = node(&disk, 10);
+    let stage = |node: &mut Node| {
+        let cut = node.cut().unwrap();
+        node.sealer.stage(&disk, &cut).unwrap()
+    };
+    let waiting: Vec<_> = (0..9).map(|_| stage(&mut node)).collect();
+    for staged in waiting {
+        assert_verifies(&disk, node.publish(staged).unwrap());
+    }
+}
+
+#[test]
+fn a_state_that_differs_from_the_recorded_evidence_is_never_published() {
+    let disk = MemoryDisk::new(0);
+    let mut node = node(&disk, 10);
+    let cut = node.cut().unwrap();
+    let staged = node.sealer.stage(&disk, &cut).unwrap();
+    let mut recorded = cut.evidence;
+    recorded.state.0[0] ^= 1;
+    let receipt = node.ledger.record(recorded);
+    assert!(node.sealer.publish(&disk, staged, &receipt).is_err());
+    assert_eq!(seqnos(&disk), []);
+}
+
+#[test]
+fn a_packing_of_another_state_is_refused() {
+    let disk = MemoryDisk::new(0);
+    let mut node = node(&disk, MANY);
+    let [old, new] = [(); 2].map(|()| read(&disk, node.snapshot().unwrap().seqno));
+    let mut stale = new.clone();
+    stale.packing.deltas.clear();
+    let mut relabelled = old.clone();
+    relabelled.packing.end = new.packing.end.clone();
+    for forged in [stale, relabelled] {
+        write_atomic(&disk, &new.name(), &forged.encode()).unwrap();
+        let loaded = digest_of(&[&disk], new.packing.end.seqno());
+        assert!(matches!(loaded, Err(Error::Damaged { .. })));
+    }
+}
+
+#[test]
+fn each_piece_comes_from_whichever_shelf_has_it_whole() {
+    let one = MemoryDisk::new(0);
+    let mut node = node(&one, MANY);
+    node.snapshot().unwrap();
+    let evidence = node.snapshot().unwrap();
+    let other = one.backup();
+    for (place, file) in files_of(&one, evidence.seqno).iter().enumerate() {
+        [&one, &other][place % 2].flip_bit(&file.name(), 3).unwrap();
+    }
+    assert_eq!(
+        digest_of(&[&one, &other], evidence.seqno).unwrap(),
+        evidence.state
+    );
+    let file = read(&one, evidence.seqno);
+    for target in [MemoryDisk::new(2), one.backup()] {
+        snapshot::copy(&[&one, &other], &file, &target).unwrap();
+        assert_verifies(&target.power_loss(), evidence);
+    }
+}
