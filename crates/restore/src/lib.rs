@@ -1,1 +1,45 @@
-//! From files and an anchor to a verified Kedge state.
+//! From files and an anchor to a verified state: the one path for recovery, restart, mirrors,
+//! drills and audit.
+//!
+//! ```text
+//! own_log ──► Tail ──► restore ──► Restored ──finish──► Finished ──install──► Installed
+//!                                  (tail's start)       (epoch's end)         (next epoch's start)
+//! ```
+//!
+//! Trust starts at the anchor's signature on the tail (`tail`), and runs back through the sealed
+//! segments' summaries (`ledger`). Snapshots (`candidate`), deltas and transactions (`body`) are
+//! used only once proved that way, and the state then moves forward (`replay`).
+//!
+//! All calls block. Reads run on many threads; writes happen in order on the caller's.
+
+mod body;
+mod candidate;
+mod catalogue;
+mod collect;
+mod error;
+mod finished;
+mod identities;
+mod ledger;
+mod opening;
+mod prefetch;
+mod progress;
+mod receipts;
+mod replay;
+mod report;
+mod restore;
+mod restored;
+mod sources;
+mod tail;
+
+pub use candidate::Candidate;
+pub use catalogue::{Catalogue, End, Shelved};
+pub use collect::collect_chain;
+pub use error::Error;
+pub use finished::{Finished, Installed};
+pub use identities::{Identity, identities, own_log};
+pub use opening::{Opening, Succession};
+pub use progress::{Phase, Progress, Reading};
+pub use report::{ChainFrom, Path, Rejected, Report, SnapshotUsed};
+pub use restore::{Options, restore};
+pub use restored::Restored;
+pub use sources::Sources;

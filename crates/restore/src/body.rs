@@ -1,0 +1,107 @@
+//! Reads what a proved segment holds, from the first copy that bears the proof out.
+
+use bytes::Bytes;
+use kedge_books::{Block, Delta};
+use kedge_store::{Entry, InFile, Payload, Sealed};
+use kedge_trust::ProvenEvidence;
+use kedge_trust::merkle::{self, CompactRange};
+
+use crate::Error;
+use crate::catalogue::{End, Shelved};
+use crate::ledger::{Ledger, Segment};
+
+impl Ledger {
+    /// The segment's blocks, whose leaves hash to its proved range. Their signatures, which
+    /// authenticate nothing once a key is retired, are not looked at.
+    pub fn blocks(&self, segment: &Segment) -> Result<Vec<Block>, Error> {
+        self.first_good(segment, |copy, sealed| {
+            let entries = sealed
+                .entries(&*copy.shelf)
+                .map_err(|error| copy.failed(error))?;
+            segment.check_leaves(copy, &entries)?;
+            let block = |entry: Entry| match entry.payload {
+                Payload::Block(block) => Some(block),
+                Payload::Blank | Payload::Members(_) => None,
+            };
+            Ok(entries.into_iter().filter_map(block).collect())
+        })
+    }
+
+    /// The evidence for the segment's delta, if the ledger holds any.
+    pub fn evidence_of(&self, segment: &Segment) -> Option<&ProvenEvidence> {
+        let evidence = self.evidence_at(segment.sealed.last())?;
+        (evidence.after == segment.sealed.head().start.seqno()).then_some(evidence)
+    }
+
+    /// The segment's delta, if some copy has the one that proved evidence names.
+    pub fn delta(&self, segment: &Segment) -> Option<Delta> {
+        let evidence = self.evidence_of(segment)?;
+        let found = self.first_good(segment, |copy, sealed| {
+            let bytes = sealed
+                .delta(&*copy.shelf)
+                .map_err(|error| copy.failed(error))?;
+            let delta = Delta::decode(bytes)
+                .ok()
+                .filter(|delta| delta.hash() == evidence.delta);
+            delta.ok_or_else(|| {
+                copy.damaged(sealed.first(), "its delta is not the one in the evidence")
+            })
+        });
+        found
+            .inspect_err(|error| tracing::debug!(%error, "executing this segment instead"))
+            .ok()
+    }
+
+    /// The whole file with its entries, every checksum right and the leaves as proved.
+    pub fn file(&self, segment: &Segment) -> Result<(Bytes, Vec<Entry>), Error> {
+        self.first_good(segment, |copy, sealed| {
+            let read = || {
+                let bytes = copy
+                    .shelf
+                    .read(sealed.name(), 0..sealed.length())
+                    .in_file(sealed.name())?;
+                let parts = Sealed::parse(sealed.name(), &bytes)?.split(&bytes)?;
+                Ok((bytes, parts.entries))
+            };
+            let (bytes, entries) = read().map_err(|error| copy.failed(error))?;
+            segment.check_leaves(copy, &entries)?;
+            Ok((bytes, entries))
+        })
+    }
+
+    /// Tries each copy with its own summary, since a copy's offsets are its own.
+    fn first_good<T>(
+        &self,
+        segment: &Segment,
+        attempt: impl Fn(&Shelved, &Sealed) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.catalogue
+            .first_good(End::at(segment.sealed.end()), |copy| {
+                if copy.is(&segment.copy) {
+                    attempt(copy, &segment.sealed)
+                } else {
+                    attempt(copy, &copy.open()?)
+                }
+            })
+    }
+}
+
+impl Segment {
+    fn check_leaves(&self, copy: &Shelved, entries: &[Entry]) -> Result<(), Error> {
+        let proved = &self.sealed.summary().range;
+        let mut found = CompactRange::new(proved.start());
+        for block in entries.iter().filter_map(Entry::block) {
+            if block.first.index() != found.end() {
+                return Err(copy.damaged(block.first, "its blocks are out of order"));
+            }
+            block
+                .leaves()
+                .for_each(|leaf| found.push(merkle::leaf_hash(leaf)));
+        }
+        if found != *proved {
+            let problem = kedge_trust::Error::RootMismatch(self.sealed.last());
+            return Err(copy.damaged(self.sealed.first(), problem));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,344 @@
+//! One snapshot that a restore may start from, and the verdict on it.
+
+use std::collections::HashSet;
+use std::path::Path;
+use std::sync::Arc;
+
+use kedge_books::State;
+use kedge_store::snapshot::{self, SnapshotFile};
+use kedge_store::{LocalDisk, Shelf};
+use kedge_trust::{Anchor, Evidence, ProvenEvidence, ProvenLeaf, Receipt, Seqno, Sidecar, leaf};
+
+use crate::ledger::Ledger;
+use crate::prefetch::read_all;
+use crate::progress::{Phase, Progress};
+use crate::report::{ChainFrom, Rejected, SnapshotUsed};
+use crate::sources::place;
+use crate::{Error, Sources};
+
+const SNAPSHOT_DAMAGED: &str = "snapshot_damaged";
+const NOT_ENDORSED: &str = "not_endorsed";
+
+/// A snapshot file on a shelf, with its sidecar beside it.
+#[derive(Clone)]
+pub struct Candidate {
+    shelf: Arc<dyn Shelf>,
+    name: String,
+    /// The cut that its name claims, unless the operator chose the file and so vouches for its name.
+    named_for: Option<Seqno>,
+    /// Where its pieces are looked for first.
+    home: Arc<dyn Shelf>,
+}
+
+/// Where a snapshot's chain may come from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Sidecars {
+    Use,
+    Ignore,
+}
+
+/// Why a snapshot was not used.
+pub(crate) enum Unused {
+    Rejected(Rejected),
+    /// Rejected for what its sidecar holds, so the ledger's own chain might yet verify it.
+    BadSidecar(Rejected),
+    /// It is of a later cut than the tail's start, as a peer's may be.
+    Ahead,
+    /// The ledger after it cannot be proved, which rules out every older snapshot too.
+    Ledger(Error),
+}
+
+/// A snapshot whose state is proved to be the ledger's.
+pub(crate) struct Loaded {
+    pub state: State,
+    pub file: SnapshotFile,
+    pub used: SnapshotUsed,
+}
+
+impl Candidate {
+    /// The snapshots of all sources, newest first. A source that cannot be listed has none.
+    pub fn list(sources: &Sources) -> Vec<Candidate> {
+        let listings = read_all(&sources.shelves, |shelf| {
+            snapshot::list(&**shelf).unwrap_or_default()
+        });
+        let on = |(shelf, listing): (&Arc<dyn Shelf>, Vec<snapshot::Listed>)| {
+            let shelf = shelf.clone();
+            listing.into_iter().map(move |listed| Candidate {
+                shelf: shelf.clone(),
+                name: listed.name,
+                named_for: Some(listed.seqno),
+                home: shelf.clone(),
+            })
+        };
+        let mut all: Vec<_> = sources.shelves.iter().zip(listings).flat_map(on).collect();
+        all.sort_by_key(|candidate| std::cmp::Reverse(candidate.named_for));
+        all
+    }
+
+    /// The file at `path`, whose pieces may lie in a subfolder beside it.
+    pub fn at(path: &Path) -> Candidate {
+        let folder = path
+            .parent()
+            .filter(|folder| *folder != Path::new(""))
+            .unwrap_or(Path::new("."));
+        let shelf: Arc<dyn Shelf> = Arc::new(LocalDisk::new(folder));
+        Candidate {
+            name: path
+                .file_name()
+                .unwrap_or_default()
+                .to_string_lossy()
+                .into_owned(),
+            named_for: None,
+            home: Arc::new(crate::sources::SnapshotFolder(shelf.clone())),
+            shelf,
+        }
+    }
+
+    pub(crate) fn metered(self, meter: &crate::sources::Meter) -> Candidate {
+        Candidate {
+            shelf: meter.on(&self.shelf),
+            home: meter.on(&self.home),
+            ..self
+        }
+    }
+
+    /// How messages name the file.
+    pub fn file(&self) -> String {
+        place(&*self.shelf, &self.name)
+    }
+
+    pub(crate) fn shelf(&self) -> &dyn Shelf {
+        &*self.shelf
+    }
+
+    /// Its name on its shelf.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The shelves that may hold its pieces, best first.
+    pub(crate) fn shelves<'a>(&'a self, sources: &'a Sources) -> Vec<&'a dyn Shelf> {
+        let chosen = self.named_for.is_none().then_some(&self.home);
+        chosen
+            .into_iter()
+            .chain(&sources.shelves)
+            .map(|shelf| &**shelf)
+            .collect()
+    }
+
+    /// Verifies the snapshot with no ledger: by its receipt, `sidecar` or else the one beside it,
+    /// and its pieces.
+    pub fn verify(
+        &self,
+        anchor: &Anchor,
+        sidecar: Option<Sidecar>,
+    ) -> Result<(Receipt, ProvenEvidence, State), Rejected> {
+        let (file, _) = self.read()?;
+        let sidecar = sidecar.map(Ok).or_else(|| self.sidecar()).transpose();
+        let proven = match sidecar {
+            Ok(sidecar) => file.receipt.verify(anchor, sidecar.as_ref()),
+            Err(damage) => file.receipt.verify(anchor, None).map_err(|error| {
+                if error.wants_collection() {
+                    damage
+                } else {
+                    error
+                }
+            }),
+        };
+        let evidence = self.evidence(proven)?;
+        let state = snapshot::load(&[&*self.home], &file.packing, &evidence)
+            .map_err(|error| self.reject(SNAPSHOT_DAMAGED, error))?;
+        Ok((file.receipt, evidence, state))
+    }
+
+    /// Reads the file, and the cut that its receipt claims.
+    pub(crate) fn read(&self) -> Result<(SnapshotFile, Seqno), Rejected> {
+        let file = SnapshotFile::read(&*self.shelf, &self.name)
+            .map_err(|error| self.reject(SNAPSHOT_DAMAGED, error))?;
+        let claimed = Evidence::decode(leaf::body(file.receipt.leaf()));
+        let cut = claimed.map_err(|_| self.not_for_evidence())?.seqno;
+        if self.named_for.is_some_and(|named| named != cut) {
+            return Err(self.reject(
+                SNAPSHOT_DAMAGED,
+                format!("it has been renamed: its receipt is for seqno {cut}"),
+            ));
+        }
+        Ok((file, cut))
+    }
+
+    /// Verifies the snapshot against the anchor and the ledger, and loads its state.
+    pub(crate) fn load(
+        &self,
+        ledger: &mut Ledger,
+        pieces: &mut Pieces,
+        sidecars: Sidecars,
+        progress: &Progress,
+    ) -> Result<Loaded, Unused> {
+        let (file, cut) = self.read()?;
+        let beside = (sidecars == Sidecars::Use)
+            .then(|| self.sidecar())
+            .flatten()
+            .and_then(Result::ok);
+        let chain_from = if beside.is_some() {
+            ChainFrom::Sidecar
+        } else {
+            ChainFrom::Ledger
+        };
+        let proven = match file.receipt.verify(&ledger.anchor, beside.as_ref()) {
+            Err(error) if error.wants_collection() => None,
+            Err(error @ kedge_trust::Error::ReceiptInvalid(_)) => {
+                return Err(self.reject(error.code(), error).into());
+            }
+            Err(error) => return Err(Unused::BadSidecar(self.reject(error.code(), error))),
+            Ok(proven) => Some(proven),
+        };
+        if cut > ledger.top.size() {
+            return Err(self.ahead(proven.is_some(), cut, ledger));
+        }
+        ledger
+            .prove_back_to(cut, progress)
+            .map_err(Unused::Ledger)?;
+        let (evidence, chain_from) = match proven {
+            Some(proven) => (self.evidence(Ok(proven))?, chain_from),
+            None => (self.collect(ledger, &file.receipt)?, ChainFrom::Ledger),
+        };
+        progress.begin(Phase::LoadingSnapshot, 0);
+        let state = pieces.load(self, &file, &evidence)?;
+        if !ledger.has_cut_at(state.frontier()) {
+            return Err(self
+                .reject(
+                    NOT_ENDORSED,
+                    format!("this ledger has no such cut at seqno {cut}"),
+                )
+                .into());
+        }
+        let epoch = file.receipt.epoch();
+        let chain_links = ledger.chain.epoch().0.saturating_sub(epoch.0);
+        let used = SnapshotUsed {
+            file: self.file(),
+            seqno: cut,
+            epoch,
+            chain_links,
+            chain_from,
+        };
+        Ok(Loaded { state, file, used })
+    }
+
+    /// Proves the receipt with the chain that the ledger itself holds.
+    pub(crate) fn collect(
+        &self,
+        ledger: &Ledger,
+        receipt: &Receipt,
+    ) -> Result<ProvenEvidence, Rejected> {
+        let sidecar = self.fresh_sidecar(ledger, receipt)?;
+        self.evidence(receipt.verify_with_chain(&ledger.chain, &sidecar.path))
+    }
+
+    /// The sidecar that the ledger gives for the receipt, which is not verified yet.
+    pub(crate) fn fresh_sidecar(
+        &self,
+        ledger: &Ledger,
+        receipt: &Receipt,
+    ) -> Result<Sidecar, Rejected> {
+        ledger.sidecar(receipt.seqno(), receipt.leaf()).ok_or_else(|| {
+            let (seqno, anchor) = (receipt.seqno(), ledger.anchor.fingerprint());
+            self.reject(NOT_ENDORSED, format!("the ledger of identity {anchor} does not endorse its evidence at seqno {seqno}"))
+        })
+    }
+
+    fn ahead(&self, verifies: bool, cut: Seqno, ledger: &Ledger) -> Unused {
+        if verifies && self.named_for.is_some() {
+            return Unused::Ahead;
+        }
+        let top = ledger.top.size();
+        self.reject(
+            NOT_ENDORSED,
+            format!("it is of seqno {cut}, and the sealed ledger ends at seqno {top}"),
+        )
+        .into()
+    }
+
+    /// The sidecar beside the snapshot, if one can be read at all.
+    pub(crate) fn sidecar(&self) -> Option<kedge_trust::Result<Sidecar>> {
+        let bytes = self.shelf.read(
+            &snapshot::sidecar_name(&self.name),
+            0..Sidecar::MAX_LEN as u64 + 1,
+        );
+        Some(Sidecar::from_bytes(&bytes.ok()?))
+    }
+
+    fn evidence(
+        &self,
+        proven: kedge_trust::Result<ProvenLeaf>,
+    ) -> Result<ProvenEvidence, Rejected> {
+        let leaf = proven.map_err(|error| self.reject(error.code(), error))?;
+        leaf.evidence().ok_or_else(|| self.not_for_evidence())
+    }
+
+    fn not_for_evidence(&self) -> Rejected {
+        self.reject(
+            "receipt_invalid",
+            "its receipt is not for an evidence record",
+        )
+    }
+
+    pub(crate) fn reject(&self, code: &str, message: impl ToString) -> Rejected {
+        Rejected {
+            file: self.file(),
+            code: code.to_owned(),
+            message: message.to_string(),
+        }
+    }
+}
+
+impl From<Rejected> for Unused {
+    fn from(rejected: Rejected) -> Self {
+        Unused::Rejected(rejected)
+    }
+}
+
+/// Loads snapshots' states, remembering the files that no source has a good copy of. Thousands of
+/// snapshots may share one, and must not each be loaded to find that out.
+pub(crate) struct Pieces<'a> {
+    sources: &'a Sources,
+    bad: HashSet<String>,
+}
+
+impl<'a> Pieces<'a> {
+    pub fn new(sources: &'a Sources) -> Self {
+        Pieces {
+            sources,
+            bad: HashSet::new(),
+        }
+    }
+
+    pub fn load(
+        &mut self,
+        candidate: &Candidate,
+        file: &SnapshotFile,
+        evidence: &ProvenEvidence,
+    ) -> Result<State, Rejected> {
+        let shelves = candidate.shelves(self.sources);
+        let loaded = self
+            .check_known(&shelves, file)
+            .and_then(|()| snapshot::load(&shelves, &file.packing, evidence));
+        if let Err(kedge_store::Error::Damaged { file, .. }) = &loaded {
+            self.bad.insert(file.clone());
+        }
+        loaded.map_err(|error| candidate.reject(SNAPSHOT_DAMAGED, error))
+    }
+
+    /// Reads first any file of the snapshot that was bad before. The same name may come with
+    /// another length, so it is read again rather than presumed bad.
+    fn check_known(&self, shelves: &[&dyn Shelf], file: &SnapshotFile) -> kedge_store::Result<()> {
+        if self.bad.is_empty() {
+            return Ok(());
+        }
+        let outline = file.packing.read_outline(shelves)?;
+        let mut suspects = file
+            .packing
+            .files(&outline)
+            .filter(|piece| self.bad.contains(&piece.name()));
+        suspects.try_for_each(|piece| piece.read_any(shelves).map(drop))
+    }
+}

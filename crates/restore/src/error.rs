@@ -1,0 +1,182 @@
+//! Why a restore refuses. Each message says what was found, what was expected and what to do.
+
+use kedge_store::Shelf;
+use kedge_trust::{Epoch, Fingerprint, Seqno};
+
+use crate::Rejected;
+use crate::sources::place;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "the certificate supplied is identity {supplied}, which {place} does not know; {}",
+        newest_found(found)
+    )]
+    UnknownIdentity {
+        supplied: Fingerprint,
+        place: String,
+        found: Option<(Fingerprint, Epoch)>,
+    },
+
+    #[error(
+        "the certificate supplied is identity {supplied}, but the later identity {found} (epoch \
+         {epoch}) has opened, and going on would drop its payments; supply that one's certificate"
+    )]
+    StaleIdentity {
+        supplied: Fingerprint,
+        found: Fingerprint,
+        epoch: Epoch,
+    },
+
+    #[error(
+        "{file} is damaged at seqno {seqno}: {problem}; put back a good copy from another \
+         replica, a backup or the archive, and try again"
+    )]
+    Damaged {
+        file: String,
+        seqno: Seqno,
+        problem: String,
+    },
+
+    #[error(
+        "the segment that ends at seqno {last}, {file}, is not in {places}; put it back from \
+         another replica, a backup or the archive, and try again"
+    )]
+    Missing {
+        file: String,
+        last: Seqno,
+        places: String,
+    },
+
+    #[error(
+        "the ledger in {place} stops at seqno {last}, without the open segment of identity \
+         {identity}; put back its newest segments from another replica or a backup, and try again"
+    )]
+    NoLog {
+        identity: Fingerprint,
+        place: String,
+        last: Seqno,
+    },
+
+    #[error(
+        "the ledger in {place} ends at seqno {found}, but is known to reach seqno {known}; put \
+         back its newest segments from another replica or a backup, and try again"
+    )]
+    CutShort {
+        place: String,
+        found: Seqno,
+        known: Seqno,
+    },
+
+    #[error(
+        "the receipt {file} {problem}; find the disks that hold what is missing and recover \
+         with them"
+    )]
+    ReceiptNotInLedger { file: String, problem: String },
+
+    #[error("{file} is not a valid receipt: {problem}; ask its bank for another copy")]
+    ReceiptInvalid { file: String, problem: String },
+
+    #[error(
+        "the ledger is authentic, but executing it here disagrees with it at seqno {seqno}: \
+         {problem}; try another machine, since this one's memory may be faulty"
+    )]
+    Diverged { seqno: Seqno, problem: String },
+
+    #[error(
+        "{cause}. No snapshot could stand in for it: {count} rejected, the newest being {newest}"
+    )]
+    NoSnapshot {
+        cause: Box<Error>,
+        count: usize,
+        newest: Rejected,
+    },
+
+    #[error("the new epoch's opening does not follow from the restored ledger: {0}")]
+    BadOpening(String),
+
+    #[error("could not use {place}: {cause}; put that right and try again")]
+    Storage {
+        place: String,
+        cause: kedge_store::Error,
+    },
+
+    #[error("the restore was cancelled")]
+    Cancelled,
+}
+
+impl Error {
+    /// The refusal's code, for scripts.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Error::UnknownIdentity { .. } => "unknown_identity",
+            Error::StaleIdentity { .. } => "stale_identity",
+            Error::Damaged { .. }
+            | Error::Missing { .. }
+            | Error::NoLog { .. }
+            | Error::CutShort { .. } => "ledger_damaged",
+            Error::Diverged { .. } => "ledger_damaged",
+            Error::NoSnapshot { cause, .. } => cause.code(),
+            Error::ReceiptNotInLedger { .. } => "receipt_not_in_ledger",
+            Error::ReceiptInvalid { .. } => "receipt_invalid",
+            Error::BadOpening(_) => "opening_invalid",
+            Error::Storage { .. } => "storage_failed",
+            Error::Cancelled => "cancelled",
+        }
+    }
+
+    pub(crate) fn damaged(file: impl ToString, seqno: Seqno, problem: impl ToString) -> Error {
+        Error::Damaged {
+            file: file.to_string(),
+            seqno,
+            problem: problem.to_string(),
+        }
+    }
+
+    pub(crate) fn diverged(seqno: Seqno, problem: impl ToString) -> Error {
+        Error::Diverged {
+            seqno,
+            problem: problem.to_string(),
+        }
+    }
+
+    /// Adds what became of the snapshots, which a refusal has no report to list.
+    pub(crate) fn after_rejecting(self, rejected: &[Rejected]) -> Error {
+        match rejected.first() {
+            Some(newest) => Error::NoSnapshot {
+                cause: Box::new(self),
+                count: rejected.len(),
+                newest: newest.clone(),
+            },
+            None => self,
+        }
+    }
+
+    /// A failure on `shelf`, in the part of the ledger from `seqno` on.
+    pub(crate) fn reading(shelf: &dyn Shelf, seqno: Seqno, cause: kedge_store::Error) -> Error {
+        match cause {
+            kedge_store::Error::Damaged { file, detail } => {
+                Error::damaged(place(shelf, file), seqno, detail)
+            }
+            cause => Error::storage(shelf, cause),
+        }
+    }
+
+    pub(crate) fn storage(shelf: &dyn Shelf, cause: kedge_store::Error) -> Error {
+        Error::Storage {
+            place: shelf.label(),
+            cause,
+        }
+    }
+}
+
+fn newest_found(found: &Option<(Fingerprint, Epoch)>) -> String {
+    match found {
+        Some((identity, epoch)) => {
+            format!(
+                "its newest identity is {identity} (epoch {epoch}), so supply that one's certificate"
+            )
+        }
+        None => "it holds no ledger, so check the path".to_owned(),
+    }
+}

@@ -1,0 +1,150 @@
+//! A verified state at the end of an epoch, and the step into the next one.
+//!
+//! Installing writes the old epoch's sealed copies first and the new epoch's open file last, so
+//! an identity's log never exists on a disk without the history that it endorses. The old epoch's
+//! open files stay as they are.
+
+use kedge_books::{Change, Executor, Signer};
+use kedge_store::{Cut, Disk, Head, Membership, Sealer, SegmentFile};
+use kedge_trust::leaf::{self, Kind};
+use kedge_trust::{Anchor, Chain, Completeness, Evidence};
+
+use crate::opening::{Succession, endorsement};
+use crate::{Error, Opening, Report, tail};
+
+/// The executor and the sealer both stand at the epoch's end.
+pub struct Finished {
+    pub executor: Executor,
+    pub sealer: Sealer,
+    pub chain: Chain,
+    pub report: Report,
+    /// The tail, cut into the segments that are still to be sealed.
+    pub cuts: Vec<Cut>,
+    /// A head of the epoch that has ended.
+    pub(crate) head: Head,
+    pub(crate) unrecorded: Vec<Evidence>,
+}
+
+/// The executor and the sealer both stand just before the new epoch's first entry, as those of a
+/// [`crate::Restored`] for [`Opening::tail`] would.
+pub struct Installed {
+    pub executor: Executor,
+    pub sealer: Sealer,
+    /// The new identity's.
+    pub chain: Chain,
+    pub report: Report,
+    /// The cut at the old epoch's end, if the opening block holds its evidence. For the epoch's
+    /// first snapshot, give it to [`Sealer::stage`] before feeding the sealer anything.
+    pub first_cut: Option<Cut>,
+}
+
+impl Finished {
+    /// A head of the epoch that has ended, which names its ledger, epoch and key.
+    pub fn head(&self) -> &Head {
+        &self.head
+    }
+
+    /// The opening with which `signer`, a fresh key, succeeds this epoch. Changes nothing.
+    pub fn succeed(
+        &mut self,
+        signer: &Signer,
+        completeness: Completeness,
+        membership: Membership,
+        changes: Vec<Change>,
+    ) -> Result<Opening, Error> {
+        let succession = Succession {
+            completeness,
+            membership,
+            changes,
+            evidence: self.unrecorded.clone(),
+        };
+        Opening::after(&mut self.executor, &self.head, signer, succession)
+    }
+
+    /// Checks that `opening` is the work of `successor` and follows from this very state, then
+    /// makes both durable. A log that `successor` already has on this disk is left as it is.
+    pub fn install(
+        mut self,
+        disk: &dyn Disk,
+        successor: &Anchor,
+        opening: &Opening,
+    ) -> Result<Installed, Error> {
+        let chain = self.check(successor, opening).map_err(Error::BadOpening)?;
+        let storage = |error| Error::storage(disk, error);
+        self.cuts
+            .iter()
+            .try_for_each(|cut| cut.write_copy(disk))
+            .map_err(storage)?;
+        let files = SegmentFile::list(disk).map_err(storage)?;
+        if !files
+            .iter()
+            .any(|file| file.name.is_open_under(&successor.fingerprint()))
+        {
+            opening.write(disk)?;
+        }
+        self.sealer.begin_epoch(opening.head.clone());
+        Ok(Installed {
+            first_cut: self
+                .cuts
+                .pop()
+                .filter(|cut| self.unrecorded.contains(&cut.evidence)),
+            executor: self.executor,
+            sealer: self.sealer,
+            chain,
+            report: self.report,
+        })
+    }
+
+    fn check(&mut self, successor: &Anchor, opening: &Opening) -> Result<Chain, String> {
+        let (link, block) = opening
+            .head
+            .link
+            .as_ref()
+            .zip(opening.block())
+            .ok_or("it is malformed")?;
+        let due = endorsement(
+            &self.head,
+            self.executor.state(),
+            link.claims().completeness,
+        );
+        let head = Head {
+            ledger: due.ledger,
+            epoch: due.epoch,
+            key: successor.key(),
+            link: Some(link.clone()),
+            start: self.executor.state().frontier().clone(),
+            previous: None,
+            membership: None,
+        };
+        if *link.claims() != due || opening.head != head {
+            return Err(format!(
+                "it does not endorse the ledger that ends here at seqno {}",
+                due.last
+            ));
+        }
+        let bodies = |kind| {
+            block
+                .leaves()
+                .filter(move |leaf| leaf::kind(leaf) == Some(kind))
+                .map(leaf::body)
+        };
+        if !bodies(Kind::Endorsement).eq([link.bytes()]) {
+            return Err("its block does not record its endorsement".into());
+        }
+        if !bodies(Kind::Evidence)
+            .map(Evidence::decode)
+            .eq(self.unrecorded.iter().copied().map(Ok))
+        {
+            return Err("its evidence is not what this replica computed".into());
+        }
+        tail::check_last_signature(successor, &opening.tail())
+            .map_err(|error| error.to_string())?;
+        self.executor
+            .replay(block)
+            .map_err(|divergence| divergence.to_string())?;
+        self.executor.rollback();
+        self.chain
+            .extend(successor, link.clone())
+            .map_err(|error| error.to_string())
+    }
+}

@@ -1,0 +1,234 @@
+//! The identities that a data directory knows, and which of its logs belongs to an anchor.
+//!
+//! Nothing here is verified: anyone can mint a key and endorse an old one. So what is found here
+//! can only make a restore refuse, never make it accept.
+
+use std::collections::BTreeMap;
+use std::iter::successors;
+
+use kedge_store::{Head, Reach, Sealed, SegmentFile, SegmentName, Shelf, Tail};
+use kedge_trust::{Anchor, Epoch, Fingerprint, LedgerId, Link, PublicKey, Seqno};
+
+use crate::Error;
+use crate::prefetch::read_all;
+
+/// What a segment's head claims about the identity that wrote it.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    pub key: PublicKey,
+    pub ledger: LedgerId,
+    pub epoch: Epoch,
+    /// Its endorsement of its parent; `None` at genesis.
+    pub link: Option<Link>,
+    /// The newest of its segments that was looked at.
+    witness: SegmentFile,
+}
+
+impl Identity {
+    fn read(shelf: &dyn Shelf, file: &SegmentFile) -> Option<Self> {
+        let Head {
+            key,
+            ledger,
+            epoch,
+            link,
+            ..
+        } = Head::read(shelf, &file.name.to_string()).ok()?;
+        Some(Identity {
+            key,
+            ledger,
+            epoch,
+            link,
+            witness: *file,
+        })
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.key.fingerprint()
+    }
+
+    pub fn parent(&self) -> Option<PublicKey> {
+        self.link.as_ref().map(|link| link.claims().previous)
+    }
+
+    /// Whether a leader was ever elected under it, as far as `shelf` shows. This may read its whole
+    /// open log. A log that cannot be read to its end may have opened, and so counts as opened.
+    pub fn has_opened(&self, shelf: &dyn Shelf) -> bool {
+        match self.witness.name {
+            SegmentName::Open { .. } => match Tail::read(shelf, &self.fingerprint()) {
+                Ok(tail) => tail.is_some_and(|tail| tail.has_opened() || tail.damage.is_some()),
+                Err(_) => true,
+            },
+            SegmentName::Sealed { .. } => {
+                let sealed =
+                    Sealed::open(shelf, &self.witness.name.to_string(), self.witness.length);
+                sealed.map_or(true, |sealed| sealed.summary().last_id.term.0 >= 1)
+            }
+        }
+    }
+}
+
+/// The tree of identities on a shelf, dangling branches included, in the order of their epochs.
+/// It costs one small read an identity.
+pub fn identities(shelf: &dyn Shelf) -> Result<Vec<Identity>, Error> {
+    let files = list(shelf)?;
+    let by_end: BTreeMap<_, _> = files
+        .iter()
+        .filter_map(|file| match file.name {
+            SegmentName::Sealed { last, root, .. } => Some(((last, root), file)),
+            SegmentName::Open { .. } => None,
+        })
+        .collect();
+    let mut found = BTreeMap::new();
+    let mut pending = tips(shelf, &files);
+    found.extend(pending.iter().map(|tip| (tip.fingerprint(), tip.clone())));
+    while let Some(child) = pending.pop() {
+        let unseen = child
+            .link
+            .as_ref()
+            .map(Link::claims)
+            .filter(|claims| !found.contains_key(&claims.previous.fingerprint()));
+        let file = unseen.and_then(|claims| by_end.get(&(claims.last, (&claims.root).into())));
+        if let Some(parent) = file.and_then(|file| Identity::read(shelf, file))
+            && found.insert(parent.fingerprint(), parent.clone()).is_none()
+        {
+            pending.push(parent);
+        }
+    }
+    let mut found: Vec<_> = found.into_values().collect();
+    found.sort_by_key(|identity| identity.epoch);
+    Ok(found)
+}
+
+/// The anchor's own log on a shelf, unless the shelf shows that it is not the ledger's true end.
+///
+/// The anchor is stale if an identity of a later epoch has opened, or if it never opened itself
+/// and a rival of its own epoch has.
+pub fn own_log(shelf: &dyn Shelf, anchor: &Anchor) -> Result<Tail, Error> {
+    let supplied = anchor.fingerprint();
+    let tail =
+        Tail::read(shelf, &supplied).map_err(|error| Error::reading(shelf, Seqno(0), error))?;
+    let Some(tail) = tail else {
+        return Err(without_a_log(shelf, supplied)?);
+    };
+    let (head, opened) = (tail.head(), tail.has_opened());
+    let supersedes = |other: &Identity| {
+        let rival = other.epoch == head.epoch && other.key != head.key && !opened;
+        other.ledger == head.ledger
+            && (other.epoch > head.epoch || rival)
+            && other.has_opened(shelf)
+    };
+    if let Some(later) = tips(shelf, &list(shelf)?)
+        .into_iter()
+        .rev()
+        .find(supersedes)
+    {
+        return Err(stale(supplied, &later));
+    }
+    if let Some(damage) = &tail.damage {
+        let file = crate::sources::place(shelf, &damage.file);
+        return Err(Error::damaged(
+            file,
+            Seqno(damage.after.0 + 1),
+            &damage.detail,
+        ));
+    }
+    check_reach(shelf, supplied, tail.last_seqno())?;
+    Ok(tail)
+}
+
+/// The identities with an open segment, and that of the newest sealed one, oldest first.
+fn tips(shelf: &dyn Shelf, files: &[SegmentFile]) -> Vec<Identity> {
+    let (open, sealed): (Vec<_>, Vec<_>) = files
+        .iter()
+        .partition(|file| matches!(file.name, SegmentName::Open { .. }));
+    let ends: Vec<_> = sealed.last().copied().into_iter().chain(open).collect();
+    let mut tips: Vec<_> = read_all(&ends, |file| Identity::read(shelf, file))
+        .into_iter()
+        .flatten()
+        .collect();
+    tips.sort_by_key(|tip| tip.epoch);
+    tips
+}
+
+/// Says why the shelf holds no open segment of `supplied`.
+fn without_a_log(shelf: &dyn Shelf, supplied: Fingerprint) -> Result<Error, Error> {
+    let known = identities(shelf)?;
+    let newest = known
+        .iter()
+        .rev()
+        .find(|identity| identity.has_opened(shelf))
+        .or(known.last());
+    let reach = Reach::read(shelf)
+        .ok()
+        .flatten()
+        .filter(|reach| reach.identity == supplied);
+    let is_parent = |identity: &Identity| {
+        identity
+            .parent()
+            .is_some_and(|key| key.fingerprint() == supplied)
+    };
+    let is_known = known
+        .iter()
+        .any(|identity| identity.fingerprint() == supplied || is_parent(identity));
+    Ok(match newest {
+        Some(newest) if is_known && reach.is_none() && newest.fingerprint() != supplied => {
+            stale(supplied, newest)
+        }
+        _ if is_known || reach.is_some() => Error::NoLog {
+            identity: supplied,
+            place: shelf.label(),
+            last: sealed_end(shelf)?,
+        },
+        _ => Error::UnknownIdentity {
+            supplied,
+            place: shelf.label(),
+            found: newest.map(|newest| (newest.fingerprint(), newest.epoch)),
+        },
+    })
+}
+
+/// Refuses a log that ends before the directory's note says that the ledger does. Only an
+/// ancestor's note is no guide: a recovery drops what was never committed.
+fn check_reach(shelf: &dyn Shelf, supplied: Fingerprint, found: Seqno) -> Result<(), Error> {
+    let reach = Reach::read(shelf).map_err(|error| Error::reading(shelf, found, error))?;
+    let Some(reach) = reach.filter(|reach| reach.seqno > found) else {
+        return Ok(());
+    };
+    let known = identities(shelf)?;
+    let parents: BTreeMap<_, _> = known
+        .iter()
+        .filter_map(|child| Some((child.fingerprint(), child.parent()?.fingerprint())))
+        .collect();
+    let ancestors = successors(parents.get(&supplied), |child| parents.get(child));
+    if ancestors
+        .take(parents.len())
+        .any(|ancestor| *ancestor == reach.identity)
+    {
+        return Ok(());
+    }
+    Err(Error::CutShort {
+        place: shelf.label(),
+        found,
+        known: reach.seqno,
+    })
+}
+
+fn stale(supplied: Fingerprint, later: &Identity) -> Error {
+    Error::StaleIdentity {
+        supplied,
+        found: later.fingerprint(),
+        epoch: later.epoch,
+    }
+}
+
+fn sealed_end(shelf: &dyn Shelf) -> Result<Seqno, Error> {
+    let ends = list(shelf)?.into_iter().filter_map(|file| match file.name {
+        SegmentName::Sealed { last, .. } => Some(last),
+        SegmentName::Open { .. } => None,
+    });
+    Ok(ends.max().unwrap_or(Seqno(0)))
+}
+
+fn list(shelf: &dyn Shelf) -> Result<Vec<SegmentFile>, Error> {
+    SegmentFile::list(shelf).map_err(|error| Error::reading(shelf, Seqno(0), error))
+}

@@ -1,0 +1,170 @@
+//! How an epoch's log begins: its members, then one block, both of term 0.
+//!
+//! The block holds the genesis record or the endorsement, any changes to the directory, and the
+//! evidence for the last cuts of the epoch before. An identity whose log holds no more than this
+//! has not opened.
+
+use kedge_books::{Block, Change, Executor, Reply, Request, Signer, State};
+use kedge_store::{Disk, Entry, EntryId, Head, Index, Membership, Payload, Tail, write_atomic};
+use kedge_trust::{Completeness, Endorsement, Evidence, Link, Seqno, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// The first open segment of an epoch, as yet in memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening {
+    pub head: Head,
+    pub entries: Vec<Entry>,
+}
+
+/// What a recovery decides about the epoch that it opens.
+#[derive(Clone, Debug)]
+pub struct Succession {
+    pub completeness: Completeness,
+    pub membership: Membership,
+    pub changes: Vec<Change>,
+    /// For those of the parent's cuts that its own ledger has no evidence of.
+    pub evidence: Vec<Evidence>,
+}
+
+impl Opening {
+    /// The opening of a new ledger.
+    pub fn genesis(
+        signer: &Signer,
+        membership: Membership,
+        changes: Vec<Change>,
+    ) -> Result<Self, Error> {
+        let genesis = Request::Genesis {
+            ledger: signer.ledger,
+            key: signer.key.public(),
+        };
+        let requests = [genesis, Request::Changes(changes)];
+        Self::sign(
+            &mut Executor::new(State::empty()),
+            signer,
+            None,
+            membership,
+            &requests,
+        )
+    }
+
+    /// Endorses the epoch that `parent` is a head of, as ending where `executor` stands, and opens
+    /// the next. The executor is left as it was. A signer must do this only once.
+    pub fn after(
+        executor: &mut Executor,
+        parent: &Head,
+        signer: &Signer,
+        succession: Succession,
+    ) -> Result<Self, Error> {
+        let link = Link::sign(
+            &endorsement(parent, executor.state(), succession.completeness),
+            &signer.key,
+        );
+        let mut requests = vec![
+            Request::Endorsement(link.clone()),
+            Request::Changes(succession.changes),
+        ];
+        requests.extend(succession.evidence.into_iter().map(Request::Evidence));
+        Self::sign(
+            executor,
+            signer,
+            Some(link),
+            succession.membership,
+            &requests,
+        )
+    }
+
+    fn sign(
+        executor: &mut Executor,
+        signer: &Signer,
+        link: Option<Link>,
+        membership: Membership,
+        requests: &[Request],
+    ) -> Result<Self, Error> {
+        let head = Head {
+            ledger: signer.ledger,
+            epoch: signer.epoch,
+            key: signer.key.public(),
+            link,
+            start: executor.state().frontier().clone(),
+            previous: None,
+            membership: None,
+        };
+        let (block, replies) = executor.execute(requests, signer, Term(0));
+        executor.rollback();
+        for reply in replies {
+            if let Reply::Changes(Err(refusal)) = reply {
+                return Err(Error::BadOpening(refusal));
+            }
+        }
+        Ok(Opening {
+            head,
+            entries: entries(membership, block),
+        })
+    }
+
+    /// The opening as a log.
+    pub fn tail(&self) -> Tail {
+        Tail::new(self.head.clone(), self.entries.clone())
+    }
+
+    /// The opening block, if the entries are those of an opening.
+    pub(crate) fn block(&self) -> Option<&Block> {
+        let [
+            Entry {
+                payload: Payload::Members(membership),
+                ..
+            },
+            second,
+        ] = self.entries.as_slice()
+        else {
+            return None;
+        };
+        second
+            .block()
+            .filter(|block| self.entries == entries(membership.clone(), (*block).clone()))
+    }
+
+    /// Durably writes the epoch's first open file, whole or not at all. It replaces any file of
+    /// that name, so it is only for a disk on which this identity has no log yet.
+    pub fn write(&self, disk: &dyn Disk) -> Result<(), Error> {
+        let mut bytes = self.head.encode();
+        self.entries
+            .iter()
+            .for_each(|entry| entry.encode(&mut bytes));
+        write_atomic(disk, &self.head.open_name().to_string(), &bytes)
+            .map_err(|error| Error::storage(disk, error))
+    }
+}
+
+/// What the successor of `parent`'s identity must say of it, if its epoch ends in the state `end`.
+pub(crate) fn endorsement(parent: &Head, end: &State, completeness: Completeness) -> Endorsement {
+    Endorsement {
+        ledger: parent.ledger,
+        epoch: parent.epoch.next(),
+        previous: parent.key,
+        first: parent
+            .link
+            .as_ref()
+            .map_or(Seqno(1), |link| link.claims().last.next()),
+        last: end.seqno(),
+        root: end.frontier().root(),
+        previous_link: parent.link.as_ref().map(Link::hash),
+        completeness,
+    }
+}
+
+fn entries(membership: Membership, block: Block) -> Vec<Entry> {
+    let entry = |(index, payload)| Entry {
+        id: EntryId {
+            term: Term(0),
+            index: Index(index),
+        },
+        payload,
+    };
+    (0..)
+        .zip([Payload::Members(membership), Payload::Block(block)])
+        .map(entry)
+        .collect()
+}

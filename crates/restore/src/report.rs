@@ -1,0 +1,108 @@
+//! The recovery report: which path a restore took, and the state that it reached.
+
+use std::fmt;
+
+use kedge_trust::{Epoch, Hash, Seqno};
+use serde::{Deserialize, Serialize};
+
+/// `seqno`, `epoch` and `state_digest` are those of the recovered state, before a new identity
+/// adds anything, and are the same on every path.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub path: Path,
+    pub snapshot: Option<SnapshotUsed>,
+    pub rejected: Vec<Rejected>,
+    /// Identities that crashed recoveries left behind.
+    pub dangling_ignored: u64,
+    pub seqno: Seqno,
+    pub epoch: Epoch,
+    pub state_digest: Hash,
+    /// The size of the ledger that the state stands for.
+    pub ledger_bytes: u64,
+    pub bytes_read: u64,
+    /// Sealed segments that were crossed by their delta.
+    pub deltas_applied: u64,
+    /// Sealed segments whose every transaction was hashed and executed.
+    pub segments_executed: u64,
+    pub seconds: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Path {
+    Snapshot,
+    FullReplay,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotUsed {
+    pub file: String,
+    pub seqno: Seqno,
+    pub epoch: Epoch,
+    pub chain_links: u64,
+    pub chain_from: ChainFrom,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChainFrom {
+    Sidecar,
+    Ledger,
+}
+
+/// A snapshot that was tried and not used.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejected {
+    pub file: String,
+    pub code: String,
+    pub message: String,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for rejected in &self.rejected {
+            writeln!(f, "Rejected {rejected}")?;
+        }
+        match &self.snapshot {
+            Some(snapshot) => writeln!(f, "Started from {snapshot}.")?,
+            None => writeln!(f, "Replayed the whole ledger from genesis.")?,
+        }
+        writeln!(
+            f,
+            "Applied {} deltas, executed {} sealed segments and ignored {} dangling branches.",
+            self.deltas_applied, self.segments_executed, self.dangling_ignored
+        )?;
+        writeln!(
+            f,
+            "Reached seqno {} in epoch {}, with state digest {}.",
+            self.seqno, self.epoch, self.state_digest
+        )?;
+        write!(
+            f,
+            "Read {} for a ledger of {}, in {:.2} s.",
+            bytesize::ByteSize(self.bytes_read).display().si(),
+            bytesize::ByteSize(self.ledger_bytes).display().si(),
+            self.seconds
+        )
+    }
+}
+
+impl fmt::Display for SnapshotUsed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let source = match self.chain_from {
+            ChainFrom::Sidecar => "its sidecar",
+            ChainFrom::Ledger => "the ledger",
+        };
+        write!(
+            f,
+            "{} (seqno {}, epoch {}), verified by {} links from {source}",
+            self.file, self.seqno, self.epoch, self.chain_links
+        )
+    }
+}
+
+impl fmt::Display for Rejected {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {} ({})", self.file, self.message, self.code)
+    }
+}

@@ -1,0 +1,179 @@
+//! A verified state at the start of the tail: where a restart goes on, and a recovery finishes.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use kedge_books::Executor;
+use kedge_store::snapshot::{self, SnapshotFile};
+use kedge_store::{Cut, Disk, Entry, Sealer, SegmentFile, SegmentName, Shelf, Tail, write_atomic};
+use kedge_trust::{Chain, Seqno};
+
+use crate::candidate::Candidate;
+use crate::ledger::{Ledger, Segment};
+use crate::prefetch::prefetch;
+use crate::progress::Phase;
+use crate::replay::BODIES;
+use crate::sources::Meter;
+use crate::{Error, Finished, Options, Report, Sources, receipts, tail};
+
+/// The executor and the sealer both stand just before the tail's first entry.
+pub struct Restored {
+    pub executor: Executor,
+    pub sealer: Sealer,
+    /// Back to genesis, or as far as the sources hold the ledger.
+    pub chain: Chain,
+    /// So far: its seqno and digest are those at the tail's start.
+    pub report: Report,
+    pub(crate) origin: Origin,
+}
+
+/// What the state was made from.
+pub(crate) struct Origin {
+    pub ledger: Ledger,
+    pub sources: Sources,
+    pub snapshot: Option<Snapshot>,
+    pub options: Options,
+    pub meter: Meter,
+    pub started: Instant,
+}
+
+pub(crate) struct Snapshot {
+    pub candidate: Candidate,
+    pub file: SnapshotFile,
+}
+
+impl Restored {
+    /// The snapshot that the restore started from, unless it was a full replay.
+    pub fn snapshot(&self) -> Option<&SnapshotFile> {
+        self.origin.snapshot.as_ref().map(|snapshot| &snapshot.file)
+    }
+
+    /// Makes `disk` and `durable` enough to restore this state again, by copying to `disk` the
+    /// snapshot and the later sealed segments that neither holds.
+    pub fn keep(&self, disk: &dyn Disk, durable: &[Arc<dyn Shelf>]) -> Result<(), Error> {
+        let Origin {
+            ledger,
+            sources,
+            snapshot,
+            options,
+            ..
+        } = &self.origin;
+        let cut = snapshot
+            .as_ref()
+            .map_or(Seqno(0), |snapshot| snapshot.file.packing.end.seqno());
+        let labels: Vec<String> = durable
+            .iter()
+            .map(|shelf| shelf.label())
+            .chain([disk.label()])
+            .collect();
+        let is_kept = |shelf: &dyn Shelf| labels.contains(&shelf.label());
+        let mut lacking: Vec<&Segment> = ledger
+            .segments_after(cut)
+            .filter(|segment| !is_kept(&*segment.copy.shelf))
+            .collect();
+        if !lacking.is_empty() {
+            let held = names_on(durable);
+            lacking.retain(|segment| !held.contains(&segment.copy.file.name));
+        }
+        options.progress.begin(
+            Phase::Keeping,
+            lacking.iter().map(|segment| segment.sealed.length()).sum(),
+        );
+        let weight = |segment: &&Segment| segment.sealed.length();
+        prefetch(
+            &lacking,
+            BODIES,
+            weight,
+            |segment| ledger.file(segment),
+            |files| {
+                lacking.iter().zip(files).try_for_each(|(segment, file)| {
+                    let name = segment.copy.file.name.to_string();
+                    write_atomic(disk, &name, &file?.0)
+                        .map_err(|error| Error::storage(disk, error))?;
+                    options.progress.advance(segment.sealed.length())
+                })
+            },
+        )?;
+        if let Some(Snapshot { candidate, file }) = snapshot
+            && !is_kept(candidate.shelf())
+            && !durable.iter().any(|shelf| {
+                SnapshotFile::read(&**shelf, &file.name()).is_ok_and(|found| found == *file)
+            })
+        {
+            snapshot::copy(&candidate.shelves(sources), file, disk)
+                .map_err(|error| Error::storage(disk, error))?;
+        }
+        options.progress.begin(Phase::Done, 0);
+        Ok(())
+    }
+
+    /// Executes all of `tail` as committed and ends the epoch there, checking the evidence in it
+    /// and the operator's receipts. Writes nothing.
+    pub fn finish(mut self, tail: &Tail) -> Result<Finished, Error> {
+        // Executing checks each block's root, so the last signature vouches for all of them.
+        tail::check_last_signature(&self.origin.ledger.anchor, tail)?;
+        let mut cuts = Vec::new();
+        for entry in tail.entries() {
+            cuts.extend(commit(&mut self.executor, &mut self.sealer, entry)?);
+        }
+        cuts.extend(self.sealer.end_epoch());
+        self.executor.begin_epoch();
+
+        let Origin {
+            mut ledger,
+            options,
+            meter,
+            started,
+            ..
+        } = self.origin;
+        let mut unrecorded = Vec::new();
+        for cut in &cuts {
+            if !ledger.confirms(&cut.evidence)? {
+                unrecorded.push(cut.evidence);
+            }
+        }
+        receipts::check(&mut ledger, tail, &options)?;
+        let report = Report {
+            seqno: self.executor.tip(),
+            state_digest: cuts
+                .last()
+                .map_or(self.report.state_digest, |cut| cut.evidence.state),
+            bytes_read: meter.bytes(),
+            seconds: started.elapsed().as_secs_f64(),
+            ..self.report
+        };
+        Ok(Finished {
+            executor: self.executor,
+            sealer: self.sealer,
+            chain: self.chain,
+            report,
+            cuts,
+            head: tail.head().clone(),
+            unrecorded,
+        })
+    }
+}
+
+/// Takes the next entry as committed, and gives the cut that it makes if it closes its segment.
+pub(crate) fn commit(
+    executor: &mut Executor,
+    sealer: &mut Sealer,
+    entry: &Entry,
+) -> Result<Option<Cut>, Error> {
+    let Some(block) = entry.block() else {
+        return Ok(sealer.feed(entry, None));
+    };
+    executor
+        .replay(block)
+        .map_err(|divergence| Error::diverged(divergence.seqno, divergence.detail))?;
+    Ok(sealer.feed(entry, Some(&executor.commit())))
+}
+
+/// A shelf that cannot be listed is not relied on.
+fn names_on(shelves: &[Arc<dyn Shelf>]) -> HashSet<SegmentName> {
+    let files = shelves
+        .iter()
+        .flat_map(|shelf| SegmentFile::list(&**shelf).unwrap_or_default());
+    files.map(|file| file.name).collect()
+}
