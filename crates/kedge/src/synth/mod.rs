@@ -1,5 +1,8 @@
 //! Makes a synthetic history with the product's own writer.
 
+#[allow(dead_code, unused_imports)]
+pub mod workload;
+
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
