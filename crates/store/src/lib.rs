@@ -12,6 +12,7 @@
 //! All calls block. Files are written through [`Disk`], in program order on the calling thread, and
 //! read through [`Shelf`]. The formats are in `docs/formats/`.
 
+mod archive;
 mod cut;
 mod disk;
 mod entry;
@@ -25,6 +26,7 @@ mod shelf;
 pub mod snapshot;
 mod tail;
 
+pub use archive::{Archive, S3Settings};
 pub use cut::Cut;
 #[cfg(feature = "faults")]
 pub use disk::MemoryDisk;

@@ -1,0 +1,159 @@
+//! One address of an S3 bucket, and single attempts at requests to it.
+//!
+//! Every attempt ends: a read fails when no byte has come for the settings' `stall`, so a slow
+//! server costs time while a silent one costs an error.
+
+use std::{
+    io::{self, ErrorKind},
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use object_store::{
+    ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+    aws::{AmazonS3, AmazonS3Builder},
+    path::Path,
+};
+use parking_lot::Mutex;
+
+use super::S3Settings;
+
+/// How long a gateway that failed is tried only after the others.
+const SHUNNED_FOR: Duration = Duration::from_secs(30);
+/// An upload or a listing shows no progress until it ends, so it gets this many stalls.
+const STALLS_UNSEEN: u32 = 6;
+/// And an upload gets the time that its bytes take at this rate.
+const SLOWEST_UPLOAD_BYTES_A_SECOND: u64 = 1 << 20;
+
+pub(super) struct Gateway {
+    store: AmazonS3,
+    stall: Duration,
+    failed_at: Mutex<Option<Instant>>,
+}
+
+impl Gateway {
+    /// With no endpoint, the gateway is Amazon's for the region.
+    pub(super) fn new(
+        bucket: &str,
+        endpoint: Option<&str>,
+        settings: &S3Settings,
+    ) -> io::Result<Self> {
+        let plain = endpoint.is_some_and(|url| url.starts_with("http://"));
+        let options = ClientOptions::new()
+            .with_allow_http(plain)
+            .with_no_system_certificates(plain)
+            .with_timeout_disabled();
+        let no_retries = RetryConfig {
+            max_retries: 0,
+            ..RetryConfig::default()
+        };
+        // The keys are always given. Without them the library would ask a cloud's metadata address.
+        let mut builder = AmazonS3Builder::new()
+            .with_access_key_id(&settings.access_key)
+            .with_secret_access_key(&settings.secret_key)
+            .with_region(&settings.region)
+            .with_bucket_name(bucket)
+            .with_client_options(options)
+            .with_retry(no_retries)
+            .with_unsigned_payload(true);
+        if let Some(token) = &settings.session_token {
+            builder = builder.with_token(token);
+        }
+        if let Some(endpoint) = endpoint {
+            builder = builder.with_endpoint(endpoint);
+        }
+        Ok(Self {
+            store: builder.build().map_err(to_io)?,
+            stall: settings.stall,
+            failed_at: Mutex::new(None),
+        })
+    }
+
+    pub(super) fn note_failure(&self) {
+        *self.failed_at.lock() = Some(Instant::now());
+    }
+
+    pub(super) fn is_shunned(&self) -> bool {
+        let failed_at = *self.failed_at.lock();
+        failed_at.is_some_and(|at| at.elapsed() < SHUNNED_FOR)
+    }
+
+    pub(super) async fn list(&self, folder: &Path) -> io::Result<Vec<ObjectMeta>> {
+        let listing = self.store.list_with_delimiter(Some(folder));
+        Ok(within(self.stall * STALLS_UNSEEN, listing).await?.objects)
+    }
+
+    pub(super) async fn put(&self, path: &Path, bytes: Bytes) -> io::Result<()> {
+        let sending = Duration::from_secs(bytes.len() as u64 / SLOWEST_UPLOAD_BYTES_A_SECOND);
+        let upload = self.store.put(path, bytes.into());
+        within(self.stall * STALLS_UNSEEN + sending, upload)
+            .await
+            .map(drop)
+    }
+
+    /// The chunks of `range`, cut short where the file ends, and the file's length.
+    pub(super) async fn read(
+        &self,
+        path: &Path,
+        range: Range<u64>,
+    ) -> io::Result<(Vec<Bytes>, u64)> {
+        let options = GetOptions::new().with_range(Some(range.clone()));
+        match within(self.stall, self.store.get_opts(path, options)).await {
+            Ok(reply) => {
+                let length = reply.meta.size;
+                let expected = range.end.min(length).saturating_sub(range.start);
+                Ok((self.receive(reply, expected).await?, length))
+            }
+            // S3 refuses a range that starts at or past the end, which a shelf reads as empty.
+            Err(error) if error.kind() == ErrorKind::Other => {
+                match within(self.stall, self.store.head(path)).await {
+                    Ok(meta) if meta.size <= range.start => Ok((Vec::new(), meta.size)),
+                    _ => Err(error),
+                }
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn receive(&self, reply: GetResult, expected: u64) -> io::Result<Vec<Bytes>> {
+        let mut body = reply.into_stream();
+        let (mut chunks, mut received) = (Vec::new(), 0);
+        while received <= expected
+            && let Some(chunk) = within(self.stall, async { body.next().await.transpose() }).await?
+        {
+            received += chunk.len() as u64;
+            chunks.push(chunk);
+        }
+        if received != expected {
+            return Err(io::Error::other(format!(
+                "it sent {received} bytes instead of {expected}"
+            )));
+        }
+        Ok(chunks)
+    }
+}
+
+async fn within<T>(
+    limit: Duration,
+    request: impl Future<Output = object_store::Result<T>>,
+) -> io::Result<T> {
+    match tokio::time::timeout(limit, request).await {
+        Ok(reply) => reply.map_err(to_io),
+        Err(_) => Err(io::Error::new(
+            ErrorKind::TimedOut,
+            format!("it was silent for {limit:?}"),
+        )),
+    }
+}
+
+fn to_io(error: object_store::Error) -> io::Error {
+    use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
+    let kind = match error {
+        NotFound { .. } => ErrorKind::NotFound,
+        PermissionDenied { .. } | Unauthenticated { .. } => ErrorKind::PermissionDenied,
+        _ => ErrorKind::Other,
+    };
+    io::Error::new(kind, error)
+}

@@ -1,0 +1,176 @@
+//! An S3 bucket behind blocking calls: requests spread over its gateways, and are tried again.
+
+use std::{
+    io::{self, ErrorKind},
+    ops::Range,
+    sync::{Arc, LazyLock, mpsc},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use tokio::runtime::{Builder, Runtime};
+
+use super::{S3Settings, bad_location, gateway::Gateway};
+use crate::shelf;
+
+/// A long read is made of parts of this size, so that a failure repeats only one.
+const PART: u64 = 8 << 20;
+const PARTS_AT_ONCE: usize = 4;
+const ATTEMPTS: usize = 5;
+const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+
+/// The archive's own threads, so that a caller needs no runtime and may be inside another.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    Builder::new_multi_thread()
+        .worker_threads(threads.min(8))
+        .thread_name("archive")
+        .enable_all()
+        .build()
+        .expect("the system can start threads")
+});
+
+pub(super) struct Bucket {
+    location: String,
+    prefix: String,
+    gateways: Vec<Gateway>,
+}
+
+impl Bucket {
+    pub(super) fn new(location: &str, settings: &S3Settings) -> io::Result<Self> {
+        let path = location.strip_prefix("s3://").unwrap_or_default();
+        let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+        let in_name = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+        if bucket.is_empty() || !bucket.bytes().all(in_name) || Path::parse(prefix).is_err() {
+            return Err(bad_location(location));
+        }
+        let mut endpoints: Vec<_> = settings.endpoints.iter().map(|url| Some(&**url)).collect();
+        if endpoints.is_empty() {
+            endpoints.push(None);
+        }
+        let gateways = endpoints
+            .into_iter()
+            .map(|url| Gateway::new(bucket, url, settings));
+        Ok(Self {
+            location: location.to_owned(),
+            prefix: prefix.trim_matches('/').to_owned(),
+            gateways: gateways.collect::<io::Result<_>>()?,
+        })
+    }
+
+    pub(super) fn label(&self) -> &str {
+        &self.location
+    }
+
+    pub(super) fn list(self: &Arc<Self>, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        let (bucket, path) = (self.clone(), self.path(folder)?);
+        let objects =
+            wait(async move { bucket.retry(&path, |gateway| gateway.list(&path)).await })?;
+        let mut files: Vec<_> = objects
+            .iter()
+            .filter_map(|file| Some((shelf::join(folder, file.location.filename()?), file.size)))
+            .collect();
+        files.sort_unstable();
+        Ok(files)
+    }
+
+    pub(super) fn put(self: &Arc<Self>, name: &str, bytes: Bytes) -> io::Result<()> {
+        let (bucket, path) = (self.clone(), self.path(name)?);
+        wait(async move {
+            let upload = |gateway| Gateway::put(gateway, &path, bytes.clone());
+            bucket.retry(&path, upload).await
+        })
+    }
+
+    pub(super) fn read(self: &Arc<Self>, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        if range.is_empty() {
+            return self.read(name, 0..1).map(|_| Bytes::new());
+        }
+        let (bucket, path) = (self.clone(), self.path(name)?);
+        wait(async move { bucket.read_in_parts(&path, range).await })
+    }
+
+    /// The first part tells the file's length, and the rest then come several at once.
+    async fn read_in_parts(&self, path: &Path, range: Range<u64>) -> io::Result<Bytes> {
+        let part = |start: u64| {
+            let part = start..range.end.min(start.saturating_add(PART));
+            self.retry(path, move |gateway| gateway.read(path, part.clone()))
+        };
+        let (first, length) = part(range.start).await?;
+        let end = range.end.min(length);
+        let mut bytes = Vec::new();
+        let wanted = usize::try_from(end.saturating_sub(range.start)).map_err(io::Error::other)?;
+        bytes.try_reserve_exact(wanted)?;
+        first
+            .into_iter()
+            .for_each(|chunk| bytes.extend_from_slice(&chunk));
+        let starts = (range.start..end).step_by(PART as usize).skip(1);
+        let mut parts = stream::iter(starts).map(part).buffered(PARTS_AT_ONCE);
+        while let Some((chunks, length_now)) = parts.try_next().await? {
+            if length_now != length {
+                return Err(io::Error::other(format!(
+                    "{path} changed while it was read"
+                )));
+            }
+            chunks
+                .into_iter()
+                .for_each(|chunk| bytes.extend_from_slice(&chunk));
+        }
+        Ok(bytes.into())
+    }
+
+    /// Starts at the gateway that the path picks, so that load spreads and its caches are used.
+    async fn retry<'a, T, F>(
+        &'a self,
+        path: &Path,
+        request: impl Fn(&'a Gateway) -> F,
+    ) -> io::Result<T>
+    where
+        F: Future<Output = io::Result<T>>,
+    {
+        let mut order: Vec<_> = self.gateways.iter().collect();
+        let hash = blake3::hash(path.as_ref().as_bytes());
+        let [high, low, ..] = *hash.as_bytes();
+        order.rotate_left(usize::from(u16::from_be_bytes([high, low])) % self.gateways.len());
+        order.sort_by_cached_key(|gateway| gateway.is_shunned());
+        let mut attempt = 0;
+        loop {
+            let gateway = order[attempt % order.len()];
+            let error = match request(gateway).await {
+                Ok(reply) => return Ok(reply),
+                Err(error) => error,
+            };
+            attempt += 1;
+            if matches!(
+                error.kind(),
+                ErrorKind::NotFound | ErrorKind::PermissionDenied
+            ) {
+                return Err(error);
+            }
+            gateway.note_failure();
+            if attempt == ATTEMPTS {
+                let message = format!(
+                    "the archive {} failed {ATTEMPTS} times: {error}",
+                    self.location
+                );
+                return Err(io::Error::new(error.kind(), message));
+            }
+            tracing::debug!(%path, %error, "trying the archive again");
+            tokio::time::sleep(FIRST_BACKOFF * (1 << (attempt - 1))).await;
+        }
+    }
+
+    fn path(&self, name: &str) -> io::Result<Path> {
+        Path::parse(shelf::join(&self.prefix, name)).map_err(io::Error::other)
+    }
+}
+
+fn wait<T: Send + 'static>(
+    request: impl Future<Output = io::Result<T>> + Send + 'static,
+) -> io::Result<T> {
+    let (sender, receiver) = mpsc::sync_channel(1);
+    RUNTIME.spawn(async move { sender.send(request.await).is_ok() });
+    receiver.recv().map_err(io::Error::other)?
+}
