@@ -1,0 +1,165 @@
+//! Mirrors: read-only nodes that verify all that they take, and never hold the service key.
+//!
+//! A mirror lives in [`rounds`]: it is introduced to the fleet, fetches a snapshot from the swarm
+//! ([`pieces`]), and follows the ledger from there through the relay tree ([`relay`]). Meanwhile it
+//! serves both to its peers ([`host`]) and answers reads ([`reads`]). The replicas' side is the
+//! [`Seeder`].
+//!
+//! Invariants:
+//! - State comes only from pieces under evidence that the anchor signed, and from blocks that the
+//!   anchor signed as committed. Other mirrors are believed in nothing else.
+//! - A read waits for a commit point that a replica confirmed after the read arrived.
+//! - Ledger data goes only to keys that the ledger lists as mirrors.
+
+mod backoff;
+mod books;
+mod host;
+mod pieces;
+mod position;
+mod reads;
+mod relay;
+mod rounds;
+mod seats;
+mod seeder;
+#[cfg(test)]
+mod tests;
+mod uplink;
+mod wire;
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use kedge_books::{Directory, Member, Principal};
+use kedge_store::Disk;
+use kedge_trust::{Anchor, Fingerprint, Seqno};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+pub use seeder::{Seeder, Served, Snapshot, Source, Standing};
+
+use self::books::Books;
+use self::host::Fleet;
+use self::pieces::{Cache, Stock, Swarm};
+use self::relay::{Follower, Relay};
+use self::seats::Seats;
+use self::uplink::Uplink;
+use self::wire::Meter;
+use crate::peer::Network;
+use crate::tasks::Batched;
+
+/// What a mirror starts from.
+pub struct Setup {
+    pub name: String,
+    /// The DER SubjectPublicKeyInfo of the key that `network` proves.
+    pub spki: Vec<u8>,
+    pub network: Arc<dyn Network>,
+    pub anchor: Anchor,
+    /// The data directory.
+    pub disk: Arc<dyn Disk>,
+    /// Whom to ask for an introduction: replicas, and perhaps some mirrors.
+    pub peers: Vec<Member>,
+}
+
+/// A running mirror.
+pub struct Mirror {
+    name: String,
+    spki: Vec<u8>,
+    key: Fingerprint,
+    peers: Vec<Member>,
+    /// `None` until the mirror has been introduced or has a directory of its own.
+    fleet: watch::Sender<Option<Fleet>>,
+    swarm: Swarm,
+    follower: Follower,
+    books: Books,
+    uplink: Uplink,
+    /// Confirms a commit point, once for all the reads that are waiting.
+    confirmation: Batched<Seqno>,
+    /// Asks for an early check that the mirror is current.
+    doubt: Notify,
+    feed_seats: Seats,
+    piece_seats: Seats,
+    meter: Arc<Meter>,
+    condition: Mutex<Condition>,
+    stopped: CancellationToken,
+}
+
+/// What the mirror says of itself.
+#[derive(Default)]
+struct Condition {
+    certificate: Option<Vec<u8>>,
+    /// Whether it had caught up when it last checked with a replica.
+    current: bool,
+    /// When it first became current.
+    open_since: Option<SystemTime>,
+    /// Why it is not current.
+    message: Option<String>,
+    alarms: Vec<String>,
+    /// When it last asked for a commit point.
+    confirmed_at: Option<Instant>,
+}
+
+impl Mirror {
+    /// Starts the mirror's tasks on the current runtime, and returns at once.
+    pub fn start(setup: Setup) -> Arc<Self> {
+        let Setup {
+            name,
+            spki,
+            network,
+            anchor,
+            disk,
+            peers,
+        } = setup;
+        let key = Fingerprint::of_spki(&spki);
+        let stopped = CancellationToken::new();
+        let mirror = Arc::new_cyclic(|mirror: &std::sync::Weak<Self>| {
+            let mirror = mirror.clone();
+            let (confirmation, confirming) = Batched::new(move || reads::confirm(mirror.upgrade()));
+            tokio::spawn(confirming);
+            Self {
+                name,
+                spki,
+                key,
+                peers,
+                fleet: watch::Sender::new(None),
+                uplink: Uplink::new(network.clone(), anchor.fingerprint(), &key),
+                follower: Follower {
+                    network: network.clone(),
+                    anchor: anchor.clone(),
+                    relay: Relay::default(),
+                    starved: Notify::new(),
+                },
+                swarm: Swarm {
+                    network,
+                    anchor,
+                    stock: Stock::default(),
+                    cache: Cache::new(disk),
+                },
+                books: Books::default(),
+                confirmation,
+                doubt: Notify::new(),
+                feed_seats: Seats::default(),
+                piece_seats: Seats::default(),
+                meter: Arc::default(),
+                condition: Mutex::default(),
+                stopped: stopped.clone(),
+            }
+        });
+        tokio::spawn(stopped.run_until_cancelled_owned(mirror.clone().live()));
+        mirror
+    }
+
+    /// Ends the mirror's tasks and streams. Its disk needs no clean stop.
+    pub fn stop(&self) {
+        self.stopped.cancel();
+    }
+}
+
+/// The mirror that holds `key`, if `directory` lists one.
+fn admitted(directory: &Directory, key: &Fingerprint) -> Option<Member> {
+    match directory.principal(key)? {
+        Principal::Mirror(name) => directory.mirror(&name).cloned(),
+        _ => None,
+    }
+}

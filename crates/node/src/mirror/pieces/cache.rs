@@ -1,0 +1,181 @@
+//! A mirror's snapshot on its disk, in the same files as a replica's.
+//!
+//! Pieces are named by their hashes and written as they arrive. So a fetch that was cut short, and
+//! a snapshot from any earlier identity, both spare the next fetch whatever still serves. Nothing
+//! here is the only copy of anything, and every piece is checked when it is read. So pieces are
+//! not synced, and a disk that fails costs only time.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kedge_books::State;
+use kedge_store::snapshot::{self, Packing, PieceFile, SnapshotFile};
+use kedge_store::{Disk, PIECES};
+use kedge_trust::{Anchor, Receipt};
+use tokio::sync::mpsc;
+
+use super::holding::Checked;
+use super::{Holding, PieceNumber, proven_evidence};
+use crate::tasks::offload;
+
+type Outcome<T = ()> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+
+/// A piece as read from the disk; `None` if it was damaged.
+pub type Stored = (PieceNumber, Option<Checked>);
+
+/// Pieces read in one go.
+const BATCH: usize = 16;
+
+enum Job {
+    Write(Arc<Holding>, PieceNumber),
+    Save(Arc<Holding>),
+}
+
+pub struct Cache {
+    disk: Arc<dyn Disk>,
+    /// One job for each piece in memory at most. They are done in order.
+    jobs: mpsc::UnboundedSender<Job>,
+}
+
+impl Cache {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        let (jobs, queue) = mpsc::unbounded_channel();
+        tokio::spawn(work(disk.clone(), queue));
+        Self { disk, jobs }
+    }
+
+    /// The pieces of `holding` that the disk seems to have, and then each as it is read.
+    pub async fn read(&self, holding: &Arc<Holding>) -> (Vec<PieceNumber>, mpsc::Receiver<Stored>) {
+        let disk = self.disk.clone();
+        let present = offload(move || present(&*disk)).await.unwrap_or_default();
+        let files = PieceFile::all_in(holding.outline()).enumerate();
+        let stored: Vec<_> = files
+            .filter(|(_, file)| present.contains(&(file.name(), file.length.into())))
+            .collect();
+        let numbers = stored.iter().map(|(number, _)| *number).collect();
+        let (sender, receiver) = mpsc::channel(BATCH);
+        tokio::spawn(read_all(self.disk.clone(), holding.clone(), stored, sender));
+        (numbers, receiver)
+    }
+
+    /// Stores a piece that has just arrived.
+    pub fn write(&self, holding: &Arc<Holding>, number: PieceNumber) {
+        let _ = self.jobs.send(Job::Write(holding.clone(), number));
+    }
+
+    /// Makes a whole snapshot the only one on the disk.
+    pub fn save(&self, holding: Arc<Holding>) {
+        let _ = self.jobs.send(Job::Save(holding));
+    }
+
+    /// The disk's snapshot with its receipt, if the anchor vouches for it.
+    pub async fn load(&self, anchor: &Anchor) -> Option<(Bytes, State)> {
+        let (disk, anchor) = (self.disk.clone(), anchor.clone());
+        let load = move || -> Outcome<_> {
+            let newest = snapshot::list(&*disk)?.pop().ok_or("there is none")?;
+            let file = SnapshotFile::read(&*disk, &newest.name)?;
+            let receipt = file.receipt.to_bytes();
+            let evidence = proven_evidence(&receipt, &anchor)?;
+            Ok((
+                receipt.into(),
+                snapshot::load(&[&*disk], &file.packing, &evidence)?,
+            ))
+        };
+        offload(load)
+            .await
+            .inspect_err(|error| tracing::debug!("no snapshot from the disk: {error}"))
+            .ok()
+    }
+}
+
+async fn read_all(
+    disk: Arc<dyn Disk>,
+    holding: Arc<Holding>,
+    files: Vec<(PieceNumber, PieceFile)>,
+    results: mpsc::Sender<Stored>,
+) {
+    for batch in files.chunks(BATCH) {
+        let (disk, holding, batch) = (disk.clone(), holding.clone(), batch.to_vec());
+        let read = move |(number, file): (PieceNumber, PieceFile)| {
+            let bytes = disk.read(&file.name(), 0..file.length.into()).ok();
+            (number, bytes.and_then(|bytes| holding.check(number, bytes)))
+        };
+        for stored in offload(move || batch.into_iter().map(read).collect::<Vec<_>>()).await {
+            if results.send(stored).await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+async fn work(disk: Arc<dyn Disk>, mut queue: mpsc::UnboundedReceiver<Job>) {
+    let mut jobs = Vec::new();
+    let mut failing = false;
+    while queue.recv_many(&mut jobs, usize::MAX).await > 0 {
+        let (disk, batch) = (disk.clone(), std::mem::take(&mut jobs));
+        let done = offload(move || {
+            batch.into_iter().try_for_each(|job| match job {
+                Job::Write(holding, number) => write_piece(&*disk, &holding, number),
+                Job::Save(holding) => save(&*disk, &holding),
+            })
+        });
+        let done = done.await;
+        if let (Err(error), false) = (&done, failing) {
+            tracing::warn!(
+                "cannot keep the snapshot on disk, so a restart will fetch it again: {error}"
+            );
+        }
+        failing = done.is_err();
+    }
+}
+
+fn present(disk: &dyn Disk) -> std::io::Result<BTreeSet<(String, u64)>> {
+    Ok(disk.list(PIECES)?.into_iter().collect())
+}
+
+fn write_piece(disk: &dyn Disk, holding: &Holding, number: PieceNumber) -> Outcome {
+    let (file, bytes) = PieceFile::all_in(holding.outline())
+        .nth(number)
+        .zip(holding.piece(number))
+        .ok_or("no such piece")?;
+    Ok(disk.create(&file.name())?.append(&bytes)?)
+}
+
+fn save(disk: &dyn Disk, holding: &Holding) -> Outcome {
+    let present = present(disk)?;
+    for (number, file) in PieceFile::all_in(holding.outline()).enumerate() {
+        if !present.contains(&(file.name(), file.length.into())) {
+            write_piece(disk, holding, number)?;
+        }
+    }
+    let offer = holding.offer();
+    let outline = PieceFile::of(&offer.outline);
+    disk.create(&outline.name())?.append(&offer.outline)?;
+    let packing = Packing {
+        outline,
+        deltas: Vec::new(),
+        end: holding.outline().frontier.clone(),
+    };
+    let needed: BTreeSet<String> = packing
+        .files(holding.outline())
+        .map(|file| file.name())
+        .collect();
+    let file = SnapshotFile {
+        receipt: Receipt::from_bytes(&offer.receipt)?,
+        packing,
+    };
+    kedge_store::write_atomic(disk, &file.name(), &file.encode())?;
+
+    let others = snapshot::list(disk)?
+        .into_iter()
+        .map(|listed| listed.name)
+        .filter(|name| *name != file.name());
+    let unused = present
+        .into_iter()
+        .map(|(name, _)| name)
+        .filter(|name| !needed.contains(name));
+    Ok(others
+        .chain(unused)
+        .try_for_each(|name| disk.remove(&name))?)
+}

@@ -1,0 +1,122 @@
+//! One stream from a source of pieces. Only what verifies leaves this module.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use kedge_books::Member;
+use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
+
+use super::holding::Checked;
+use super::picker::SourceId;
+use super::{Holding, PieceNumber};
+use crate::mirror::wire::{self, Ask, Give, HEARTBEAT, Offer, Opening, Reader, Writer, lie};
+use crate::peer::Network;
+
+/// What happened at a source.
+pub enum Event {
+    /// Not yet verified.
+    Offered(Offer),
+    /// It holds the chosen snapshot, and takes requests here.
+    Joined(mpsc::UnboundedSender<PieceNumber>),
+    Has(Vec<PieceNumber>),
+    Piece(Checked),
+    Lost,
+}
+
+/// What every link of one fetch shares.
+#[derive(Clone)]
+pub struct Links {
+    pub network: Arc<dyn Network>,
+    pub events: mpsc::Sender<(SourceId, Event)>,
+    pub chosen: watch::Receiver<Option<Arc<Holding>>>,
+}
+
+impl Links {
+    /// Fetches from `peer` until the stream fails.
+    pub async fn run(&self, id: SourceId, peer: &Member, insist: bool) -> io::Error {
+        let Err(error) = self.converse(id, peer, insist).await;
+        self.report(id, Event::Lost).await;
+        error
+    }
+
+    async fn converse(&self, id: SourceId, peer: &Member, insist: bool) -> io::Result<Infallible> {
+        let stream = wire::open(&*self.network, peer, Opening::Pieces { insist }).await?;
+        let (mut reader, mut writer) = wire::split(stream, Arc::default());
+        let Give::Offer(offer) = reader.message().await? else {
+            return Err(lie("the stream did not begin with an offer"));
+        };
+        self.report(id, Event::Offered(offer)).await;
+        let chosen = self
+            .chosen
+            .clone()
+            .wait_for(Option::is_some)
+            .await
+            .map(|chosen| chosen.clone());
+        let holding = chosen.ok().flatten().ok_or(io::ErrorKind::Interrupted)?;
+        writer.send(&Ask::Hold(holding.seqno())).await?;
+        // The picker's window bounds this queue.
+        let (requests, to_ask) = mpsc::unbounded_channel();
+        self.report(id, Event::Joined(requests)).await;
+        tokio::select! {
+            ended = ask(writer, to_ask) => ended,
+            ended = self.listen(id, reader, &holding) => ended,
+        }
+    }
+
+    async fn listen(
+        &self,
+        id: SourceId,
+        mut reader: Reader,
+        holding: &Holding,
+    ) -> io::Result<Infallible> {
+        loop {
+            let event = match reader.message().await? {
+                Give::Have(pieces) if pieces.iter().all(|&number| number < holding.len()) => {
+                    Event::Has(pieces)
+                }
+                Give::Piece { number, size } if holding.size(number) == Some(size) => {
+                    let checked = holding.check(number, reader.body(size as usize).await?);
+                    Event::Piece(checked.ok_or_else(|| {
+                        lie(format!(
+                            "piece {number} does not match the snapshot's outline"
+                        ))
+                    })?)
+                }
+                Give::Piece { number, size } => {
+                    return Err(lie(format!(
+                        "the snapshot has no piece {number} of {size} bytes"
+                    )));
+                }
+                Give::Have(_) | Give::Offer(_) => {
+                    return Err(lie("an offer that fits no snapshot"));
+                }
+            };
+            self.report(id, event).await;
+        }
+    }
+
+    async fn report(&self, id: SourceId, event: Event) {
+        // The fetch ends its links when it stops listening.
+        let _ = self.events.send((id, event)).await;
+    }
+}
+
+async fn ask(
+    mut writer: Writer,
+    mut requests: mpsc::UnboundedReceiver<PieceNumber>,
+) -> io::Result<Infallible> {
+    let mut batch = Vec::new();
+    loop {
+        match timeout(HEARTBEAT, requests.recv_many(&mut batch, 64)).await {
+            Ok(0) => return Err(io::ErrorKind::Interrupted.into()),
+            Ok(_) => {}
+            Err(_) => writer.put(&Ask::Alive, &[]).await?,
+        }
+        for number in batch.drain(..) {
+            writer.put(&Ask::Piece(number), &[]).await?;
+        }
+        writer.flush().await?;
+    }
+}

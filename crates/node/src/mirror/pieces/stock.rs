@@ -1,0 +1,122 @@
+//! The snapshots that a node can serve, and which of them it recommends.
+//!
+//! A newer snapshot appears every few seconds, and a fleet must fetch the same one. So a node
+//! recommends the snapshot that others have just begun to fetch, and keeps any snapshot for as
+//! long as a stream holds it. A hold ends with its stream, which ends when the peer falls silent.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_trust::Seqno;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::Holding;
+
+/// Always kept, since a peer's newest may be this node's second newest.
+const NEWEST: usize = 2;
+/// For how long after its first use a snapshot is kept and recommended in place of newer ones.
+const RALLY: Duration = Duration::from_secs(15);
+
+struct Stocked {
+    holding: Arc<Holding>,
+    first_used: Option<Instant>,
+}
+
+impl Stocked {
+    fn rallies(&self) -> bool {
+        self.first_used.is_some_and(|since| since.elapsed() < RALLY)
+    }
+}
+
+/// Oldest first.
+#[derive(Default)]
+pub struct Stock(watch::Sender<Vec<Stocked>>);
+
+impl Stock {
+    /// Adds a snapshot, and lets go of those that nobody needs.
+    pub fn add(&self, holding: Arc<Holding>) {
+        self.0.send_modify(|all| {
+            all.retain(|stocked| stocked.holding.seqno() != holding.seqno());
+            all.push(Stocked {
+                holding,
+                first_used: None,
+            });
+            all.sort_by_key(|stocked| stocked.holding.seqno());
+            let mut newer = all.len();
+            all.retain(|stocked| {
+                newer -= 1;
+                newer < NEWEST || stocked.rallies() || Arc::strong_count(&stocked.holding) > 1
+            });
+        });
+    }
+
+    pub fn remove(&self, seqno: Seqno) {
+        self.0
+            .send_modify(|all| all.retain(|stocked| stocked.holding.seqno() != seqno));
+    }
+
+    pub fn newest(&self) -> Option<Arc<Holding>> {
+        self.0
+            .borrow()
+            .last()
+            .map(|stocked| stocked.holding.clone())
+    }
+
+    /// The oldest snapshot that is kept, if only for one slow peer.
+    pub fn oldest(&self) -> Option<Seqno> {
+        self.0
+            .borrow()
+            .first()
+            .map(|stocked| stocked.holding.seqno())
+    }
+
+    /// The oldest snapshot that is still worth starting on.
+    pub fn floor(&self) -> Option<Seqno> {
+        let all = self.0.borrow();
+        let fresh = |(age, stocked): &(usize, &Stocked)| *age < NEWEST || stocked.rallies();
+        all.iter()
+            .rev()
+            .enumerate()
+            .filter(fresh)
+            .map(|(_, stocked)| stocked.holding.seqno())
+            .min()
+    }
+
+    /// The snapshot to offer, once there is one.
+    pub async fn recommended(&self) -> Arc<Holding> {
+        self.take(|all| {
+            all.iter()
+                .rposition(Stocked::rallies)
+                .or(all.len().checked_sub(1))
+        })
+        .await
+    }
+
+    /// That snapshot, once it is in stock.
+    pub async fn hold(&self, seqno: Seqno) -> Arc<Holding> {
+        self.take(|all| {
+            all.iter()
+                .position(|stocked| stocked.holding.seqno() == seqno)
+        })
+        .await
+    }
+
+    async fn take(&self, choose: impl Fn(&[Stocked]) -> Option<usize>) -> Arc<Holding> {
+        let mut changes = self.0.subscribe();
+        loop {
+            let mut taken = None;
+            self.0.send_if_modified(|all| {
+                if let Some(index) = choose(all) {
+                    all[index].first_used.get_or_insert_with(Instant::now);
+                    taken = Some(all[index].holding.clone());
+                }
+                false
+            });
+            match taken {
+                Some(holding) => return holding,
+                None => changes.changed().await.expect("the sender is self"),
+            }
+        }
+    }
+}

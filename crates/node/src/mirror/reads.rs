@@ -1,0 +1,196 @@
+//! Answering callers: linearizable reads, and how the mirror stands.
+//!
+//! Accounts and channels are read from the mirror's own books. It keeps no ledger and cannot sign,
+//! so it passes reads of history to a replica.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use async_trait::async_trait;
+use kedge_books::{Principal, Reply, Request};
+use kedge_trust::{Fingerprint, Seqno};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Mirror;
+use super::backoff::{Backoff, jittered};
+use crate::Refusal;
+use crate::api::query::{Answer, Query, from_state};
+use crate::peer::Stream;
+use crate::service::{Progress, Readiness, Role, Service, Status};
+
+/// How long a read waits for the feed to bring its commit point.
+const READ_PATIENCE: Duration = Duration::from_secs(2);
+/// A parent that has not brought a commit point by then is left. The tree mends sooner by itself.
+const PARENT_PATIENCE: Duration = Duration::from_secs(10);
+/// A mirror is current if it reaches a commit point this soon after learning of it.
+const CURRENT: Duration = Duration::from_millis(500);
+const CHECK_EVERY: Duration = Duration::from_secs(10);
+/// A mirror pauses this long, times the fleet's size, between confirmations. So the replicas
+/// answer at most 50,000 a second however many mirrors are busy.
+const CONFIRMATION_GAP: Duration = Duration::from_micros(20);
+
+/// One confirmation, for every read that was waiting when it began.
+pub(super) async fn confirm(mirror: Option<Arc<Mirror>>) -> Result<Seqno, Refusal> {
+    let known = mirror.and_then(|mirror| Some((mirror.position()?, mirror)));
+    let (position, mirror) = known.ok_or_else(not_ready)?;
+    let gap = CONFIRMATION_GAP * position.fleet as u32;
+    let due = mirror.condition.lock().confirmed_at.map(|last| last + gap);
+    if let Some(due) = due.filter(|due| *due > Instant::now()) {
+        tokio::time::sleep_until(due).await;
+    }
+    mirror.condition.lock().confirmed_at = Some(Instant::now());
+    mirror.uplink.confirm(&position.replicas).await
+}
+
+fn not_ready() -> Refusal {
+    Refusal::catching_up(
+        "this mirror has not caught up with the ledger; try again, or ask a replica",
+    )
+}
+
+impl Mirror {
+    /// Checks now and then that the mirror is current, which also exposes a parent that withholds
+    /// the feed.
+    pub(super) async fn keep_checking(&self) {
+        let mut backoff = Backoff::up_to(Duration::from_secs(2));
+        loop {
+            self.books.opened().await;
+            let verdict = self.check().await;
+            let uncertified = {
+                let mut condition = self.condition.lock();
+                condition.current = verdict.is_ok();
+                if condition.current && condition.open_since.is_none() {
+                    tracing::info!("this mirror is verified and current");
+                    condition.open_since = Some(SystemTime::now());
+                }
+                condition.message = verdict.as_ref().err().map(Refusal::to_string);
+                condition.certificate.is_none()
+            };
+            if verdict.is_err() || (uncertified && self.introduce().await.is_err()) {
+                backoff.wait().await;
+                continue;
+            }
+            backoff = Backoff::up_to(Duration::from_secs(2));
+            tokio::select! {
+                () = sleep(jittered(CHECK_EVERY)) => {}
+                () = self.doubt.notified() => {}
+                () = self.books.closed() => {}
+            }
+        }
+    }
+
+    async fn check(&self) -> Result<(), Refusal> {
+        loop {
+            let point = self.confirmation.call().await?;
+            let began = Instant::now();
+            let reached = timeout(PARENT_PATIENCE, self.books.reached(point)).await;
+            if reached.is_err() && self.follower.end() < point {
+                self.follower.starved.notify_waiters();
+            }
+            reached.ok().flatten().ok_or_else(not_ready)?;
+            if began.elapsed() <= CURRENT {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn barrier(&self) -> Result<(), Refusal> {
+        self.books.applied().ok_or_else(not_ready)?;
+        let point = self.confirmation.call().await?;
+        timeout(READ_PATIENCE, self.books.reached(point))
+            .await
+            .ok()
+            .flatten()
+            .ok_or_else(not_ready)
+    }
+}
+
+#[async_trait]
+impl Service for Mirror {
+    fn status(&self) -> Status {
+        let mut status =
+            Status::starting(&self.name, Role::Mirror, self.swarm.anchor.fingerprint());
+        let applied = self.books.applied();
+        if let Some(applied) = &applied {
+            (status.epoch, status.commit) = (applied.epoch, applied.seqno);
+        }
+        match self.swarm.stock.newest() {
+            Some(newest) if newest.is_complete() => {
+                (status.snapshot_seqno, status.snapshot_bytes) =
+                    (Some(newest.seqno()), newest.bytes());
+                status.snapshot_digest = Some(newest.digest());
+            }
+            Some(fetching) => {
+                let (done, total) = (fetching.bytes_held(), fetching.bytes());
+                status.progress = Some(Progress {
+                    phase: "fetching".into(),
+                    done,
+                    total,
+                    seconds_left: None,
+                });
+            }
+            None => {}
+        }
+        let served = self.meter.served();
+        (status.snapshot_bytes_served, status.bytes_served) = (served.snapshot_bytes, served.bytes);
+        let condition = self.condition.lock();
+        if condition.current && applied.is_some() {
+            status.state = Readiness::Open;
+        }
+        let since = condition
+            .open_since
+            .and_then(|since| since.duration_since(UNIX_EPOCH).ok());
+        status.open_since = since.map(|since| since.as_secs_f64());
+        Status {
+            message: condition.message.clone(),
+            alarms: condition.alarms.clone(),
+            ..status
+        }
+    }
+
+    fn principal(&self, key: &Fingerprint) -> Result<Option<Principal>, Refusal> {
+        Ok(self
+            .books
+            .applied()
+            .ok_or_else(not_ready)?
+            .directory
+            .principal(key))
+    }
+
+    fn certificate(&self) -> Option<Vec<u8>> {
+        self.condition.lock().certificate.clone()
+    }
+
+    async fn submit(&self, _key: Fingerprint, _request: Request) -> Result<Reply, Refusal> {
+        Err(Refusal::new(
+            "read_only",
+            "this node is a mirror; send writes to a replica",
+        ))
+    }
+
+    async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
+        self.refresh().await?;
+        match query {
+            Query::State(query) => self
+                .books
+                .read(|view| from_state(view, &caller, &query))
+                .ok_or_else(not_ready)?,
+            history @ Query::History(_) => {
+                let position = self.position().ok_or_else(not_ready)?;
+                self.uplink.query(&position.replicas, caller, history).await
+            }
+        }
+    }
+
+    async fn refresh(&self) -> Result<(), Refusal> {
+        self.barrier()
+            .await
+            .inspect_err(|_| self.doubt.notify_waiters())
+    }
+
+    async fn serve_peer(&self, key: Fingerprint, stream: Stream) {
+        if let Err(error) = self.host(key, stream).await {
+            tracing::debug!("a stream from {key} ended: {error}");
+        }
+    }
+}

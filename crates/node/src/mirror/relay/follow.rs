@@ -1,0 +1,196 @@
+//! Staying attached to the relay tree, and filling the mirror's backlog from it.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kedge_books::Member;
+use kedge_trust::{Anchor, Fingerprint, Seqno};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::search::{Candidate, Search};
+use super::{Gone, Relay, Run, Span};
+use crate::mirror::backoff::{Backoff, jittered};
+use crate::mirror::pieces::proven_evidence;
+use crate::mirror::position::Position;
+use crate::mirror::wire::{self, Feed, Opening, Reader, is_lie, lie};
+use crate::peer::Network;
+
+/// A parent that misses three heartbeats is left.
+const QUIET: Duration = Duration::from_secs(3);
+/// How long a candidate may take to answer. A first packet to a new peer can take seconds.
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+/// How often an orphan asks whether its own parent is back.
+const HOMESICK: Duration = Duration::from_secs(10);
+
+/// A mirror's upstream end.
+pub struct Follower {
+    pub network: Arc<dyn Network>,
+    pub anchor: Anchor,
+    pub relay: Relay<Run>,
+    /// Says that the ledger has gone on and the parent has not passed it down.
+    pub starved: Notify,
+}
+
+/// Tells the mirror's position, which changes with the ledger's list of mirrors.
+type Locate<'a> = dyn Fn() -> Arc<Position> + Sync + 'a;
+
+enum Answer {
+    Seated(Reader),
+    Full(Vec<Member>),
+    Gone,
+}
+
+impl Follower {
+    /// Follows the ledger until a replica says that the backlog's end is too far behind.
+    pub async fn follow(&self, position: &Locate<'_>) -> Gone {
+        let mut shunned = BTreeSet::new();
+        let mut backoff = Backoff::up_to(Duration::from_secs(4));
+        loop {
+            let here = position();
+            match self.search(&here, &shunned).await {
+                Err(gone) => return gone,
+                Ok(None) => shunned.clear(),
+                Ok(Some((parent, reader))) => {
+                    let before = self.end();
+                    shunned.extend(self.stay(parent, reader, position, &shunned).await);
+                    if self.end() > before {
+                        backoff = Backoff::up_to(Duration::from_secs(4));
+                    }
+                }
+            }
+            backoff.wait().await;
+        }
+    }
+
+    /// The last seqno received.
+    pub fn end(&self) -> Seqno {
+        self.relay.borrow().end()
+    }
+
+    async fn search(
+        &self,
+        position: &Position,
+        shunned: &BTreeSet<Fingerprint>,
+    ) -> Result<Option<(Member, Reader)>, Gone> {
+        let mut search = Search::new(position, shunned);
+        while let Some(candidate) = search.next() {
+            match self.ask(&candidate).await {
+                Ok(Answer::Seated(reader)) => return Ok(Some((candidate.member, reader))),
+                Ok(Answer::Full(others)) => search.referred(&candidate.member, others),
+                Ok(Answer::Gone) if position.replicas.contains(&candidate.member) => {
+                    return Err(Gone);
+                }
+                Ok(Answer::Gone) => {}
+                Err(error) => tracing::debug!("no feed from {}: {error}", candidate.member.name),
+            }
+        }
+        Ok(None)
+    }
+
+    async fn ask(&self, candidate: &Candidate) -> io::Result<Answer> {
+        let opening = Opening::Feed {
+            after: self.end(),
+            insist: candidate.insist,
+        };
+        let answer = async {
+            let stream = wire::open(&*self.network, &candidate.member, opening).await?;
+            let (mut reader, _) = wire::split(stream, Arc::default());
+            match reader.message().await? {
+                Feed::Seated => Ok(Answer::Seated(reader)),
+                Feed::Full(others) => Ok(Answer::Full(others)),
+                Feed::Gone => Ok(Answer::Gone),
+                _ => Err(lie("the feed began without a seat")),
+            }
+        };
+        timeout(ANSWER_WITHIN, answer).await?
+    }
+
+    /// Listens to `parent`, or to the mirror's own parent once that has a seat, until the stream
+    /// fails. Returns the key of a parent that is not to be followed again.
+    async fn stay(
+        &self,
+        mut parent: Member,
+        mut reader: Reader,
+        position: &Locate<'_>,
+        shunned: &BTreeSet<Fingerprint>,
+    ) -> Option<Fingerprint> {
+        loop {
+            tracing::info!("following {}", parent.name);
+            (parent, reader) = tokio::select! {
+                home = self.go_home(&parent, position, shunned) => home,
+                () = self.starved.notified() => {
+                    tracing::warn!("leaving {}, which does not keep up with the ledger", parent.name);
+                    return Some(parent.key);
+                }
+                Err(error) = self.listen(reader) => {
+                    tracing::info!("lost the feed from {}: {error}", parent.name);
+                    return is_lie(&error).then_some(parent.key);
+                }
+            };
+        }
+    }
+
+    async fn go_home(
+        &self,
+        parent: &Member,
+        position: &Locate<'_>,
+        shunned: &BTreeSet<Fingerprint>,
+    ) -> (Member, Reader) {
+        loop {
+            sleep(jittered(HOMESICK)).await;
+            let own = position().parents.first().cloned();
+            let Some(member) = own.filter(|own| own != parent && !shunned.contains(&own.key))
+            else {
+                continue;
+            };
+            let candidate = Candidate {
+                member,
+                insist: false,
+            };
+            if let Ok(Answer::Seated(reader)) = self.ask(&candidate).await {
+                return (candidate.member, reader);
+            }
+        }
+    }
+
+    async fn listen(&self, mut reader: Reader) -> io::Result<std::convert::Infallible> {
+        loop {
+            match timeout(QUIET, reader.message()).await?? {
+                Feed::Seated => {}
+                Feed::Run(signed) => {
+                    self.keep(Run::receive(signed, &mut reader, &self.anchor).await?)?
+                }
+                Feed::Published(receipt) => self.note(receipt)?,
+                Feed::Gone | Feed::Full(_) => return Err(io::ErrorKind::NotFound.into()),
+            }
+        }
+    }
+
+    fn keep(&self, run: Run) -> io::Result<()> {
+        let end = self.end();
+        if run.first().0 > end.0 + 1 {
+            return Err(lie(format!(
+                "the feed skips from seqno {end} to {}",
+                run.first()
+            )));
+        }
+        self.relay.send_modify(|relayed| {
+            relayed
+                .backlog
+                .iter_mut()
+                .for_each(|backlog| backlog.push(run.clone()))
+        });
+        Ok(())
+    }
+
+    fn note(&self, receipt: Bytes) -> io::Result<()> {
+        let seqno = proven_evidence(&receipt, &self.anchor).map_err(lie)?.seqno;
+        self.relay
+            .send_modify(|relayed| relayed.publish(seqno, receipt));
+        Ok(())
+    }
+}

@@ -1,0 +1,198 @@
+//! A mirror's life: fetch a snapshot, follow the ledger from it, and start again after a setback.
+//!
+//! A mirror that falls too far behind, or whose state goes wrong, starts a new round. That is
+//! cheap, because it fetches only the pieces that its disk lacks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::State;
+use kedge_trust::{Receipt, Seqno};
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Mirror;
+use super::backoff::Backoff;
+use super::host::Fleet;
+use super::pieces::{Fetched, Holding, Unavailable};
+use super::relay::{Backlog, Gone};
+use super::wire::Introduction;
+use crate::Refusal;
+use crate::tasks::offload;
+
+/// How often the disk is brought up to the newest snapshot.
+const SAVE_EVERY: Duration = Duration::from_secs(60);
+const ALARMS_KEPT: usize = 16;
+
+/// Why a round ended.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Setback {
+    #[error(transparent)]
+    NotIntroduced(#[from] Refusal),
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
+    #[error("this mirror fell too far behind the ledger, and is fetching a newer snapshot")]
+    Behind,
+    #[error("this mirror's state is wrong, and is being fetched again: {0}")]
+    Diverged(String),
+}
+
+impl Setback {
+    pub fn diverged(cause: impl ToString) -> Self {
+        Self::Diverged(cause.to_string())
+    }
+}
+
+impl From<Gone> for Setback {
+    fn from(_: Gone) -> Self {
+        Self::Behind
+    }
+}
+
+impl Mirror {
+    pub(super) async fn live(self: Arc<Self>) {
+        tokio::join!(self.go_round(), self.keep_checking(), self.keep_saving());
+    }
+
+    async fn go_round(self: &Arc<Self>) {
+        let mut backoff = Backoff::up_to(Duration::from_secs(3));
+        loop {
+            let Err(setback) = self.round().await;
+            self.books.close();
+            self.follower
+                .relay
+                .send_modify(|relayed| relayed.backlog = None);
+            self.note(&setback);
+            backoff.wait().await;
+        }
+    }
+
+    fn note(&self, setback: &Setback) {
+        let mut condition = self.condition.lock();
+        let message = setback.to_string();
+        if condition.message.as_ref() != Some(&message) {
+            tracing::warn!("{message}");
+        }
+        if matches!(setback, Setback::Diverged(_)) && condition.alarms.len() < ALARMS_KEPT {
+            condition.alarms.push(message.clone());
+        }
+        condition.current = false;
+        condition.message = Some(message);
+    }
+
+    async fn round(self: &Arc<Self>) -> Result<std::convert::Infallible, Setback> {
+        let (state, following) = match self.introduce().await {
+            Ok(introduction) => self.join(introduction).await?,
+            Err(refusal) => self.resume_alone().await.ok_or(refusal)?,
+        };
+        let receipt = self
+            .swarm
+            .stock
+            .newest()
+            .and_then(|newest| Receipt::from_bytes(&newest.offer().receipt).ok());
+        tokio::select! {
+            ended = self.keep_books(state, receipt.map(|receipt| receipt.epoch())) => ended,
+            _gone = following => Err(Setback::Behind),
+        }
+    }
+
+    /// Asks the configured peers, and any replica that the mirror has learnt of since.
+    pub(super) async fn introduce(&self) -> Result<Introduction, Refusal> {
+        let mut peers = self.peers.clone();
+        let known = self
+            .position()
+            .map(|position| position.replicas.clone())
+            .unwrap_or_default();
+        peers.extend(
+            known
+                .into_iter()
+                .filter(|replica| !self.peers.contains(replica)),
+        );
+        let introduction = self.uplink.introduce(&peers, self.spki.clone()).await?;
+        if let Some(certificate) = &introduction.certificate {
+            self.condition
+                .lock()
+                .certificate
+                .get_or_insert_with(|| certificate.clone());
+        }
+        Ok(introduction)
+    }
+
+    /// Fetches a snapshot, while the feed from its seqno on gathers in the backlog.
+    async fn join(
+        self: &Arc<Self>,
+        introduction: Introduction,
+    ) -> Result<(State, AbortOnDropHandle<Gone>), Setback> {
+        let position = Arc::new(introduction.position);
+        self.fleet.send_replace(Some(Fleet::introduced(
+            position.clone(),
+            introduction.as_of,
+        )));
+        let Some(floor) = introduction.floor else {
+            return Ok((State::empty(), self.follow_from(Seqno(0))));
+        };
+        self.condition.lock().message = Some("fetching a snapshot".into());
+        let began = Instant::now();
+        let mut fetch = self.swarm.fetch(&position);
+        let verified = fetch.choose(floor).await?;
+        let (seqno, chosen) = (verified.holding.seqno(), began.elapsed());
+        let following = self.follow_from(seqno);
+        let Fetched { pieces, tally } = fetch.complete(&verified.holding).await?;
+        let fetched = began.elapsed();
+        self.condition.lock().message = Some("catching up with the ledger".into());
+        let state = offload(move || verified.load(pieces))
+            .await
+            .map_err(Setback::diverged)?;
+        tracing::info!(%seqno, ?chosen, ?fetched, loaded = ?began.elapsed(), ?tally, "fetched a snapshot");
+        Ok((state, following))
+    }
+
+    /// With nobody to introduce it, a mirror starts from its own disk, so that it can serve others.
+    /// It does so once: if that snapshot proves too old, it would be again.
+    async fn resume_alone(self: &Arc<Self>) -> Option<(State, AbortOnDropHandle<Gone>)> {
+        if self.fleet.borrow().is_some() {
+            return None;
+        }
+        let (receipt, state) = self.swarm.cache.load(&self.swarm.anchor).await?;
+        self.fleet
+            .send_replace(Some(Fleet::listed(&self.key, state.directory().clone())?));
+        self.swarm
+            .stock
+            .add(Arc::new(Holding::of_state(receipt, state.clone())));
+        let following = self.follow_from(state.seqno());
+        Some((state, following))
+    }
+
+    fn follow_from(self: &Arc<Self>, seqno: Seqno) -> AbortOnDropHandle<Gone> {
+        self.follower
+            .relay
+            .send_modify(|relayed| relayed.backlog = Some(Backlog::after(seqno)));
+        let mirror = self.clone();
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            let position = || {
+                mirror
+                    .position()
+                    .expect("a round has a position before it follows")
+            };
+            mirror.follower.follow(&position).await
+        }))
+    }
+
+    async fn keep_saving(&self) {
+        let mut saved = None;
+        loop {
+            self.books.opened().await;
+            let newest = self
+                .swarm
+                .stock
+                .newest()
+                .filter(|newest| newest.is_complete());
+            if let Some(newest) = newest.filter(|newest| Some(newest.seqno()) != saved) {
+                saved = Some(newest.seqno());
+                self.swarm.cache.save(newest);
+                sleep(SAVE_EVERY).await;
+            }
+            sleep(Duration::from_millis(200)).await;
+        }
+    }
+}

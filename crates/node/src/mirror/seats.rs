@@ -1,0 +1,125 @@
+//! A hard limit on the streams that one node serves.
+//!
+//! When every seat is taken, a mirror with a better claim unseats the one with the worst. So the
+//! mirrors nearest the replicas are the lowest in rank, and whoever is refused is referred to
+//! living mirrors that it may follow.
+
+use std::sync::Arc;
+
+use kedge_books::Member;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use super::position::Rank;
+
+/// Why a mirror should have a seat. The earlier variant wins, and then the lower rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Claim {
+    /// The node is the mirror's own parent in the tree.
+    Child,
+    Stranger,
+}
+
+struct Occupant {
+    member: Member,
+    claim: Claim,
+    /// Cancelled when the seat is lost or given up.
+    vacated: CancellationToken,
+}
+
+impl Occupant {
+    fn priority(&self) -> (Claim, Rank<'_>) {
+        (self.claim, Rank::of(&self.member))
+    }
+}
+
+/// The seats of one node for one kind of stream.
+#[derive(Clone, Default)]
+pub struct Seats(Arc<Mutex<Vec<Occupant>>>);
+
+/// A taken seat, given up when dropped.
+pub struct Seat(CancellationToken);
+
+impl Seats {
+    /// Seats `member`, or returns those who keep it out. A mirror holds one seat at most, so its
+    /// new stream replaces one that died silently.
+    pub fn take(
+        &self,
+        member: &Member,
+        claim: Claim,
+        capacity: usize,
+    ) -> Result<Seat, Vec<Member>> {
+        let mut occupants = self.0.lock();
+        for old in occupants
+            .iter()
+            .filter(|occupant| occupant.member.key == member.key)
+        {
+            old.vacated.cancel();
+        }
+        occupants.retain(|occupant| !occupant.vacated.is_cancelled());
+        let vacated = CancellationToken::new();
+        occupants.push(Occupant {
+            member: member.clone(),
+            claim,
+            vacated: vacated.clone(),
+        });
+        occupants.sort_by(|a, b| a.priority().cmp(&b.priority()));
+        let kept = capacity.min(occupants.len());
+        occupants
+            .drain(kept..)
+            .for_each(|unseated| unseated.vacated.cancel());
+        if vacated.is_cancelled() {
+            return Err(occupants
+                .iter()
+                .map(|occupant| occupant.member.clone())
+                .collect());
+        }
+        Ok(Seat(vacated))
+    }
+}
+
+impl Seat {
+    /// Runs `work` for as long as the seat is held.
+    pub async fn while_held<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        self.0.run_until_cancelled(work).await
+    }
+
+    #[cfg(test)]
+    pub fn is_lost(&self) -> bool {
+        self.0.is_cancelled()
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mirror::position::tests::members;
+
+    #[test]
+    fn a_better_claim_unseats_the_worst_and_the_refused_learn_whom_to_ask() {
+        let (seats, fleet) = (Seats::default(), members("mirror", 12));
+        let child = seats.take(&fleet[11], Claim::Child, 2).unwrap();
+        let stranger = seats.take(&fleet[5], Claim::Stranger, 2).unwrap();
+        let referred = seats.take(&fleet[9], Claim::Stranger, 2).err().unwrap();
+        assert_eq!(referred, [fleet[11].clone(), fleet[5].clone()]);
+
+        let senior = seats.take(&fleet[1], Claim::Stranger, 2).unwrap();
+        assert!(stranger.is_lost() && !child.is_lost());
+        drop(senior);
+        assert!(seats.take(&fleet[9], Claim::Stranger, 2).is_ok());
+    }
+
+    #[test]
+    fn a_mirror_holds_one_seat_at_most() {
+        let (seats, fleet) = (Seats::default(), members("mirror", 1));
+        let first = seats.take(&fleet[0], Claim::Stranger, 2).unwrap();
+        let second = seats.take(&fleet[0], Claim::Stranger, 2).unwrap();
+        assert!(first.is_lost() && !second.is_lost());
+    }
+}

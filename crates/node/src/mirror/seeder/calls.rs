@@ -1,0 +1,85 @@
+//! Answering a mirror's calls: introductions, commit points and reads of history.
+
+use std::io;
+use std::sync::atomic::Ordering;
+
+use kedge_trust::Fingerprint;
+
+use super::{CALL_SEATS, Standing, Visit};
+use crate::Refusal;
+use crate::mirror::position::Position;
+use crate::mirror::seats::Claim;
+use crate::mirror::wire::{Call, Introduction, Replied, Reply};
+use crate::peer::{self, Stream};
+use crate::tls::host_and_port;
+
+impl Visit {
+    pub(super) async fn answer_calls(&self, stream: Stream) -> io::Result<()> {
+        let Ok(seat) = self
+            .seeder
+            .call_seats
+            .take(&self.mirror, Claim::Stranger, CALL_SEATS)
+        else {
+            return Ok(());
+        };
+        let accept = |call| std::future::ready(self.clone().metered(call));
+        seat.while_held(peer::serve(stream, accept))
+            .await
+            .unwrap_or(Ok(()))
+    }
+
+    async fn metered(self, call: Call) -> Replied {
+        let replied = self.answer(call).await;
+        let bytes =
+            postcard::serialize_with_flavor(&replied, postcard::ser_flavors::Size::default());
+        self.seeder
+            .meter
+            .bytes
+            .fetch_add(bytes.unwrap_or(0) as u64, Ordering::Relaxed);
+        replied
+    }
+
+    async fn answer(&self, call: Call) -> Replied {
+        let standing = self.source.standing();
+        let standing = standing
+            .ok_or_else(|| Refusal::catching_up("the replica has no verified ledger yet"))?;
+        let reply = match call {
+            Call::Introduce { spki } => {
+                Reply::Introduction(Box::new(self.introduce(&standing, &spki).await?))
+            }
+            Call::Confirm => Reply::Confirmed(self.source.confirm().await?),
+            Call::Query(caller, query) => {
+                let _room = self
+                    .seeder
+                    .forwarded_reads
+                    .try_acquire()
+                    .map_err(|_| Refusal::overloaded())?;
+                Reply::Answer(self.source.query(caller, query).await?)
+            }
+        };
+        Ok((standing.signer.key.public().fingerprint(), reply))
+    }
+
+    /// The certificate is for the key that the stream proved and the host that the operator
+    /// admitted, so a mirror can pass for nobody else.
+    async fn introduce(&self, standing: &Standing, spki: &[u8]) -> Result<Introduction, Refusal> {
+        let unknown = || Refusal::new("unknown_key", "the key is not that of an admitted mirror");
+        if Fingerprint::of_spki(spki) != self.mirror.key {
+            return Err(unknown());
+        }
+        let position =
+            Position::in_directory(&self.mirror.key, &standing.directory).ok_or_else(unknown)?;
+        let (host, _port) = host_and_port(&self.mirror.url)?;
+        let certificate = standing.signer.key.issue(spki, &[host]);
+        let certificate =
+            certificate.map_err(|error| Refusal::new(error.code(), error.to_string()))?;
+        self.stock_up().await;
+        let as_of = self.seeder.relay.borrow().end();
+        Ok(Introduction {
+            position,
+            as_of,
+            floor: self.seeder.stock.floor(),
+            certificate: Some(certificate),
+        })
+    }
+}

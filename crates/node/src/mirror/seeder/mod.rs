@@ -1,0 +1,254 @@
+//! A replica's side of the fleet: it seeds the swarm, roots the relay tree, and vouches for reads.
+//!
+//! What it spends does not grow with the fleet. Streams are limited by seats, snapshot bytes by a
+//! [`Budget`], and pieces wait while consensus needs the machine. None of it needs a leader except
+//! confirming a read.
+
+mod budget;
+mod calls;
+mod feed;
+mod source;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use kedge_books::{Block, Member};
+use kedge_trust::{Fingerprint, Seqno};
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, Semaphore};
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+pub use source::{Snapshot, Source, Standing};
+
+use self::budget::Budget;
+use super::pieces::{self, Gate, Holding, Stock};
+use super::position::GATEWAYS;
+use super::relay::{self, Backlog, Relay, Span};
+use super::seats::{Claim, Seats};
+use super::wire::{self, Feed, Meter, Opening, Reader, Writer};
+use crate::peer::Stream;
+use crate::tasks::offload;
+
+/// Streams of the live feed from all replicas together.
+const FEEDS: usize = 8;
+/// Streams of pieces from one replica: the gateways, and a few that starve.
+const PIECE_SEATS: usize = GATEWAYS + 4;
+/// Connections for calls to one replica. Three replicas have room for 1,500 mirrors.
+const CALL_SEATS: usize = 512;
+/// Reads of history that one replica answers for mirrors at once.
+const FORWARDED_READS: usize = 64;
+/// How soon a stream closes after its mirror is revoked.
+const RECHECK: Duration = Duration::from_millis(250);
+
+/// What a node has sent to mirrors since it started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Served {
+    pub snapshot_bytes: u64,
+    /// Everything, snapshot pieces included.
+    pub bytes: u64,
+}
+
+impl Meter {
+    pub(super) fn served(&self) -> Served {
+        let snapshot_bytes = self.snapshot_bytes.load(Ordering::Relaxed);
+        Served {
+            snapshot_bytes,
+            bytes: self.bytes.load(Ordering::Relaxed),
+        }
+    }
+}
+
+/// Serves mirrors for one replica under one identity.
+pub struct Seeder {
+    stock: Stock,
+    relay: Relay<Block>,
+    /// Whether the disk has been searched for a snapshot.
+    loaded: OnceCell<()>,
+    budget: Mutex<Budget>,
+    piece_seats: Seats,
+    feed_seats: Seats,
+    call_seats: Seats,
+    forwarded_reads: Semaphore,
+    meter: Arc<Meter>,
+    closed: CancellationToken,
+}
+
+/// One mirror's stream to the seeder.
+#[derive(Clone)]
+struct Visit {
+    seeder: Arc<Seeder>,
+    source: Arc<dyn Source>,
+    mirror: Member,
+}
+
+impl Seeder {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self {
+            stock: Stock::default(),
+            relay: Relay::default(),
+            loaded: OnceCell::new(),
+            budget: Mutex::new(Budget::new(Instant::now())),
+            piece_seats: Seats::default(),
+            feed_seats: Seats::default(),
+            call_seats: Seats::default(),
+            forwarded_reads: Semaphore::new(FORWARDED_READS),
+            meter: Arc::default(),
+            closed: CancellationToken::new(),
+        })
+    }
+
+    /// Takes each committed block, in order.
+    pub fn committed(&self, block: &Block) {
+        if block.count == 0 {
+            return;
+        }
+        let keeps_snapshots = self.stock.oldest().is_some();
+        self.relay.send_modify(|relayed| {
+            let before = Seqno(Span::first(block).0 - 1);
+            relayed
+                .backlog
+                .get_or_insert_with(|| Backlog::after(before))
+                .push(block.clone());
+            // With no snapshot to go on from, a sealed segment is better read from the disk.
+            if block.closes.is_some() && !keeps_snapshots {
+                relayed.trim(Some(before));
+            }
+        });
+    }
+
+    /// Takes each snapshot when it is published.
+    pub fn published(&self, snapshot: Snapshot) {
+        let holding = Arc::new(Holding::of_state(
+            snapshot.receipt.to_bytes().into(),
+            snapshot.state,
+        ));
+        self.stock.add(holding.clone());
+        self.relay.send_modify(|relayed| {
+            relayed.publish(holding.seqno(), holding.offer().receipt.clone());
+            relayed.trim(self.stock.oldest());
+        });
+    }
+
+    pub fn served(&self) -> Served {
+        self.meter.served()
+    }
+
+    /// Ends every stream, now and in future.
+    pub fn close(&self) {
+        self.closed.cancel();
+    }
+
+    /// Serves a stream from the holder of `key` for as long as that is an admitted mirror.
+    pub async fn serve(
+        self: &Arc<Self>,
+        source: Arc<dyn Source>,
+        key: Fingerprint,
+        stream: Stream,
+    ) {
+        let admitted = || {
+            source
+                .standing()
+                .and_then(|now| super::admitted(&now.directory, &key))
+        };
+        let Some(mirror) = admitted() else { return };
+        let visit = Visit {
+            seeder: self.clone(),
+            source: source.clone(),
+            mirror,
+        };
+        let revoked = async {
+            while admitted().is_some() {
+                sleep(RECHECK).await;
+            }
+        };
+        tokio::select! {
+            ended = visit.serve(stream) => tracing::debug!("a stream from {} ended: {ended:?}", visit.mirror.name),
+            () = revoked => {}
+            () = self.closed.cancelled() => {}
+        }
+    }
+}
+
+impl Visit {
+    async fn serve(&self, mut stream: Stream) -> io::Result<()> {
+        let opening = wire::opening(&mut stream).await?;
+        let standing = self.source.standing().ok_or(io::ErrorKind::NotConnected)?;
+        let replicas = standing.directory.replicas().len().max(1);
+        let spared = standing.leading && replicas > 1;
+        let meter = self.seeder.meter.clone();
+        match opening {
+            Opening::Calls => self.answer_calls(stream).await,
+            Opening::Pieces { insist: false } | Opening::Feed { insist: false, .. } if spared => {
+                Ok(())
+            }
+            Opening::Pieces { .. } => self.seed(wire::split(stream, meter)).await,
+            Opening::Feed { after, .. } => {
+                self.feed(wire::split(stream, meter).1, after, replicas)
+                    .await
+            }
+        }
+    }
+
+    async fn seed(&self, (reader, writer): (Reader, Writer)) -> io::Result<()> {
+        let Ok(seat) = self
+            .seeder
+            .piece_seats
+            .take(&self.mirror, Claim::Stranger, PIECE_SEATS)
+        else {
+            return Ok(());
+        };
+        self.stock_up().await;
+        let served = seat.while_held(pieces::serve(reader, writer, &self.seeder.stock, self));
+        served.await.unwrap_or(Ok(()))
+    }
+
+    async fn feed(&self, mut writer: Writer, after: Seqno, replicas: usize) -> io::Result<()> {
+        if !self.reaches_back_to(after) {
+            return writer.send(&Feed::Gone).await;
+        }
+        match self
+            .seeder
+            .feed_seats
+            .take(&self.mirror, Claim::Stranger, (FEEDS / replicas).max(1))
+        {
+            Ok(seat) => seat
+                .while_held(relay::serve(writer, after, &self.seeder.relay, self))
+                .await
+                .unwrap_or(Ok(())),
+            Err(others) => writer.send(&Feed::Full(others)).await,
+        }
+    }
+
+    /// A replica that has published nothing since it started serves what its disk holds.
+    async fn stock_up(&self) {
+        let (seeder, source) = (self.seeder.clone(), self.source.clone());
+        let load = move || {
+            if seeder.stock.oldest().is_none()
+                && let Some(snapshot) = source.load_snapshot()
+            {
+                seeder.published(snapshot);
+            }
+        };
+        self.seeder.loaded.get_or_init(|| offload(load)).await;
+    }
+}
+
+impl Gate for Visit {
+    async fn pass(&self, bytes: u64, of: &Holding) {
+        let replicas = loop {
+            match self.source.standing() {
+                Some(now) if !now.strained => break now.directory.replicas().len(),
+                _ => sleep(RECHECK).await,
+            }
+        };
+        let due = self
+            .seeder
+            .budget
+            .lock()
+            .book(bytes, of.bytes(), replicas, Instant::now());
+        sleep_until(due).await;
+    }
+}

@@ -1,0 +1,51 @@
+//! What the seeder needs from the replica that it runs in.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use kedge_books::{Block, Directory, Principal, Signer, State};
+use kedge_trust::{Receipt, Seqno};
+
+use crate::Refusal;
+use crate::api::query::{Answer, Query};
+
+/// A replica, as its [`Seeder`](super::Seeder) sees it.
+#[async_trait]
+pub trait Source: Send + Sync {
+    /// How the replica stands now, or `None` while it has no verified state or lacks the service
+    /// key. It needs no leader. Called for every message, so it must be cheap.
+    fn standing(&self) -> Option<Standing>;
+
+    /// The newest snapshot on the replica's disk. May block. Called only when the replica has
+    /// published none since it started.
+    fn load_snapshot(&self) -> Option<Snapshot>;
+
+    /// The blocks of the sealed segment that holds `seqno`. May block. Called only for blocks from
+    /// before the replica started.
+    fn sealed_blocks(&self, seqno: Seqno) -> Option<Vec<Block>>;
+
+    /// A commit point that covers every transaction acknowledged before this call.
+    async fn confirm(&self) -> Result<Seqno, Refusal>;
+
+    /// Answers a read that a mirror forwards on a caller's behalf.
+    async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal>;
+}
+
+/// What a replica is at one moment.
+#[derive(Clone)]
+pub struct Standing {
+    pub signer: Signer,
+    /// As of the replica's commit point.
+    pub directory: Arc<Directory>,
+    /// A leader seeds only mirrors that no follower would take.
+    pub leading: bool,
+    /// Consensus needs the machine, as when the replica is catching up. Pieces wait meanwhile.
+    pub strained: bool,
+}
+
+/// The state at a cut, with the receipt for its evidence.
+pub struct Snapshot {
+    /// Verifies against today's identity with no sidecar.
+    pub receipt: Receipt,
+    pub state: State,
+}

@@ -1,0 +1,185 @@
+//! A mirror's calls: to be introduced to the fleet, to confirm a commit point, to read history.
+//!
+//! It keeps one connection, and moves to the next node when that fails. Mirrors start at different
+//! nodes, so the load is even. A reply made under another identity is never used.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use kedge_books::{Member, Principal};
+use kedge_trust::{Fingerprint, Seqno};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::wire::{self, Call, Introduction, Opening, Replied, Reply};
+use crate::Refusal;
+use crate::api::query::{Answer, Query};
+use crate::peer::{Caller, Network, Stream};
+
+/// A replica may first have to load a snapshot, and a first packet to it can take seconds.
+const INTRODUCE_WITHIN: Duration = Duration::from_secs(6);
+const CONFIRM_WITHIN: Duration = Duration::from_secs(2);
+const ANSWER_WITHIN: Duration = Duration::from_secs(20);
+/// Nodes tried for a caller who is waiting.
+const ATTEMPTS: usize = 3;
+
+pub struct Uplink {
+    network: Arc<dyn Network>,
+    identity: Fingerprint,
+    /// Spreads the fleet over the nodes.
+    offset: usize,
+    current: Mutex<Current>,
+}
+
+#[derive(Default)]
+struct Current {
+    caller: Option<Arc<Caller<Call, Replied>>>,
+    failures: usize,
+    last_failure: Option<Instant>,
+}
+
+/// Opens every stream as one for calls.
+struct ForCalls(Arc<dyn Network>);
+
+#[async_trait]
+impl Network for ForCalls {
+    async fn connect(&self, peer: &Member) -> io::Result<Stream> {
+        wire::open(&*self.0, peer, Opening::Calls).await
+    }
+}
+
+impl Uplink {
+    pub fn new(network: Arc<dyn Network>, identity: Fingerprint, me: &Fingerprint) -> Self {
+        let offset = usize::from(u16::from_be_bytes([me.0[30], me.0[31]]));
+        Self {
+            network: Arc::new(ForCalls(network)),
+            identity,
+            offset,
+            current: Mutex::default(),
+        }
+    }
+
+    /// Asks each of `peers` in turn, which may be replicas or mirrors.
+    pub async fn introduce(
+        &self,
+        peers: &[Member],
+        spki: Vec<u8>,
+    ) -> Result<Introduction, Refusal> {
+        match self
+            .call(
+                peers,
+                peers.len(),
+                &Call::Introduce { spki },
+                INTRODUCE_WITHIN,
+            )
+            .await?
+        {
+            Reply::Introduction(introduction) => Ok(*introduction),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// A commit point that covers everything acknowledged before the call.
+    pub async fn confirm(&self, replicas: &[Member]) -> Result<Seqno, Refusal> {
+        match self
+            .call(replicas, ATTEMPTS, &Call::Confirm, CONFIRM_WITHIN)
+            .await?
+        {
+            Reply::Confirmed(seqno) => Ok(seqno),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn query(
+        &self,
+        replicas: &[Member],
+        caller: Principal,
+        query: Query,
+    ) -> Result<Answer, Refusal> {
+        match self
+            .call(
+                replicas,
+                ATTEMPTS,
+                &Call::Query(caller, query),
+                ANSWER_WITHIN,
+            )
+            .await?
+        {
+            Reply::Answer(answer) => Ok(answer),
+            _ => Err(unexpected()),
+        }
+    }
+
+    async fn call(
+        &self,
+        nodes: &[Member],
+        attempts: usize,
+        call: &Call,
+        patience: Duration,
+    ) -> Result<Reply, Refusal> {
+        let mut refusal =
+            Refusal::catching_up("this mirror knows of no replica; list some under `peers`");
+        for _ in 0..attempts.min(nodes.len()) {
+            let caller = self.caller(nodes);
+            let name = &caller.peer().name;
+            refusal = match caller.call(call, patience).await {
+                Ok(Ok((identity, reply))) if identity == self.identity => return Ok(reply),
+                Ok(Ok((identity, _))) => Refusal::recovering(format!(
+                    "{name} serves identity {identity}, and this mirror was given {}; after a \
+                     recovery, restart it with the new certificate",
+                    self.identity
+                )),
+                Ok(Err(refusal)) if !self.is_worth_moving(&refusal) => return Err(refusal),
+                Ok(Err(refusal)) => refusal,
+                Err(error) => Refusal::catching_up(format!(
+                    "{name} does not answer this mirror ({error}); check that it runs, and that the mirror is admitted"
+                )),
+            };
+            self.give_up_on(&caller);
+        }
+        Err(refusal)
+    }
+
+    fn caller(&self, nodes: &[Member]) -> Arc<Caller<Call, Replied>> {
+        let mut current = self.current.lock();
+        let next = &nodes[(self.offset + current.failures) % nodes.len()];
+        let kept = current
+            .caller
+            .take()
+            .filter(|caller| nodes.contains(caller.peer()));
+        let caller =
+            kept.unwrap_or_else(|| Arc::new(Caller::new(self.network.clone(), next.clone())));
+        current.caller.insert(caller).clone()
+    }
+
+    fn give_up_on(&self, caller: &Arc<Caller<Call, Replied>>) {
+        let mut current = self.current.lock();
+        if current
+            .caller
+            .take_if(|kept| Arc::ptr_eq(kept, caller))
+            .is_some()
+        {
+            current.failures += 1;
+            current.last_failure = Some(Instant::now());
+        }
+    }
+
+    /// Whether another node might answer where this one refused. In an election none would, and
+    /// a fleet that went round them all would bury them in handshakes.
+    fn is_worth_moving(&self, refusal: &Refusal) -> bool {
+        let settled = self
+            .current
+            .lock()
+            .last_failure
+            .is_none_or(|at| at.elapsed() > CONFIRM_WITHIN);
+        refusal.is("recovering")
+            || refusal.is("catching_up")
+            || (refusal.is("no_leader") && settled)
+    }
+}
+
+fn unexpected() -> Refusal {
+    Refusal::catching_up("a peer's reply does not fit the call")
+}
