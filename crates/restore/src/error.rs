@@ -48,6 +48,9 @@ pub enum Error {
         places: String,
     },
 
+    #[error("no segment that holds seqno {seqno} is in {places}; put it back from a backup")]
+    NotHeld { seqno: Seqno, places: String },
+
     #[error(
         "the ledger in {place} stops at seqno {last}, without the open segment of identity \
          {identity}; put back its newest segments from another replica or a backup, and try again"
@@ -113,6 +116,7 @@ impl Error {
             Error::StaleIdentity { .. } => "stale_identity",
             Error::Damaged { .. }
             | Error::Missing { .. }
+            | Error::NotHeld { .. }
             | Error::NoLog { .. }
             | Error::CutShort { .. } => "ledger_damaged",
             Error::Diverged { .. } => "ledger_damaged",

@@ -1,0 +1,159 @@
+//! Pages of the ledger: all of it, or what one bank may read.
+//!
+//! A page's work is bounded, so a bank with few payments may get a short or empty page, with a
+//! seqno to go on from. A segment's index says which stripes concern a bank, but a false index
+//! could hide a payment, so stripes are skipped only on the word of one that has been vetted.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use kedge_books::parties;
+use kedge_store::{Entry, OpenPart, Stripes};
+use kedge_trust::Seqno;
+
+use super::History;
+use super::locate::Located;
+use crate::Error;
+
+/// A page stops once it has examined this many bytes of the ledger.
+const WORK_BYTES: u64 = 64 << 20;
+/// What opening a segment counts for, since its index is read even if no stripe is.
+const SEGMENT_BYTES: u64 = 256 << 10;
+/// The most transactions in one read.
+const RUN: u64 = 8192;
+
+/// Consecutive transactions, less those that the reader may not see.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Page {
+    pub leaves: Vec<Bytes>,
+    /// Where the next page starts; `None` at the ledger's end.
+    pub next: Option<Seqno>,
+}
+
+impl History {
+    /// Up to `limit` transactions from `from` on. With `bank`, only the payments that it may read.
+    pub fn page(&self, from: Seqno, limit: usize, bank: Option<&str>) -> Result<Page, Error> {
+        let mut scan = Scan {
+            next: from.max(Seqno(1)),
+            leaves: Vec::new(),
+            limit,
+            bank,
+            work: 0,
+        };
+        while scan.next <= self.seqno() && !scan.is_done() {
+            match self.unsealed_part(scan.next) {
+                Some(part) => scan.read_unsealed(part),
+                None => self
+                    .library
+                    .with_segment(self.sealed_top(), scan.next, |segment| {
+                        scan.read_sealed(&segment)
+                    })?,
+            }
+        }
+        Ok(Page {
+            next: (scan.next <= self.seqno()).then_some(scan.next),
+            leaves: scan.leaves,
+        })
+    }
+}
+
+/// A page being filled. Everything before `next` has been examined, so a copy that fails halfway
+/// is taken up by the next where it stopped.
+struct Scan<'a> {
+    next: Seqno,
+    leaves: Vec<Bytes>,
+    limit: usize,
+    bank: Option<&'a str>,
+    work: u64,
+}
+
+impl Scan<'_> {
+    fn is_done(&self) -> bool {
+        self.leaves.len() >= self.limit || self.work >= WORK_BYTES
+    }
+
+    /// Examines the transaction at `seqno`, unless the page is full. A kept leaf is copied, so
+    /// that it does not pin the whole read.
+    fn offer(&mut self, seqno: Seqno, leaf: &[u8]) {
+        if seqno < self.next || self.leaves.len() >= self.limit {
+            return;
+        }
+        self.next = seqno.next();
+        self.work += leaf.len() as u64;
+        if self
+            .bank
+            .is_none_or(|bank| parties(leaf).is_some_and(|parties| parties.include(bank)))
+        {
+            self.leaves.push(Bytes::copy_from_slice(leaf));
+        }
+    }
+
+    fn read_unsealed(&mut self, part: &OpenPart) {
+        for stripe in part.stripes().from_seqno(self.next, self.bank) {
+            for block in part.entries_of(stripe).filter_map(Entry::block) {
+                (block.first.0..)
+                    .zip(block.leaves())
+                    .for_each(|(seqno, leaf)| self.offer(Seqno(seqno), leaf));
+            }
+            if self.is_done() {
+                return;
+            }
+        }
+        self.next = part.seqno().next();
+    }
+
+    fn read_sealed(&mut self, segment: &Located<'_>) -> Result<(), Error> {
+        self.work += SEGMENT_BYTES;
+        let index = segment.index()?;
+        let vetted = self.bank.filter(|_| {
+            segment
+                .library
+                .is_vetted(segment.holding.copy.file.name, &index.stripes)
+        });
+        let last = segment.sealed.last();
+        while self.next <= last && !self.is_done() {
+            let run = match vetted {
+                Some(bank) => self.banks_run(&index.stripes, bank),
+                None => Some(self.next..=last.min(self.run_end(self.next))),
+            };
+            let Some(run) = run else {
+                self.next = last.next();
+                break;
+            };
+            let excerpt = segment.excerpt(&index, &run)?;
+            (run.start().0..)
+                .zip(excerpt.leaves(&run))
+                .for_each(|(seqno, leaf)| self.offer(Seqno(seqno), leaf));
+        }
+        Ok(())
+    }
+
+    /// The next adjacent stripes that concern `bank`, as far as one read goes.
+    fn banks_run(&self, stripes: &Stripes, bank: &str) -> Option<RangeInclusive<Seqno>> {
+        let mut seqnos = stripes
+            .from_seqno(self.next, Some(bank))
+            .map(|stripe| &stripe.seqnos)
+            .filter(|seqnos| !seqnos.is_empty());
+        let first = seqnos.next()?;
+        let (start, mut end) = (first.start.max(self.next), first.end);
+        let most = self.run_end(start);
+        while let Some(next) = seqnos
+            .next()
+            .filter(|next| next.start == end && end <= most)
+        {
+            end = next.end;
+        }
+        Some(start..=most.min(Seqno(end.0 - 1)))
+    }
+
+    /// A bank's page reads ahead, since most of what it reads is others'.
+    fn run_end(&self, start: Seqno) -> Seqno {
+        let wanted = (self.limit - self.leaves.len()) as u64;
+        let count = if self.bank.is_some() {
+            wanted.saturating_mul(4).max(RUN / 8)
+        } else {
+            wanted
+        };
+        Seqno(start.0 + count.min(RUN) - 1)
+    }
+}
