@@ -1,0 +1,161 @@
+//! Small builders that let the tests read as stories.
+
+use std::sync::Arc;
+
+use kedge_books::*;
+use kedge_trust::merkle::{Frontier, leaf_hash};
+use kedge_trust::{
+    Epoch, Evidence, Fingerprint, LedgerId, ProvenEvidence, Receipt, Seqno, ServiceKey, Term, leaf,
+};
+
+pub const TERM: Term = Term(1);
+
+pub fn signer() -> Signer {
+    Signer {
+        key: Arc::new(ServiceKey::from_seed([1; 32])),
+        ledger: LedgerId([2; 16]),
+        epoch: Epoch(0),
+    }
+}
+
+pub fn key(number: u8) -> Fingerprint {
+    Fingerprint([number; 32])
+}
+
+pub fn add_bank(name: &str, number: u8) -> Change {
+    Change::AddBank {
+        name: name.into(),
+        key: key(number),
+    }
+}
+
+pub fn account(id: &str, bank: &str, currency: &str, credit_limit: u64) -> NewAccount {
+    NewAccount {
+        id: id.into(),
+        bank: bank.into(),
+        currency: currency.into(),
+        credit_limit,
+    }
+}
+
+pub fn open(accounts: impl IntoIterator<Item = NewAccount>) -> Request {
+    Request::accounts(accounts.into_iter().collect()).unwrap()
+}
+
+pub fn payment(from: &str, to: &str, amount: u64) -> Payment {
+    Payment {
+        from: from.into(),
+        to: to.into(),
+        amount,
+        currency: "EUR".into(),
+        reference: String::new(),
+    }
+}
+
+pub fn pay(bank: &str, channel: &str, sequence: u64, payments: &[Payment]) -> Request {
+    Request::Payments(Batch::new(bank, channel, sequence, payments).unwrap())
+}
+
+/// An executor that keeps every block it commits, with a shadow that follows.
+pub struct Leader {
+    pub executor: Executor,
+    pub shadow: Shadow,
+    pub blocks: Vec<Block>,
+    signer: Signer,
+}
+
+impl Leader {
+    pub fn empty() -> Self {
+        Self {
+            executor: Executor::new(State::empty()),
+            shadow: Shadow::new(State::empty()),
+            blocks: Vec::new(),
+            signer: signer(),
+        }
+    }
+
+    /// Two banks: `north` owns `n1` (with 100 of credit) and `n2`, and `south` owns `s1`.
+    pub fn small() -> Self {
+        let mut leader = Self::empty();
+        leader.commit(&[
+            Request::Changes(vec![add_bank("north", 1), add_bank("south", 2)]),
+            open([
+                account("n1", "north", "EUR", 100),
+                account("n2", "north", "EUR", 0),
+                account("s1", "south", "EUR", 0),
+            ]),
+        ]);
+        leader
+    }
+
+    pub fn execute(&mut self, requests: &[Request]) -> (Block, Vec<Reply>) {
+        self.executor.execute(requests, &self.signer, TERM)
+    }
+
+    pub fn commit_oldest(&mut self) {
+        let committed = self.executor.commit();
+        self.shadow.apply(&committed);
+        self.blocks.push(committed.block);
+    }
+
+    pub fn commit(&mut self, requests: &[Request]) -> Vec<Reply> {
+        let (_, replies) = self.execute(requests);
+        self.commit_oldest();
+        replies
+    }
+
+    pub fn ask(&mut self, request: Request) -> Reply {
+        self.commit(&[request]).remove(0)
+    }
+
+    pub fn balance(&self, id: &str) -> i64 {
+        self.executor.committed().account(id).unwrap().balance
+    }
+
+    /// Another executor that has replayed all that this one committed.
+    pub fn follower(&self) -> Executor {
+        let mut follower = Executor::new(State::empty());
+        for block in &self.blocks {
+            follower.replay(block).unwrap();
+            follower.commit();
+        }
+        follower
+    }
+}
+
+/// Evidence as the verifier hands it over, proved under a made-up tree.
+pub fn proven(evidence: &Evidence) -> ProvenEvidence {
+    let Signer { key, ledger, epoch } = signer();
+    let at = evidence.seqno.next();
+    let mut leaf = Vec::new();
+    leaf::put_header(&mut leaf, at, leaf::Kind::Evidence);
+    leaf.extend(evidence.encode());
+    let path = vec![leaf_hash(b"earlier"); evidence.seqno.0.count_ones() as usize];
+    let mut tree = Frontier::from_parts(evidence.seqno.0, path.clone()).unwrap();
+    tree.push(leaf_hash(&leaf));
+    let receipt = Receipt::sign(
+        &key,
+        ledger,
+        epoch,
+        Seqno(tree.size()),
+        tree.root(),
+        &leaf,
+        path,
+    );
+    receipt
+        .verify(&key.anchor(ledger, epoch), None)
+        .unwrap()
+        .evidence()
+        .unwrap()
+}
+
+/// A state's pieces, as a loader would have them.
+pub fn pieces(state: &State) -> Vec<Piece> {
+    let decode = |id| Piece::decode(id, state.piece(id).unwrap()).unwrap();
+    let outline = state.clone().outline();
+    outline
+        .pieces
+        .iter()
+        .map(|entry| decode(entry.id))
+        .collect()
+}

@@ -1,0 +1,11 @@
+//! The books against a naive reference, hostile bytes and golden files.
+
+mod bad_bytes;
+mod blocks;
+mod directory;
+mod golden;
+mod harness;
+mod payments;
+mod random;
+mod reference;
+mod states;

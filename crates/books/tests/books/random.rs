@@ -1,0 +1,288 @@
+//! Random histories, with rollbacks, against the reference and along every path to a state.
+
+use std::collections::{HashSet, VecDeque};
+
+use kedge_books::limits::MAX_AMOUNT;
+use kedge_books::*;
+use rand::prelude::*;
+
+use crate::harness::*;
+use crate::reference::{Action, Reference};
+
+const BANKS: [&str; 3] = ["east", "north", "south"];
+const CHANNELS: [&str; 3] = ["a", "b", "ç"];
+
+/// Makes actions that mostly succeed, and fail in every way.
+struct Script {
+    rng: StdRng,
+    ids: usize,
+    most_items: usize,
+}
+
+impl Script {
+    fn action(&mut self, books: &Reference) -> Action {
+        let bank = BANKS.choose(&mut self.rng).unwrap().to_string();
+        let items = self.rng.random_range(1..=self.most_items);
+        match self.rng.random_range(0..10) {
+            0 => Action::AddBank(bank),
+            1..=3 => Action::Open((0..items).map(|_| self.account()).collect()),
+            _ => {
+                let channel = CHANNELS.choose(&mut self.rng).unwrap().to_string();
+                let last = books.channels.get(&(bank.clone(), channel.clone()));
+                let mut payments: Vec<_> = (0..items).map(|_| self.payment()).collect();
+                let sequence = last.map_or(0, |last| last.0)
+                    + [0, 0, 2, 1, 1, 1, 1, 1].choose(&mut self.rng).unwrap();
+                if let Some(last) = last.filter(|_| self.rng.random_bool(0.4)) {
+                    payments = last.1.clone();
+                }
+                Action::Pay {
+                    bank,
+                    channel,
+                    sequence,
+                    payments,
+                }
+            }
+        }
+    }
+
+    fn id(&mut self) -> String {
+        format!("№{}", self.rng.random_range(0..self.ids))
+    }
+
+    fn currency(&mut self) -> &'static str {
+        if self.rng.random_bool(0.9) {
+            "EUR"
+        } else {
+            "USD"
+        }
+    }
+
+    fn account(&mut self) -> NewAccount {
+        let credit_limit = *[0, 500, MAX_AMOUNT].choose(&mut self.rng).unwrap();
+        account(
+            &self.id(),
+            BANKS.choose(&mut self.rng).unwrap(),
+            self.currency(),
+            credit_limit,
+        )
+    }
+
+    fn payment(&mut self) -> Payment {
+        let amount = *[1, 200, 500, MAX_AMOUNT / 2, MAX_AMOUNT]
+            .choose(&mut self.rng)
+            .unwrap();
+        Payment {
+            currency: self.currency().into(),
+            reference: self.id(),
+            ..payment(&self.id(), &self.id(), amount)
+        }
+    }
+}
+
+/// A sealed segment, as far as the books know it.
+struct Segment {
+    blocks: Vec<Block>,
+    delta: Delta,
+    evidence: kedge_trust::Evidence,
+    end: kedge_trust::merkle::Frontier,
+}
+
+struct Run {
+    seed: u64,
+    leader: Leader,
+    follower: Executor,
+    /// The reference at the committed state, and after each uncommitted block.
+    references: VecDeque<Reference>,
+    segments: Vec<Segment>,
+    outcomes: HashSet<Outcome>,
+}
+
+impl Run {
+    fn new(seed: u64, ids: usize, most_items: usize, steps: usize) -> Self {
+        let mut script = Script {
+            rng: StdRng::seed_from_u64(seed),
+            ids,
+            most_items,
+        };
+        let mut run = Self {
+            seed,
+            leader: Leader::empty(),
+            follower: Executor::new(State::empty()),
+            references: [Reference::default()].into(),
+            segments: Vec::new(),
+            outcomes: HashSet::new(),
+        };
+        for _ in 0..steps {
+            match script.rng.random_range(0..10) {
+                0 if run.references.len() > 1 => run.roll_back(),
+                1..=4 if run.references.len() > 1 => run.commit(script.rng.random_bool(0.3)),
+                _ => run.execute(&mut script),
+            }
+            run.check_reads(&mut script);
+        }
+        while run.references.len() > 1 {
+            run.commit(false);
+        }
+        run.cut();
+        run
+    }
+
+    fn execute(&mut self, script: &mut Script) {
+        let mut reference = self.references.back().unwrap().clone();
+        let (mut requests, mut expected) = (Vec::new(), Vec::new());
+        for _ in 0..script.rng.random_range(0..5) {
+            let action = script.action(&reference);
+            requests.push(action.request());
+            expected.push(reference.apply(&action));
+        }
+        let (block, replies) = self.leader.execute(&requests);
+        assert!(replies == expected, "seed {}", self.seed);
+        assert_eq!(block.last().0, reference.seqno, "seed {}", self.seed);
+        assert_eq!(self.follower.replay(&block), Ok(()), "seed {}", self.seed);
+        for reply in replies {
+            if let Reply::Payments { outcomes, .. } = reply {
+                self.outcomes.extend(outcomes);
+            }
+        }
+        self.references.push_back(reference);
+    }
+
+    fn roll_back(&mut self) {
+        self.leader.executor.rollback();
+        self.follower.rollback();
+        self.references.pop_back();
+    }
+
+    fn commit(&mut self, cut: bool) {
+        self.leader.commit_oldest();
+        self.follower.commit();
+        self.references.pop_front();
+        if cut {
+            self.cut();
+        }
+    }
+
+    fn cut(&mut self) {
+        let (delta, evidence) = self.leader.shadow.cut();
+        let (blocks, end) = (
+            std::mem::take(&mut self.leader.blocks),
+            self.leader.shadow.state().frontier().clone(),
+        );
+        self.segments.push(Segment {
+            blocks,
+            delta,
+            evidence,
+            end,
+        });
+    }
+
+    fn check_reads(&self, script: &mut Script) {
+        let (reference, seed) = (&self.references[0], self.seed);
+        for view in [self.leader.executor.committed(), self.follower.committed()] {
+            assert_eq!(view.seqno().0, reference.seqno, "seed {seed}");
+            assert_eq!(view.directory().banks(), reference.banks, "seed {seed}");
+            for id in (0..20).map(|_| script.id()) {
+                assert_eq!(view.account(&id), reference.account(&id), "seed {seed}");
+            }
+            for bank in BANKS {
+                let channels = reference.channels(bank);
+                assert_eq!(view.channels(bank), channels, "seed {seed}");
+                for name in CHANNELS {
+                    let last = channels.iter().find(|channel| channel.0 == name);
+                    assert_eq!(
+                        view.channel(bank, name),
+                        last.map_or(0, |last| last.1),
+                        "seed {seed}"
+                    );
+                }
+            }
+        }
+    }
+
+    /// Reaches the last cut by executing, by deltas, by a mix of both, and from pieces.
+    fn check_paths(&mut self) {
+        let (last, seed) = (self.segments.last().unwrap(), self.seed);
+        let (mut bulk, mut mixed) = (Executor::new(State::empty()), Executor::new(State::empty()));
+        let mut auditor = Shadow::new(State::empty());
+        for (number, segment) in self.segments.iter().enumerate() {
+            auditor.apply_effects(
+                &bulk
+                    .replay_hashed(&segment.blocks, segment.end.clone())
+                    .unwrap(),
+            );
+            assert_eq!(
+                auditor.cut(),
+                (segment.delta.clone(), segment.evidence),
+                "seed {seed}"
+            );
+            match number % 2 {
+                0 => drop(
+                    mixed
+                        .replay_hashed(&segment.blocks, segment.end.clone())
+                        .unwrap(),
+                ),
+                _ => mixed
+                    .apply_all(std::slice::from_ref(&segment.delta), segment.end.clone())
+                    .unwrap(),
+            }
+            assert_eq!(mixed.digest(), segment.evidence.state, "seed {seed}");
+        }
+        let deltas: Vec<_> = self
+            .segments
+            .iter()
+            .map(|segment| Delta::decode(segment.delta.bytes().clone()).unwrap())
+            .collect();
+        let mut skipped = State::empty();
+        skipped.apply_all(&deltas, last.end.clone()).unwrap();
+        let loaded = Unverified::from_pieces(pieces(&skipped), last.end.clone()).unwrap();
+        let loaded = Executor::new(loaded.verify(&proven(&last.evidence)).unwrap());
+        for mut executor in [
+            self.leader.executor.clone(),
+            self.follower.clone(),
+            bulk,
+            mixed,
+            loaded,
+        ] {
+            assert_eq!(executor.digest(), last.evidence.state, "seed {seed}");
+            assert_eq!(
+                executor
+                    .state()
+                    .balances()
+                    .map(|(_, balance)| i128::from(balance))
+                    .sum::<i128>(),
+                0
+            );
+            for id in self.references[0].accounts.keys() {
+                assert_eq!(
+                    executor.committed().account(id),
+                    self.references[0].account(id),
+                    "seed {seed}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn small_histories_agree_with_the_reference_on_every_path() {
+    let mut outcomes = HashSet::new();
+    for seed in 0..150 {
+        let mut run = Run::new(seed, 24, 6, 120);
+        run.check_paths();
+        outcomes.extend(run.outcomes);
+    }
+    assert_eq!(
+        outcomes.len(),
+        1 + Reason::ALL.len(),
+        "every outcome was met"
+    );
+}
+
+#[test]
+fn histories_with_large_blocks_and_many_chunks_agree_too() {
+    for seed in 1000..1002 {
+        let mut run = Run::new(seed, 60_000, 4000, 140);
+        run.check_paths();
+        assert!(run.follower.state().account_count() > 16_384, "seed {seed}");
+    }
+}
