@@ -1,6 +1,7 @@
 //! Consensus, disaster recovery, mirrors and the HTTPS API of a Kedge node.
 
 pub mod api;
+pub mod config;
 pub mod mirror;
 pub mod peer;
 mod refusal;

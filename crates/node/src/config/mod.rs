@@ -1,0 +1,112 @@
+//! The three TOML files: the service as the operator describes it ([`ClusterConfig`]), and what
+//! `kedge init` makes of it for each node ([`NodeConfig`]) and for the operator
+//! ([`OperatorConfig`]).
+//!
+//! A setting that is not known is an error, and a relative path starts at the file that holds it.
+
+mod cluster;
+mod node;
+mod operator;
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+pub use cluster::{ClusterConfig, Machine};
+pub use node::{NodeConfig, NodeRole};
+pub use operator::OperatorConfig;
+use serde::de::DeserializeOwned;
+
+/// A file that lists a thousand mirrors takes about 200 kB.
+const MAX_FILE_BYTES: u64 = 2 << 20;
+
+/// Why a configuration file cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {problem}", path.display())]
+pub struct ConfigError {
+    path: PathBuf,
+    problem: Problem,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Problem {
+    #[error("{0}")]
+    Unreadable(#[from] io::Error),
+    #[error("it is larger than {MAX_FILE_BYTES} bytes, so it is no configuration file")]
+    TooLarge,
+    #[error("it is not UTF-8 text ({0}); save it as UTF-8")]
+    NotUtf8(#[from] std::str::Utf8Error),
+    #[error("line {line}: {message}")]
+    Toml { line: usize, message: String },
+    #[error("{0}")]
+    Setting(String),
+}
+
+/// What must happen to a file's settings between parsing and use.
+trait Settings: DeserializeOwned {
+    /// Checks the settings against each other, and starts relative paths at `folder`.
+    fn settle(&mut self, folder: &Path) -> Result<(), String>;
+}
+
+fn load<T: Settings>(path: &Path) -> Result<T, ConfigError> {
+    let parse = || {
+        let mut bytes = Vec::new();
+        File::open(path)?
+            .take(MAX_FILE_BYTES + 1)
+            .read_to_end(&mut bytes)?;
+        if bytes.len() as u64 > MAX_FILE_BYTES {
+            return Err(Problem::TooLarge);
+        }
+        let mut settings: T = parse_toml(str::from_utf8(&bytes)?)?;
+        let mut folder = std::path::absolute(path)?;
+        folder.pop();
+        settings.settle(&folder).map_err(Problem::Setting)?;
+        Ok(settings)
+    };
+    parse().map_err(|problem| ConfigError {
+        path: path.into(),
+        problem,
+    })
+}
+
+/// The parser's own report quotes the whole line, which may be huge, or a key.
+fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, Problem> {
+    toml::from_str(text).map_err(|error| {
+        let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+        Problem::Toml {
+            line: 1 + before.filter(|&byte| byte == b'\n').count(),
+            message: format!("{:.400}", error.message()),
+        }
+    })
+}
+
+/// An archive is a URL or a path. Only one that a budget may rely on lets segments be dropped.
+fn settle_archive(
+    archive: &mut Option<String>,
+    budgeted: bool,
+    folder: &Path,
+) -> Result<(), String> {
+    match archive {
+        None if budgeted => {
+            Err("disk_budget needs an archive to hold the segments that it drops".into())
+        }
+        Some(place) if place.is_empty() => {
+            Err("archive is empty; give a folder or an s3:// URL".into())
+        }
+        Some(place) if !place.contains("://") => {
+            let path = folder.join(&*place).into_os_string().into_string();
+            *place = path.map_err(|path| format!("the archive's path {path:?} is not UTF-8"))?;
+            Ok(())
+        }
+        _ => Ok(()),
+    }
+}
+
+fn check_url(url: &str) -> Result<(), String> {
+    crate::tls::host_and_port(url)
+        .map(drop)
+        .map_err(|error| error.to_string())
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,81 @@
+//! One node's settings.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use bytesize::ByteSize;
+use kedge_books::Member;
+use serde::{Deserialize, Serialize};
+
+use super::{ConfigError, Settings, check_url, load, settle_archive};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    Replica,
+    Mirror,
+}
+
+/// `node.toml`, which `kedge node` runs from.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub name: String,
+    pub role: NodeRole,
+    /// Where others reach this node.
+    pub url: String,
+    pub listen: SocketAddr,
+    pub data: PathBuf,
+    /// The node's own private key. A replica keeps the service key in the same folder.
+    pub key: PathBuf,
+    pub certificate: PathBuf,
+    /// The anchor: the service's newest certificate.
+    pub identity: PathBuf,
+    /// The certificate of the operator who may recover onto this node while it has no ledger.
+    pub operator: PathBuf,
+    pub archive: Option<String>,
+    /// Past this size, sealed segments that the archive holds are dropped from `data`.
+    #[serde(default, serialize_with = "exact_size")]
+    pub disk_budget: Option<ByteSize>,
+    /// The replicas to ask while this node has no ledger that lists them.
+    #[serde(default)]
+    pub peers: Vec<Member>,
+}
+
+impl NodeConfig {
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        load(path)
+    }
+}
+
+impl Settings for NodeConfig {
+    fn settle(&mut self, folder: &Path) -> Result<(), String> {
+        check_url(&self.url)?;
+        for peer in &self.peers {
+            check_url(&peer.url)?;
+        }
+        let Self {
+            data,
+            key,
+            certificate,
+            identity,
+            operator,
+            ..
+        } = self;
+        for path in [data, key, certificate, identity, operator] {
+            *path = folder.join(&*path);
+        }
+        if self.key.starts_with(&self.data) {
+            return Err("key lies inside data, so backups would hold it; move it out".into());
+        }
+        settle_archive(&mut self.archive, self.disk_budget.is_some(), folder)
+    }
+}
+
+/// `ByteSize` itself would round to one decimal.
+pub(super) fn exact_size<S: serde::Serializer>(
+    size: &Option<ByteSize>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    size.map(|size| size.as_u64()).serialize(serializer)
+}

@@ -1,0 +1,44 @@
+//! What the operator's commands need to reach the service.
+
+use std::path::{Path, PathBuf};
+
+use kedge_books::Member;
+use serde::{Deserialize, Serialize};
+
+use super::{ConfigError, Settings, check_url, load};
+
+/// `operator.toml`, which `kedge recover` runs from.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorConfig {
+    /// The anchor, which a recovery replaces.
+    pub identity: PathBuf,
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+    /// Every replica that has been prepared, whether or not it votes today.
+    pub replicas: Vec<Member>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub mirrors: Vec<Member>,
+}
+
+impl OperatorConfig {
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        load(path)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = &Member> {
+        self.replicas.iter().chain(&self.mirrors)
+    }
+}
+
+impl Settings for OperatorConfig {
+    fn settle(&mut self, folder: &Path) -> Result<(), String> {
+        for node in self.nodes() {
+            check_url(&node.url)?;
+        }
+        for path in [&mut self.identity, &mut self.certificate, &mut self.key] {
+            *path = folder.join(&*path);
+        }
+        Ok(())
+    }
+}
