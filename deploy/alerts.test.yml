@@ -1,0 +1,84 @@
+# promtool test rules deploy/alerts.test.yml
+rule_files:
+  - alerts.yml
+
+tests:
+  - name: a healthy service raises nothing
+    interval: 1m
+    input_series:
+      - series: kedge_leader{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_voters{job="kedge", role="replica", instance="r1"}
+        values: 3+0x60
+      - series: kedge_commit_seqno{job="kedge", role="replica", instance="r1"}
+        values: 900000+0x60
+      - series: kedge_open{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_open{job="kedge", role="replica", instance="r2"}
+        values: 1+0x60
+      - series: kedge_open{job="kedge", role="replica", instance="r3"}
+        values: 1+0x60
+      - series: kedge_snapshot_seqno{job="kedge", role="replica", instance="r1"}
+        values: 800000+0x60
+      - series: kedge_history_complete{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_history_complete{job="kedge", role="replica", instance="r2"}
+        values: 1+0x60
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples: []
+
+  - name: no snapshot verifies, and history has too few copies
+    interval: 1m
+    input_series:
+      - series: kedge_leader{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_voters{job="kedge", role="replica", instance="r1"}
+        values: 3+0x60
+      - series: kedge_commit_seqno{job="kedge", role="replica", instance="r1"}
+        values: 900000+0x60
+      - series: kedge_open{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_open{job="kedge", role="replica", instance="r2"}
+        values: 1+0x60
+      - series: kedge_open{job="kedge", role="replica", instance="r3"}
+        values: 1+0x60
+      - series: kedge_snapshot_seqno{job="kedge", role="replica", instance="r1"}
+        values: 0+0x60
+      - series: kedge_history_complete{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_history_complete{job="kedge", role="replica", instance="r2"}
+        values: 0+0x60
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - labels: '{alertname="KedgeNoSnapshotVerifies"}'
+            value: 1
+          - labels: '{alertname="KedgeHistoryHasTooFewCopies"}'
+            value: 1
+
+  - name: the leader has closed
+    interval: 1m
+    input_series:
+      - series: kedge_leader{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_voters{job="kedge", role="replica", instance="r1"}
+        values: 3+0x60
+      - series: kedge_open{job="kedge", role="replica", instance="r1"}
+        values: 0+0x60
+      - series: kedge_open{job="kedge", role="replica", instance="r2"}
+        values: 1+0x60
+      - series: kedge_open{job="kedge", role="replica", instance="r3"}
+        values: 1+0x60
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - labels: '{alertname="KedgeServiceClosed"}'
+            value: 1
+          - labels: '{alertname="KedgeTooFewDisksToRecover"}'
+            value: 1
+          - labels: '{alertname="KedgeNodeNotOpen"}'
+            value: 1

@@ -1,0 +1,95 @@
+# Alerts for one Kedge service, scraped as in prometheus.yml. docs/runbook.md has the next steps.
+groups:
+  - name: kedge
+    rules:
+      - alert: KedgeServiceClosed
+        expr: absent(kedge_leader{job="kedge"} * kedge_open{job="kedge"} == 1)
+        for: 30s
+        labels:
+          severity: page
+        annotations:
+          summary: No leader takes payments.
+          action: Run `kedge status`. After a recovery, give Prometheus the new service.pem.
+
+      - alert: KedgeTooFewDisksToRecover
+        # A restart or recovery without an operator's word needs one more than a majority, or all.
+        expr: >
+          sum(kedge_open{job="kedge", role="replica"}) < floor(max(kedge_voters{job="kedge"}) / 2) + 2
+          and sum(kedge_open{job="kedge", role="replica"}) < max(kedge_voters{job="kedge"})
+        for: 2m
+        labels:
+          severity: page
+        annotations:
+          summary: Only {{ $value }} replicas are open, so the service could not restart by itself.
+          action: Restart or replace the missing replicas.
+
+      - alert: KedgeNodeNotOpen
+        expr: up{job="kedge"} == 0 or kedge_open{job="kedge"} == 0
+        for: 10m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "{{ $labels.instance }} is down, or has not caught up."
+          action: Run `kedge status`, and read that node's log.
+
+      - alert: KedgeNoSnapshotVerifies
+        # The seqno is twice the default snapshot_every: a younger ledger may have no snapshot yet.
+        expr: >
+          max(kedge_snapshot_seqno{job="kedge", role="replica"}) == 0
+          and max(kedge_commit_seqno{job="kedge"}) > 400000
+        for: 10m
+        labels:
+          severity: page
+        annotations:
+          summary: No replica holds a snapshot that verifies, so a recovery would replay in full.
+          action: Run `kedge inspect` on a replica for each snapshot's verdict.
+
+      - alert: KedgeSnapshotsLag
+        # Ten times the default snapshot_every.
+        expr: >
+          kedge_commit_seqno{job="kedge", role="replica"}
+          - kedge_snapshot_seqno{job="kedge", role="replica"} > 2000000
+        for: 10m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "{{ $labels.instance }} has stopped taking snapshots."
+          action: Check its free space and its log.
+
+      - alert: KedgeHistoryHasTooFewCopies
+        expr: >
+          sum(kedge_history_complete{job="kedge", role="replica"})
+          < floor(max(kedge_voters{job="kedge"}) / 2) + 1
+        for: 30m
+        labels:
+          severity: page
+        annotations:
+          summary: Only {{ $value }} replicas hold the whole ledger, on their disk or in the archive.
+          action: Check the archive, and replace no disk until history is complete again.
+
+      - alert: KedgeReplicaFoundAFault
+        expr: kedge_alarms{job="kedge"} > 0
+        labels:
+          severity: ticket
+        annotations:
+          summary: "{{ $labels.instance }} found damage in its own memory or disk."
+          action: Read `alarms` in `kedge status --json`, and test that machine's hardware.
+
+      - alert: KedgeLeaderKeepsChanging
+        expr: max(changes(kedge_term{job="kedge", role="replica"}[10m])) > 5
+        labels:
+          severity: ticket
+        annotations:
+          summary: The replicas keep electing leaders.
+          action: Look for a slow disk or a lossy network between replicas.
+
+      - alert: KedgeRefusesPayments
+        expr: >
+          sum(rate(kedge_request_seconds_count{job="kedge", route="/v1/payments", status=~"5.."}[5m]))
+          / sum(rate(kedge_request_seconds_count{job="kedge", route="/v1/payments"}[5m])) > 0.05
+        for: 5m
+        labels:
+          severity: page
+        annotations:
+          summary: More than 5% of payment requests are refused or get no answer.
+          action: Look for overload, or for a bank that sends more than its share.

@@ -1,0 +1,23 @@
+# Scrapes a Kedge service. The alert rules tell replicas from mirrors by the label `role`.
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: kedge
+    scheme: https
+    tls_config:
+      # Replace this file after every disaster recovery.
+      ca_file: service.pem
+      cert_file: monitoring.pem
+      key_file: monitoring.key
+    static_configs:
+      - labels:
+          role: replica
+        targets:
+          - kedge1.example.com:7400
+          - kedge2.example.com:7400
+          - kedge3.example.com:7400
+          - kedge4.example.com:7400
+          - kedge5.example.com:7400
+          - kedge6.example.com:7400
+          - kedge7.example.com:7400
