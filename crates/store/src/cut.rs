@@ -38,6 +38,11 @@ impl Cut {
         self.next.as_ref()
     }
 
+    /// The encoded delta from the cut before.
+    pub fn delta(&self) -> &Bytes {
+        &self.delta
+    }
+
     /// The whole sealed segment.
     pub fn bytes(&self) -> Bytes {
         self.segment.encode(&self.delta).into()

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The most deltas that a snapshot may stack on its base.
-pub(super) const MOST_DELTAS: usize = 256;
+const MOST_DELTAS: usize = 256;
 /// No snapshot file is longer, so no more of a damaged one is read.
 const LONGEST_FILE: u64 = 1 << 20;
 

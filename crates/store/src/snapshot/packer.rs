@@ -14,7 +14,7 @@ use bytes::Bytes;
 use kedge_books::{Outline, State};
 use kedge_trust::{Evidence, Receipt, leaf};
 
-use super::{Packing, PieceFile, Retention, SnapshotFile, file::MOST_DELTAS, piece, retention};
+use super::{Packing, PieceFile, Retention, SnapshotFile, piece, retention};
 use crate::{
     disk::{self, Disk},
     error::{Error, Result},
@@ -23,6 +23,8 @@ use crate::{
 
 /// What creating and syncing a file costs, as the bytes that could be written in that time.
 const FILE_COST: u64 = 64 << 10;
+/// More deltas than this would save little writing, and slow down every restart.
+const REBASE_AFTER: usize = 64;
 /// Each snapshot reads this many bytes of the older files again.
 const RECHECK_BYTES: u64 = 8 << 20;
 
@@ -154,7 +156,7 @@ impl Packer {
         packing.end = outline.frontier.clone();
         let changed = PieceFile::all_in(outline).filter(|file| !files.contains(file));
         let is_due = cost(packing.deltas.iter().copied()) > cost(changed) + FILE_COST;
-        if is_due || packing.deltas.len() > MOST_DELTAS || !self.lacking(disk, &files).is_empty() {
+        if is_due || packing.deltas.len() > REBASE_AFTER || !self.lacking(disk, &files).is_empty() {
             return Ok(None);
         }
         delta_file.write(disk, delta)?;
