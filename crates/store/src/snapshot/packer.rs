@@ -21,6 +21,10 @@ use crate::{
     shelf::PIECES,
 };
 
+/// What creating and syncing a file costs, as the bytes that could be written in that time.
+const FILE_COST: u64 = 64 << 10;
+/// More deltas than this would save little writing, and slow down every restart.
+const REBASE_AFTER: usize = 64;
 /// Each snapshot reads this many bytes of the older files again.
 const RECHECK_BYTES: u64 = 8 << 20;
 
@@ -79,7 +83,7 @@ impl Packer {
         disk: &dyn Disk,
         evidence: Evidence,
         (state, outline): (&State, &Outline),
-        _delta: Option<&[u8]>,
+        delta: Option<&[u8]>,
     ) -> Result<Staged> {
         if state.seqno() != evidence.seqno {
             let (at, cut) = (state.seqno(), evidence.seqno);
@@ -87,7 +91,15 @@ impl Packer {
             return Err(Error::OutOfOrder(reason));
         }
         self.recheck(disk);
-        let (packing, files) = self.rebase(disk, state, outline)?;
+        let follows = |previous: &Packing| previous.end.seqno() == evidence.after;
+        let extended = match self.previous.take().filter(follows).zip(delta) {
+            Some((previous, delta)) => self.extend(disk, previous, outline, delta)?,
+            None => None,
+        };
+        let (packing, files) = match extended {
+            Some(extended) => extended,
+            None => self.rebase(disk, state, outline)?,
+        };
         disk::sync_folder(disk, PIECES)?;
         let files = Arc::new(files);
         self.sound.retain(|file| files.contains(file));
@@ -122,6 +134,35 @@ impl Packer {
         let staged: Vec<_> = self.staged.iter().filter_map(Weak::upgrade).collect();
         let staged = staged.iter().flat_map(|files| files.iter());
         retention::thin(disk, seqno, staged.chain(&self.sound).copied())
+    }
+
+    /// Stacks `delta` on `previous`, unless a file of that is bad or a new base is due. It is due
+    /// once the deltas have cost as much as it would, which is within twice the best schedule.
+    fn extend(
+        &mut self,
+        disk: &dyn Disk,
+        previous: Packing,
+        outline: &Outline,
+        delta: &[u8],
+    ) -> Result<Option<(Packing, BTreeSet<PieceFile>)>> {
+        let Ok(base) = previous.read_outline(&[disk]) else {
+            self.sound.retain(|file| *file != previous.outline);
+            return Ok(None);
+        };
+        let mut files: BTreeSet<_> = previous.files(&base).collect();
+        let delta_file = PieceFile::of(delta);
+        let mut packing = previous;
+        packing.deltas.push(delta_file);
+        packing.end = outline.frontier.clone();
+        let changed = PieceFile::all_in(outline).filter(|file| !files.contains(file));
+        let is_due = cost(packing.deltas.iter().copied()) > cost(changed) + FILE_COST;
+        if is_due || packing.deltas.len() > REBASE_AFTER || !self.lacking(disk, &files).is_empty() {
+            return Ok(None);
+        }
+        delta_file.write(disk, delta)?;
+        self.sound.push_back(delta_file);
+        files.insert(delta_file);
+        Ok(Some((packing, files)))
     }
 
     /// Makes `state` the base, writing the pieces that the disk lacks.
@@ -170,4 +211,8 @@ impl Packer {
             bytes += file.size();
         }
     }
+}
+
+fn cost(files: impl Iterator<Item = PieceFile>) -> u64 {
+    files.map(|file| file.size() + FILE_COST).sum()
 }
