@@ -82,9 +82,10 @@ impl Refusal {
 
 /// The error types that carry a code, so that commands can pass them up with `?`.
 fn code_of<'a>(cause: &'a (dyn std::error::Error + 'static)) -> Option<&'a str> {
-    cause
-        .downcast_ref::<Refusal>()
-        .map(|refusal| refusal.code.as_str())
+    let refusal = cause.downcast_ref::<Refusal>();
+    (refusal.map(|refusal| refusal.code.as_str()))
+        .or_else(|| cause.downcast_ref().map(kedge_restore::Error::code))
+        .or_else(|| cause.downcast_ref().map(kedge_trust::Error::code))
 }
 
 impl Display for Refusal {

@@ -54,19 +54,18 @@ impl Ledger {
 
     /// The whole file with its entries, every checksum right and the leaves as proved.
     pub fn file(&self, segment: &Segment) -> Result<(Bytes, Vec<Entry>), Error> {
-        self.first_good(segment, |copy, sealed| {
-            let read = || {
-                let bytes = copy
-                    .shelf
-                    .read(sealed.name(), 0..sealed.length())
-                    .in_file(sealed.name())?;
-                let parts = Sealed::parse(sealed.name(), &bytes)?.split(&bytes)?;
-                Ok((bytes, parts.entries))
-            };
-            let (bytes, entries) = read().map_err(|error| copy.failed(error))?;
-            segment.check_leaves(copy, &entries)?;
-            Ok((bytes, entries))
-        })
+        self.catalogue
+            .first_good(End::at(segment.sealed.end()), |copy| {
+                read_whole(segment, copy)
+            })
+    }
+
+    /// The copy on the first source that has one, good or not.
+    pub fn best_copy<'a>(&'a self, segment: &'a Segment) -> &'a Shelved {
+        self.catalogue
+            .copies(End::at(segment.sealed.end()))
+            .first()
+            .unwrap_or(&segment.copy)
     }
 
     /// Tries each copy with its own summary, since a copy's offsets are its own.
@@ -86,7 +85,24 @@ impl Ledger {
     }
 }
 
+/// One copy's whole file with its entries, if every checksum is right and the leaves are as proved.
+pub(crate) fn read_whole(segment: &Segment, copy: &Shelved) -> Result<(Bytes, Vec<Entry>), Error> {
+    let name = copy.file.name.to_string();
+    let read = || {
+        let bytes = copy.shelf.read(&name, 0..copy.file.length).in_file(&name)?;
+        let parts = Sealed::parse(&name, &bytes)?.split(&bytes)?;
+        Ok((bytes, parts.entries))
+    };
+    let (bytes, entries) = read().map_err(|error| copy.failed(error))?;
+    segment.check_leaves(copy, &entries)?;
+    Ok((bytes, entries))
+}
+
 impl Segment {
+    pub fn damaged(&self, problem: impl ToString) -> Error {
+        self.copy.damaged(self.sealed.first(), problem)
+    }
+
     fn check_leaves(&self, copy: &Shelved, entries: &[Entry]) -> Result<(), Error> {
         let proved = &self.sealed.summary().range;
         let mut found = CompactRange::new(proved.start());

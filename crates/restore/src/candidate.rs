@@ -111,6 +111,17 @@ impl Candidate {
         &*self.shelf
     }
 
+    pub(crate) fn named_for(&self) -> Option<Seqno> {
+        self.named_for
+    }
+
+    /// Whether the file has been removed since it was listed.
+    pub(crate) fn is_gone(&self) -> bool {
+        self.shelf
+            .read(&self.name, 0..1)
+            .is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound)
+    }
+
     /// Its name on its shelf.
     pub fn name(&self) -> &str {
         &self.name
@@ -200,7 +211,7 @@ impl Candidate {
             .map_err(Unused::Ledger)?;
         let (evidence, chain_from) = match proven {
             Some(proven) => (self.evidence(Ok(proven))?, chain_from),
-            None => (self.collect(ledger, &file.receipt)?, ChainFrom::Ledger),
+            None => (self.collect(ledger, &file.receipt)?.1, ChainFrom::Ledger),
         };
         progress.begin(Phase::LoadingSnapshot, 0);
         let state = pieces.load(self, &file, &evidence)?;
@@ -224,26 +235,18 @@ impl Candidate {
         Ok(Loaded { state, file, used })
     }
 
-    /// Proves the receipt with the chain that the ledger itself holds.
+    /// Proves the receipt with the chain that the ledger itself holds, and gives that as a sidecar.
     pub(crate) fn collect(
         &self,
         ledger: &Ledger,
         receipt: &Receipt,
-    ) -> Result<ProvenEvidence, Rejected> {
-        let sidecar = self.fresh_sidecar(ledger, receipt)?;
-        self.evidence(receipt.verify_with_chain(&ledger.chain, &sidecar.path))
-    }
-
-    /// The sidecar that the ledger gives for the receipt, which is not verified yet.
-    pub(crate) fn fresh_sidecar(
-        &self,
-        ledger: &Ledger,
-        receipt: &Receipt,
-    ) -> Result<Sidecar, Rejected> {
-        ledger.sidecar(receipt.seqno(), receipt.leaf()).ok_or_else(|| {
+    ) -> Result<(Sidecar, ProvenEvidence), Rejected> {
+        let sidecar = ledger.sidecar(receipt.seqno(), receipt.leaf()).ok_or_else(|| {
             let (seqno, anchor) = (receipt.seqno(), ledger.anchor.fingerprint());
             self.reject(NOT_ENDORSED, format!("the ledger of identity {anchor} does not endorse its evidence at seqno {seqno}"))
-        })
+        })?;
+        let evidence = self.evidence(receipt.verify_with_chain(&ledger.chain, &sidecar.path))?;
+        Ok((sidecar, evidence))
     }
 
     fn ahead(&self, verifies: bool, cut: Seqno, ledger: &Ledger) -> Unused {

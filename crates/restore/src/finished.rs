@@ -9,7 +9,7 @@ use kedge_store::{Cut, Disk, Head, Membership, Sealer, SegmentFile};
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, Chain, Completeness, Evidence};
 
-use crate::opening::{Succession, endorsement};
+use crate::opening::{Succession, endorsement, first_head};
 use crate::{Error, Opening, Report, tail};
 
 /// The executor and the sealer both stand at the epoch's end.
@@ -107,15 +107,13 @@ impl Finished {
             self.executor.state(),
             link.claims().completeness,
         );
-        let head = Head {
-            ledger: due.ledger,
-            epoch: due.epoch,
-            key: successor.key(),
-            link: Some(link.clone()),
-            start: self.executor.state().frontier().clone(),
-            previous: None,
-            membership: None,
-        };
+        let head = first_head(
+            due.ledger,
+            due.epoch,
+            successor.key(),
+            Some(link.clone()),
+            self.executor.state().frontier(),
+        );
         if *link.claims() != due || opening.head != head {
             return Err(format!(
                 "it does not endorse the ledger that ends here at seqno {}",

@@ -12,6 +12,7 @@
 //!
 //! All calls block. Reads run on many threads; writes happen in order on the caller's.
 
+mod audit;
 mod body;
 mod candidate;
 mod catalogue;
@@ -30,9 +31,11 @@ mod replay;
 mod report;
 mod restore;
 mod restored;
+mod sidecars;
 mod sources;
 mod tail;
 
+pub use audit::{Audit, audit};
 pub use candidate::Candidate;
 pub use catalogue::{Catalogue, End, Shelved};
 pub use collect::collect_chain;
@@ -46,4 +49,5 @@ pub use progress::{Phase, Progress, Reading};
 pub use report::{ChainFrom, Path, Rejected, Report, SnapshotUsed};
 pub use restore::{Options, restore};
 pub use restored::Restored;
+pub use sidecars::{SidecarsWritten, write_sidecars};
 pub use sources::Sources;

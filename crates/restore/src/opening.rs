@@ -6,7 +6,10 @@
 
 use kedge_books::{Block, Change, Executor, Reply, Request, Signer, State};
 use kedge_store::{Disk, Entry, EntryId, Head, Index, Membership, Payload, Tail, write_atomic};
-use kedge_trust::{Completeness, Endorsement, Evidence, Link, Seqno, Term};
+use kedge_trust::merkle::Frontier;
+use kedge_trust::{
+    Completeness, Endorsement, Epoch, Evidence, LedgerId, Link, PublicKey, Seqno, Term,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -82,15 +85,13 @@ impl Opening {
         membership: Membership,
         requests: &[Request],
     ) -> Result<Self, Error> {
-        let head = Head {
-            ledger: signer.ledger,
-            epoch: signer.epoch,
-            key: signer.key.public(),
+        let head = first_head(
+            signer.ledger,
+            signer.epoch,
+            signer.key.public(),
             link,
-            start: executor.state().frontier().clone(),
-            previous: None,
-            membership: None,
-        };
+            executor.state().frontier(),
+        );
         let (block, replies) = executor.execute(requests, signer, Term(0));
         executor.rollback();
         for reply in replies {
@@ -135,6 +136,25 @@ impl Opening {
             .for_each(|entry| entry.encode(&mut bytes));
         write_atomic(disk, &self.head.open_name().to_string(), &bytes)
             .map_err(|error| Error::storage(disk, error))
+    }
+}
+
+/// The head of an epoch's first segment.
+pub(crate) fn first_head(
+    ledger: LedgerId,
+    epoch: Epoch,
+    key: PublicKey,
+    link: Option<Link>,
+    start: &Frontier,
+) -> Head {
+    Head {
+        ledger,
+        epoch,
+        key,
+        link,
+        start: start.clone(),
+        previous: None,
+        membership: None,
     }
 }
 

@@ -7,21 +7,20 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use kedge_books::State;
-use kedge_store::{Entry, Sealer, Tail};
+use kedge_store::Tail;
 use kedge_trust::{Anchor, Seqno};
 
 use crate::candidate::{Candidate, Loaded, Pieces, Sidecars, Unused};
-use crate::catalogue::Catalogue;
+
 use crate::ledger::Ledger;
-use crate::progress::{Phase, Progress};
+use crate::progress::Progress;
 use crate::replay::{Mode, Replayed, replay};
-use crate::report::{Path, Rejected, Report, SnapshotUsed};
+use crate::report::Rejected;
 use crate::restored::{Origin, Restored, Snapshot};
-use crate::sources::Meter;
+
 use crate::{Error, Sources};
 
 /// The operator's say in a restore.
@@ -43,75 +42,22 @@ pub fn restore(
     tail: &Tail,
     options: &Options,
 ) -> Result<Restored, Error> {
-    let (started, meter) = (Instant::now(), Meter::default());
-    options.progress.begin(Phase::Starting, 0);
-    let sources = sources.metered(&meter);
+    let mut origin = Origin::open(sources, anchor, tail, options)?;
     let candidates = match &options.snapshot {
         _ if options.full_replay => Vec::new(),
-        Some(path) => vec![Candidate::at(path).metered(&meter)],
-        None => Candidate::list(&sources),
+        Some(path) => vec![Candidate::at(path).metered(&origin.meter)],
+        None => Candidate::list(&origin.sources),
     };
-    let mut ledger = Ledger::open(Catalogue::list(&sources), anchor, tail)?;
     let mut search = Search {
-        ledger: &mut ledger,
-        pieces: Pieces::new(&sources),
+        ledger: &mut origin.ledger,
+        pieces: Pieces::new(&origin.sources),
         progress: &options.progress,
         rejected: Vec::new(),
         second_chances: Vec::new(),
     };
-    let Found {
-        mut replayed,
-        snapshot,
-    } = search.run(&candidates)?;
+    let Found { replayed, snapshot } = search.run(&candidates)?;
     let rejected = search.rejected;
-
-    let (used, snapshot) = snapshot.unzip();
-    let tail_bytes: u64 = tail
-        .entries()
-        .map(|entry| Entry::encoded_len(entry) as u64)
-        .sum();
-    meter.add(tail_bytes);
-    let report = Report {
-        path: if used.is_some() {
-            Path::Snapshot
-        } else {
-            Path::FullReplay
-        },
-        snapshot: used,
-        rejected,
-        dangling_ignored: ledger.dangling(),
-        seqno: replayed.executor.tip(),
-        epoch: tail.head().epoch,
-        state_digest: replayed.executor.digest(),
-        ledger_bytes: ledger.catalogue.bytes_up_to(ledger.top.size()) + tail_bytes,
-        bytes_read: meter.bytes(),
-        deltas_applied: replayed.deltas_applied,
-        segments_executed: replayed.segments_executed,
-        seconds: started.elapsed().as_secs_f64(),
-    };
-    let packing = snapshot
-        .as_ref()
-        .map(|snapshot| snapshot.file.packing.clone());
-    let sealer = Sealer::new(
-        replayed.executor.state().clone(),
-        tail.head().clone(),
-        packing,
-    );
-    options.progress.begin(Phase::Done, 0);
-    Ok(Restored {
-        executor: replayed.executor,
-        sealer,
-        chain: ledger.chain.clone(),
-        report,
-        origin: Origin {
-            ledger,
-            sources,
-            snapshot,
-            options: options.clone(),
-            meter,
-            started,
-        },
-    })
+    Ok(origin.restored(replayed, snapshot, rejected, tail))
 }
 
 struct Search<'a> {
@@ -125,7 +71,7 @@ struct Search<'a> {
 
 struct Found {
     replayed: Replayed,
-    snapshot: Option<(SnapshotUsed, Snapshot)>,
+    snapshot: Option<Snapshot>,
 }
 
 impl Search<'_> {
@@ -175,16 +121,12 @@ impl Search<'_> {
                         .push(candidate.reject("snapshot_damaged", error));
                 }
             })?;
-        Ok(Found {
-            replayed,
-            snapshot: Some((
-                used,
-                Snapshot {
-                    candidate: candidate.clone(),
-                    file,
-                },
-            )),
-        })
+        let snapshot = Some(Snapshot {
+            candidate: candidate.clone(),
+            file,
+            used,
+        });
+        Ok(Found { replayed, snapshot })
     }
 
     fn full_replay(&mut self) -> Result<Found, Error> {

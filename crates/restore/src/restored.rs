@@ -7,13 +7,15 @@ use std::time::Instant;
 use kedge_books::Executor;
 use kedge_store::snapshot::{self, SnapshotFile};
 use kedge_store::{Cut, Disk, Entry, Sealer, SegmentFile, SegmentName, Shelf, Tail, write_atomic};
-use kedge_trust::{Chain, Seqno};
+use kedge_trust::{Anchor, Chain, Seqno};
 
 use crate::candidate::Candidate;
+use crate::catalogue::Catalogue;
 use crate::ledger::{Ledger, Segment};
 use crate::prefetch::prefetch;
 use crate::progress::Phase;
-use crate::replay::BODIES;
+use crate::replay::{BODIES, Replayed};
+use crate::report::{Path, Rejected, SnapshotUsed};
 use crate::sources::Meter;
 use crate::{Error, Finished, Options, Report, Sources, receipts, tail};
 
@@ -41,6 +43,80 @@ pub(crate) struct Origin {
 pub(crate) struct Snapshot {
     pub candidate: Candidate,
     pub file: SnapshotFile,
+    pub used: SnapshotUsed,
+}
+
+impl Origin {
+    /// Lists the sources, verifies the tail and collects the chain.
+    pub fn open(
+        sources: &Sources,
+        anchor: &Anchor,
+        tail: &Tail,
+        options: &Options,
+    ) -> Result<Self, Error> {
+        let (started, meter) = (Instant::now(), Meter::default());
+        options.progress.begin(Phase::Starting, 0);
+        let sources = sources.metered(&meter);
+        let ledger = Ledger::open(Catalogue::list(&sources), anchor, tail)?;
+        Ok(Origin {
+            ledger,
+            sources,
+            snapshot: None,
+            options: options.clone(),
+            meter,
+            started,
+        })
+    }
+
+    /// Hands over `replayed`, the state at the start of `tail`.
+    pub fn restored(
+        self,
+        mut replayed: Replayed,
+        snapshot: Option<Snapshot>,
+        rejected: Vec<Rejected>,
+        tail: &Tail,
+    ) -> Restored {
+        let Origin { ledger, meter, .. } = &self;
+        let tail_bytes: u64 = tail.entries().map(|entry| entry.encoded_len() as u64).sum();
+        meter.add(tail_bytes);
+        let report = Report {
+            path: if snapshot.is_some() {
+                Path::Snapshot
+            } else {
+                Path::FullReplay
+            },
+            snapshot: snapshot.as_ref().map(|snapshot| snapshot.used.clone()),
+            rejected,
+            dangling_ignored: ledger.dangling(),
+            seqno: replayed.executor.tip(),
+            epoch: tail.head().epoch,
+            state_digest: replayed.executor.digest(),
+            ledger_bytes: ledger
+                .catalogue
+                .bytes_up_to(ledger.top.size())
+                .saturating_add(tail_bytes),
+            bytes_read: meter.bytes(),
+            deltas_applied: replayed.deltas_applied,
+            segments_executed: replayed.segments_executed,
+            seconds: self.started.elapsed().as_secs_f64(),
+        };
+        let packing = snapshot
+            .as_ref()
+            .map(|snapshot| snapshot.file.packing.clone());
+        let sealer = Sealer::new(
+            replayed.executor.state().clone(),
+            tail.head().clone(),
+            packing,
+        );
+        self.options.progress.begin(Phase::Done, 0);
+        Restored {
+            executor: replayed.executor,
+            sealer,
+            chain: ledger.chain.clone(),
+            report,
+            origin: Origin { snapshot, ..self },
+        }
+    }
 }
 
 impl Restored {
@@ -95,7 +171,9 @@ impl Restored {
                 })
             },
         )?;
-        if let Some(Snapshot { candidate, file }) = snapshot
+        if let Some(Snapshot {
+            candidate, file, ..
+        }) = snapshot
             && !is_kept(candidate.shelf())
             && !durable.iter().any(|shelf| {
                 SnapshotFile::read(&**shelf, &file.name()).is_ok_and(|found| found == *file)

@@ -1,12 +1,164 @@
 //! Commands that work on files alone, with no running service.
 
-use crate::output::Output;
+mod gauge;
+mod rehearse;
+mod verify;
+
+use std::fmt::Write;
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, ensure};
+use kedge_restore::{Options, Sources, own_log};
+use kedge_store::{Archive, LocalDisk, Tail};
+use kedge_trust::Anchor;
+
+use crate::output::{Output, Refusal};
+
+/// Far above any certificate file, with whatever text people leave around it.
+const LONGEST_CERTIFICATE: usize = 1 << 20;
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Drill a recovery on one data directory, changing nothing there
+    Rehearse(rehearse::Arguments),
+    /// Write a fresh sidecar for every snapshot in a data directory
+    Sidecars(Ledger),
+    /// Verify a snapshot or a receipt, with no ledger
+    Verify(verify::Arguments),
+    /// Read and check every byte of a ledger from genesis, and every snapshot
+    Audit(Ledger),
+}
+
+/// Where a ledger lies, and whose it must be.
+#[derive(clap::Args)]
+pub struct Ledger {
+    /// The data directory
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The service's newest certificate
+    #[arg(long, value_name = "PEM")]
+    identity: PathBuf,
+    /// The archive that holds what the directory lacks: a directory, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "URL")]
+    archive: Option<String>,
+}
+
+struct Opened {
+    disk: Arc<LocalDisk>,
+    sources: Sources,
+    anchor: Anchor,
+    tail: Tail,
+}
 
 impl Command {
-    pub fn run(self, _out: Output) -> anyhow::Result<()> {
-        match self {}
+    pub fn run(self, out: Output) -> anyhow::Result<()> {
+        match self {
+            Self::Rehearse(arguments) => arguments.run(out),
+            Self::Sidecars(ledger) => sidecars(&ledger, out),
+            Self::Verify(arguments) => arguments.run(out),
+            Self::Audit(ledger) => audit(&ledger, out),
+        }
     }
+}
+
+impl Ledger {
+    fn open(&self) -> anyhow::Result<Opened> {
+        let anchor = read_anchor(&self.identity)?;
+        ensure!(
+            self.data.is_dir(),
+            "{} is not a directory; give --data a node's data directory",
+            self.data.display()
+        );
+        let disk = Arc::new(LocalDisk::new(&self.data));
+        let mut sources = Sources::one(disk.clone());
+        if let Some(url) = &self.archive {
+            let archive =
+                Archive::open(url).with_context(|| format!("cannot use the archive {url}"))?;
+            sources.shelves.push(Arc::new(archive));
+        }
+        let tail = own_log(&*disk, &anchor)?;
+        Ok(Opened {
+            disk,
+            sources,
+            anchor,
+            tail,
+        })
+    }
+}
+
+fn sidecars(ledger: &Ledger, out: Output) -> anyhow::Result<()> {
+    let Opened {
+        disk,
+        sources,
+        anchor,
+        tail,
+    } = ledger.open()?;
+    let progress = Arc::default();
+    let done = gauge::showing(&progress, || {
+        kedge_restore::write_sidecars(disk, &sources, &anchor, &tail, &progress)
+    })?;
+    let mut text = String::new();
+    for rejected in &done.rejected {
+        writeln!(text, "Skipped {rejected}")?;
+    }
+    write!(
+        text,
+        "Wrote {} sidecars that lead to identity {}.",
+        done.written,
+        anchor.fingerprint()
+    )?;
+    out.print(&done, text)
+}
+
+fn audit(ledger: &Ledger, out: Output) -> anyhow::Result<()> {
+    let started = Instant::now();
+    let Opened {
+        sources,
+        anchor,
+        tail,
+        ..
+    } = ledger.open()?;
+    let options = Options::default();
+    let mut audit = gauge::showing(&options.progress, || {
+        kedge_restore::audit(&sources, &anchor, &tail, &options)
+    })?;
+    audit.report.seconds = started.elapsed().as_secs_f64();
+    let report = &audit.report;
+    let sound = format!(
+        "The ledger is sound from genesis to seqno {} in epoch {}, with state digest {}",
+        report.seqno, report.epoch, report.state_digest
+    );
+    if let Some(newest) = report.rejected.first() {
+        let count = report.rejected.len();
+        let message = format!(
+            "{sound}, but {count} of its snapshots do not verify, the newest being {newest}; run \
+             `kedge sidecars` if a chain is at fault, and otherwise remove them"
+        );
+        return Err(Refusal::new(&newest.code, message).into());
+    }
+    out.print(
+        &audit,
+        format!(
+            "{sound}.\nAll {} snapshots verify.",
+            audit.snapshots_verified
+        ),
+    )
+}
+
+fn read_anchor(path: &Path) -> anyhow::Result<Anchor> {
+    let pem = read_at_most(path, LONGEST_CERTIFICATE)?;
+    Anchor::from_pem(&pem).with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// Reads one byte more than `limit` at most, so that a parser sees an oversized file as one.
+fn read_at_most(path: &Path, limit: usize) -> anyhow::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(limit as u64 + 1).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(bytes)
 }

@@ -1,0 +1,74 @@
+//! `kedge rehearse`: a recovery's own restore, with nothing installed.
+
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::Context;
+use kedge_books::State;
+use kedge_restore::{Options, restore};
+use kedge_trust::Receipt;
+
+use super::{Ledger, Opened, gauge, read_at_most};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    ledger: Ledger,
+    /// Try only this snapshot; if it fails, replay in full
+    #[arg(long, value_name = "FILE")]
+    snapshot: Option<PathBuf>,
+    /// Use no snapshot or delta: hash and execute every transaction from genesis
+    #[arg(long)]
+    full_replay: bool,
+    /// Refuse unless the ledger holds the transactions of these receipts
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    receipts: Vec<PathBuf>,
+    /// Write every account's balance to this CSV file
+    #[arg(long, value_name = "FILE")]
+    balances: Option<PathBuf>,
+}
+
+impl Arguments {
+    pub fn run(self, out: Output) -> anyhow::Result<()> {
+        let started = Instant::now();
+        let receipt = |path: &PathBuf| {
+            Ok((
+                path.display().to_string(),
+                read_at_most(path, Receipt::MAX_LEN)?.into(),
+            ))
+        };
+        let options = Options {
+            snapshot: self.snapshot,
+            full_replay: self.full_replay,
+            receipts: self
+                .receipts
+                .iter()
+                .map(receipt)
+                .collect::<anyhow::Result<_>>()?,
+            ..Options::default()
+        };
+        let Opened {
+            sources,
+            anchor,
+            tail,
+            ..
+        } = self.ledger.open()?;
+        let work = || restore(&sources, &anchor, &tail, &options)?.finish(&tail);
+        let mut finished = gauge::showing(&options.progress, work)?;
+        finished.report.seconds = started.elapsed().as_secs_f64();
+        if let Some(path) = &self.balances {
+            write_balances(path, finished.executor.state())
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        out.print(&finished.report, &finished.report)
+    }
+}
+
+/// Ids are written exactly as they are, so that the file can be compared with a bank's own books.
+fn write_balances(path: &Path, state: &State) -> csv::Result<()> {
+    let mut csv = csv::Writer::from_path(path)?;
+    csv.write_record(["account", "balance"])?;
+    state.balances().try_for_each(|row| csv.serialize(row))?;
+    Ok(csv.flush()?)
+}

@@ -1,0 +1,106 @@
+//! `kedge verify`: what one snapshot or receipt proves under an anchor, with no ledger at hand.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use kedge_books::Transaction;
+use kedge_restore::Candidate;
+use kedge_store::snapshot::SnapshotFile;
+use kedge_trust::{Anchor, Receipt, Sidecar};
+use serde_json::json;
+
+use super::{read_anchor, read_at_most};
+use crate::output::{Output, Refusal};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The service's newest certificate
+    #[arg(long, value_name = "PEM")]
+    identity: PathBuf,
+    /// The chain for a receipt that an earlier identity signed; a snapshot's is found beside it
+    #[arg(long, value_name = "FILE")]
+    chain: Option<PathBuf>,
+    /// A snapshot or a receipt
+    file: PathBuf,
+}
+
+impl Arguments {
+    pub fn run(self, out: Output) -> anyhow::Result<()> {
+        let anchor = read_anchor(&self.identity)?;
+        let chain = self.chain.as_deref().map(read_chain).transpose()?;
+        let bytes = read_at_most(&self.file, Receipt::MAX_LEN)?;
+        let is_named_snapshot = self
+            .file
+            .extension()
+            .is_some_and(|ending| ending == "snapshot");
+        if SnapshotFile::is_one(&bytes) || is_named_snapshot {
+            return snapshot(&self.file, &anchor, chain, out);
+        }
+        let does_not_verify = || format!("{} does not verify", self.file.display());
+        let receipt = Receipt::from_bytes(&bytes).with_context(does_not_verify)?;
+        let proven = receipt
+            .verify(&anchor, chain.as_ref())
+            .with_context(does_not_verify)?;
+        let transaction = Transaction::decode(proven.bytes())?;
+        let text = format!(
+            "Verified: transaction {} is committed in ledger {} of identity {}.\n{}",
+            proven.seqno(),
+            proven.ledger(),
+            anchor.fingerprint(),
+            serde_json::to_string_pretty(&transaction)?
+        );
+        let proved = json!({
+            "verified": true,
+            "kind": "receipt",
+            "identity": anchor.fingerprint(),
+            "ledger": proven.ledger(),
+            "seqno": proven.seqno(),
+            "epoch": receipt.epoch(),
+            "signer": receipt.signer().fingerprint(),
+            "transaction": transaction,
+        });
+        out.print(&proved, text)
+    }
+}
+
+fn snapshot(
+    path: &Path,
+    anchor: &Anchor,
+    chain: Option<Sidecar>,
+    out: Output,
+) -> anyhow::Result<()> {
+    let verdict = Candidate::at(path).verify(anchor, chain);
+    let (receipt, evidence, state) = verdict.map_err(|rejected| {
+        Refusal::new(
+            rejected.code,
+            format!("{} does not verify: {}", rejected.file, rejected.message),
+        )
+    })?;
+    let text = format!(
+        "Verified: this snapshot, made in epoch {}, is the state at seqno {} of ledger {} of identity {}.\n\
+         It holds {} accounts and has the state digest {}.",
+        receipt.epoch(),
+        evidence.seqno,
+        receipt.ledger(),
+        anchor.fingerprint(),
+        state.account_count(),
+        evidence.state
+    );
+    let proved = json!({
+        "verified": true,
+        "kind": "snapshot",
+        "identity": anchor.fingerprint(),
+        "ledger": receipt.ledger(),
+        "seqno": evidence.seqno,
+        "epoch": receipt.epoch(),
+        "signer": receipt.signer().fingerprint(),
+        "state_digest": evidence.state,
+        "accounts": state.account_count(),
+    });
+    out.print(&proved, text)
+}
+
+fn read_chain(path: &Path) -> anyhow::Result<Sidecar> {
+    let bytes = read_at_most(path, Sidecar::MAX_LEN)?;
+    Sidecar::from_bytes(&bytes).with_context(|| format!("cannot use {}", path.display()))
+}
