@@ -2,9 +2,14 @@
 
 pub mod api;
 pub mod config;
+mod engine;
 pub mod mirror;
 pub mod peer;
+pub mod protocol;
+pub mod recovery;
 mod refusal;
+pub mod replica;
+pub mod rules;
 pub mod service;
 pub mod tasks;
 pub mod tls;

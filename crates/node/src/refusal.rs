@@ -52,6 +52,11 @@ impl Refusal {
         )
     }
 
+    /// Whether a peer gave no answer at all, as opposed to refusing.
+    pub fn is_silence(&self) -> bool {
+        self.is("unreachable") || self.is("no_reply")
+    }
+
     pub fn is(&self, code: &str) -> bool {
         self.code == code
     }
@@ -60,5 +65,30 @@ impl Refusal {
 impl From<std::io::Error> for Refusal {
     fn from(error: std::io::Error) -> Self {
         Self::new("io_error", error.to_string())
+    }
+}
+
+impl From<kedge_trust::Error> for Refusal {
+    fn from(error: kedge_trust::Error) -> Self {
+        Self::new(error.code(), error.to_string())
+    }
+}
+
+impl From<kedge_store::Error> for Refusal {
+    fn from(error: kedge_store::Error) -> Self {
+        let is_io = matches!(
+            error,
+            kedge_store::Error::Io { .. } | kedge_store::Error::Poisoned
+        );
+        Self::new(
+            if is_io { "io_error" } else { "ledger_damaged" },
+            error.to_string(),
+        )
+    }
+}
+
+impl From<kedge_restore::Error> for Refusal {
+    fn from(error: kedge_restore::Error) -> Self {
+        Self::new(error.code(), error.to_string())
     }
 }

@@ -6,9 +6,10 @@
 //! `not_found`, in the same words as if it did not exist.
 
 use bytes::Bytes;
-use kedge_books::{Principal, View};
+use kedge_books::{Principal, Signer, Transaction, View, parties};
+use kedge_restore::History;
 use kedge_trust::Seqno;
-use kedge_wire::{Account, ChannelPosition, Channels, Listing, NamedChannel};
+use kedge_wire::{Account, ChannelPosition, Channels, Listing, NamedChannel, Page};
 use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
@@ -135,4 +136,54 @@ fn listing(view: &View) -> Listing {
         }
     }
     listing
+}
+
+/// Blocks while it reads.
+pub fn from_history(
+    history: &History,
+    signer: &Signer,
+    caller: &Principal,
+    query: &HistoryQuery,
+) -> Result<Answer, Refusal> {
+    let reader = only_bank(caller)?;
+    let visible =
+        |leaf: &[u8]| reader.is_none_or(|bank| parties(leaf).is_some_and(|to| to.include(bank)));
+    let (seqno, file) = match *query {
+        HistoryQuery::Page { from, limit } => {
+            let page = history.page(from, limit, reader).map_err(unreadable)?;
+            let transactions = page.leaves.iter().map(|leaf| Transaction::decode(leaf));
+            let transactions = transactions.collect::<Result<_, _>>().map_err(unreadable)?;
+            return Ok(Answer::json(&Page {
+                transactions,
+                next: page.next,
+            }));
+        }
+        HistoryQuery::Receipt(seqno) => {
+            let receipt = history.receipt(seqno, signer).map_err(unreadable)?;
+            (
+                seqno,
+                receipt
+                    .filter(|receipt| visible(receipt.leaf()))
+                    .map(|receipt| receipt.to_bytes()),
+            )
+        }
+        HistoryQuery::Sidecar(seqno) => match history.leaf(seqno).map_err(unreadable)? {
+            Some(leaf) if visible(&leaf) => (
+                seqno,
+                history
+                    .sidecar(seqno)
+                    .map_err(unreadable)?
+                    .map(|sidecar| sidecar.to_bytes()),
+            ),
+            _ => (seqno, None),
+        },
+    };
+    let file = file.ok_or_else(|| not_found(format_args!("transaction {seqno}")))?;
+    Ok(Answer(file.into()))
+}
+
+fn unreadable(cause: impl std::fmt::Display) -> Refusal {
+    let message =
+        format!("this node cannot read that part of the ledger now, but another may: {cause}");
+    Refusal::catching_up(message)
 }

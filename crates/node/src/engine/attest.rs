@@ -1,0 +1,86 @@
+//! Puts the digests of each cut in the ledger, once a majority has computed the same.
+//!
+//! The replicas compare before anything is proposed, so false evidence never enters the ledger and
+//! no append waits for a digest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kedge_books::Request;
+use kedge_store::ReplicaId;
+use kedge_trust::Evidence;
+use tokio::time::sleep;
+
+use super::{Ending, Engine};
+use crate::protocol::{Call, ServiceCall};
+use crate::rules::disks::is_majority;
+
+const RETRY: Duration = Duration::from_millis(25);
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub async fn run(engine: Arc<Engine>) {
+    let mut kept = engine.kept.clone();
+    while kept
+        .wait_for(|kept| !kept.unattested.is_empty())
+        .await
+        .is_ok()
+    {
+        engine
+            .until_leader(|leader| leader == Some(engine.core.host.id))
+            .await;
+        // An earlier leader's evidence must have reached the keeper, or it would be proposed twice.
+        let (term, applied) = (
+            engine.core.log.vote().candidacy.term,
+            *engine.core.applied.borrow(),
+        );
+        if applied.entry.is_some_and(|entry| entry.term == term) {
+            let Ok(cuts) = kept
+                .wait_for(|kept| kept.seqno >= applied.seqno)
+                .await
+                .map(|kept| kept.unattested.clone())
+            else {
+                return;
+            };
+            for own in cuts {
+                attest(&engine, own).await;
+            }
+        }
+        sleep(RETRY).await;
+    }
+}
+
+async fn attest(engine: &Engine, own: Evidence) {
+    match agreed(engine, own).await {
+        Some(agreed) if agreed == own => drop(engine.propose(None, Request::Evidence(own)).await),
+        Some(_) => engine.core.end(Ending::Diverged(format!(
+            "a majority computed other digests than this replica at seqno {}",
+            own.seqno
+        ))),
+        None => {}
+    }
+}
+
+/// What a majority computed for the cut that this replica computed as `own`.
+async fn agreed(engine: &Engine, own: Evidence) -> Option<Evidence> {
+    let (host, membership) = (
+        &engine.core.host,
+        engine.core.log.window.read().membership(),
+    );
+    let call = Call::Service(engine.core.identity, ServiceCall::Evidence(own.seqno));
+    let others = membership.members.iter().filter(|(id, _)| **id != host.id);
+    let mut answers: FuturesUnordered<_> = others
+        .map(|(id, member)| async { (*id, host.link(member).ask(&call, PATIENCE).await) })
+        .collect();
+    let mut computed = BTreeMap::<ReplicaId, Evidence>::from([(host.id, own)]);
+    let mut newest = own;
+    while !is_majority(&membership.voters, |id| computed.get(id) == Some(&newest)) {
+        if let (id, Ok(Some(evidence))) = answers.next().await? {
+            newest = evidence;
+            computed.insert(id, evidence);
+        }
+    }
+    Some(newest)
+}

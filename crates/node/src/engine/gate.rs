@@ -1,0 +1,209 @@
+//! Decides which of the other replicas' messages reach Raft.
+//!
+//! Two things are kept out: anything that a suspect replica must not vote for or acknowledge, and
+//! any block that this replica cannot reproduce. So a leader with corrupted memory commits nothing.
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, maybe_done, ready};
+use kedge_store::{Entry, EntryId, ReplicaId};
+use kedge_trust::{BlockHeader, Term};
+use openraft::raft::{AppendEntriesRequest, AppendError, VoteRequest};
+
+use super::machine::{self, Machine, next_index};
+use super::types::{self, Types};
+use super::{Core, Ending, Engine};
+use crate::Refusal;
+use crate::protocol::{Append, Appended, Vote, VoteAsked, VoteGiven};
+use crate::rules::clearance::Candidacy;
+
+fn suspect() -> Refusal {
+    Refusal::catching_up("this replica has restarted, and is not yet cleared")
+}
+
+fn stopped(error: impl std::fmt::Display) -> Refusal {
+    Refusal::catching_up(format!("consensus has stopped on this replica: {error}"))
+}
+
+impl Engine {
+    /// Checks entries and hands them to Raft. The returned future waits until they are durable.
+    pub async fn append(&self, append: Append) -> BoxFuture<'static, Result<Appended, Refusal>> {
+        if !self
+            .core
+            .clearance()
+            .may_acknowledge(append.leader.candidacy)
+        {
+            return ready(Err(suspect())).boxed();
+        }
+        if append.leader.candidacy.term >= self.core.log.vote().candidacy.term {
+            self.core.note_contact();
+            if let Some(disputed) = self.check(&append).await {
+                return ready(Ok(Appended::Disputed(disputed))).boxed();
+            }
+        }
+        let request = AppendEntriesRequest::<Types> {
+            vote: types::raft_vote(append.leader),
+            prev_log_id: append.previous.map(types::log_id),
+            entries: append.entries.iter().map(types::raft_entry).collect(),
+            leader_commit: append.commit.map(types::log_id),
+        };
+        let raft = self.raft.clone();
+        let mut answer = Box::pin(maybe_done(
+            async move { raft.append_entries(request).await },
+        ));
+        // The first poll queues the request, which keeps pipelined requests in order.
+        let _ = futures::poll!(tokio::task::unconstrained(answer.as_mut()));
+        async move {
+            answer.as_mut().await;
+            Ok(
+                match answer
+                    .as_mut()
+                    .take_output()
+                    .expect("it is done")
+                    .map_err(stopped)?
+                {
+                    Ok(matched) => Appended::Matched(matched.map(types::entry_id)),
+                    Err(AppendError::HigherVote(vote)) => Appended::HigherVote(types::vote(vote)),
+                    Err(AppendError::Conflict { log_id, hint }) => Appended::Conflict {
+                        previous: types::entry_id(log_id),
+                        hint: hint
+                            .map(|hint| hint.log_ids.into_iter().map(types::entry_id).collect()),
+                    },
+                },
+            )
+        }
+        .boxed()
+    }
+
+    /// Executes the entries, and returns the first that gives another result here.
+    async fn check(&self, append: &Append) -> Option<EntryId> {
+        let first = append.entries.first()?.id;
+        let (core, previous, entries) =
+            (self.core.clone(), append.previous, append.entries.clone());
+        let is_in_step = self.core.machine.read().await.has_passed(previous);
+        let bytes = if is_in_step {
+            entries.iter().map(Entry::encoded_len).sum()
+        } else {
+            usize::MAX
+        };
+        if first.index != next_index(previous) {
+            return Some(first);
+        }
+        let work = move |machine: &mut Machine| core.follow(machine, previous, &entries);
+        let (entry, why) = machine::with(&self.core.machine, bytes, work).await.err()?;
+        if append
+            .commit
+            .is_some_and(|commit| commit.index >= entry.index)
+        {
+            let what =
+                format!("a majority committed a block that this replica cannot reproduce: {why}");
+            self.core.end(Ending::Diverged(what));
+        }
+        Some(entry)
+    }
+
+    pub async fn vote(&self, asked: VoteAsked, binding: bool) -> Result<VoteGiven, Refusal> {
+        if !self.core.clearance().may_vote(asked.vote.candidacy) {
+            return Err(suspect());
+        }
+        let request = VoteRequest::new(types::raft_vote(asked.vote), asked.last.map(types::log_id));
+        let given = if binding {
+            self.raft.vote(request).await
+        } else {
+            self.raft.pre_vote(request).await
+        };
+        let given = given.map_err(stopped)?;
+        let last = given.last_log_id.map(types::entry_id);
+        Ok(VoteGiven {
+            vote: types::vote(given.vote),
+            granted: given.vote_granted,
+            last,
+        })
+    }
+
+    /// Durably gives `candidacy` this replica's vote, if Raft's own rules allow. The vote elects
+    /// nobody until it is asked for again under a permit.
+    pub async fn promise(
+        &self,
+        candidacy: Candidacy,
+        last: Option<EntryId>,
+    ) -> Result<bool, Refusal> {
+        let vote = types::raft_vote(Vote {
+            candidacy,
+            won: false,
+        });
+        let mut request = VoteRequest::new(vote, last.map(types::log_id));
+        // A leader that lost its majority would otherwise be protected from elections.
+        request.leadership_transfer_from = Some(types::raft_vote(self.core.log.vote()));
+        Ok(self.raft.vote(request).await.map_err(stopped)?.vote_granted)
+    }
+
+    /// Moves to `term` without voting for any replica in it.
+    pub async fn step_into(&self, term: Term) -> Result<bool, Refusal> {
+        let last = self.core.log.window.read().last();
+        self.promise(
+            Candidacy {
+                term,
+                replica: ReplicaId(0),
+            },
+            last,
+        )
+        .await
+    }
+
+    /// Confirms that this replica holds the committed entry `base`, or else goes to fetch it.
+    pub async fn reach(&self, leader: Vote, base: EntryId) -> Result<Vote, Refusal> {
+        let probe = Append {
+            leader,
+            previous: Some(base),
+            entries: Vec::new(),
+            commit: None,
+        };
+        match self.append(probe).await.await? {
+            Appended::Matched(_) => Ok(leader),
+            Appended::HigherVote(vote) => Ok(vote),
+            Appended::Conflict { .. } | Appended::Disputed(_) => {
+                self.core.end(Ending::Behind);
+                Err(Refusal::catching_up("this replica is fetching a snapshot"))
+            }
+        }
+    }
+}
+
+impl Core {
+    /// Brings the machine to `previous` along the log, then through `entries`. If the log lacks
+    /// `previous` nothing is executed, and Raft will refuse the entries.
+    fn follow(
+        &self,
+        machine: &mut Machine,
+        previous: Option<EntryId>,
+        entries: &[Entry],
+    ) -> Result<(), (EntryId, String)> {
+        let mut earlier = Vec::new();
+        if !machine.has_passed(previous) {
+            let range = next_index(machine.committed()).0..next_index(previous).0;
+            earlier.extend(self.log.window.read().range(range).cloned());
+            if earlier.last().map(|entry| entry.id) != previous {
+                return Ok(());
+            }
+        }
+        let key = self.signer.key.public();
+        for (entry, index) in earlier.iter().chain(entries).zip(
+            earlier
+                .first()
+                .or(entries.first())
+                .map_or(0, |e| e.id.index.0)..,
+        ) {
+            if entry.id.index.0 != index {
+                return Err((entry.id, "the entries are not consecutive".into()));
+            }
+            if let Some(block) = entry.block() {
+                BlockHeader::verify(&block.signature, &key)
+                    .map_err(|error| (entry.id, error.to_string()))?;
+            }
+            machine
+                .follow(entry)
+                .map_err(|divergence| (entry.id, divergence.to_string()))?;
+        }
+        Ok(())
+    }
+}

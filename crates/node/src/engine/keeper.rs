@@ -1,0 +1,284 @@
+//! Follows the committed log off the write path: seals segments, and publishes each snapshot once
+//! the ledger's evidence matches what this replica computed.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use kedge_books::{Committed, State};
+use kedge_store::snapshot::Staged;
+use kedge_store::{Cut, Entry, OpenPart, Reach, Sealer, SegmentFile};
+use kedge_trust::{Evidence, Receipt, Seqno, leaf};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+
+use super::writer::Write;
+use super::{Core, Ending};
+use crate::Refusal;
+use crate::mirror::Snapshot;
+use crate::tasks::offload;
+
+/// Applying waits once the keeper is this many bytes behind.
+const BACKLOG_BYTES: u32 = 256 << 20;
+/// Cuts that wait for their evidence. An older one goes without a snapshot.
+const WAITING_CUTS: usize = 16;
+
+/// How far the keeper has come.
+#[derive(Clone)]
+pub struct Kept {
+    pub seqno: Seqno,
+    /// Everything after the sealed segments, up to `seqno`.
+    pub open: OpenPart,
+    /// What this replica computed for the cuts that have no evidence yet, oldest first.
+    pub unattested: Vec<Evidence>,
+    /// The newest snapshot that it published or started from, and its size.
+    pub snapshot: Option<(Evidence, u64)>,
+}
+
+struct Fed {
+    entry: Entry,
+    committed: Option<Committed>,
+    _room: OwnedSemaphorePermit,
+}
+
+pub struct Feed {
+    entries: mpsc::UnboundedSender<Fed>,
+    room: Arc<Semaphore>,
+}
+
+impl Feed {
+    pub async fn send(&self, entry: Entry, committed: Option<Committed>) -> io::Result<()> {
+        let bytes = u32::try_from(entry.encoded_len())
+            .map_or(BACKLOG_BYTES, |bytes| bytes.min(BACKLOG_BYTES));
+        let _room = self
+            .room
+            .clone()
+            .acquire_many_owned(bytes)
+            .await
+            .map_err(io::Error::other)?;
+        self.entries
+            .send(Fed {
+                entry,
+                committed,
+                _room,
+            })
+            .map_err(|_| io::Error::other("the keeper stopped"))
+    }
+}
+
+/// A cut that waits for its evidence.
+struct Waiting {
+    evidence: Evidence,
+    /// `None` if the disk had no room for its pieces.
+    staged: Option<Staged>,
+    /// Kept only while there are mirrors to seed.
+    state: Option<State>,
+}
+
+pub struct Keeper {
+    core: Arc<Core>,
+    sealer: Sealer,
+    entries: mpsc::UnboundedReceiver<Fed>,
+    waiting: VecDeque<Waiting>,
+    kept: watch::Sender<Kept>,
+}
+
+impl Keeper {
+    pub fn new(
+        core: Arc<Core>,
+        sealer: Sealer,
+        snapshot: Option<(Evidence, u64)>,
+    ) -> (Self, Feed, watch::Receiver<Kept>) {
+        let (sender, entries) = mpsc::unbounded_channel();
+        let open = sealer.open_part().clone();
+        let (kept, watched) = watch::channel(Kept {
+            seqno: open.seqno(),
+            open,
+            unattested: Vec::new(),
+            snapshot,
+        });
+        let feed = Feed {
+            entries: sender,
+            room: Arc::new(Semaphore::new(BACKLOG_BYTES as usize)),
+        };
+        (
+            Self {
+                core,
+                sealer,
+                entries,
+                waiting: VecDeque::new(),
+                kept,
+            },
+            feed,
+            watched,
+        )
+    }
+
+    /// Runs until the engine ends. `first` is a cut to stage before anything else.
+    pub async fn run(mut self, first: Option<Cut>) {
+        let (core, mut ending) = (self.core.clone(), self.core.ending.subscribe());
+        if let Some(cut) = first {
+            (self, ()) = self.blocking(move |keeper| keeper.stage(&cut)).await;
+        }
+        let mut batch = Vec::new();
+        loop {
+            tokio::select! {
+                biased;
+                _ = ending.wait_for(Option::is_some) => return,
+                taken = self.entries.recv_many(&mut batch, 1024) => if taken == 0 { return },
+            }
+            // A majority can commit a closing block before this replica has written it.
+            if batch.iter().any(|fed| fed.entry.closes())
+                && core.log.writer.write(Write::Flush).await.is_err()
+            {
+                return;
+            }
+            let (fed, result);
+            fed = std::mem::take(&mut batch);
+            (self, result) = self.blocking(move |keeper| keeper.follow(fed)).await;
+            if let Err(refusal) = result {
+                return core.host.fail(refusal);
+            }
+        }
+    }
+
+    async fn blocking<T: Send + 'static>(
+        mut self,
+        work: impl FnOnce(&mut Self) -> T + Send + 'static,
+    ) -> (Self, T) {
+        offload(move || {
+            let result = work(&mut self);
+            (self, result)
+        })
+        .await
+    }
+
+    fn follow(&mut self, batch: Vec<Fed>) -> Result<(), Refusal> {
+        for Fed {
+            entry, committed, ..
+        } in &batch
+        {
+            if self.core.ending.borrow().is_some() {
+                break;
+            }
+            let cut = self.sealer.feed(entry, committed.as_ref());
+            let leaves = entry.block().into_iter().flat_map(|block| block.leaves());
+            for leaf in leaves.filter(|leaf| leaf::kind(leaf) == Some(leaf::Kind::Evidence)) {
+                let segment = cut.as_ref().map_or(self.sealer.open_part(), Cut::segment);
+                let receipt = self.receipt(segment, leaf);
+                self.compare(&receipt)?;
+            }
+            if let Some(cut) = cut {
+                self.seal(entry, &cut)?;
+                self.stage(&cut);
+            }
+        }
+        self.report();
+        Ok(())
+    }
+
+    fn seal(&mut self, closing: &Entry, cut: &Cut) -> Result<(), Refusal> {
+        let (disk, seqno) = (&*self.core.host.setup.disk, cut.evidence.seqno);
+        cut.seal_in_place(disk)?;
+        Reach {
+            identity: self.core.identity,
+            seqno,
+        }
+        .write(disk)?;
+        let file = SegmentFile {
+            name: cut.name(),
+            length: disk.length(&cut.name().to_string())?,
+        };
+        let evicted = self.core.log.window.write().seal(closing.id, seqno, file);
+        drop(evicted);
+        self.report();
+        Ok(())
+    }
+
+    /// A snapshot only saves time, so a failure to write one stops nothing.
+    fn stage(&mut self, cut: &Cut) {
+        let staged = self.sealer.stage(&*self.core.host.setup.disk, cut);
+        let staged = staged.inspect_err(|error| {
+            self.core
+                .host
+                .alarm(format!("cannot write a snapshot: {error}"))
+        });
+        let state = self.sealer.state();
+        let state = (state.directory().mirrors().len() > 0).then(|| state.clone());
+        self.waiting.push_back(Waiting {
+            evidence: cut.evidence,
+            staged: staged.ok(),
+            state,
+        });
+        if self.waiting.len() > WAITING_CUTS {
+            self.waiting.pop_front();
+        }
+    }
+
+    /// Takes committed evidence, and publishes its snapshot if this replica computed the same.
+    fn compare(&mut self, receipt: &Receipt) -> Result<(), Refusal> {
+        let recorded = Evidence::decode(leaf::body(receipt.leaf()))?;
+        let at = self
+            .waiting
+            .iter()
+            .position(|cut| cut.evidence.seqno == recorded.seqno);
+        let Some(cut) = at.and_then(|at| self.waiting.remove(at)) else {
+            return Ok(());
+        };
+        if cut.evidence != recorded {
+            let what = format!(
+                "its digests at seqno {} differ from the majority's",
+                recorded.seqno
+            );
+            self.core.end(Ending::Diverged(what));
+            return Ok(());
+        }
+        if let Some(state) = cut.state {
+            self.core.seeder.published(Snapshot {
+                receipt: receipt.clone(),
+                state,
+            });
+        }
+        let disk = &*self.core.host.setup.disk;
+        match cut
+            .staged
+            .map(|staged| self.sealer.publish(disk, staged, receipt))
+        {
+            Some(Ok(())) => {
+                let snapshot = Some((recorded, self.sealer.snapshot_bytes()));
+                self.kept.send_modify(|kept| kept.snapshot = snapshot);
+            }
+            Some(Err(error)) => self
+                .core
+                .host
+                .alarm(format!("cannot publish a snapshot: {error}")),
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn receipt(&self, segment: &OpenPart, leaf: &[u8]) -> Receipt {
+        let seqno = leaf::seqno(leaf).expect("an executed leaf has a seqno");
+        let (mut nodes, tree, signer) = (segment.nodes(), segment.frontier(), &self.core.signer);
+        segment.add_tile_leaves(&mut nodes, seqno);
+        let path = nodes
+            .inclusion_proof(seqno.0 - 1, tree.size())
+            .expect("the segment holds the leaf");
+        Receipt::sign(
+            &signer.key,
+            signer.ledger,
+            signer.epoch,
+            tree.seqno(),
+            tree.root(),
+            leaf,
+            path,
+        )
+    }
+
+    fn report(&self) {
+        self.kept.send_modify(|kept| {
+            kept.open = self.sealer.open_part().clone();
+            kept.seqno = kept.open.seqno();
+            kept.unattested = self.waiting.iter().map(|cut| cut.evidence).collect();
+        });
+    }
+}

@@ -1,0 +1,176 @@
+//! The segment files, as the Raft library's log.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
+
+use kedge_store::{Entry, Index, Sealed, SegmentFile, Shelf};
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogState, RaftLogReader};
+use parking_lot::{Mutex, RwLock};
+
+use super::types::{self, LogId, RaftEntry, RaftVote, Types};
+use super::window::Window;
+use super::writer::{Write, Writer};
+use crate::protocol::Vote;
+use crate::tasks::offload;
+
+/// The entries in one message to a follower stop at this size, after the first.
+const MESSAGE_BYTES: usize = 4 << 20;
+
+#[derive(Clone)]
+pub struct RaftLog {
+    pub window: Arc<RwLock<Window>>,
+    pub writer: Writer,
+    vote: Arc<Mutex<Vote>>,
+    /// Where sealed segments lie: the disk, then the archive.
+    shelves: Arc<[Arc<dyn Shelf>]>,
+    /// The sealed segment that this reader is working through.
+    reread: Arc<Vec<Entry>>,
+}
+
+impl RaftLog {
+    pub fn new(window: Window, writer: Writer, vote: Vote, shelves: Vec<Arc<dyn Shelf>>) -> Self {
+        let (window, vote) = (Arc::new(RwLock::new(window)), Arc::new(Mutex::new(vote)));
+        Self {
+            window,
+            writer,
+            vote,
+            shelves: shelves.into(),
+            reread: Arc::default(),
+        }
+    }
+
+    /// The replica's vote, as far as it is durable.
+    pub fn vote(&self) -> Vote {
+        *self.vote.lock()
+    }
+
+    /// Reads from `start` until `end` or `limit` bytes, or to the end of a sealed segment.
+    async fn read(&mut self, start: u64, end: u64, limit: usize) -> io::Result<Vec<RaftEntry>> {
+        let file = {
+            let window = self.window.read();
+            match window.evicted(Index(start)) {
+                Some(file) => file,
+                None => {
+                    self.reread = Arc::default();
+                    return Ok(take(window.range(start..end), limit));
+                }
+            }
+        };
+        let wanted = |entry: &&Entry| (start..end).contains(&entry.id.index.0);
+        if !self.reread.iter().any(|entry| entry.id.index.0 == start) {
+            let shelves = self.shelves.clone();
+            self.reread = Arc::new(offload(move || read_sealed(&shelves, file)).await?);
+        }
+        Ok(take(self.reread.iter().filter(wanted), limit))
+    }
+}
+
+fn take<'a>(entries: impl Iterator<Item = &'a Entry>, limit: usize) -> Vec<RaftEntry> {
+    let mut bytes = 0;
+    let fits = |entry: &&Entry| {
+        let fits = bytes == 0 || bytes + entry.encoded_len() <= limit;
+        bytes += entry.encoded_len();
+        fits
+    };
+    entries.take_while(fits).map(types::raft_entry).collect()
+}
+
+/// The follower executes what it is sent and checks the signatures, so checksums are enough here.
+fn read_sealed(shelves: &[Arc<dyn Shelf>], file: SegmentFile) -> io::Result<Vec<Entry>> {
+    let read = |shelf: &Arc<dyn Shelf>| {
+        Sealed::open(&**shelf, &file.name.to_string(), file.length)
+            .and_then(|sealed| sealed.entries(&**shelf))
+    };
+    let entries = shelves.iter().find_map(|shelf| read(shelf).ok());
+    entries.ok_or_else(|| io::Error::other(format!("no readable copy of {} is at hand", file.name)))
+}
+
+impl RaftLogReader<Types> for RaftLog {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<RaftEntry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let mut start = match range.start_bound() {
+            Bound::Included(start) => *start,
+            Bound::Excluded(before) => before + 1,
+            Bound::Unbounded => self.window.read().base().map_or(0, |base| base.index.0 + 1),
+        };
+        let end = match range.end_bound() {
+            Bound::Included(last) => last + 1,
+            Bound::Excluded(end) => *end,
+            Bound::Unbounded => u64::MAX,
+        };
+        let mut entries = Vec::new();
+        while start < end {
+            let more = self.read(start, end, usize::MAX).await?;
+            if more.is_empty() {
+                break;
+            }
+            start += more.len() as u64;
+            entries.extend(more);
+        }
+        Ok(entries)
+    }
+
+    async fn limited_get_log_entries(
+        &mut self,
+        start: u64,
+        end: u64,
+    ) -> io::Result<Vec<RaftEntry>> {
+        self.read(start, end, MESSAGE_BYTES).await
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<RaftVote>> {
+        Ok(Some(types::raft_vote(self.vote())))
+    }
+}
+
+impl RaftLogStorage<Types> for RaftLog {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let window = self.window.read();
+        Ok(LogState {
+            last_purged_log_id: window.base().map(types::log_id),
+            last_log_id: window.last().map(types::log_id),
+        })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    /// Whether a vote won is never stored, so no replica resumes leading after a restart.
+    async fn save_vote(&mut self, vote: &RaftVote) -> io::Result<()> {
+        let vote = types::vote(*vote);
+        if vote.candidacy != self.vote().candidacy {
+            self.writer.write(Write::Vote(vote.candidacy)).await?;
+        }
+        *self.vote.lock() = vote;
+        Ok(())
+    }
+
+    async fn append<I>(&mut self, entries: I, durable: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = RaftEntry> + Send,
+    {
+        let entries: Vec<_> = entries.into_iter().map(types::entry).collect();
+        let mut window = self.window.write();
+        entries.iter().for_each(|entry| window.push(entry.clone()));
+        self.writer.append(entries, durable)
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        let last = last.map(|id| Index(id.index));
+        self.window.write().truncate_after(last);
+        self.writer.write(Write::TruncateAfter(last)).await
+    }
+
+    /// The log is the ledger, so nothing is ever purged.
+    async fn purge(&mut self, _: LogId) -> io::Result<()> {
+        Ok(())
+    }
+}

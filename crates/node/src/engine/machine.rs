@@ -1,0 +1,189 @@
+//! The executor, kept in step with the log.
+//!
+//! A leader executes a block before Raft has it, and a follower before it acknowledges it, so the
+//! machine can be ahead of the log or on a branch that lost. Whoever brings it an entry at an index
+//! that it has already passed makes it roll back first.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use kedge_books::{Committed, Divergence, Executor, Reply, Request, Signer};
+use kedge_store::{Entry, EntryId, Index, Payload};
+use kedge_trust::Seqno;
+use tokio::sync::{RwLock, oneshot};
+
+use crate::Refusal;
+use crate::tasks::offload;
+
+/// Below this many bytes, executing takes less time than handing the work to another thread.
+const INLINE_BYTES: usize = 32 << 10;
+
+/// Where a request's reply goes once its entry is committed. Dropping it leaves the outcome unknown.
+pub type Responder = oneshot::Sender<Result<(Reply, EntryId), Refusal>>;
+
+struct Executed {
+    entry: Entry,
+    replies: Vec<(Responder, Reply)>,
+}
+
+pub struct Machine {
+    pub executor: Executor,
+    committed: Option<EntryId>,
+    /// The entries after `committed`, blank and membership entries included.
+    executed: VecDeque<Executed>,
+}
+
+/// Runs `work`, which handles about `bytes` of transactions, with the machine to itself.
+pub async fn with<T: Send + 'static>(
+    machine: &Arc<RwLock<Machine>>,
+    bytes: usize,
+    work: impl FnOnce(&mut Machine) -> T + Send + 'static,
+) -> T {
+    let mut machine = machine.clone().write_owned().await;
+    if bytes < INLINE_BYTES {
+        work(&mut machine)
+    } else {
+        offload(move || work(&mut machine)).await
+    }
+}
+
+pub fn next_index(after: Option<EntryId>) -> Index {
+    Index(after.map_or(0, |id| id.index.0 + 1))
+}
+
+impl Machine {
+    pub fn new(executor: Executor, committed: Option<EntryId>) -> Self {
+        Self {
+            executor,
+            committed,
+            executed: VecDeque::new(),
+        }
+    }
+
+    pub fn committed(&self) -> Option<EntryId> {
+        self.committed
+    }
+
+    pub fn committed_seqno(&self) -> Seqno {
+        self.executor.committed().seqno()
+    }
+
+    pub fn tip(&self) -> Option<EntryId> {
+        self.executed
+            .back()
+            .map(|executed| executed.entry.id)
+            .or(self.committed)
+    }
+
+    /// Whether the entry after `previous` can be followed now.
+    pub fn has_passed(&self, previous: Option<EntryId>) -> bool {
+        let Some(previous) = previous else {
+            return true;
+        };
+        match self.offset(previous.index) {
+            Some(offset) => self
+                .executed
+                .get(offset)
+                .is_some_and(|found| found.entry.id == previous),
+            None => true,
+        }
+    }
+
+    /// Executes a leader's entry, unless that is done. The entry before it must have been passed.
+    pub fn follow(&mut self, entry: &Entry) -> Result<(), Divergence> {
+        let Some(offset) = self.offset(entry.id.index) else {
+            return Ok(());
+        };
+        if self
+            .executed
+            .get(offset)
+            .is_some_and(|found| is_same(&found.entry, entry))
+        {
+            return Ok(());
+        }
+        assert!(
+            offset <= self.executed.len(),
+            "entries are followed in order"
+        );
+        self.roll_back_to(offset);
+        if let Some(block) = entry.block() {
+            self.executor.replay(block)?;
+        }
+        self.executed.push_back(Executed {
+            entry: entry.clone(),
+            replies: Vec::new(),
+        });
+        Ok(())
+    }
+
+    /// Executes and signs the leader's own next entry.
+    pub fn lead(
+        &mut self,
+        id: EntryId,
+        requests: &[Request],
+        responders: Vec<Responder>,
+        signer: &Signer,
+    ) -> Entry {
+        let (block, replies) = self.executor.execute(requests, signer, id.term);
+        // Responders beyond the requests wait only for the entry itself.
+        let replies = replies
+            .into_iter()
+            .chain(std::iter::repeat_with(|| Reply::Recorded));
+        let entry = Entry {
+            id,
+            payload: Payload::Block(block),
+        };
+        let replies = responders.into_iter().zip(replies).collect();
+        self.executed.push_back(Executed {
+            entry: entry.clone(),
+            replies,
+        });
+        entry
+    }
+
+    /// Commits the next entry, and acknowledges its requests.
+    pub fn commit(&mut self, entry: &Entry) -> Result<Option<Committed>, Divergence> {
+        self.follow(entry)?;
+        let executed = self
+            .executed
+            .pop_front()
+            .expect("the entry was just followed");
+        assert_eq!(
+            executed.entry.id, entry.id,
+            "entries are committed in order"
+        );
+        let committed = entry.block().map(|_| self.executor.commit());
+        self.committed = Some(entry.id);
+        for (responder, reply) in executed.replies {
+            let _ = responder.send(Ok((reply, entry.id)));
+        }
+        Ok(committed)
+    }
+
+    /// Undoes all but the first `length` uncommitted entries.
+    pub fn roll_back_to(&mut self, length: usize) {
+        while self.executed.len() > length {
+            if self
+                .executed
+                .pop_back()
+                .is_some_and(|undone| undone.entry.block().is_some())
+            {
+                self.executor.rollback();
+            }
+        }
+    }
+
+    /// An uncommitted entry's place in `executed`; `None` for a committed one.
+    fn offset(&self, index: Index) -> Option<usize> {
+        index
+            .0
+            .checked_sub(next_index(self.committed).0)
+            .map(|offset| offset as usize)
+    }
+}
+
+/// A block that Raft refused shares its id with whatever took its place.
+fn is_same(a: &Entry, b: &Entry) -> bool {
+    a.id == b.id
+        && a.block().map(|block| &block.signature) == b.block().map(|block| &block.signature)
+}

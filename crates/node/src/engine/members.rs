@@ -1,0 +1,131 @@
+//! Makes Raft's membership follow the replicas that the operator has put in the directory.
+//!
+//! Any leader can pick this up at any point, since each step is worked out afresh from the two. A
+//! new replica first only listens, and votes once it is cleared, so its disk counts from the start.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::Member;
+use kedge_store::{Membership, ReplicaId};
+use openraft::ChangeMembers;
+use tokio::time::sleep;
+
+use super::Engine;
+use super::sequencer::Proposal;
+use crate::protocol::{Call, Roll};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// One change, and the membership that it was worked out from.
+pub struct Edit {
+    from: Membership,
+    change: ChangeMembers<u64, Member>,
+}
+
+impl Edit {
+    /// Returns once the change is committed, or this replica no longer leads.
+    pub async fn apply(self, engine: &Engine) {
+        if engine.core.log.window.read().membership() != self.from {
+            return;
+        }
+        let deposed = engine.until_leader(|leader| leader != Some(engine.core.host.id));
+        tokio::select! {
+            biased;
+            changed = engine.raft.change_membership(self.change, false) => match changed {
+                Ok(_) => tracing::info!("changed the membership"),
+                Err(error) => tracing::debug!("the membership is not changed yet: {error}"),
+            },
+            () = deposed => {}
+        }
+    }
+}
+
+pub async fn run(engine: Arc<Engine>) {
+    loop {
+        sleep(INTERVAL).await;
+        if !engine.has_majority() {
+            continue;
+        }
+        let from = engine.core.log.window.read().membership();
+        if let Some(change) = next_change(&engine, &from).await {
+            let _ = engine
+                .proposals
+                .try_send(Proposal::Members(Edit { from, change }));
+        }
+    }
+}
+
+async fn next_change(engine: &Engine, now: &Membership) -> Option<ChangeMembers<u64, Member>> {
+    let raw = |ids: &BTreeSet<ReplicaId>| ids.iter().map(|id| id.0).collect();
+    let voters = now.voters.last()?;
+    if now.voters.len() > 1 {
+        return Some(ChangeMembers::ReplaceAllVoters(raw(voters)));
+    }
+    let directory = engine.core.directory.load_full();
+    let wanted: BTreeMap<_, _> = directory
+        .replicas()
+        .map(|member| (ReplicaId::of(&member.key), member))
+        .collect();
+    let added = wanted
+        .iter()
+        .filter(|(id, member)| now.members.get(id) != Some(member));
+    let added: BTreeMap<_, _> = added
+        .map(|(id, member)| (id.0, (*member).clone()))
+        .collect();
+    if !added.is_empty() {
+        return Some(ChangeMembers::SetNodes(added));
+    }
+    let mut next: BTreeSet<_> = voters
+        .iter()
+        .copied()
+        .filter(|id| wanted.contains_key(id))
+        .collect();
+    for (id, member) in wanted.iter().filter(|(id, _)| !voters.contains(id)) {
+        if is_cleared(engine, member).await {
+            next.insert(*id);
+        }
+    }
+    if next != *voters {
+        return would_work(engine, &next, &wanted)
+            .await
+            .then(|| ChangeMembers::ReplaceAllVoters(raw(&next)));
+    }
+    let unwanted: BTreeSet<_> = now
+        .members
+        .keys()
+        .copied()
+        .filter(|id| !wanted.contains_key(id))
+        .collect();
+    (!unwanted.is_empty()).then(|| ChangeMembers::RemoveNodes(raw(&unwanted)))
+}
+
+/// A change to voters of whom no majority is at work would stop the service, so it waits.
+async fn would_work(
+    engine: &Engine,
+    voters: &BTreeSet<ReplicaId>,
+    members: &BTreeMap<ReplicaId, &Member>,
+) -> bool {
+    let cleared =
+        futures::future::join_all(voters.iter().map(|id| is_cleared(engine, members[id]))).await;
+    let working: BTreeSet<_> = voters
+        .iter()
+        .zip(cleared)
+        .filter_map(|(id, ok)| ok.then_some(id))
+        .collect();
+    crate::rules::disks::is_majority(std::slice::from_ref(voters), |id| working.contains(id))
+}
+
+async fn is_cleared(engine: &Engine, member: &Member) -> bool {
+    let host = &engine.core.host;
+    if member.key == host.setup.key {
+        return true;
+    }
+    let roll = host
+        .link(member)
+        .ask::<Roll>(&Call::Roll(engine.core.identity), PATIENCE)
+        .await;
+    roll.is_ok_and(|roll| roll.is_cleared())
+}

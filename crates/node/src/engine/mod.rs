@@ -1,0 +1,277 @@
+//! One run of consensus under one identity, from a verified state until it is stopped.
+//!
+//! ```text
+//! requests -> sequencer -> Raft -> log and writer -> segment files
+//!   leader's messages -> gate -^  \-> apply -> machine (acknowledges) -> keeper (seals, snapshots)
+//! ```
+//!
+//! Each epoch is a Raft group of its own. An engine starts unable to vote, acknowledge or stand;
+//! what it may do is decided by the replica's [`Clearance`].
+
+mod apply;
+mod attest;
+mod gate;
+mod keeper;
+mod log;
+mod machine;
+mod members;
+mod outbound;
+mod requests;
+mod sequencer;
+mod start;
+mod types;
+mod window;
+mod writer;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use kedge_books::{Directory, Member, Signer, View};
+use kedge_store::{EntryId, Index, Membership, ReplicaId};
+use kedge_trust::{Chain, Fingerprint, Seqno, Term};
+use openraft::ServerState;
+use openraft::async_runtime::watch::WatchReceiver;
+use parking_lot::Mutex;
+use tokio::sync::{RwLock, mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+use tokio_util::task::TaskTracker;
+
+pub use keeper::Kept;
+pub use start::Loaded;
+
+use crate::mirror::Seeder;
+use crate::replica::Host;
+use crate::rules::clearance::{Candidacy, Clearance};
+use crate::rules::disks::{self, Holding};
+use crate::tasks::Batched;
+use writer::Write;
+
+/// A leader that no majority has answered for this long stops taking requests.
+const MAJORITY_SILENCE: Duration = Duration::from_secs(1);
+
+/// How far the committed log has been applied.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Applied {
+    pub entry: Option<EntryId>,
+    pub seqno: Seqno,
+}
+
+/// Why an engine cannot go on. The replica restores again and starts another.
+#[derive(Debug, Clone)]
+pub enum Ending {
+    /// The entries that it needs are sealed, and a snapshot is the way to them.
+    Behind,
+    /// Its state differs from the majority's.
+    Diverged(String),
+    /// Raft stopped.
+    Halted(String),
+}
+
+/// What Raft's storage and network share with the rest of the engine.
+pub struct Core {
+    pub host: Arc<Host>,
+    pub identity: Fingerprint,
+    pub signer: Signer,
+    pub chain: Arc<Chain>,
+    /// As of the commit point.
+    pub directory: ArcSwap<Directory>,
+    pub applied: watch::Sender<Applied>,
+    pub seeder: Arc<Seeder>,
+    machine: Arc<RwLock<machine::Machine>>,
+    log: log::RaftLog,
+    ending: watch::Sender<Option<Ending>>,
+    /// When a leader was last heard from.
+    contact: Mutex<Option<Instant>>,
+    /// An own block that followers cannot reproduce, and who they are.
+    dispute: Mutex<Option<(EntryId, BTreeSet<ReplicaId>)>>,
+}
+
+impl Core {
+    pub fn clearance(&self) -> Clearance {
+        self.host.clearance(&self.identity)
+    }
+
+    pub fn end(&self, ending: Ending) {
+        self.ending
+            .send_modify(|first| _ = first.get_or_insert(ending));
+    }
+
+    fn note_contact(&self) {
+        *self.contact.lock() = Some(Instant::now());
+    }
+
+    fn note_dispute(&self, entry: EntryId, follower: ReplicaId) {
+        let mut dispute = self.dispute.lock();
+        dispute.take_if(|(earlier, _)| *earlier != entry);
+        dispute
+            .get_or_insert_with(|| (entry, BTreeSet::new()))
+            .1
+            .insert(follower);
+        drop(dispute);
+        if self.refuted().is_some() {
+            self.end(Ending::Diverged(
+                "the followers cannot reproduce a block that it made".into(),
+            ));
+        }
+    }
+
+    /// An own block that so many followers dispute that it can never be committed.
+    fn refuted(&self) -> Option<EntryId> {
+        let (entry, against) = self.dispute.lock().clone()?;
+        let voters = self.log.window.read().membership().voters;
+        let is_open = Some(entry.index) > self.applied.borrow().entry.map(|applied| applied.index);
+        (is_open && !disks::is_majority(&voters, |id| !against.contains(id))).then_some(entry)
+    }
+}
+
+pub struct Engine {
+    pub core: Arc<Core>,
+    pub kept: watch::Receiver<Kept>,
+    raft: types::Raft,
+    proposals: mpsc::Sender<sequencer::Proposal>,
+    commit_points: Batched<EntryId>,
+    /// Tasks that are simply dropped when the engine stops.
+    tasks: Mutex<JoinSet<()>>,
+    /// Tasks that write files, and are waited for.
+    writing: TaskTracker,
+}
+
+impl Engine {
+    /// Stops all activity. Once this returns, nothing of this engine touches the disk again.
+    pub async fn stop(&self) {
+        self.core.end(Ending::Halted("it was stopped".into()));
+        self.core.seeder.close();
+        let mut tasks = std::mem::take(&mut *self.tasks.lock());
+        tasks.shutdown().await;
+        let _ = self.raft.shutdown().await;
+        self.writing.close();
+        self.writing.wait().await;
+        // A refuted block would make this the best log, and one that nobody can restore.
+        if let Some(refuted) = self.core.refuted() {
+            let before = refuted.index.0.checked_sub(1).map(Index);
+            let _ = self
+                .core
+                .log
+                .writer
+                .write(Write::TruncateAfter(before))
+                .await;
+        }
+        let _ = self.core.log.writer.write(Write::Close).await;
+        self.core.machine.write().await.roll_back_to(0);
+    }
+
+    pub async fn ended(&self) -> Ending {
+        let mut ending = self.core.ending.subscribe();
+        let ending = ending
+            .wait_for(Option::is_some)
+            .await
+            .expect("the core holds the sender");
+        ending.clone().expect("it was waited for")
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.raft.server_metrics().borrow_watched().state == ServerState::Leader
+    }
+
+    /// Whether this replica leads, and a majority has answered it lately. It only saves callers a
+    /// wait: no answer depends on it.
+    pub fn has_majority(&self) -> bool {
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let is_recent = |acked: &openraft::type_config::alias::SerdeInstantOf<types::Types>| {
+            openraft::Instant::elapsed(&**acked) < MAJORITY_SILENCE
+        };
+        metrics.state == ServerState::Leader
+            && metrics.last_quorum_acked.as_ref().is_some_and(is_recent)
+    }
+
+    /// Whether a leader has been at work within `span`.
+    pub fn is_led(&self, span: Duration) -> bool {
+        self.has_majority()
+            || self
+                .core
+                .contact
+                .lock()
+                .is_some_and(|heard| heard.elapsed() < span)
+    }
+
+    pub fn leader(&self) -> Option<Member> {
+        let metrics = self.raft.server_metrics();
+        let metrics = metrics.borrow_watched();
+        metrics
+            .membership_config
+            .get_node(&metrics.current_leader?)
+            .cloned()
+    }
+
+    async fn until_leader(&self, wanted: impl Fn(Option<ReplicaId>) -> bool) {
+        let mut metrics = self.raft.server_metrics();
+        while !wanted(metrics.borrow_watched().current_leader.map(ReplicaId)) {
+            if metrics.changed().await.is_err() {
+                return std::future::pending().await;
+            }
+        }
+    }
+
+    /// The replica's durable vote.
+    pub fn candidacy(&self) -> Candidacy {
+        self.core.log.vote().candidacy
+    }
+
+    pub fn term(&self) -> Term {
+        self.candidacy().term
+    }
+
+    pub fn membership(&self) -> Membership {
+        self.core.log.window.read().membership()
+    }
+
+    pub fn sealed_end(&self) -> Option<(EntryId, Seqno)> {
+        self.core.log.window.read().sealed_end()
+    }
+
+    pub fn holding(&self) -> Holding {
+        let window = self.core.log.window.read();
+        let Core { host, identity, .. } = &*self.core;
+        host.holding(
+            identity,
+            window.last(),
+            window.last_seqno(),
+            window.membership().voters,
+        )
+    }
+
+    /// Reads the committed state, which may lag: see [`Self::catch_up`].
+    pub async fn view<T>(&self, read: impl FnOnce(&View) -> T) -> T {
+        read(&self.core.machine.read().await.executor.committed())
+    }
+
+    /// Returns once everything in the log is durable.
+    pub async fn flush(&self) -> std::io::Result<()> {
+        self.core.log.writer.write(Write::Flush).await
+    }
+
+    /// Lets the replica stand for election whenever it misses a leader.
+    pub fn allow_elections(&self) {
+        self.raft.runtime_config().elect(true);
+    }
+
+    /// Stands for the next term, once.
+    pub async fn stand(&self) {
+        let _ = self.raft.trigger().elect(false).await;
+    }
+
+    /// Changes one balance in memory, as a fault would.
+    #[cfg(feature = "faults")]
+    pub async fn corrupt(&self, account: &str, by: i64) {
+        self.core
+            .machine
+            .write()
+            .await
+            .executor
+            .corrupt_balance(account, by);
+    }
+}

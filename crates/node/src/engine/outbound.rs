@@ -1,0 +1,192 @@
+//! Carries Raft's messages to the other replicas.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, Stream, StreamExt};
+use kedge_books::Member;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest,
+    VoteResponse,
+};
+use openraft::type_config::alias::SnapshotOf;
+
+use super::Core;
+use super::types::{self, RaftVote, Types};
+use crate::Refusal;
+use crate::protocol::{Append, Appended, Call, Link, ServiceCall, VoteAsked, VoteGiven};
+
+/// Messages in flight to one follower.
+const PIPELINE: usize = 8;
+/// Long enough for a follower to execute and sync a full pipeline on a slow disk.
+const ENTRIES_PATIENCE: Duration = Duration::from_secs(5);
+const BRIEF: Duration = Duration::from_secs(2);
+
+pub struct Outbound(pub Arc<Core>);
+
+impl RaftNetworkFactory<Types> for Outbound {
+    type Network = Peer;
+
+    /// Votes share the replica's standing connection, so that an election needs no handshakes.
+    /// Entries and heartbeats each get their own, so that neither waits behind the other.
+    async fn new_client(&mut self, _: u64, member: &Member) -> Peer {
+        let member = self.0.host.address_of(member);
+        let own = Link::new(self.0.host.setup.network.clone(), member.clone());
+        Peer {
+            core: self.0.clone(),
+            own,
+            shared: self.0.host.links.to(&member),
+        }
+    }
+}
+
+pub struct Peer {
+    core: Arc<Core>,
+    own: Link,
+    shared: Arc<Link>,
+}
+
+fn unreachable(refusal: Refusal) -> Unreachable<Types> {
+    Unreachable::new(&refusal)
+}
+
+impl Peer {
+    fn call(&self, call: ServiceCall) -> Call {
+        Call::Service(self.core.identity, call)
+    }
+
+    /// Sends entries behind those sent before, and returns the wait for the follower's answer.
+    async fn send(
+        &self,
+        request: AppendEntriesRequest<Types>,
+    ) -> impl Future<Output = Result<AppendResult<Types>, RPCError<Types>>> {
+        let patience = if request.entries.is_empty() {
+            BRIEF
+        } else {
+            ENTRIES_PATIENCE
+        };
+        let append = Append {
+            leader: types::vote(request.vote),
+            previous: request.prev_log_id.map(types::entry_id),
+            entries: request.entries.into_iter().map(types::entry).collect(),
+            commit: request.leader_commit.map(types::entry_id),
+        };
+        let reply = self
+            .own
+            .send(&self.call(ServiceCall::Append(append)), patience)
+            .await;
+        async move {
+            Ok(match reply.await.map_err(unreachable)? {
+                Appended::Matched(last) => Ok(last.map(types::log_id)),
+                Appended::HigherVote(vote) => Err(AppendError::HigherVote(types::raft_vote(vote))),
+                Appended::Conflict { previous, hint } => Err(AppendError::Conflict {
+                    log_id: types::log_id(previous),
+                    hint: hint
+                        .map(|ids| ConflictHint::new(ids.into_iter().map(types::log_id).collect())),
+                }),
+                Appended::Disputed(entry) => {
+                    self.core.note_dispute(entry, self.own.id());
+                    Err(unreachable(Refusal::new(
+                        "disputed",
+                        "the follower computes another result",
+                    )))?
+                }
+            })
+        }
+    }
+
+    async fn ask_vote(
+        &self,
+        request: VoteRequest<Types>,
+        kind: fn(VoteAsked) -> ServiceCall,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let asked = VoteAsked {
+            vote: types::vote(request.vote),
+            last: request.last_log_id.map(types::entry_id),
+        };
+        // A candidate counts its own vote, so a suspect one must not be able to win.
+        if !self.core.clearance().may_vote(asked.vote.candidacy) {
+            Err(unreachable(Refusal::catching_up("this replica is suspect")))?;
+        }
+        let given: VoteGiven = self
+            .shared
+            .ask(&self.call(kind(asked)), BRIEF)
+            .await
+            .map_err(unreachable)?;
+        Ok(VoteResponse::new(
+            types::raft_vote(given.vote),
+            given.last.map(types::log_id),
+            given.granted,
+        ))
+    }
+}
+
+type Answers<'s> = BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>;
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = ();
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        self.send(request).await.await
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Result<Answers<'s>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let peer = &*self;
+        let answers = requests
+            .then(move |request| peer.send(request))
+            .buffered(PIPELINE);
+        futures::future::ok(answers.boxed()).boxed()
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.ask_vote(request, ServiceCall::Vote).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.ask_vote(request, ServiceCall::PreVote).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: RaftVote,
+        snapshot: SnapshotOf<Types, ()>,
+        _: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let base = types::entry_id(
+            snapshot
+                .meta
+                .last_log_id
+                .expect("only a base is a snapshot"),
+        );
+        let call = self.call(ServiceCall::Reach {
+            vote: types::vote(vote),
+            base,
+        });
+        let vote = self.own.ask(&call, BRIEF).await.map_err(unreachable)?;
+        Ok(SnapshotResponse::new(types::raft_vote(vote)))
+    }
+}

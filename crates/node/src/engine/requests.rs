@@ -1,0 +1,134 @@
+//! Writes and commit points, from whichever replica is asked.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::{Reply, Request};
+use kedge_store::EntryId;
+use kedge_trust::Fingerprint;
+use openraft::ReadPolicy;
+use serde::de::DeserializeOwned;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+
+use super::machine::Responder;
+use super::sequencer::Proposal;
+use super::{Applied, Engine, types};
+use crate::Refusal;
+use crate::protocol::{Call, ServiceCall};
+
+/// How long a request waits for its commit before its outcome is declared unknown.
+const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a read waits for a commit point, and then for this replica to reach it.
+const READ_PATIENCE: Duration = Duration::from_secs(2);
+
+impl Engine {
+    /// Applies a request, through the leader if that is another replica.
+    pub async fn submit(&self, key: Fingerprint, request: Request) -> Result<Reply, Refusal> {
+        if self.is_leading() {
+            return self.propose(Some(key), request).await;
+        }
+        self.ask_leader(ServiceCall::Submit(key, request), COMMIT_PATIENCE)
+            .await
+            .map_err(|refusal| match refusal.code.as_str() {
+                "no_reply" => Refusal::outcome_unknown(),
+                "outcome_unknown" | "overloaded" | "unknown_key" => refusal,
+                _ => Refusal::no_leader(),
+            })
+    }
+
+    /// Applies a request here, as the leader.
+    pub async fn propose(
+        &self,
+        key: Option<Fingerprint>,
+        request: Request,
+    ) -> Result<Reply, Refusal> {
+        Ok(self
+            .enqueue(|responder| Proposal::Request(key, request, responder))
+            .await?
+            .0)
+    }
+
+    /// Commits an entry that is made after this call.
+    pub async fn barrier(&self) -> Result<EntryId, Refusal> {
+        Ok(self.enqueue(Proposal::Barrier).await?.1)
+    }
+
+    async fn enqueue(
+        &self,
+        proposal: impl FnOnce(Responder) -> Proposal,
+    ) -> Result<(Reply, EntryId), Refusal> {
+        if !self.has_majority() {
+            return Err(Refusal::no_leader());
+        }
+        let (responder, reply) = oneshot::channel();
+        self.proposals
+            .try_send(proposal(responder))
+            .map_err(|error| match error {
+                mpsc::error::TrySendError::Full(_) => Refusal::overloaded(),
+                mpsc::error::TrySendError::Closed(_) => Refusal::no_leader(),
+            })?;
+        match timeout(COMMIT_PATIENCE, reply).await {
+            Ok(Ok(reply)) => reply,
+            _ => Err(Refusal::outcome_unknown()),
+        }
+    }
+
+    /// Returns once this replica has applied everything that was acknowledged before the call.
+    pub async fn catch_up(&self) -> Result<Applied, Refusal> {
+        let point = self.commit_points.call().await?;
+        let mut applied = self.core.applied.subscribe();
+        let reached = applied.wait_for(|applied| {
+            applied
+                .entry
+                .is_some_and(|entry| entry.index >= point.index)
+        });
+        match timeout(READ_PATIENCE, reached).await {
+            Ok(Ok(applied)) => Ok(*applied),
+            _ => Err(Refusal::catching_up(
+                "this replica is behind the others; try another",
+            )),
+        }
+    }
+
+    /// A commit point from this replica as the leader, which a majority has confirmed since the
+    /// call. No lease is used, so no clock is trusted.
+    pub async fn confirm(&self) -> Result<EntryId, Refusal> {
+        match timeout(
+            READ_PATIENCE,
+            self.raft.get_read_log_id(ReadPolicy::ReadIndex),
+        )
+        .await
+        {
+            Ok(Ok((point, _))) => Ok(types::entry_id(*point.log_id())),
+            _ => Err(Refusal::no_leader()),
+        }
+    }
+
+    pub(super) async fn commit_point(self: Arc<Self>) -> Result<EntryId, Refusal> {
+        if self.is_leading() {
+            return self.confirm().await;
+        }
+        self.ask_leader(ServiceCall::Confirm, READ_PATIENCE)
+            .await
+            .map_err(|_| Refusal::no_leader())
+    }
+
+    /// Gives up as soon as another replica leads, since a paused leader never answers.
+    async fn ask_leader<T: DeserializeOwned>(
+        &self,
+        call: ServiceCall,
+        patience: Duration,
+    ) -> Result<T, Refusal> {
+        let leader = self.leader().ok_or_else(Refusal::no_leader)?;
+        let (link, call) = (
+            self.core.host.link(&leader),
+            Call::Service(self.core.identity, call),
+        );
+        tokio::select! {
+            biased;
+            reply = link.ask(&call, patience) => reply,
+            () = self.until_leader(|now| now != Some(link.id())) => Err(Refusal::outcome_unknown()),
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! The leader's write path: gathers waiting requests into a block, executes and signs it, and
+//! gives it to Raft.
+//!
+//! A block is signed for one place in the log, and Raft appends it only there. With several in
+//! flight, a child could still land on top of another entry that took its parent's place. Within a
+//! term only a membership entry could do that, so this same task makes those, with nothing in
+//! flight.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kedge_books::{Directory, Request};
+use kedge_store::{EntryId, Payload};
+use kedge_trust::{Fingerprint, Seqno};
+use openraft::impls::ProgressResponder;
+use openraft::raft::WriteOption;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use super::Engine;
+use super::machine::{self, Machine, Responder, next_index};
+use super::members::Edit;
+use super::types::{self, RaftBlock};
+use crate::Refusal;
+
+/// Blocks in flight. More would only make each smaller: what waits meanwhile shares the next.
+const PIPELINE: usize = 3;
+/// A block takes no further request once it holds this many bytes.
+const BLOCK_BYTES: usize = 1 << 20;
+/// A leader that is idle this long signs an empty block, to carry the commit point.
+const IDLE: Duration = Duration::from_millis(5);
+/// How often a wait for Raft looks up to see whether this replica still leads.
+const GLANCE: Duration = Duration::from_millis(50);
+
+pub enum Proposal {
+    /// From the holder of a key, or else from the service itself.
+    Request(Option<Fingerprint>, Request, Responder),
+    /// Waits for an entry that is made after it was proposed.
+    Barrier(Responder),
+    Members(Edit),
+}
+
+impl Proposal {
+    fn refuse(self) {
+        if let Self::Request(_, _, responder) | Self::Barrier(responder) = self {
+            let _ = responder.send(Err(Refusal::no_leader()));
+        }
+    }
+}
+
+#[derive(Default)]
+struct Batch {
+    requests: Vec<Request>,
+    responders: Vec<Responder>,
+    barriers: Vec<Responder>,
+    bytes: usize,
+    edit: Option<Edit>,
+}
+
+impl Batch {
+    fn gather(
+        first: Option<Proposal>,
+        proposals: &mut mpsc::Receiver<Proposal>,
+        directory: &Directory,
+    ) -> Self {
+        let mut batch = Self::default();
+        let waiting = std::iter::from_fn(|| proposals.try_recv().ok());
+        for proposal in first.into_iter().chain(waiting) {
+            match proposal {
+                // The replica that took the request may not have heard of a revocation yet.
+                Proposal::Request(Some(key), _, responder)
+                    if directory.principal(&key).is_none() =>
+                {
+                    let refusal =
+                        Refusal::new("unknown_key", format!("key {key} has been revoked"));
+                    let _ = responder.send(Err(refusal));
+                }
+                Proposal::Request(_, request, responder) => {
+                    batch.bytes += request.weight();
+                    batch.requests.push(request);
+                    batch.responders.push(responder);
+                }
+                Proposal::Barrier(responder) => batch.barriers.push(responder),
+                Proposal::Members(edit) => batch.edit = Some(edit),
+            }
+            if batch.bytes >= BLOCK_BYTES {
+                break;
+            }
+        }
+        batch
+    }
+}
+
+pub async fn run(engine: Arc<Engine>, mut proposals: mpsc::Receiver<Proposal>) {
+    loop {
+        if let Some(tip) = settle(&engine).await {
+            if let Some(edit) = lead(&engine, tip, &mut proposals).await {
+                edit.apply(&engine).await;
+            }
+            continue;
+        }
+        let elected = engine.until_leader(|leader| leader == Some(engine.core.host.id));
+        tokio::pin!(elected);
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut elected => break,
+                Some(proposal) = proposals.recv() => proposal.refuse(),
+            }
+        }
+        // Raft's answers above may lag its state, and must not make this a busy loop.
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
+/// Waits until this replica leads a log that is all committed, and returns its last entry. Whatever
+/// the machine executed beyond that never reached the log.
+async fn settle(engine: &Engine) -> Option<EntryId> {
+    let mut applied = engine.core.applied.subscribe();
+    while engine.is_leading() {
+        let last = engine
+            .raft
+            .with_raft_state(|state| state.log_ids.last().copied())
+            .await
+            .ok()??;
+        let last = Some(types::entry_id(last));
+        if timeout(GLANCE, applied.wait_for(|applied| applied.entry == last))
+            .await
+            .is_err()
+        {
+            continue;
+        }
+        let is_own = last?.term == engine.core.log.vote().candidacy.term;
+        let mut machine = engine.core.machine.write().await;
+        if is_own && machine.committed() == last && engine.is_leading() {
+            machine.roll_back_to(0);
+            return last;
+        }
+        drop(machine);
+        sleep(Duration::from_millis(1)).await;
+    }
+    None
+}
+
+/// Proposes blocks after `tip` until Raft refuses one, or the membership is to be edited.
+async fn lead(
+    engine: &Engine,
+    mut tip: EntryId,
+    proposals: &mut mpsc::Receiver<Proposal>,
+) -> Option<Edit> {
+    let mut in_flight = FuturesUnordered::new();
+    let mut signed_commit = Seqno(0);
+    loop {
+        let is_unsigned =
+            in_flight.is_empty() && engine.core.applied.borrow().seqno > signed_commit;
+        let first = tokio::select! {
+            biased;
+            Some(result) = in_flight.next() => match result {
+                Ok(Ok(_)) => continue,
+                _ => return None,
+            },
+            proposal = proposals.recv(), if in_flight.len() < PIPELINE => proposal,
+            () = sleep(if is_unsigned { IDLE } else { GLANCE }) => match is_unsigned {
+                true => None,
+                false if engine.is_leading() => continue,
+                false => return None,
+            },
+        };
+        let mut batch = Batch::gather(first, proposals, &engine.core.directory.load());
+        let (edit, batch_bytes) = (batch.edit.take(), batch.bytes);
+        let id = EntryId {
+            term: tip.term,
+            index: next_index(Some(tip)),
+        };
+        let signer = engine.core.signer.clone();
+        let execute = move |machine: &mut Machine| {
+            let Batch {
+                requests,
+                mut responders,
+                barriers,
+                ..
+            } = batch;
+            responders.extend(barriers);
+            // A new leader's entries may have arrived meanwhile.
+            if machine.tip() != Some(tip) {
+                responders
+                    .into_iter()
+                    .map(Proposal::Barrier)
+                    .for_each(Proposal::refuse);
+                return None;
+            }
+            Some((
+                machine.lead(id, &requests, responders, &signer),
+                machine.committed_seqno(),
+            ))
+        };
+        let (entry, commit) = machine::with(&engine.core.machine, batch_bytes, execute).await?;
+        let Payload::Block(block) = entry.payload else {
+            unreachable!("a leader makes blocks")
+        };
+        let (responder, result) = ProgressResponder::complete_only();
+        let place = WriteOption::expect_last_log_id(types::log_id(tip))
+            .with_leader(types::log_id(id).leader_id);
+        engine
+            .raft
+            .write(RaftBlock(block))
+            .with_option(place)
+            .responder(responder)
+            .await
+            .ok()?;
+        in_flight.push(result);
+        (tip, signed_commit) = (id, commit);
+        if edit.is_some() {
+            return edit;
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Assembles an engine from a restored state and the log that follows it.
+
+use std::sync::{Arc, Weak};
+
+use arc_swap::ArcSwap;
+use kedge_books::{Executor, Signer};
+use kedge_store::{Cut, Log, Reach, ReplicaId, Sealer, Tail};
+use kedge_trust::{Chain, Evidence, ServiceKey, Term};
+use openraft::async_runtime::watch::WatchReceiver;
+use openraft::{Config, SnapshotPolicy};
+use tokio::sync::{RwLock, mpsc, watch};
+use tokio_util::task::TaskTracker;
+
+use super::apply::Applier;
+use super::keeper::Keeper;
+use super::log::RaftLog;
+use super::machine::Machine;
+use super::outbound::Outbound;
+use super::types::Raft;
+use super::window::Window;
+use super::writer::Writer;
+use super::{Applied, Core, Ending, Engine, attest, members, sequencer};
+use crate::Refusal;
+use crate::mirror::Seeder;
+use crate::protocol::Vote;
+use crate::replica::Host;
+use crate::rules::clearance::Candidacy;
+use crate::tasks::{Batched, offload};
+
+/// Requests that wait for a block. Admission control bounds their bytes.
+const PROPOSALS: usize = 65_536;
+
+/// A verified state, and the replica's own log from there on.
+pub struct Loaded {
+    pub executor: Executor,
+    pub sealer: Sealer,
+    pub chain: Chain,
+    pub tail: Tail,
+    /// The cut that the state is at, if the log holds its evidence and it has no snapshot yet.
+    pub cut: Option<Cut>,
+    /// The snapshot that the state came from, and its size.
+    pub snapshot: Option<(Evidence, u64)>,
+}
+
+fn config() -> Config {
+    Config {
+        cluster_name: "kedge".into(),
+        // A follower stands after the longest timeout and then a random one: 550 to 700 ms.
+        heartbeat_interval: 50,
+        election_timeout_min: 200,
+        election_timeout_max: 350,
+        enable_elect: false,
+        enable_pre_vote: Some(true),
+        enable_leader_restore: Some(false),
+        // A follower may come back with less than it acknowledged. It is suspect until it is whole.
+        allow_log_reversion: Some(true),
+        snapshot_policy: SnapshotPolicy::Never,
+        max_payload_entries: 4096,
+        broadcast_submitted_on_append: Some(true),
+        backoff: Some("10ms 20ms ...100ms".into()),
+        ..Config::default()
+    }
+}
+
+impl Engine {
+    pub async fn start(
+        host: Arc<Host>,
+        loaded: Loaded,
+        key: Arc<ServiceKey>,
+    ) -> Result<Arc<Self>, Refusal> {
+        let Loaded {
+            executor,
+            sealer,
+            chain,
+            tail,
+            cut,
+            snapshot,
+        } = loaded;
+        let (head, identity) = (tail.head().clone(), key.public().fingerprint());
+        let log = open_log(&host, tail).await?;
+        let applied = Applied {
+            entry: head.previous,
+            seqno: head.start.seqno(),
+        };
+        let core = Arc::new(Core {
+            signer: Signer {
+                key,
+                ledger: head.ledger,
+                epoch: head.epoch,
+            },
+            chain: Arc::new(chain),
+            directory: ArcSwap::new(executor.committed().directory()),
+            applied: watch::Sender::new(applied),
+            seeder: Seeder::new(),
+            machine: Arc::new(RwLock::new(Machine::new(executor, head.previous))),
+            ending: watch::Sender::new(None),
+            contact: None.into(),
+            dispute: None.into(),
+            host,
+            identity,
+            log,
+        });
+        let (keeper, feed, kept) = Keeper::new(core.clone(), sealer, snapshot);
+        let config = Arc::new(
+            config()
+                .validate()
+                .expect("the settings agree with each other"),
+        );
+        let applier = Applier::new(core.clone(), feed, &head);
+        let raft = Raft::new(
+            core.host.id.0,
+            config,
+            Outbound(core.clone()),
+            core.log.clone(),
+            applier,
+        )
+        .await
+        .map_err(|error| Refusal::new("ledger_damaged", format!("the log is unusable: {error}")))?;
+        let writing = TaskTracker::new();
+        writing.spawn(keeper.run(cut));
+        let (proposals, proposed) = mpsc::channel(PROPOSALS);
+        let mut tasks = tokio::task::JoinSet::new();
+        let engine = Arc::new_cyclic(|engine: &Weak<Self>| {
+            let engine = engine.clone();
+            let (commit_points, confirming) = Batched::new(move || {
+                let engine = engine.upgrade();
+                async { engine.ok_or_else(Refusal::no_leader)?.commit_point().await }
+            });
+            tasks.spawn(confirming);
+            Self {
+                core,
+                kept,
+                raft,
+                proposals,
+                commit_points,
+                tasks: Default::default(),
+                writing,
+            }
+        });
+        tasks.spawn(sequencer::run(engine.clone(), proposed));
+        tasks.spawn(members::run(engine.clone()));
+        tasks.spawn(attest::run(engine.clone()));
+        tasks.spawn(watch_raft(engine.clone()));
+        *engine.tasks.lock() = tasks;
+        Ok(engine)
+    }
+}
+
+async fn open_log(host: &Arc<Host>, tail: Tail) -> Result<RaftLog, Refusal> {
+    let identity = tail.head().key.fingerprint();
+    let mut window = Window::new(tail.head());
+    tail.entries().for_each(|entry| window.push(entry.clone()));
+    // A log copied from a peer can be from a later term than any vote on this disk.
+    let stored = host
+        .standing
+        .get()
+        .vote
+        .filter(|(under, _)| *under == identity);
+    let unvoted = Candidacy {
+        term: window.last().map_or(Term(0), |last| last.term),
+        replica: ReplicaId(0),
+    };
+    let candidacy = stored.map_or(unvoted, |(_, vote)| vote.max(unvoted));
+    let disk = host.setup.disk.clone();
+    let log = offload(move || {
+        let log = Log::open(disk.clone(), &tail)?;
+        // The open segments may yet be cut back, so only what is sealed is known for good.
+        Reach {
+            identity,
+            seqno: tail.head().start.seqno(),
+        }
+        .write(&*disk)?;
+        Ok::<_, Refusal>(log)
+    })
+    .await?;
+    let writer = Writer::spawn(host.clone(), identity, log);
+    Ok(RaftLog::new(
+        window,
+        writer,
+        Vote {
+            candidacy,
+            won: false,
+        },
+        host.own_shelves(),
+    ))
+}
+
+async fn watch_raft(engine: Arc<Engine>) {
+    let mut server = engine.raft.server_metrics();
+    while server.changed().await.is_ok() {}
+    let why = engine
+        .raft
+        .metrics()
+        .borrow_watched()
+        .running_state
+        .clone()
+        .err();
+    engine.core.end(Ending::Halted(
+        why.map_or("for no known reason".into(), |why| why.to_string()),
+    ));
+}

@@ -1,0 +1,119 @@
+//! The recent end of the log, in memory. Older entries are read back from their sealed segments.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use kedge_store::{Entry, EntryId, Head, Index, Membership, Payload, SegmentFile};
+use kedge_trust::Seqno;
+
+/// Sealed entries stay in memory up to this many bytes, for followers that lag a little.
+const SEALED_BYTES: usize = 96 << 20;
+
+pub struct Window {
+    /// The entry before the first that this run of the engine can supply.
+    base: Option<EntryId>,
+    /// Contiguous, and never without the log's last entry once there is one after `base`.
+    entries: VecDeque<Entry>,
+    bytes: usize,
+    /// Every membership since `base`, oldest first.
+    memberships: Vec<(EntryId, Membership)>,
+    /// The segments sealed since `base`, each with its last entry.
+    sealed: Vec<(Index, SegmentFile)>,
+    /// Where the newest sealed segment ends.
+    sealed_end: Option<(EntryId, Seqno)>,
+    start: Seqno,
+}
+
+impl Window {
+    pub fn new(head: &Head) -> Self {
+        let start = Seqno(head.start.size());
+        Self {
+            base: head.previous,
+            entries: VecDeque::new(),
+            bytes: 0,
+            memberships: head.membership.iter().cloned().collect(),
+            sealed: Vec::new(),
+            sealed_end: head.previous.map(|previous| (previous, start)),
+            start,
+        }
+    }
+
+    pub fn base(&self) -> Option<EntryId> {
+        self.base
+    }
+
+    pub fn last(&self) -> Option<EntryId> {
+        self.entries.back().map(|entry| entry.id).or(self.base)
+    }
+
+    pub fn last_seqno(&self) -> Seqno {
+        self.entries
+            .iter()
+            .rev()
+            .find_map(Entry::block)
+            .map_or(self.start, |block| block.last())
+    }
+
+    pub fn sealed_end(&self) -> Option<(EntryId, Seqno)> {
+        self.sealed_end
+    }
+
+    pub fn membership(&self) -> Membership {
+        self.memberships
+            .last()
+            .map(|(_, members)| members.clone())
+            .unwrap_or_default()
+    }
+
+    pub fn get(&self, index: Index) -> Option<&Entry> {
+        let offset = index.0.checked_sub(self.entries.front()?.id.index.0)?;
+        self.entries.get(usize::try_from(offset).ok()?)
+    }
+
+    /// The entries of `range` that are in memory, from its start.
+    pub fn range(&self, range: Range<u64>) -> impl Iterator<Item = &Entry> {
+        range.map_while(|index| self.get(Index(index)))
+    }
+
+    /// The sealed segment that holds `index`, if that entry has left memory.
+    pub fn evicted(&self, index: Index) -> Option<SegmentFile> {
+        let is_after_base = self.base.is_none_or(|base| index > base.index);
+        let is_gone = is_after_base && index < self.entries.front()?.id.index;
+        let at = self.sealed.partition_point(|(last, _)| *last < index);
+        is_gone.then(|| self.sealed[at].1)
+    }
+
+    pub fn push(&mut self, entry: Entry) {
+        if let Payload::Members(members) = &entry.payload {
+            self.memberships.push((entry.id, members.clone()));
+        }
+        self.bytes += entry.encoded_len();
+        self.entries.push_back(entry);
+    }
+
+    pub fn truncate_after(&mut self, last: Option<Index>) {
+        while let Some(entry) = self
+            .entries
+            .pop_back_if(|entry| Some(entry.id.index) > last)
+        {
+            self.bytes -= entry.encoded_len();
+        }
+        self.memberships.retain(|(id, _)| Some(id.index) <= last);
+    }
+
+    /// Notes that the entries up to `last` are now in `file`, and lets the oldest go.
+    pub fn seal(&mut self, last: EntryId, seqno: Seqno, file: SegmentFile) -> Vec<Entry> {
+        self.sealed.push((last.index, file));
+        self.sealed_end = Some((last, seqno));
+        let mut evicted = Vec::new();
+        while self.bytes > SEALED_BYTES
+            && let Some(entry) = self
+                .entries
+                .pop_front_if(|entry| entry.id.index < last.index)
+        {
+            self.bytes -= entry.encoded_len();
+            evicted.push(entry);
+        }
+        evicted
+    }
+}

@@ -1,0 +1,48 @@
+//! Raft's messages, in a form of our own so that the wire does not change with the library.
+
+use kedge_store::{Entry, EntryId};
+use serde::{Deserialize, Serialize};
+
+use crate::rules::clearance::Candidacy;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    pub candidacy: Candidacy,
+    pub won: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub leader: Vote,
+    pub previous: Option<EntryId>,
+    /// Each is a checksummed frame, as on disk.
+    pub entries: Vec<Entry>,
+    pub commit: Option<EntryId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Appended {
+    /// The log is durable up to here.
+    Matched(Option<EntryId>),
+    /// The log lacks `previous`. `hint` samples what it has.
+    Conflict {
+        previous: EntryId,
+        hint: Option<Vec<EntryId>>,
+    },
+    HigherVote(Vote),
+    /// Executing this entry gave another result than the leader signed.
+    Disputed(EntryId),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct VoteAsked {
+    pub vote: Vote,
+    pub last: Option<EntryId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct VoteGiven {
+    pub vote: Vote,
+    pub granted: bool,
+    pub last: Option<EntryId>,
+}

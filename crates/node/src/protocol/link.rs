@@ -1,0 +1,101 @@
+//! Calling replicas, with typed replies.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::Member;
+use kedge_store::ReplicaId;
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Call, Reply};
+use crate::Refusal;
+use crate::peer::{CallError, Caller, Network};
+
+/// Encodes the answer to a call.
+pub fn reply<T: Serialize>(answer: Result<T, Refusal>) -> Reply {
+    Ok(postcard::to_stdvec(&answer?)
+        .expect("replies have a postcard form")
+        .into())
+}
+
+/// One connection to one replica. A call that it never saw fails with `unreachable`, and one that
+/// it may have seen with `no_reply`.
+pub struct Link(Caller<Call, Reply>);
+
+impl Link {
+    pub fn new(network: Arc<dyn Network>, peer: Member) -> Self {
+        Self(Caller::new(network, peer))
+    }
+
+    pub fn peer(&self) -> &Member {
+        self.0.peer()
+    }
+
+    pub fn id(&self) -> ReplicaId {
+        ReplicaId::of(&self.peer().key)
+    }
+
+    pub async fn ask<T: DeserializeOwned>(
+        &self,
+        call: &Call,
+        patience: Duration,
+    ) -> Result<T, Refusal> {
+        open(&self.peer().name, self.0.call(call, patience).await)
+    }
+
+    /// Queues a call behind those sent before it, and returns the wait for its reply.
+    pub async fn send<T: DeserializeOwned>(
+        &self,
+        call: &Call,
+        patience: Duration,
+    ) -> impl Future<Output = Result<T, Refusal>> + use<T> {
+        let (sent, name) = (self.0.send(call).await, self.peer().name.clone());
+        async move { open(&name, async { sent?.reply(patience).await }.await) }
+    }
+}
+
+fn open<T: DeserializeOwned>(name: &str, reply: Result<Reply, CallError>) -> Result<T, Refusal> {
+    let bytes = reply.map_err(|error| {
+        let code = if matches!(error, CallError::NotSent(_)) {
+            "unreachable"
+        } else {
+            "no_reply"
+        };
+        Refusal::new(code, format!("{name}: {error}"))
+    })??;
+    postcard::from_bytes(&bytes).map_err(|error| {
+        Refusal::new(
+            "no_reply",
+            format!("{name} sent a malformed reply: {error}"),
+        )
+    })
+}
+
+/// A [`Link`] to each replica, made on first use.
+pub struct Links {
+    network: Arc<dyn Network>,
+    open: Mutex<BTreeMap<ReplicaId, Arc<Link>>>,
+}
+
+impl Links {
+    pub fn new(network: Arc<dyn Network>) -> Self {
+        Self {
+            network,
+            open: Mutex::default(),
+        }
+    }
+
+    pub fn to(&self, peer: &Member) -> Arc<Link> {
+        let mut open = self.open.lock();
+        let id = ReplicaId::of(&peer.key);
+        if let Some(link) = open.get(&id).filter(|link| link.peer() == peer) {
+            return link.clone();
+        }
+        let link = Arc::new(Link::new(self.network.clone(), peer.clone()));
+        open.insert(id, link.clone());
+        link
+    }
+}

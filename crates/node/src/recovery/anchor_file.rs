@@ -1,0 +1,68 @@
+//! The file in which the operator keeps the newest certificate.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use kedge_trust::{Anchor, Fingerprint};
+
+use crate::Refusal;
+
+pub trait AnchorFile: Send + Sync {
+    fn read(&self) -> Result<Anchor, Refusal>;
+
+    /// Replaces the certificate atomically and durably, but only if the file still holds one of
+    /// `parents`. A file that already holds `successor` is left as it is.
+    fn replace(&self, parents: &[Fingerprint], successor: &Anchor) -> Result<(), Refusal>;
+}
+
+/// An [`AnchorFile`] on the local file system.
+pub struct AnchorPath(pub PathBuf);
+
+impl AnchorPath {
+    fn failed(&self, doing: &str, error: &dyn std::fmt::Display) -> String {
+        format!(
+            "cannot {doing} the certificate {}: {error}",
+            self.0.display()
+        )
+    }
+
+    fn write(path: &Path, folder: &File, pem: &[u8]) -> io::Result<()> {
+        let draft = path.with_added_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(pem)?;
+        file.sync_all()?;
+        fs::rename(&draft, path)?;
+        folder.sync_all()
+    }
+}
+
+impl AnchorFile for AnchorPath {
+    fn read(&self) -> Result<Anchor, Refusal> {
+        let pem = fs::read(&self.0)
+            .map_err(|error| Refusal::new("io_error", self.failed("read", &error)))?;
+        Anchor::from_pem(&pem)
+            .map_err(|error| Refusal::new(error.code(), self.failed("use", &error)))
+    }
+
+    fn replace(&self, parents: &[Fingerprint], successor: &Anchor) -> Result<(), Refusal> {
+        let failed = |error: io::Error| Refusal::new("io_error", self.failed("replace", &error));
+        let path = fs::canonicalize(&self.0).map_err(failed)?;
+        // The folder is what is locked, since the file itself is replaced.
+        let folder = File::open(path.parent().unwrap_or(&path)).map_err(failed)?;
+        folder.lock().map_err(failed)?;
+        let found = self.read()?.fingerprint();
+        if found == successor.fingerprint() {
+            return folder.sync_all().map_err(failed);
+        }
+        if !parents.contains(&found) {
+            let message = format!(
+                "{} now holds identity {found}, so another recovery has gone further; \
+                 check the service's status before you recover again",
+                self.0.display()
+            );
+            return Err(Refusal::new("recovery_superseded", message));
+        }
+        Self::write(&path, &folder, successor.pem().as_bytes()).map_err(failed)
+    }
+}

@@ -1,0 +1,160 @@
+//! From the replicas' surveys to the log that is recovered, or to the reason that none may be.
+
+use std::collections::BTreeMap;
+
+use kedge_books::Member;
+use kedge_store::ReplicaId;
+use kedge_trust::Completeness;
+
+use super::Plan;
+use crate::Refusal;
+use crate::protocol::Survey;
+use crate::rules::disks::{self, Attestation, Holding, Holdings, TooFew};
+
+pub type Surveys = BTreeMap<ReplicaId, Survey>;
+
+/// The log to recover.
+pub struct Choice {
+    pub holder: ReplicaId,
+    pub log: Holding,
+    /// The voters of its newest membership; mid-change, of the one being changed to.
+    pub replicas: Vec<Member>,
+    pub completeness: Completeness,
+}
+
+pub fn holdings(surveys: &Surveys) -> Holdings {
+    surveys
+        .iter()
+        .filter_map(|(id, survey)| Some((*id, survey.holding.clone()?)))
+        .collect()
+}
+
+/// Whether more answers could not improve the grounds for going ahead.
+pub fn is_ample(surveys: &Surveys) -> bool {
+    let holdings = holdings(surveys);
+    let grounds = |(_, best)| disks::completeness(&holdings, best, Attestation::default());
+    matches!(
+        disks::best(&holdings).map(grounds),
+        Some(Ok(Completeness::Quorum { .. }))
+    )
+}
+
+/// Chooses the log. `name` gives a replica's name for messages.
+pub fn choose(plan: &Plan, surveys: &Surveys, silence: &[Refusal]) -> Result<Choice, Refusal> {
+    let trouble = |code| {
+        let troubles = surveys
+            .values()
+            .filter_map(|survey| survey.trouble.as_ref());
+        troubles
+            .chain(silence)
+            .find(|trouble| trouble.is(code))
+            .cloned()
+    };
+    if let Some(stale) = trouble("stale_identity") {
+        return Err(stale);
+    }
+    let holdings = holdings(surveys);
+    let Some((holder, log)) = disks::best(&holdings) else {
+        let explained = ["ledger_damaged", "unknown_identity"]
+            .into_iter()
+            .find_map(trouble);
+        return Err(explained.unwrap_or_else(|| no_ledger(plan, surveys, silence)));
+    };
+    let completeness = match plan.import {
+        Some(_) => match &surveys[&holder].trouble {
+            Some(trouble) => return Err(trouble.clone()),
+            None => Completeness::Quorum { disks: 1, of: 1 },
+        },
+        None => disks::completeness(&holdings, log, plan.attestation)
+            .map_err(|found| too_few(plan, found, surveys, &surveys[&holder].members))?,
+    };
+    let votes = |member: &&Member| {
+        log.voters
+            .last()
+            .is_some_and(|voters| voters.contains(&ReplicaId::of(&member.key)))
+    };
+    let replicas = surveys[&holder]
+        .members
+        .iter()
+        .filter(votes)
+        .cloned()
+        .collect();
+    Ok(Choice {
+        holder,
+        log: log.clone(),
+        replicas,
+        completeness,
+    })
+}
+
+fn no_ledger(plan: &Plan, surveys: &Surveys, silence: &[Refusal]) -> Refusal {
+    let reasons: String = silence
+        .iter()
+        .map(|refusal| format!(" {refusal}."))
+        .collect();
+    let message = format!(
+        "{} replicas answered, and none holds a ledger of identity {}.{reasons} Start the replicas \
+         that have their disks, or copy a backup into a data directory, and run this command again",
+        surveys.len(),
+        plan.anchor.fingerprint()
+    );
+    Refusal::new("too_few_ledgers", message)
+}
+
+fn too_few(plan: &Plan, found: TooFew, surveys: &Surveys, members: &[Member]) -> Refusal {
+    let TooFew {
+        disks,
+        of,
+        bare_majority,
+        last_seqno,
+    } = found;
+    let absence = |member: &Member| match surveys.get(&ReplicaId::of(&member.key)) {
+        None => Some(format!("{} did not answer", member.name)),
+        Some(Survey {
+            holding: Some(Holding { counts: true, .. }),
+            ..
+        }) => None,
+        Some(Survey {
+            trouble: Some(trouble),
+            ..
+        }) => Some(format!("{}: {trouble}", member.name)),
+        Some(_) => Some(format!("{} has a disk that has not caught up", member.name)),
+    };
+    let absences: Vec<_> = members.iter().filter_map(absence).collect();
+    let way_on = if bare_majority {
+        "That is a bare majority, which is enough only if none of these disks was restored from a \
+         backup or damaged. Bring another replica back, or attest to that with --disks-intact"
+            .to_owned()
+    } else {
+        format!(
+            "Later payments may have been acknowledged. Bring more replicas back; or, if the others \
+             will never start again with their data, accept the loss with --accept-loss-after \
+             {last_seqno}"
+        )
+    };
+    let mismatch = plan
+        .attestation
+        .accept_loss_after
+        .map(|given| format!(", not {given}"));
+    let message = format!(
+        "only {disks} of the {of} replicas' disks count ({}). The last seqno found is \
+         {last_seqno}{}. {way_on}",
+        absences.join("; "),
+        mismatch.unwrap_or_default()
+    );
+    let is_damaged = |survey: &Survey| {
+        survey
+            .trouble
+            .as_ref()
+            .is_some_and(|t| t.is("ledger_damaged"))
+    };
+    let all_damaged = disks == 0 && surveys.values().any(is_damaged);
+    Refusal::new(
+        if all_damaged {
+            "ledger_damaged"
+        } else {
+            "too_few_ledgers"
+        },
+        message,
+    )
+}

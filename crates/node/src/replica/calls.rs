@@ -1,0 +1,161 @@
+//! Answers other replicas and the operator's recovery command, and nobody else.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use kedge_books::Principal;
+use kedge_trust::{Fingerprint, Term};
+
+use super::{Replica, files};
+use crate::Refusal;
+use crate::engine::Engine;
+use crate::protocol::{Call, Reply, Roll, ServiceCall, Start, reply};
+use crate::rules::roll_call::Presence;
+use crate::tasks::offload;
+
+type Work = BoxFuture<'static, Reply>;
+
+pub fn done(answer: Reply) -> Work {
+    ready(answer).boxed()
+}
+
+impl Replica {
+    /// Whether `key` is a replica's. The configuration has a say only until a ledger has verified.
+    pub(super) fn is_replica(&self, key: &Fingerprint) -> bool {
+        let is_listed = match self.known_directory() {
+            Some(directory) => matches!(directory.principal(key), Some(Principal::Replica(_))),
+            None => self.host.setup.peers.iter().any(|peer| peer.key == *key),
+        };
+        let is_member = |engine: &Engine| {
+            engine
+                .membership()
+                .members
+                .values()
+                .any(|member| member.key == *key)
+        };
+        is_listed
+            || self.host.was_introduced(key)
+            || self
+                .running
+                .load()
+                .as_ref()
+                .is_some_and(|running| is_member(&running.engine))
+    }
+
+    /// Only a current ledger can overrule the configuration, since a stale one may lack the key.
+    pub(super) fn is_operator(&self, key: &Fingerprint) -> bool {
+        let is_listed = self
+            .known_directory()
+            .is_some_and(|known| known.principal(key) == Some(Principal::Operator));
+        is_listed || (*key == self.host.setup.operator && self.open().is_err())
+    }
+
+    /// Takes one call, in the order of its connection, and returns the rest of the work.
+    pub(super) async fn accept(self: &Arc<Self>, caller: Fingerprint, call: Call) -> Work {
+        let is_allowed = match call {
+            Call::Recovery(..) => self.is_operator(&caller),
+            Call::Roll(_) => self.is_replica(&caller) || self.is_operator(&caller),
+            _ => self.is_replica(&caller),
+        };
+        if !is_allowed {
+            let message = format!(
+                "{} does not know key {caller} in that role",
+                self.host.setup.name
+            );
+            return done(Err(Refusal::new("unknown_key", message)));
+        }
+        let shelf = self.offered();
+        match call {
+            Call::Service(identity, call) => match self.engine(&identity) {
+                Some(engine) => self.accept_for(engine, call).await,
+                None => done(Err(Refusal::catching_up(format!(
+                    "{} is not serving",
+                    self.host.setup.name
+                )))),
+            },
+            Call::Roll(identity) => done(reply(Ok(self.answer_roll(&identity)))),
+            Call::Key(identity) => {
+                let key = self.host.setup.vault.get(&identity).map(|key| key.to_pem());
+                done(reply(
+                    key.ok_or_else(|| Refusal::catching_up("no such key is here")),
+                ))
+            }
+            Call::List(folder) => offload(move || reply(files::list(&*shelf, &folder))).boxed(),
+            Call::Read { name, start, end } => {
+                offload(move || reply(files::read(&*shelf, &name, start..end))).boxed()
+            }
+            Call::Recovery(identity, step) => self.accept_step(identity, *step),
+        }
+    }
+
+    async fn accept_for(&self, engine: Arc<Engine>, call: ServiceCall) -> Work {
+        let own_start = self.host.start;
+        match call {
+            ServiceCall::Append(append) => engine.append(append).await.map(reply).boxed(),
+            call => async move { answer(&engine, own_start, call).await }.boxed(),
+        }
+    }
+
+    pub(super) fn answer_roll(&self, identity: &Fingerprint) -> Roll {
+        let engine = self.engine(identity);
+        let engine = engine.as_deref();
+        Roll {
+            start: self.host.start,
+            presence: Presence {
+                holding: engine.map(Engine::holding),
+                term: engine.map_or(Term(0), Engine::term),
+                fenced: self.host.standing.get().is_fenced(identity),
+            },
+            leading: engine.is_some_and(Engine::has_majority),
+            sealed: engine.and_then(Engine::sealed_end),
+            members: engine
+                .map(|engine| engine.membership().members.into_values().collect())
+                .unwrap_or_default(),
+        }
+    }
+}
+
+async fn answer(engine: &Engine, own_start: Start, call: ServiceCall) -> Reply {
+    let withheld = || Refusal::catching_up("this replica gives that roll call no vote");
+    match call {
+        ServiceCall::Append(append) => reply(engine.append(append).await.await),
+        ServiceCall::Vote(asked) => reply(engine.vote(asked, true).await),
+        ServiceCall::PreVote(asked) => reply(engine.vote(asked, false).await),
+        ServiceCall::Reach { vote, base } => reply(engine.reach(vote, base).await),
+        ServiceCall::Promise {
+            candidacy,
+            last,
+            start,
+        } => {
+            let may = start == own_start && engine.holding().counts;
+            reply(
+                (may && engine.promise(candidacy, last).await?)
+                    .then_some(())
+                    .ok_or_else(withheld),
+            )
+        }
+        ServiceCall::Permit { candidacy, start } => {
+            if start != own_start || engine.candidacy() != candidacy {
+                return Err(withheld());
+            }
+            engine
+                .core
+                .host
+                .change_clearance(engine.core.identity, |clearance| {
+                    clearance.permit(candidacy)
+                });
+            reply(Ok(()))
+        }
+        ServiceCall::Vouch => reply(engine.barrier().await),
+        ServiceCall::Submit(key, request) => reply(engine.propose(Some(key), request).await),
+        ServiceCall::Confirm => reply(engine.confirm().await),
+        ServiceCall::Evidence(seqno) => reply(Ok(engine
+            .kept
+            .borrow()
+            .unattested
+            .iter()
+            .find(|cut| cut.seqno == seqno)
+            .copied())),
+    }
+}

@@ -1,0 +1,148 @@
+//! The history behind a running engine: read for callers, and tended in the background.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_restore::{Custodian, History, Share, Step};
+use kedge_trust::{Chain, Seqno};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::Replica;
+use crate::Refusal;
+use crate::engine::{Engine, Kept};
+use crate::tasks::offload;
+
+const IDLE: Duration = Duration::from_millis(500);
+/// Upkeep yields to payments: it moves at most this many bytes a second, half of the time.
+const BYTES_A_SECOND: f64 = 200e6;
+
+pub struct Custody {
+    history: History,
+    kept: watch::Receiver<Kept>,
+    status: watch::Receiver<kedge_restore::Custody>,
+    stopping: CancellationToken,
+    task: TaskTracker,
+}
+
+impl Custody {
+    pub fn start(replica: &Arc<Replica>, engine: &Arc<Engine>) -> Self {
+        let (setup, kept) = (&replica.host.setup, engine.kept.clone());
+        let (chain, open) = (Chain::clone(&engine.core.chain), kept.borrow().open.clone());
+        let history = History::new(setup.disk.clone(), setup.archive.clone(), chain, open);
+        let (report, status) = watch::channel(Default::default());
+        let (stopping, task) = (CancellationToken::new(), TaskTracker::new());
+        let upkeep = Upkeep {
+            replica: replica.clone(),
+            engine: engine.clone(),
+            history: history.at(vec![kept.borrow().open.clone()]),
+            report,
+            stopping: stopping.clone(),
+        };
+        task.spawn(upkeep.run());
+        task.close();
+        Self {
+            history,
+            kept,
+            status,
+            stopping,
+            task,
+        }
+    }
+
+    /// The committed history, as far as the keeper has come.
+    pub fn history(&self) -> History {
+        self.history.at(vec![self.kept.borrow().open.clone()])
+    }
+
+    /// The committed history, once it reaches `seqno`.
+    pub async fn history_to(&self, seqno: Seqno) -> Result<History, Refusal> {
+        let mut kept = self.kept.clone();
+        let reached = kept.wait_for(|kept| kept.seqno >= seqno).await.map(drop);
+        reached.map_err(|_| Refusal::catching_up("this replica is restarting; try another"))?;
+        Ok(self.history())
+    }
+
+    pub fn status(&self) -> kedge_restore::Custody {
+        self.status.borrow().clone()
+    }
+
+    /// Returns once upkeep no longer touches the disk.
+    pub async fn stop(&self) {
+        self.stopping.cancel();
+        self.task.wait().await;
+    }
+}
+
+struct Upkeep {
+    replica: Arc<Replica>,
+    engine: Arc<Engine>,
+    history: History,
+    report: watch::Sender<kedge_restore::Custody>,
+    stopping: CancellationToken,
+}
+
+impl Upkeep {
+    async fn run(self) {
+        let mut custodian = Custodian::new(self.replica.host.setup.disk_budget);
+        let (mut members, mut share) = (Default::default(), Share::ALL);
+        let mut pause = Duration::ZERO;
+        while self
+            .stopping
+            .run_until_cancelled(sleep(pause))
+            .await
+            .is_some()
+            && !self.stopping.is_cancelled()
+        {
+            let now = self.engine.membership().members;
+            if now != members {
+                let own = self.replica.host.id;
+                let peers = now.iter().filter(|(id, _)| **id != own);
+                self.history.set_peers(
+                    peers
+                        .map(|(_, peer)| self.replica.shelf_of(peer, &self.stopping))
+                        .collect(),
+                );
+                share = Share {
+                    rank: now.range(..own).count(),
+                    of: now.len(),
+                };
+                members = now;
+            }
+            let (history, began) = (
+                self.history
+                    .at(vec![self.engine.kept.borrow().open.clone()]),
+                Instant::now(),
+            );
+            let step;
+            (custodian, step) = offload(move || {
+                let step = custodian.step(&history, share);
+                (custodian, step)
+            })
+            .await;
+            self.note(custodian.status());
+            pause = match step {
+                Step::Idle => IDLE,
+                Step::Worked { bytes } => Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND)
+                    .max(began.elapsed().min(IDLE)),
+            };
+        }
+    }
+
+    fn note(&self, status: kedge_restore::Custody) {
+        let before = self.report.send_replace(status.clone());
+        if status.repaired > before.repaired {
+            self.replica
+                .host
+                .alarm("a sealed segment was damaged, and has been repaired".into());
+        }
+        if let Some(problem) = status
+            .problem
+            .filter(|now| Some(now) != before.problem.as_ref())
+        {
+            tracing::warn!("{problem}");
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Replicas read each other's segments and snapshots as just another shelf.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use kedge_books::Member;
+use kedge_store::{LEDGER, PIECES, SNAPSHOTS, Shelf};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::runtime::Handle;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use super::Replica;
+use crate::Refusal;
+use crate::protocol::{Call, Link};
+
+/// The most that one call reads.
+const CHUNK: u64 = 4 << 20;
+const PATIENCE: Duration = Duration::from_secs(5);
+/// A peer that fell silent is passed over for this long, so that it costs one wait and not one a file.
+const SHUNNED: Duration = Duration::from_secs(10);
+
+fn check_folder(folder: &str) -> Result<(), Refusal> {
+    let is_shared = [LEDGER, SNAPSHOTS, PIECES].contains(&folder);
+    is_shared
+        .then_some(())
+        .ok_or_else(|| Refusal::new("not_found", format!("{folder} is not shared")))
+}
+
+pub fn list(shelf: &dyn Shelf, folder: &str) -> Result<Vec<(String, u64)>, Refusal> {
+    check_folder(folder)?;
+    Ok(shelf.list(folder)?)
+}
+
+pub fn read(shelf: &dyn Shelf, name: &str, range: Range<u64>) -> Result<Option<Bytes>, Refusal> {
+    check_folder(name.rsplit_once('/').map_or("", |(folder, _)| folder))?;
+    match shelf.read(
+        name,
+        range.start
+            ..range
+                .end
+                .clamp(range.start, range.start.saturating_add(CHUNK)),
+    ) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => Ok(Some(read?)),
+    }
+}
+
+impl Replica {
+    /// The files that this replica offers to the others and to a recovery.
+    pub(super) fn offered(&self) -> Arc<dyn Shelf> {
+        self.import
+            .lock()
+            .clone()
+            .unwrap_or_else(|| self.host.setup.disk.clone())
+    }
+
+    /// A peer's files, over a connection of their own. Reads fail once `cancelled`.
+    pub(super) fn shelf_of(&self, peer: &Member, cancelled: &CancellationToken) -> Arc<dyn Shelf> {
+        let (network, peer) = (&self.host.setup.network, self.host.address_of(peer));
+        network.shelf(&peer).unwrap_or_else(|| {
+            Arc::new(PeerShelf {
+                link: Link::new(network.clone(), peer),
+                runtime: Handle::current(),
+                cancelled: cancelled.clone(),
+                silent_since: Mutex::default(),
+            })
+        })
+    }
+}
+
+struct PeerShelf {
+    link: Link,
+    runtime: Handle,
+    cancelled: CancellationToken,
+    silent_since: Mutex<Option<Instant>>,
+}
+
+impl PeerShelf {
+    fn ask<T: DeserializeOwned>(&self, call: &Call) -> io::Result<T> {
+        if self
+            .silent_since
+            .lock()
+            .is_some_and(|since| since.elapsed() < SHUNNED)
+        {
+            return Err(io::Error::other(format!(
+                "{} is not answering",
+                self.label()
+            )));
+        }
+        let asking = self
+            .cancelled
+            .run_until_cancelled(self.link.ask(call, PATIENCE));
+        let answer = self
+            .runtime
+            .block_on(asking)
+            .ok_or_else(|| io::Error::other("the read was called off"))?;
+        if answer.as_ref().is_err_and(Refusal::is_silence) {
+            *self.silent_since.lock() = Some(Instant::now());
+        }
+        answer.map_err(io::Error::other)
+    }
+}
+
+impl Shelf for PeerShelf {
+    fn label(&self) -> String {
+        self.link.peer().name.clone()
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        self.ask(&Call::List(folder.into()))
+    }
+
+    fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let mut whole = BytesMut::new();
+        loop {
+            let start = range.start + whole.len() as u64;
+            let chunk: Option<Bytes> = self.ask(&Call::Read {
+                name: name.into(),
+                start,
+                end: range.end,
+            })?;
+            let chunk = chunk.ok_or(io::ErrorKind::NotFound)?;
+            let is_last = (chunk.len() as u64) < CHUNK || start + CHUNK >= range.end;
+            if is_last && whole.is_empty() {
+                return Ok(chunk);
+            }
+            whole.extend_from_slice(&chunk);
+            if is_last {
+                return Ok(whole.freeze());
+            }
+        }
+    }
+}

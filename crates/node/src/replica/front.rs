@@ -1,0 +1,182 @@
+//! A replica as its callers see it. It answers only while it is open: verified, and cleared.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use kedge_books::{Directory, Principal, Reply, Request};
+use kedge_restore::Phase;
+use kedge_trust::Fingerprint;
+
+use super::{Replica, Running};
+use crate::Refusal;
+use crate::api::query::{self, Answer, Query};
+use crate::peer::{self, Stream};
+use crate::rules::clearance::Clearance;
+use crate::service::{Progress, Readiness, Role, Service, Status};
+use crate::tasks::offload;
+
+impl Running {
+    /// Answers from state that reflects everything acknowledged before the call.
+    pub(super) async fn answer(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
+        let applied = self.engine.catch_up().await?;
+        match query {
+            Query::State(query) => {
+                self.engine
+                    .view(|view| query::from_state(view, &caller, &query))
+                    .await
+            }
+            Query::History(query) => {
+                let (history, signer) = (
+                    self.custody.history_to(applied.seqno).await?,
+                    self.engine.core.signer.clone(),
+                );
+                offload(move || query::from_history(&history, &signer, &caller, &query)).await
+            }
+        }
+    }
+
+    fn describe(&self, status: &mut Status) {
+        let (engine, custody) = (&self.engine, self.custody.status());
+        let (membership, served) = (engine.membership(), engine.core.seeder.served());
+        let voters = membership
+            .members
+            .iter()
+            .filter(|(id, _)| membership.voters.iter().any(|set| set.contains(id)));
+        status.voters = voters.map(|(_, member)| member.name.clone()).collect();
+        status.voters.sort();
+        status.role = if engine.is_leading() {
+            Role::Leader
+        } else {
+            Role::Follower
+        };
+        status.epoch = Some(engine.core.signer.epoch);
+        status.commit = engine.core.applied.borrow().seqno;
+        status.term = engine.term().0;
+        status.leader = engine.leader().map(|leader| leader.name);
+        status.history_complete = custody.history_complete;
+        status.snapshot_bytes_served += served.snapshot_bytes;
+        status.bytes_served += served.bytes;
+        if let Some((evidence, bytes)) = engine.kept.borrow().snapshot {
+            (status.snapshot_seqno, status.snapshot_digest) =
+                (Some(evidence.seqno), Some(evidence.state));
+            status.snapshot_bytes = bytes;
+        }
+        status.scrub = custody.scrubbing.then(|| Progress {
+            phase: "scrubbing".into(),
+            done: custody.scrubbed,
+            total: custody.segments,
+            seconds_left: None,
+        });
+    }
+}
+
+impl Replica {
+    /// The running engine if the replica is open, or else why it is not.
+    pub(super) fn open(&self) -> Result<Arc<Running>, Refusal> {
+        let running = self.running.load_full();
+        running
+            .filter(|running| running.engine.core.clearance() == Clearance::Cleared)
+            .ok_or_else(|| match self.outlook.lock().waiting.clone() {
+                Some(reason) if reason.is("recovering") => reason,
+                Some(reason) => Refusal::catching_up(reason.message),
+                None => Refusal::catching_up("this replica is starting"),
+            })
+    }
+
+    pub(super) fn known_directory(&self) -> Option<Arc<Directory>> {
+        match &*self.running.load() {
+            // Before its first commit the ledger names nobody, not even its own replicas.
+            Some(running) => Some(running.engine.core.directory.load_full())
+                .filter(|known| known.replicas().len() > 0),
+            None => self.directory.load_full(),
+        }
+    }
+
+    fn restore_progress(&self) -> Option<Progress> {
+        let reading = self.job.lock().progress.reading();
+        let phase = serde_json::to_value(reading.phase)
+            .ok()?
+            .as_str()?
+            .to_owned();
+        let is_running = !matches!(reading.phase, Phase::Starting | Phase::Done);
+        is_running.then_some(Progress {
+            phase,
+            done: reading.done,
+            total: reading.total,
+            seconds_left: reading.seconds_left,
+        })
+    }
+}
+
+#[async_trait]
+impl Service for Replica {
+    fn status(&self) -> Status {
+        let mut status = Status::starting(
+            &self.host.setup.name,
+            Role::Follower,
+            self.anchor.load().fingerprint(),
+        );
+        let served = self.outlook.lock().served;
+        (status.snapshot_bytes_served, status.bytes_served) = (served.snapshot_bytes, served.bytes);
+        status.alarms = self.host.alarms();
+        match &*self.running.load() {
+            Some(running) => running.describe(&mut status),
+            None => status.progress = self.restore_progress(),
+        }
+        (status.state, status.message) = match self.open() {
+            Ok(_) => (Readiness::Open, None),
+            Err(reason) if reason.is("recovering") => (Readiness::Recovering, Some(reason.message)),
+            Err(reason) => (Readiness::CatchingUp, Some(reason.message)),
+        };
+        status
+    }
+
+    fn principal(&self, key: &Fingerprint) -> Result<Option<Principal>, Refusal> {
+        match self
+            .known_directory()
+            .and_then(|directory| directory.principal(key))
+        {
+            Some(principal) => Ok(Some(principal)),
+            None if self.is_operator(key) => Ok(Some(Principal::Operator)),
+            None => self.open().map(|_| None),
+        }
+    }
+
+    fn certificate(&self) -> Option<Vec<u8>> {
+        self.outlook.lock().certificate.clone()
+    }
+
+    async fn submit(&self, key: Fingerprint, request: Request) -> Result<Reply, Refusal> {
+        self.open()?.engine.submit(key, request).await
+    }
+
+    async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
+        self.open()?.answer(caller, query).await
+    }
+
+    async fn refresh(&self) -> Result<(), Refusal> {
+        self.open()?.engine.catch_up().await.map(drop)
+    }
+
+    async fn serve_peer(&self, key: Fingerprint, stream: Stream) {
+        let (Some(replica), role) = (self.this.upgrade(), self.principal(&key)) else {
+            return;
+        };
+        if let Ok(Some(Principal::Mirror(_))) = role {
+            if let Some(running) = self.running.load_full() {
+                running
+                    .engine
+                    .core
+                    .seeder
+                    .clone()
+                    .serve(running, key, stream)
+                    .await;
+            }
+        } else if self.is_replica(&key) || self.is_operator(&key) {
+            let serving = peer::serve(stream, |call| replica.accept(key, call));
+            if let Some(Err(error)) = self.stopping.run_until_cancelled(serving).await {
+                tracing::debug!("a peer's connection ended: {error}");
+            }
+        }
+    }
+}

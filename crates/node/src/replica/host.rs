@@ -1,0 +1,155 @@
+//! What lasts as long as a replica's process, whichever identity it serves.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use kedge_books::Member;
+use kedge_store::{EntryId, ReplicaId, Shelf};
+use kedge_trust::{Fingerprint, Seqno};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::Setup;
+use super::standing::StandingFile;
+use crate::Refusal;
+use crate::protocol::{Link, Links, Start};
+use crate::rules::clearance::Clearance;
+use crate::rules::disks::Holding;
+
+const ALARMS_KEPT: usize = 32;
+
+pub struct Host {
+    pub setup: Setup,
+    pub id: ReplicaId,
+    pub start: Start,
+    pub standing: StandingFile,
+    pub links: Links,
+    /// Replicas that the operator or a known replica has named, and this one's ledger may not.
+    introduced: Mutex<BTreeMap<Fingerprint, Member>>,
+    /// The clearance under the one identity that has any.
+    clearance: Mutex<Option<(Fingerprint, Clearance)>>,
+    alarms: Mutex<Vec<String>>,
+    pub(super) failure: watch::Sender<Option<Refusal>>,
+}
+
+impl Host {
+    pub(super) fn new(setup: Setup) -> Result<Self, Refusal> {
+        Ok(Self {
+            id: ReplicaId::of(&setup.key),
+            start: Start(setup.start),
+            standing: StandingFile::read(setup.disk.clone(), setup.key)?,
+            links: Links::new(setup.network.clone()),
+            introduced: Mutex::default(),
+            clearance: Mutex::default(),
+            alarms: Mutex::default(),
+            failure: watch::Sender::new(None),
+            setup,
+        })
+    }
+
+    pub fn clearance(&self, identity: &Fingerprint) -> Clearance {
+        let known = self.clearance.lock().filter(|(under, _)| under == identity);
+        known.map_or(Clearance::Suspect, |(_, clearance)| clearance)
+    }
+
+    pub fn change_clearance(
+        &self,
+        identity: Fingerprint,
+        change: impl FnOnce(Clearance) -> Clearance,
+    ) {
+        let mut known = self.clearance.lock();
+        let before = known.filter(|(under, _)| *under == identity);
+        *known = Some((
+            identity,
+            change(before.map_or(Clearance::Suspect, |(_, clearance)| clearance)),
+        ));
+    }
+
+    /// Describes this replica's log of `identity`.
+    pub fn holding(
+        &self,
+        identity: &Fingerprint,
+        last: Option<EntryId>,
+        seqno: Seqno,
+        voters: Vec<BTreeSet<ReplicaId>>,
+    ) -> Holding {
+        let counts = self.standing.get().counts_for.contains(identity);
+        Holding {
+            last,
+            seqno,
+            voters,
+            counts,
+            cleared: self.clearance(identity) == Clearance::Cleared,
+        }
+    }
+
+    /// The replica's own disk, then the archive.
+    pub fn own_shelves(&self) -> Vec<Arc<dyn Shelf>> {
+        let disk: Arc<dyn Shelf> = self.setup.disk.clone();
+        [disk].into_iter().chain(self.archive_shelf()).collect()
+    }
+
+    pub fn archive_shelf(&self) -> Option<Arc<dyn Shelf>> {
+        self.setup.archive.clone().map(|archive| archive as _)
+    }
+
+    /// Where to reach a replica. The configuration overrides the ledger, so a machine can move.
+    pub fn address_of(&self, member: &Member) -> Member {
+        self.setup
+            .peers
+            .iter()
+            .find(|peer| peer.key == member.key)
+            .unwrap_or(member)
+            .clone()
+    }
+
+    pub fn link(&self, member: &Member) -> Arc<Link> {
+        self.links.to(&self.address_of(member))
+    }
+
+    pub fn introduce(&self, members: impl IntoIterator<Item = Member>) {
+        self.introduced
+            .lock()
+            .extend(members.into_iter().map(|member| (member.key, member)));
+    }
+
+    pub fn introduced(&self) -> Vec<Member> {
+        self.introduced.lock().values().cloned().collect()
+    }
+
+    pub fn was_introduced(&self, key: &Fingerprint) -> bool {
+        self.introduced.lock().contains_key(key)
+    }
+
+    /// Leaves it to the ledger to say who is a replica, now that this replica is current.
+    pub fn forget_introductions(&self) {
+        self.introduced.lock().clear();
+    }
+
+    pub fn alarm(&self, what: String) {
+        tracing::error!("alarm: {what}");
+        let mut alarms = self.alarms.lock();
+        if alarms.last() != Some(&what) {
+            alarms.push(what);
+        }
+        let excess = alarms.len().saturating_sub(ALARMS_KEPT);
+        alarms.drain(..excess);
+    }
+
+    pub fn alarms(&self) -> Vec<String> {
+        self.alarms.lock().clone()
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failure.borrow().is_some()
+    }
+
+    /// Stops the node, because what its disk holds is no longer known.
+    pub fn fail(&self, cause: Refusal) {
+        let message = format!(
+            "{cause}; nothing acknowledged is lost: free or mend the disk, then start the node again"
+        );
+        self.failure
+            .send_modify(|first| _ = first.get_or_insert(Refusal { message, ..cause }));
+    }
+}

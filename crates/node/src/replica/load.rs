@@ -1,0 +1,271 @@
+//! From the anchor to a verified state and a log of the replica's own, by the one restore path.
+//!
+//! The log is the disk's if that is sound and not hopelessly behind. Otherwise it is a copy of a
+//! current replica's, and the disk does not count until the replica has been cleared.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::Member;
+use kedge_restore::{Options, Restored, Sources, own_log, restore};
+use kedge_store::snapshot::SnapshotFile;
+use kedge_store::{Log, Shelf, Tail, snapshot};
+use kedge_trust::{Anchor, Evidence, Fingerprint, ServiceKey, leaf};
+
+use super::clearing::Rolls;
+use super::standing::stale;
+use super::supervisor::Job;
+use super::{Host, Replica};
+use crate::Refusal;
+use crate::engine::Loaded;
+use crate::protocol::Call;
+use crate::recovery::gather;
+use crate::rules::clearance::Clearance;
+use crate::tasks::offload;
+
+const KEY_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Where a restore may read.
+pub struct Supply {
+    /// The replica's own files and the archive.
+    pub near: Vec<Arc<dyn Shelf>>,
+    /// Other replicas, the most useful first.
+    pub peers: Vec<Arc<dyn Shelf>>,
+    /// Whether the first peer is asked from the start, and not only after a failure.
+    pub needs_peer: bool,
+}
+
+impl Supply {
+    /// Restores the state at the start of `tail`, and leaves on the disk what it takes to do so
+    /// again. Blocks.
+    pub fn restore(
+        &self,
+        host: &Host,
+        anchor: &Anchor,
+        tail: &Tail,
+        options: &Options,
+    ) -> Result<Restored, Refusal> {
+        let has_snapshot = self
+            .near
+            .iter()
+            .any(|shelf| snapshot::list(&**shelf).is_ok_and(|found| !found.is_empty()));
+        let first = usize::from(self.needs_peer || !has_snapshot).min(self.peers.len());
+        let attempt = |peers: &[Arc<dyn Shelf>]| {
+            let shelves = self.near.iter().chain(peers).cloned().collect();
+            restore(&Sources { shelves }, anchor, tail, options)
+        };
+        let restored = match attempt(&self.peers[..first]) {
+            Err(error) if error.code() == "ledger_damaged" && first < self.peers.len() => {
+                tracing::warn!("{error}; asking the other replicas");
+                attempt(&self.peers)?
+            }
+            restored => restored?,
+        };
+        let is_in_chain = |seen: &Fingerprint| {
+            let ancestors = restored
+                .chain
+                .links()
+                .iter()
+                .map(|link| link.claims().previous);
+            ancestors
+                .chain([anchor.key()])
+                .any(|key| key.fingerprint() == *seen)
+        };
+        if let Some(seen) = host.standing.get().opened.filter(|seen| !is_in_chain(seen)) {
+            return Err(stale(&anchor.fingerprint(), &seen));
+        }
+        restored.keep(&*host.setup.disk, host.archive_shelf().as_slice())?;
+        Ok(restored)
+    }
+}
+
+impl Replica {
+    /// The private key of `identity`: from the vault, or else from one of `holders`.
+    pub(super) async fn service_key(
+        &self,
+        identity: &Fingerprint,
+        holders: &[Member],
+        job: &Job,
+    ) -> Result<ServiceKey, Refusal> {
+        let vault = self.host.setup.vault.clone();
+        if let Some(key) = vault.get(identity) {
+            return Ok(key);
+        }
+        let ask = async |holder: &Member| {
+            let link = self.host.link(holder);
+            let pem = link
+                .ask::<String>(&Call::Key(*identity), KEY_PATIENCE)
+                .await;
+            (
+                link.id(),
+                pem.and_then(|pem| Ok(ServiceKey::from_pem(pem)?)),
+            )
+        };
+        let asking = gather(
+            holders.iter().map(ask),
+            |keys| !keys.is_empty(),
+            Duration::ZERO,
+        );
+        let keys = job
+            .cancelled
+            .run_until_cancelled(asking)
+            .await
+            .into_iter()
+            .flat_map(|got| got.answers);
+        let key = keys
+            .map(|(_, key)| key)
+            .find(|key| key.public().fingerprint() == *identity);
+        let key = key.ok_or_else(|| {
+            Refusal::catching_up(format!(
+                "no replica has handed over the key of identity {identity}; check that this is the \
+                 newest certificate, and that the operator has added this replica"
+            ))
+        })?;
+        offload(move || Ok(vault.put(&key).map(|()| key)?)).await
+    }
+
+    pub(super) async fn load(
+        &self,
+        anchor: &Anchor,
+        job: &Job,
+        is_behind: bool,
+    ) -> Result<Loaded, Refusal> {
+        self.wait_because(Refusal::catching_up("this replica is verifying its ledger"));
+        let (host, own_anchor) = (self.host.clone(), anchor.clone());
+        let own = offload(move || read_own_log(&host, &own_anchor)).await?;
+        let donor = match &own {
+            Ok(_) if !is_behind => None,
+            Ok(tail) => self.donor(anchor, Some(tail)).await,
+            Err(trouble) => Some(self.donor(anchor, None).await.ok_or_else(|| {
+                Refusal::catching_up(format!(
+                    "{trouble}. This replica will catch up from the others once they are open"
+                ))
+            })?),
+        };
+        let mut peers = self.contacts();
+        if let Ok(tail) = &own {
+            let members = tail
+                .membership()
+                .into_iter()
+                .flat_map(|(_, known)| known.members.into_values());
+            peers.extend(members.filter(|member| member.key != self.host.setup.key));
+        }
+        peers.sort_by_key(|peer| (Some(peer.key) != donor, peer.key));
+        peers.dedup_by_key(|peer| peer.key);
+        let supply = Supply {
+            near: self.host.own_shelves(),
+            peers: peers
+                .iter()
+                .map(|peer| self.shelf_of(peer, &job.cancelled))
+                .collect(),
+            needs_peer: donor.is_some(),
+        };
+        let options = Options {
+            progress: job.progress.clone(),
+            ..Options::default()
+        };
+        let (host, anchor) = (self.host.clone(), anchor.clone());
+        offload(move || {
+            let tail = match own {
+                Ok(tail) if donor.is_none() => tail,
+                _ => copy_of_log(&*supply.peers[0], &anchor, own.ok().as_ref())?,
+            };
+            let restored = supply.restore(&host, &anchor, &tail, &options)?;
+            let snapshot = restored.snapshot().and_then(|file| describe(file, &host));
+            let Restored {
+                executor,
+                sealer,
+                chain,
+                ..
+            } = restored;
+            if donor.is_some() {
+                replace_log(&host, &tail)?;
+            }
+            Ok(Loaded {
+                executor,
+                sealer,
+                chain,
+                tail,
+                cut: None,
+                snapshot,
+            })
+        })
+        .await
+    }
+
+    /// A current replica whose sealed ledger ends beyond `own`, a follower if there is one.
+    async fn donor(&self, anchor: &Anchor, own: Option<&Tail>) -> Option<Fingerprint> {
+        let own_last = own.map(|tail| tail.last_id().map(|last| last.index));
+        let choose = |rolls: &Rolls| {
+            let suitable = rolls.values().filter(|(_, roll)| {
+                let sealed = roll.sealed.map(|(last, _)| last.index);
+                (roll.leading || roll.is_cleared()) && own_last.is_none_or(|own| sealed > own)
+            });
+            let best = suitable.max_by_key(|(_, roll)| (roll.sealed, !roll.leading));
+            best.map(|(member, _)| member.key)
+        };
+        choose(&self.roll(anchor.fingerprint(), |_| false).await)
+    }
+}
+
+/// A verified snapshot's evidence, and its size with all its pieces.
+fn describe(file: &SnapshotFile, host: &Host) -> Option<(Evidence, u64)> {
+    let shelves = host.own_shelves();
+    let outline = file
+        .packing
+        .read_outline(&shelves.iter().map(|shelf| &**shelf).collect::<Vec<_>>())
+        .ok()?;
+    let bytes = file.packing.files(&outline).map(|piece| piece.size()).sum();
+    Some((
+        Evidence::decode(leaf::body(file.receipt.leaf())).ok()?,
+        bytes,
+    ))
+}
+
+/// The disk's own log, or what is wrong with it. A disk in trouble stops counting, durably.
+fn read_own_log(host: &Host, anchor: &Anchor) -> Result<Result<Tail, Refusal>, Refusal> {
+    let identity = anchor.fingerprint();
+    kedge_store::remove_partial_files(&*host.setup.disk)?;
+    let trouble = match own_log(&*host.setup.disk, anchor).map_err(Refusal::from) {
+        Ok(tail) => return Ok(Ok(tail)),
+        Err(stale) if stale.is("stale_identity") => return Err(stale),
+        Err(trouble) => trouble,
+    };
+    host.change_clearance(identity, |_| Clearance::Suspect);
+    if host
+        .standing
+        .update(|standing| standing.counts_for.remove(&identity))?
+    {
+        host.alarm(format!("this replica's log is damaged: {trouble}"));
+    }
+    Ok(Err(trouble))
+}
+
+/// A peer's open segments. They may replace a sound log only if all of that is older than what the
+/// peer has sealed: then each of its entries is either in the sealed ledger or was never committed.
+fn copy_of_log(peer: &dyn Shelf, anchor: &Anchor, own: Option<&Tail>) -> Result<Tail, Refusal> {
+    let index = |id: Option<kedge_store::EntryId>| id.map(|id| id.index);
+    let tail = Tail::read(peer, &anchor.fingerprint())?
+        .filter(|tail| own.is_none_or(|own| index(tail.head().previous) > index(own.last_id())));
+    let tail = tail.ok_or_else(|| {
+        Refusal::catching_up(format!("{} has no newer log to copy", peer.label()))
+    })?;
+    Ok(Tail {
+        damage: None,
+        ..tail
+    })
+}
+
+/// A crash in here leaves part of either log, so the disk counts again only when all is written.
+fn replace_log(host: &Host, tail: &Tail) -> Result<(), Refusal> {
+    let (disk, identity) = (&host.setup.disk, tail.head().key.fingerprint());
+    let counted = host
+        .standing
+        .update(|standing| standing.counts_for.remove(&identity))?;
+    Log::discard(&**disk, &identity)?;
+    let mut log = Log::create(disk.clone(), tail.head().clone())?;
+    log.append(&tail.entries().cloned().collect::<Vec<_>>())?;
+    log.sync()?;
+    host.standing
+        .update(|standing| standing.counts_for.extend(counted.then_some(identity)))
+}

@@ -1,0 +1,211 @@
+//! A voting node: it restores its state, gets cleared, serves, and takes part in recoveries.
+//!
+//! The anchor file decides what a replica does. The [`supervisor`] runs one engine under that
+//! identity, and stops it for a recovery's steps, a new anchor or a fault. Only the supervisor
+//! starts engines and runs steps, one thing at a time, so they never share the disk.
+
+mod calls;
+mod clearing;
+mod custody;
+mod files;
+mod front;
+mod host;
+mod load;
+mod seeding;
+mod standing;
+mod steps;
+mod supervisor;
+mod survey;
+mod vault;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+
+use arc_swap::{ArcSwap, ArcSwapOption};
+use kedge_books::Member;
+use kedge_restore::Opening;
+use kedge_store::{Archive, Disk, Shelf};
+use kedge_trust::{Anchor, Fingerprint, ServiceKey};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+pub(crate) use host::Host;
+pub use vault::{KeyFolder, Vault};
+
+use crate::Refusal;
+use crate::engine::Engine;
+use crate::mirror::Served;
+use crate::peer::Network;
+use crate::recovery::AnchorFile;
+use custody::Custody;
+use standing::StandingFile;
+use supervisor::{Job, Order};
+
+/// All that a replica is given.
+pub struct Setup {
+    pub name: String,
+    /// The fingerprint of the node's own key.
+    pub key: Fingerprint,
+    /// That key's SubjectPublicKeyInfo, and the host that its HTTPS certificate names.
+    pub spki: Vec<u8>,
+    pub host: String,
+    /// The operator's key, which is trusted until a ledger says who the operator is.
+    pub operator: Fingerprint,
+    /// The other replicas, likewise.
+    pub peers: Vec<Member>,
+    pub disk: Arc<dyn Disk>,
+    pub archive: Option<Arc<Archive>>,
+    /// Archived segments are dropped from the disk beyond this many bytes.
+    pub disk_budget: Option<u64>,
+    /// A one-member history to offer to a recovery. It is never changed.
+    pub import: Option<Arc<dyn Shelf>>,
+    /// Do and write nothing until a recovery fences this replica.
+    pub hold: bool,
+    pub anchor: Arc<dyn AnchorFile>,
+    pub vault: Arc<dyn Vault>,
+    pub network: Arc<dyn Network>,
+    /// A random number, new at every start.
+    pub start: u64,
+}
+
+/// A running engine, with what reads and tends the history behind it.
+struct Running {
+    engine: Arc<Engine>,
+    custody: Custody,
+}
+
+/// What a replica shows while it is not open.
+#[derive(Default)]
+struct Outlook {
+    /// Why it waits, and what the operator can do.
+    waiting: Option<Refusal>,
+    /// The HTTPS certificate under the anchor.
+    certificate: Option<Vec<u8>>,
+    /// What engines that have ended sent to mirrors.
+    served: Served,
+}
+
+pub struct Replica {
+    this: Weak<Self>,
+    host: Arc<Host>,
+    anchor: ArcSwap<Anchor>,
+    running: ArcSwapOption<Running>,
+    /// The directory that was last verified, which outlives its engine.
+    directory: ArcSwapOption<kedge_books::Directory>,
+    /// The history to import, until a recovery has opened from it.
+    import: Mutex<Option<Arc<dyn Shelf>>>,
+    is_held: AtomicBool,
+    outlook: Mutex<Outlook>,
+    orders: mpsc::Sender<Order>,
+    /// What the supervisor is doing.
+    job: Mutex<Job>,
+    stopping: CancellationToken,
+    supervisor: TaskTracker,
+}
+
+impl Replica {
+    /// Starts a replica on the current runtime. It restores and joins in the background.
+    pub fn start(setup: Setup) -> Result<Arc<Self>, Refusal> {
+        let (orders, queue) = mpsc::channel(64);
+        let (anchor, host) = (setup.anchor.read()?, Arc::new(Host::new(setup)?));
+        let replica = Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            anchor: ArcSwap::from_pointee(anchor),
+            running: ArcSwapOption::empty(),
+            directory: ArcSwapOption::empty(),
+            import: Mutex::new(host.setup.import.clone()),
+            is_held: host.setup.hold.into(),
+            outlook: Mutex::default(),
+            orders,
+            job: Mutex::default(),
+            stopping: CancellationToken::new(),
+            supervisor: TaskTracker::new(),
+            host,
+        });
+        replica
+            .supervisor
+            .spawn(supervisor::run(replica.clone(), queue));
+        replica.supervisor.close();
+        Ok(replica)
+    }
+
+    /// Stops serving, and notes exactly how far the ledger reaches.
+    pub async fn shutdown(&self) {
+        self.stopping.cancel();
+        self.job.lock().cancel();
+        self.supervisor.wait().await;
+    }
+
+    /// Waits for a fault that the process must not outlive, such as a failed sync.
+    pub async fn failed(&self) -> Refusal {
+        let mut failure = self.host.failure.subscribe();
+        let failure = failure
+            .wait_for(Option::is_some)
+            .await
+            .expect("the host holds the sender");
+        failure.clone().expect("it was waited for")
+    }
+
+    /// Whether the replica was started on hold and no recovery has fenced it yet.
+    pub fn is_held(&self) -> bool {
+        self.is_held.load(Ordering::SeqCst)
+    }
+
+    /// Changes one balance in memory, as a fault would.
+    #[cfg(feature = "faults")]
+    pub async fn corrupt(&self, account: &str, by: i64) {
+        if let Some(running) = self.running.load_full() {
+            running.engine.corrupt(account, by).await;
+        }
+    }
+
+    /// The engine, if one runs under `identity`.
+    fn engine(&self, identity: &Fingerprint) -> Option<Arc<Engine>> {
+        let running = self.running.load();
+        let engine = &running.as_ref()?.engine;
+        (engine.core.identity == *identity).then(|| engine.clone())
+    }
+
+    /// Every other replica that this one has heard of.
+    fn contacts(&self) -> Vec<Member> {
+        let mut known = self.host.setup.peers.clone();
+        known.extend(self.host.introduced());
+        if let Some(running) = &*self.running.load() {
+            known.extend(running.engine.membership().members.into_values());
+        }
+        let others = known
+            .into_iter()
+            .filter(|member| member.key != self.host.setup.key);
+        others
+            .map(|member| (member.key, member))
+            .collect::<BTreeMap<_, _>>()
+            .into_values()
+            .collect()
+    }
+
+    /// Says why the replica is not open, in its status and once in its log.
+    fn wait_because(&self, reason: Refusal) {
+        let mut outlook = self.outlook.lock();
+        if outlook.waiting.as_ref() != Some(&reason) {
+            tracing::info!("{reason}");
+            outlook.waiting = Some(reason);
+        }
+    }
+}
+
+/// Writes the first epoch into the empty data directory of the replica whose key is `owner`.
+pub fn found(
+    disk: Arc<dyn Disk>,
+    vault: &dyn Vault,
+    owner: Fingerprint,
+    key: &ServiceKey,
+    genesis: &Opening,
+) -> Result<(), Refusal> {
+    vault.put(key)?;
+    genesis.write(&*disk)?;
+    let identity = key.public().fingerprint();
+    StandingFile::read(disk, owner)?.update(|standing| _ = standing.counts_for.insert(identity))
+}

@@ -1,0 +1,77 @@
+//! A running replica, as the source of its mirrors' snapshots and blocks.
+
+use async_trait::async_trait;
+use kedge_books::{Block, Principal};
+use kedge_store::snapshot::{self, SnapshotFile};
+use kedge_trust::{Seqno, leaf};
+
+use super::Running;
+use crate::Refusal;
+use crate::api::query::{Answer, Query};
+use crate::mirror::{Snapshot, Source, Standing};
+use crate::rules::clearance::Clearance;
+
+/// How many bytes of old blocks are read for a mirror at a time.
+const BLOCKS_BYTES: usize = 4 << 20;
+
+impl Running {
+    /// A snapshot from this disk, with a receipt that needs no sidecar.
+    fn verified_snapshot(&self, name: &str) -> Option<Snapshot> {
+        let core = &self.engine.core;
+        let (disk, signer) = (&*core.host.setup.disk, &core.signer);
+        let (file, anchor) = (
+            SnapshotFile::read(disk, name).ok()?,
+            signer.key.anchor(signer.ledger, signer.epoch),
+        );
+        let receipt = match file.receipt.verify(&anchor, None) {
+            Ok(_) => file.receipt,
+            Err(_) => self
+                .custody
+                .history()
+                .receipt(leaf::seqno(file.receipt.leaf())?, signer)
+                .ok()??,
+        };
+        let evidence = receipt.verify(&anchor, None).ok()?.evidence()?;
+        Some(Snapshot {
+            state: snapshot::load(&[disk], &file.packing, &evidence).ok()?,
+            receipt,
+        })
+    }
+}
+
+#[async_trait]
+impl Source for Running {
+    fn standing(&self) -> Option<Standing> {
+        let core = &self.engine.core;
+        Some(Standing {
+            signer: core.signer.clone(),
+            directory: core.directory.load_full(),
+            leading: self.engine.is_leading(),
+            strained: matches!(core.clearance(), Clearance::Vouched(_)),
+        })
+    }
+
+    fn load_snapshot(&self) -> Option<Snapshot> {
+        let listed = snapshot::list(&*self.engine.core.host.setup.disk).ok()?;
+        listed
+            .iter()
+            .rev()
+            .find_map(|listed| self.verified_snapshot(&listed.name))
+    }
+
+    fn sealed_blocks(&self, seqno: Seqno) -> Option<Vec<Block>> {
+        self.custody
+            .history()
+            .blocks_from(seqno, BLOCKS_BYTES)
+            .ok()
+            .filter(|blocks| !blocks.is_empty())
+    }
+
+    async fn confirm(&self) -> Result<Seqno, Refusal> {
+        Ok(self.engine.catch_up().await?.seqno)
+    }
+
+    async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
+        self.answer(caller, query).await
+    }
+}

@@ -1,0 +1,402 @@
+//! A replica's part in a disaster recovery. [`crate::recovery`] gives the order of the steps.
+//!
+//! Every step that changes anything is refused if a higher ballot has been seen, or if the identity
+//! is known to have been replaced.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use kedge_books::{Change, Directory, Member, Principal, Signer};
+use kedge_restore::{Finished, Options, Report};
+use kedge_store::{Membership, Shelf, Tail};
+use kedge_trust::{Anchor, Completeness, Epoch, Fingerprint, ServiceKey};
+use tokio::sync::oneshot;
+
+use super::calls::done;
+use super::load::Supply;
+use super::standing::Standing;
+use super::supervisor::{Handover, Job, Order};
+use super::{Host, Replica};
+use crate::Refusal;
+use crate::engine::Loaded;
+use crate::protocol::{Minted, Prepare, Reply, Start, Step, Successor, reply};
+use crate::rules::fence::{Ballot, Fence, Outbid};
+use crate::tasks::offload;
+
+fn superseded(why: &str) -> Refusal {
+    Refusal::new(
+        "recovery_superseded",
+        format!("{why}; let the other recovery finish, or run this one again"),
+    )
+}
+
+impl From<Outbid> for Refusal {
+    fn from(_: Outbid) -> Self {
+        superseded("another recovery has taken over from this one")
+    }
+}
+
+fn interrupted(host: &Host) -> Refusal {
+    let message = format!(
+        "{} restarted during the recovery; run the same command again",
+        host.setup.name
+    );
+    Refusal::new("no_reply", message)
+}
+
+fn admit(standing: &Standing, identity: &Fingerprint, ballot: Ballot) -> Result<(), Refusal> {
+    standing.check_current(identity)?;
+    Ok(standing
+        .fences
+        .get(identity)
+        .map_or(Ok(()), |fence| fence.admit(ballot))?)
+}
+
+/// Changes the fence on `identity` durably. Blocks.
+fn change_fence(
+    host: &Host,
+    identity: Fingerprint,
+    change: impl FnOnce(&mut Fence<Successor>) -> Result<(), Outbid>,
+) -> Result<(), Refusal> {
+    host.standing.update(|standing| {
+        standing.check_current(&identity)?;
+        Ok(change(standing.fences.entry(identity).or_default())?)
+    })?
+}
+
+impl Replica {
+    /// Answers a step at once if it can run beside the supervisor, and queues it otherwise.
+    pub(super) fn accept_step(
+        self: &Arc<Self>,
+        identity: Fingerprint,
+        step: Step,
+    ) -> BoxFuture<'static, Reply> {
+        let replica = self.clone();
+        let parse = |pem: String| Anchor::from_pem(pem.as_bytes());
+        match step {
+            Step::Look { anchor } => {
+                offload(move || reply(Ok(replica.survey(&parse(anchor)?)))).boxed()
+            }
+            Step::Rehearse { anchor, choices } => {
+                offload(move || reply(replica.rehearse(&parse(anchor)?, choices))).boxed()
+            }
+            Step::Record {
+                ballot,
+                start,
+                successor,
+            } => offload(move || reply(replica.record(identity, ballot, start, successor))).boxed(),
+            step => self
+                .queue(identity, step)
+                .unwrap_or_else(|refusal| done(Err(refusal))),
+        }
+    }
+
+    fn queue(
+        &self,
+        identity: Fingerprint,
+        step: Step,
+    ) -> Result<BoxFuture<'static, Reply>, Refusal> {
+        let standing = self.host.standing.get();
+        match (&step, step.ballot()) {
+            (_, Some(ballot)) => admit(&standing, &identity, ballot)?,
+            (Step::Open { certificate, .. }, _)
+                if Anchor::from_pem(certificate.as_bytes())? == **self.anchor.load() =>
+            {
+                return Ok(done(reply(Ok(()))));
+            }
+            _ => standing.check_current(&identity)?,
+        }
+        let is_fence = matches!(step, Step::Fence { .. });
+        let (reply, replied) = oneshot::channel();
+        // The lock keeps the supervisor from starting this very order before the cancellation.
+        let job = self.job.lock();
+        self.orders
+            .try_send(Order {
+                identity,
+                step,
+                reply,
+            })
+            .map_err(|_| Refusal::overloaded())?;
+        if !job.is_step || is_fence {
+            job.cancel();
+        }
+        let gone = interrupted(&self.host);
+        Ok(replied.map(|reply| reply.unwrap_or(Err(gone))).boxed())
+    }
+
+    fn record(
+        &self,
+        identity: Fingerprint,
+        ballot: Ballot,
+        start: Start,
+        successor: Successor,
+    ) -> Result<(), Refusal> {
+        if start != self.host.start {
+            return Err(interrupted(&self.host));
+        }
+        change_fence(&self.host, identity, |fence| {
+            fence.record(ballot, successor)
+        })
+    }
+}
+
+/// What one attempt has built in this replica's memory so far.
+#[derive(Default)]
+pub struct Recovery {
+    /// The anchor that the replica had when it was fenced.
+    anchor_then: Option<Fingerprint>,
+    restored: Option<(Ballot, Finished)>,
+    installed: Option<Loaded>,
+}
+
+impl Recovery {
+    /// Runs one queued step. No engine is running.
+    pub async fn step(
+        &mut self,
+        replica: &Arc<Replica>,
+        identity: Fingerprint,
+        step: Step,
+        job: &Job,
+        handover: &mut Handover,
+    ) -> Reply {
+        if let Some(ballot) = step.ballot() {
+            admit(&replica.host.standing.get(), &identity, ballot)?;
+        }
+        match step {
+            Step::Fence {
+                anchor,
+                ballot,
+                everyone,
+            } => {
+                *self = Self {
+                    anchor_then: Some(replica.anchor.load().fingerprint()),
+                    ..Self::default()
+                };
+                replica.host.introduce(everyone);
+                let replica = replica.clone();
+                offload(move || {
+                    change_fence(&replica.host, identity, |fence| fence.raise(ballot))?;
+                    replica.is_held.store(false, Ordering::SeqCst);
+                    reply(Ok(replica.survey(&Anchor::from_pem(anchor.as_bytes())?)))
+                })
+                .await
+            }
+            Step::Prepare(prepare) => reply(self.prepare(replica, prepare, job).await),
+            Step::Mint {
+                ballot,
+                completeness,
+                replicas,
+                changes,
+                replace_keys,
+            } => {
+                let finished = self.take_restored(&replica.host, ballot)?;
+                let changes = opening_changes(
+                    &finished.executor.committed().directory(),
+                    &replicas,
+                    changes,
+                    replace_keys,
+                );
+                let host = replica.host.clone();
+                let (finished, minted) =
+                    offload(move || mint(&host, finished, completeness, replicas, changes)).await?;
+                self.restored = Some((ballot, finished));
+                reply(Ok(minted))
+            }
+            Step::Install {
+                ballot,
+                minted,
+                minter,
+            } => {
+                let finished = self.take_restored(&replica.host, ballot)?;
+                replica
+                    .service_key(&minted.opening.head.key.fingerprint(), &[minter], job)
+                    .await?;
+                let host = replica.host.clone();
+                self.installed = Some(offload(move || install(&host, finished, minted)).await?);
+                reply(Ok(()))
+            }
+            Step::Open { certificate, first } => {
+                let successor = Anchor::from_pem(certificate.as_bytes())?;
+                let Self {
+                    anchor_then,
+                    installed,
+                    ..
+                } = std::mem::take(self);
+                let (file, new) = (replica.host.setup.anchor.clone(), successor.clone());
+                let parents: Vec<_> = anchor_then.into_iter().chain([identity]).collect();
+                offload(move || file.replace(&parents, &new)).await?;
+                let loaded = installed.filter(|loaded| loaded.tail.head().key == successor.key());
+                *handover = Handover { loaded, first };
+                replica.is_held.store(false, Ordering::SeqCst);
+                replica.import.lock().take();
+                replica.set_anchor(successor);
+                reply(Ok(()))
+            }
+            Step::Look { .. } | Step::Rehearse { .. } | Step::Record { .. } => {
+                unreachable!("never queued")
+            }
+        }
+    }
+
+    fn take_restored(&mut self, host: &Host, ballot: Ballot) -> Result<Finished, Refusal> {
+        let restored = self.restored.take_if(|(under, _)| *under == ballot);
+        restored
+            .map(|(_, finished)| finished)
+            .ok_or_else(|| interrupted(host))
+    }
+
+    async fn prepare(
+        &mut self,
+        replica: &Arc<Replica>,
+        prepare: Prepare,
+        job: &Job,
+    ) -> Result<Report, Refusal> {
+        let Prepare {
+            anchor,
+            ballot,
+            holder,
+            last,
+            mut sources,
+            choices,
+        } = prepare;
+        let anchor = Anchor::from_pem(anchor.as_bytes())?;
+        replica.wait_because(Refusal::recovering("a recovery is restoring the state"));
+        sources.retain(|source| source.key != replica.host.setup.key);
+        sources.sort_by_key(|source| source.key != holder.key);
+        let peers: Vec<_> = sources
+            .iter()
+            .map(|source| replica.shelf_of(source, &job.cancelled))
+            .collect();
+        let mut near = replica.host.own_shelves();
+        near.extend(replica.import.lock().clone());
+        let options = Options {
+            progress: job.progress.clone(),
+            ..choices.into_options()
+        };
+        let (host, own) = (replica.host.clone(), replica.offered());
+        let finished = offload(move || {
+            // Two logs that end in the same entry are the same log.
+            let chosen = |shelf: &Arc<dyn Shelf>| {
+                Tail::read(&**shelf, &anchor.fingerprint())
+                    .ok()?
+                    .filter(|tail| tail.last_id() == last)
+            };
+            let own = chosen(&own);
+            let needs_peer = own.is_none();
+            let tail = own
+                .or_else(|| peers.iter().find_map(chosen))
+                .ok_or_else(|| {
+                    Refusal::new(
+                        "no_reply",
+                        format!("{} cannot read the log of {}", host.setup.name, holder.name),
+                    )
+                })?;
+            let tail = Tail {
+                damage: None,
+                ..tail
+            };
+            let restored = Supply {
+                near,
+                peers,
+                needs_peer,
+            }
+            .restore(&host, &anchor, &tail, &options)?;
+            Ok::<_, Refusal>(restored.finish(&tail)?)
+        });
+        let finished = finished
+            .await
+            .map_err(|refusal| match job.cancelled.is_cancelled() {
+                true => Outbid(ballot).into(),
+                false => refusal,
+            })?;
+        let report = finished.report.clone();
+        self.restored = Some((ballot, finished));
+        Ok(report)
+    }
+}
+
+/// The changes that make the directory name exactly `replicas`, around the operator's own.
+fn opening_changes(
+    old: &Directory,
+    replicas: &[Member],
+    own: Vec<Change>,
+    replace_keys: bool,
+) -> Vec<Change> {
+    let is_kept = |member: &Member| {
+        replicas
+            .iter()
+            .any(|new| new.name == member.name && new.key == member.key)
+    };
+    let removed = old.replicas().filter(|member| !is_kept(member));
+    let removed = removed.map(|member| Change::RemoveReplica {
+        name: member.name.clone(),
+    });
+    let added = replicas
+        .iter()
+        .filter(|new| old.replica(&new.name) != Some(new))
+        .cloned()
+        .map(Change::AddReplica);
+    let is_renewed = |key: &Fingerprint| {
+        own.iter().any(|change| matches!(change, Change::AddBank { key: new, .. } | Change::AddOperator { key: new } if new == key))
+    };
+    let revoked = old.keys().filter(|(key, role)| {
+        replace_keys && matches!(role, Principal::Operator | Principal::Bank(_)) && !is_renewed(key)
+    });
+    let revoked: Vec<_> = revoked
+        .map(|(key, _)| Change::RevokeKey { key: *key })
+        .collect();
+    removed.chain(added).chain(own).chain(revoked).collect()
+}
+
+fn mint(
+    host: &Host,
+    mut finished: Finished,
+    completeness: Completeness,
+    replicas: Vec<Member>,
+    changes: Vec<Change>,
+) -> Result<(Finished, Minted), Refusal> {
+    let (ledger, epoch) = (finished.head().ledger, Epoch(finished.head().epoch.0 + 1));
+    let signer = Signer {
+        key: Arc::new(ServiceKey::generate()),
+        ledger,
+        epoch,
+    };
+    let opening = finished.succeed(&signer, completeness, Membership::of(replicas), changes)?;
+    host.setup.vault.put(&signer.key)?;
+    let certificate = signer.key.certificate(signer.ledger, signer.epoch);
+    Ok((
+        finished,
+        Minted {
+            certificate,
+            opening,
+        },
+    ))
+}
+
+fn install(host: &Host, finished: Finished, minted: Minted) -> Result<Loaded, Refusal> {
+    let Minted {
+        certificate,
+        opening,
+    } = minted;
+    let successor = Anchor::from_pem(certificate.as_bytes())?;
+    let installed = finished.install(&*host.setup.disk, &successor, &opening)?;
+    host.standing
+        .update(|standing| standing.counts_for.insert(successor.fingerprint()))?;
+    let kedge_restore::Installed {
+        executor,
+        sealer,
+        chain,
+        first_cut,
+        ..
+    } = installed;
+    Ok(Loaded {
+        executor,
+        sealer,
+        chain,
+        cut: first_cut,
+        snapshot: None,
+        tail: opening.tail(),
+    })
+}

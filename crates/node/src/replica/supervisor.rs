@@ -1,0 +1,236 @@
+//! A replica's life: serve under the anchor, unless a recovery's step is waiting.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_restore::Progress;
+use kedge_trust::{Anchor, Fingerprint, ServiceKey};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use super::custody::Custody;
+use super::steps::Recovery;
+use super::{Replica, Running, clearing};
+use crate::Refusal;
+use crate::engine::{Ending, Engine, Loaded};
+use crate::protocol::{Reply, Step};
+use crate::rules::clearance::Clearance;
+use crate::tasks::offload;
+
+/// How often the anchor file is read, and how long a failed start waits before the next.
+const INTERVAL: Duration = Duration::from_millis(250);
+/// The wait doubles up to this, since a failed restore can be costly.
+const LONGEST_WAIT: Duration = Duration::from_secs(4);
+
+/// A recovery's step, which the supervisor runs even if its sender has gone.
+pub struct Order {
+    pub identity: Fingerprint,
+    pub step: Step,
+    pub reply: oneshot::Sender<Reply>,
+}
+
+/// One piece of the supervisor's work, which others can call off.
+#[derive(Clone, Default)]
+pub struct Job {
+    /// A recovery's step gives way only to a new fence, and serving to any step.
+    pub is_step: bool,
+    pub progress: Arc<Progress>,
+    pub cancelled: CancellationToken,
+}
+
+impl Job {
+    pub fn cancel(&self) {
+        self.progress.cancel();
+        self.cancelled.cancel();
+    }
+}
+
+/// What a recovery hands on to the engine that it opens.
+#[derive(Default)]
+pub struct Handover {
+    pub loaded: Option<Loaded>,
+    /// Call the roll without waiting for stragglers.
+    pub first: bool,
+}
+
+pub async fn run(replica: Arc<Replica>, mut orders: mpsc::Receiver<Order>) {
+    let mut recovery = Recovery::default();
+    let mut handover = Handover::default();
+    loop {
+        // The job and the queue change together, so that no cancellation misses or hits wrongly.
+        let (job, order) = {
+            let mut current = replica.job.lock();
+            let order = orders.try_recv().ok();
+            *current = Job {
+                is_step: order.is_some(),
+                ..Job::default()
+            };
+            (current.clone(), order)
+        };
+        if replica.stopping.is_cancelled() || replica.host.has_failed() {
+            return;
+        }
+        if let Some(Order {
+            identity,
+            step,
+            reply,
+        }) = order
+        {
+            let _ = reply.send(
+                recovery
+                    .step(&replica, identity, step, &job, &mut handover)
+                    .await,
+            );
+            continue;
+        }
+        let anchor = replica.anchor.load_full();
+        let serving = replica.serve(&anchor, &job, std::mem::take(&mut handover));
+        tokio::join!(serving, replica.watch_anchor(&anchor, &job, &mut recovery));
+    }
+}
+
+impl Replica {
+    /// Calls off `job` if the operator supplies another anchor.
+    async fn watch_anchor(&self, anchor: &Anchor, job: &Job, recovery: &mut Recovery) {
+        while job
+            .cancelled
+            .run_until_cancelled(sleep(INTERVAL))
+            .await
+            .is_some()
+        {
+            let file = self.host.setup.anchor.clone();
+            if let Ok(supplied) = offload(move || file.read()).await
+                && supplied != *anchor
+            {
+                tracing::info!(
+                    "the anchor file now holds identity {}",
+                    supplied.fingerprint()
+                );
+                self.set_anchor(supplied);
+                *recovery = Recovery::default();
+                job.cancel();
+            }
+        }
+    }
+
+    pub(super) fn set_anchor(&self, anchor: Anchor) {
+        let key = self.host.setup.vault.get(&anchor.fingerprint());
+        self.certify(key.as_ref());
+        self.anchor.store(Arc::new(anchor));
+    }
+
+    /// Shows callers a certificate from the anchor's key, or none.
+    fn certify(&self, key: Option<&ServiceKey>) {
+        let setup = &self.host.setup;
+        let issue = |key: &ServiceKey| key.issue(&setup.spki, std::slice::from_ref(&setup.host));
+        let issued = key
+            .map(issue)
+            .transpose()
+            .inspect_err(|error| tracing::error!("{error}"));
+        self.outlook.lock().certificate = issued.unwrap_or_default();
+    }
+
+    /// Runs engines under `anchor`, one after another, until `job` is called off.
+    async fn serve(self: &Arc<Self>, anchor: &Anchor, job: &Job, mut handover: Handover) {
+        if self.outlook.lock().certificate.is_none() {
+            self.set_anchor(anchor.clone());
+        }
+        if let Some(reason) = self.reason_to_idle(&anchor.fingerprint()) {
+            self.wait_because(reason);
+            return job.cancelled.cancelled().await;
+        }
+        let (mut is_behind, mut wait) = (false, INTERVAL);
+        while !job.cancelled.is_cancelled() {
+            match self
+                .run_engine(anchor, job, std::mem::take(&mut handover), is_behind)
+                .await
+            {
+                _ if self.host.has_failed() => job.cancel(),
+                Ok(ending) => (is_behind, wait) = (self.note_ending(anchor, ending), INTERVAL),
+                Err(_) if job.cancelled.is_cancelled() => {}
+                Err(refusal) => {
+                    let was_cheap = refusal.is("catching_up");
+                    self.wait_because(refusal);
+                    job.cancelled.run_until_cancelled(sleep(wait)).await;
+                    wait = if was_cheap {
+                        INTERVAL
+                    } else {
+                        LONGEST_WAIT.min(wait * 2)
+                    };
+                }
+            }
+        }
+    }
+
+    fn reason_to_idle(&self, identity: &Fingerprint) -> Option<Refusal> {
+        let standing = self.host.standing.get();
+        if self.is_held() {
+            Some(Refusal::recovering(
+                "this replica is on hold for a recovery",
+            ))
+        } else if let Err(stale) = standing.check_current(identity) {
+            Some(Refusal::recovering(stale.message))
+        } else {
+            standing
+                .is_fenced(identity)
+                .then(|| clearing::fenced(identity))
+        }
+    }
+
+    /// Returns why the engine ended, unless it was only called off.
+    async fn run_engine(
+        self: &Arc<Self>,
+        anchor: &Anchor,
+        job: &Job,
+        handover: Handover,
+        is_behind: bool,
+    ) -> Result<Option<Ending>, Refusal> {
+        let key = self
+            .service_key(&anchor.fingerprint(), &self.contacts(), job)
+            .await?;
+        if self.outlook.lock().certificate.is_none() {
+            self.certify(Some(&key));
+        }
+        let loaded = match handover.loaded {
+            Some(loaded) => loaded,
+            None => self.load(anchor, job, is_behind).await?,
+        };
+        let engine = Engine::start(self.host.clone(), loaded, Arc::new(key)).await?;
+        let running = Arc::new(Running {
+            engine: engine.clone(),
+            custody: Custody::start(self, &engine),
+        });
+        self.running.store(Some(running.clone()));
+        let ending = tokio::select! {
+            biased;
+            () = job.cancelled.cancelled() => None,
+            _ = self.failed() => None,
+            ending = engine.ended() => Some(ending),
+            () = clearing::run(self, &engine, handover.first) => None,
+        };
+        self.directory.store(self.known_directory());
+        self.running.store(None);
+        engine.stop().await;
+        running.custody.stop().await;
+        let (served, total) = (engine.core.seeder.served(), &mut self.outlook.lock().served);
+        total.snapshot_bytes += served.snapshot_bytes;
+        total.bytes += served.bytes;
+        Ok(ending)
+    }
+
+    /// Returns whether the next start should look for a snapshot on the other replicas.
+    fn note_ending(&self, anchor: &Anchor, ending: Option<Ending>) -> bool {
+        let what = match ending {
+            None => return false,
+            Some(Ending::Behind) => return true,
+            Some(Ending::Diverged(what)) => format!("this replica's state is wrong: {what}"),
+            Some(Ending::Halted(what)) => format!("consensus stopped: {what}"),
+        };
+        self.host
+            .alarm(format!("{what}; it is rebuilding from its ledger"));
+        self.host
+            .change_clearance(anchor.fingerprint(), |_| Clearance::Suspect);
+        false
+    }
+}

@@ -1,0 +1,86 @@
+//! What a replica tells a recovery about its disk. Nothing here changes anything.
+
+use kedge_restore::{Options, Report, Sources, own_log, restore};
+use kedge_store::{Membership, Tail};
+use kedge_trust::Anchor;
+
+use super::Replica;
+use crate::Refusal;
+use crate::protocol::{Choices, Survey};
+use crate::rules::disks::Holding;
+
+impl Choices {
+    pub(super) fn into_options(self) -> Options {
+        let Self {
+            snapshot,
+            full_replay,
+            receipts,
+        } = self;
+        Options {
+            snapshot,
+            full_replay,
+            receipts,
+            ..Options::default()
+        }
+    }
+}
+
+impl Replica {
+    /// Blocks.
+    pub(super) fn survey(&self, anchor: &Anchor) -> Survey {
+        let (identity, standing) = (anchor.fingerprint(), self.host.standing.get());
+        let (log, trouble) = match (standing.check_current(&identity), self.engine(&identity)) {
+            (Err(stale), _) => (None, Some(stale)),
+            (_, Some(engine)) => (Some((engine.holding(), engine.membership())), None),
+            (_, None) => self.read_log(anchor),
+        };
+        let (holding, membership) = log.unzip();
+        Survey {
+            start: self.host.start,
+            holding,
+            members: membership
+                .unwrap_or_default()
+                .members
+                .into_values()
+                .collect(),
+            fence: standing.fences.get(&identity).cloned(),
+            trouble,
+        }
+    }
+
+    /// A damaged log still offers the part before the damage, but does not count.
+    fn read_log(&self, anchor: &Anchor) -> (Option<(Holding, Membership)>, Option<Refusal>) {
+        let (shelf, identity) = (self.offered(), anchor.fingerprint());
+        let (tail, trouble) = match own_log(&*shelf, anchor).map_err(Refusal::from) {
+            Ok(tail) => (Some(tail), None),
+            Err(damage) if damage.is("ledger_damaged") => {
+                (Tail::read(&*shelf, &identity).ok().flatten(), Some(damage))
+            }
+            Err(trouble) => (None, Some(trouble)),
+        };
+        let describe = |tail: Tail| {
+            let (_, membership) = tail.membership()?;
+            let mut holding = self.host.holding(
+                &identity,
+                tail.last_id(),
+                tail.last_seqno(),
+                membership.voters.clone(),
+            );
+            holding.counts &= trouble.is_none();
+            Some((holding, membership))
+        };
+        (tail.and_then(describe), trouble)
+    }
+
+    /// Restores this replica's own log as a recovery would. Blocks.
+    pub(super) fn rehearse(&self, anchor: &Anchor, choices: Choices) -> Result<Report, Refusal> {
+        let own = self.offered();
+        let tail = own_log(&*own, anchor)?;
+        let shelves = [own].into_iter().chain(self.host.archive_shelf()).collect();
+        Ok(
+            restore(&Sources { shelves }, anchor, &tail, &choices.into_options())?
+                .finish(&tail)?
+                .report,
+        )
+    }
+}

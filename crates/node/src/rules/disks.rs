@@ -1,0 +1,119 @@
+//! Which log survives, and whether enough disks took part to know that it is complete.
+//!
+//! Any majority may be the only holders of a payment. One more than a majority meets every
+//! majority in two disks, so one of the two may have been rolled back unnoticed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kedge_store::{EntryId, ReplicaId};
+use kedge_trust::{Completeness, Seqno};
+use serde::{Deserialize, Serialize};
+
+/// The voters of a membership: one set, or two in mid-change.
+pub type Voters = [BTreeSet<ReplicaId>];
+
+/// What one replica holds of one identity's log.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Holding {
+    pub last: Option<EntryId>,
+    pub seqno: Seqno,
+    /// The newest membership in this log.
+    pub voters: Vec<BTreeSet<ReplicaId>>,
+    /// False for a disk that was emptied, damaged or copied, and has not caught up since.
+    pub counts: bool,
+    /// Whether the replica has kept running since it stopped being suspect.
+    pub cleared: bool,
+}
+
+pub type Holdings = BTreeMap<ReplicaId, Holding>;
+
+/// What the operator attests.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attestation {
+    /// No disk that takes part was restored or damaged.
+    pub disks_intact: bool,
+    /// Whatever follows this seqno may be lost, and the other replicas will never start again.
+    pub accept_loss_after: Option<Seqno>,
+}
+
+/// Why a recovery may not go ahead.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct TooFew {
+    pub disks: usize,
+    pub of: usize,
+    pub bare_majority: bool,
+    pub last_seqno: Seqno,
+}
+
+pub fn is_majority(voters: &Voters, has: impl Fn(&ReplicaId) -> bool) -> bool {
+    reaches(voters, has, |size| size / 2 + 1)
+}
+
+/// One more than a majority, or all.
+pub fn is_beyond_majority(voters: &Voters, has: impl Fn(&ReplicaId) -> bool) -> bool {
+    reaches(voters, has, |size| (size / 2 + 2).min(size))
+}
+
+fn reaches(voters: &Voters, has: impl Fn(&ReplicaId) -> bool, needed: fn(usize) -> usize) -> bool {
+    let enough = |set: &BTreeSet<_>| set.iter().filter(|id| has(id)).count() >= needed(set.len());
+    !voters.is_empty() && voters.iter().all(|set| !set.is_empty() && enough(set))
+}
+
+/// The log with the highest entry id. A longer log from an older term is a dead leader's tail.
+/// Among equals, a disk that counts comes first, then a voter, then the lowest id.
+pub fn best<'a>(
+    holdings: impl IntoIterator<Item = (&'a ReplicaId, &'a Holding)>,
+) -> Option<(ReplicaId, &'a Holding)> {
+    let rank = |(id, held): &(&ReplicaId, &Holding)| {
+        let votes = held.voters.iter().any(|set| set.contains(id));
+        (held.last, held.counts, votes, std::cmp::Reverse(**id))
+    };
+    holdings
+        .into_iter()
+        .max_by_key(rank)
+        .map(|(id, held)| (*id, held))
+}
+
+/// Decides whether `chosen`, the best of `holdings`, may be recovered, and on what grounds.
+pub fn completeness(
+    holdings: &Holdings,
+    chosen: &Holding,
+    attested: Attestation,
+) -> Result<Completeness, TooFew> {
+    let counts = |id: &ReplicaId| holdings.get(id).is_some_and(|held| held.counts);
+    let running = |id: &ReplicaId| counts(id) && holdings[id].cleared;
+    let everyone: BTreeSet<_> = chosen.voters.iter().flatten().collect();
+    let found = TooFew {
+        disks: everyone.iter().filter(|id| counts(id)).count(),
+        of: everyone.len(),
+        bare_majority: is_majority(&chosen.voters, counts),
+        last_seqno: chosen.seqno,
+    };
+    let (disks, of) = (found.disks as _, found.of as _);
+    if is_beyond_majority(&chosen.voters, counts) {
+        Ok(Completeness::Quorum { disks, of })
+    } else if is_majority(&chosen.voters, running) {
+        Ok(Completeness::MajorityRunning { disks, of })
+    } else if found.bare_majority && attested.disks_intact {
+        Ok(Completeness::MajorityAttested { disks, of })
+    } else if attested.accept_loss_after == Some(chosen.seqno) {
+        Ok(Completeness::LossAccepted {
+            disks,
+            of,
+            after: chosen.seqno,
+        })
+    } else {
+        Err(found)
+    }
+}
+
+/// Whether a successor that `recorded` hold is final: every later recovery will find it.
+pub fn is_final(fenced: &Holdings, chosen: &Holding, recorded: &BTreeSet<ReplicaId>) -> bool {
+    let counts = |id: &ReplicaId| fenced.get(id).is_some_and(|held| held.counts);
+    if is_majority(&chosen.voters, counts) {
+        is_majority(&chosen.voters, |id| counts(id) && recorded.contains(id))
+    } else {
+        // The operator accepted a loss, and attested that these are the only disks left.
+        fenced.keys().all(|id| recorded.contains(id))
+    }
+}

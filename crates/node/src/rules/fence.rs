@@ -1,0 +1,80 @@
+//! Ending an identity and agreeing on its one successor: single-decree Paxos.
+//!
+//! Raising a fence is the promise, and recording a successor is the acceptance.
+
+use serde::{Deserialize, Serialize};
+
+/// Orders recovery attempts. The random part keeps two that start at once apart.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Ballot {
+    pub round: u64,
+    pub attempt: u64,
+}
+
+impl Ballot {
+    /// A ballot above all that were `seen`.
+    pub fn above(seen: impl IntoIterator<Item = Self>, attempt: u64) -> Self {
+        let round = seen
+            .into_iter()
+            .map(|ballot| ballot.round)
+            .max()
+            .unwrap_or(0);
+        Self {
+            round: round.saturating_add(1),
+            attempt,
+        }
+    }
+}
+
+/// A later attempt has taken over.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Outbid(pub Ballot);
+
+/// One replica's durable fence on one identity. It is never lifted.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fence<Successor> {
+    pub ballot: Ballot,
+    pub record: Option<(Ballot, Successor)>,
+}
+
+impl<Successor> Default for Fence<Successor> {
+    fn default() -> Self {
+        Self {
+            ballot: Ballot::default(),
+            record: None,
+        }
+    }
+}
+
+impl<Successor> Fence<Successor> {
+    /// Refuses any step of an attempt below the highest that was seen.
+    pub fn admit(&self, ballot: Ballot) -> Result<(), Outbid> {
+        if ballot < self.ballot {
+            Err(Outbid(self.ballot))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn raise(&mut self, ballot: Ballot) -> Result<(), Outbid> {
+        self.admit(ballot)?;
+        self.ballot = ballot;
+        Ok(())
+    }
+
+    pub fn record(&mut self, ballot: Ballot, successor: Successor) -> Result<(), Outbid> {
+        self.raise(ballot)?;
+        self.record = Some((ballot, successor));
+        Ok(())
+    }
+}
+
+/// The successor that an attempt must complete instead of minting its own: it may be final.
+pub fn adopted<'a, S: 'a>(fences: impl IntoIterator<Item = &'a Fence<S>>) -> Option<&'a S> {
+    let records = fences.into_iter().filter_map(|fence| fence.record.as_ref());
+    records
+        .max_by_key(|(ballot, _)| *ballot)
+        .map(|(_, successor)| successor)
+}

@@ -1,0 +1,91 @@
+//! Restarting under the same identity when too many replicas are suspect to vouch for each other.
+//!
+//! A roll call is an election that needs one more vote than usual. The candidate first collects
+//! durable promises from one more than a majority, so no other replica can win the same term even
+//! with the help of one forgotten vote. Only then are those replicas permitted to help it, and it
+//! stands.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kedge_store::ReplicaId;
+use kedge_trust::Term;
+use serde::{Deserialize, Serialize};
+
+use super::clearance::Candidacy;
+use super::disks::{self, Holding, Voters};
+
+/// One replica's answer to the roll.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Presence {
+    /// `None` when it has no log of this identity, or has not yet verified it.
+    pub holding: Option<Holding>,
+    pub term: Term,
+    pub fenced: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Verdict {
+    /// A recovery has begun, and only a recovery can finish it.
+    Fenced,
+    /// Enough replicas are healthy, or silent and presumed so, to elect a leader by themselves.
+    NotNeeded,
+    /// Too few disks count. These voters are absent, or present with a disk that does not.
+    WaitFor(BTreeSet<ReplicaId>),
+    /// This candidacy may collect promises. `all_present` says that waiting would add nobody.
+    Call {
+        candidacy: Candidacy,
+        all_present: bool,
+    },
+}
+
+/// Decides from the answers of all replicas that could be reached, the caller's included.
+pub fn decide(answers: &BTreeMap<ReplicaId, Presence>) -> Verdict {
+    if answers.values().any(|answer| answer.fenced) {
+        return Verdict::Fenced;
+    }
+    let held = |id: &ReplicaId| answers.get(id).and_then(|answer| answer.holding.as_ref());
+    let counts = |id: &ReplicaId| held(id).is_some_and(|holding| holding.counts);
+    let logs = answers
+        .keys()
+        .filter(|id| counts(id))
+        .filter_map(|id| Some((id, held(id)?)));
+    let Some((candidate, best)) = disks::best(logs) else {
+        return Verdict::WaitFor(answers.keys().copied().collect());
+    };
+    let healthy = |id: &ReplicaId| {
+        !answers.contains_key(id) || held(id).is_some_and(|holding| holding.cleared)
+    };
+    if disks::is_majority(&best.voters, healthy) {
+        return Verdict::NotNeeded;
+    }
+    let missing: BTreeSet<_> = best
+        .voters
+        .iter()
+        .flatten()
+        .copied()
+        .filter(|id| !counts(id))
+        .collect();
+    if !disks::is_beyond_majority(&best.voters, counts) {
+        return Verdict::WaitFor(missing);
+    }
+    let highest = answers
+        .values()
+        .map(|answer| answer.term.0)
+        .max()
+        .unwrap_or(0);
+    // The term in between is the one that the candidate steps into while it collects promises.
+    let candidacy = Candidacy {
+        term: Term(highest + 2),
+        replica: candidate,
+    };
+    Verdict::Call {
+        candidacy,
+        all_present: missing.is_empty(),
+    }
+}
+
+/// Whether the candidate may stand. A promise is a durable Raft vote, from a disk that counts,
+/// given in the same start in which the replica answered the roll.
+pub fn may_stand(voters: &Voters, promised: &BTreeSet<ReplicaId>) -> bool {
+    disks::is_beyond_majority(voters, |id| promised.contains(id))
+}
