@@ -78,7 +78,7 @@ pub fn certificate_from_pem(pem: &[u8]) -> Result<Vec<u8>> {
                 .into(),
         )),
         Err(pem::Error::MissingSectionEnd { .. }) => Err(Error::Certificate(
-            "it is cut short: the -----END line is missing".into(),
+            "it has no -----END line: it is cut short, or has lost its line breaks".into(),
         )),
         Err(_) => Err(Error::Certificate(
             "its PEM block is garbled; copy it again with its line breaks".into(),

@@ -227,7 +227,7 @@ impl Rack {
             && listing
                 .files
                 .last_key_value()
-                .is_some_and(|(last, _)| *last < seqno);
+                .is_none_or(|(last, _)| *last < seqno);
         let due = |at: Instant| maybe_new || (relist && (own || at.elapsed() >= RELIST_AFTER));
         if listing.listed_at.is_none_or(due) {
             listing.refresh(&*self.shelf);

@@ -1,0 +1,9 @@
+//! Tests of what may be believed, through the crate's public interface.
+
+mod certificates;
+mod golden;
+mod history;
+mod merkle;
+mod receipts;
+mod vectors;
+mod walker;
