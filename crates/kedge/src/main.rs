@@ -4,10 +4,14 @@
 //! `Command` enum and a `run` method; [`output`] holds the conventions that they share.
 
 mod bench;
+mod cluster;
+mod demo;
 mod everyday;
 mod inspect;
+mod machine;
 mod offline;
 mod output;
+mod subcommand;
 mod synth;
 
 use std::process::ExitCode;
@@ -15,8 +19,9 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 use clap_complete::Shell;
 use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
 
-use crate::output::Output;
+use crate::output::{Output, Refusal};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -38,6 +43,13 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// See the whole story on a real local cluster: payments, 24 disasters, and an old snapshot
+    Demo(demo::Arguments),
+    /// Run a whole service on this machine
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    #[command(flatten)]
+    Machine(machine::Command),
     #[command(flatten)]
     Offline(offline::Command),
     #[command(flatten)]
@@ -62,13 +74,24 @@ fn main() -> ExitCode {
         Err(error) => return output::usage(&error),
     };
     let out = Output::new(arguments.json);
-    output::log_to_stderr("warn");
+    output::log_to_stderr(arguments.command.logs());
     out.finish(arguments.command.run(out))
 }
 
 impl Command {
+    /// What is logged by default. The consensus library reports routine events as errors.
+    fn logs(&self) -> &'static str {
+        match self {
+            Self::Machine(_) | Self::Cluster(_) => "warn,kedge=info,openraft=off",
+            _ => "warn",
+        }
+    }
+
     fn run(self, out: Output) -> anyhow::Result<()> {
         match self {
+            Self::Demo(arguments) => block_on(arguments.run(out)),
+            Self::Cluster(command) => block_on(command.run(out)),
+            Self::Machine(command) => command.run(out),
             Self::Offline(command) => command.run(out),
             Self::Inspect(command) => command.run(out),
             Self::Everyday(command) => command.run(out),
@@ -87,13 +110,32 @@ fn completions(shell: Shell, out: Output) -> anyhow::Result<()> {
 }
 
 /// Runs the asynchronous part of a command to its end.
-#[allow(dead_code)]
 fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(work);
     // Dropping a runtime waits for its blocking tasks, which may never end.
     runtime.shutdown_background();
     result
+}
+
+/// Ends at the first SIGINT or SIGTERM from now on, which then no longer ends the process.
+fn interruption() -> std::io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// Turns an interruption of `work` into an error, so that the caller can clean up.
+async fn unless_interrupted<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::select! {
+        () = interruption()? => Err(Refusal::new("interrupted", "interrupted").into()),
+        result = work => result,
+    }
 }
 
 #[cfg(test)]

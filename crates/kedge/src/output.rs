@@ -7,7 +7,9 @@ use std::fmt::{self, Display};
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 
-use serde::Serialize;
+use kedge_node::config::ConfigError;
+use kedge_node::tls::KeyError;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
 
@@ -40,6 +42,15 @@ impl Output {
         let _ = write_line(io::stderr(), progress);
     }
 
+    /// Prints a line of a story that is itself the result, and under `--json` is only progress.
+    pub fn narrate(self, line: impl Display) {
+        if self.json {
+            self.say(line)
+        } else {
+            drop(write_line(io::stdout(), line))
+        }
+    }
+
     /// Reports a command's error, if it had one, and gives the exit status.
     pub fn finish(self, result: anyhow::Result<()>) -> ExitCode {
         let Err(error) = result else {
@@ -59,7 +70,7 @@ impl Output {
 }
 
 /// An error with a code for scripts. Its message names the cause and the next step.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Refusal {
     pub code: String,
     pub message: String,
@@ -82,10 +93,15 @@ impl Refusal {
 
 /// The error types that carry a code, so that commands can pass them up with `?`.
 fn code_of<'a>(cause: &'a (dyn std::error::Error + 'static)) -> Option<&'a str> {
-    let refusal = cause.downcast_ref::<Refusal>();
-    (refusal.map(|refusal| refusal.code.as_str()))
-        .or_else(|| cause.downcast_ref().map(kedge_restore::Error::code))
-        .or_else(|| cause.downcast_ref().map(kedge_trust::Error::code))
+    let own = || Some(cause.downcast_ref::<Refusal>()?.code.as_str());
+    own()
+        .or_else(|| Some(cause.downcast_ref::<kedge_node::Refusal>()?.code.as_str()))
+        .or_else(|| Some(cause.downcast_ref::<kedge_client::Error>()?.code()))
+        .or_else(|| Some(cause.downcast_ref::<kedge_restore::Error>()?.code()))
+        .or_else(|| Some(cause.downcast_ref::<kedge_trust::Error>()?.code()))
+        .or_else(|| cause.is::<ConfigError>().then_some("bad_settings"))
+        .or_else(|| cause.is::<KeyError>().then_some("bad_settings"))
+        .or_else(|| cause.is::<io::Error>().then_some("io_error"))
 }
 
 impl Display for Refusal {

@@ -1,12 +1,15 @@
 //! The benchmarks. Each drives the product's own code and checks its answers.
 
 mod payments;
+mod reopen;
 mod storm;
 
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Time a recovery, from the command to the first acknowledged payment
+    Reopen(reopen::Arguments),
     #[command(flatten)]
     Payments(payments::Command),
     #[command(flatten)]
@@ -16,6 +19,7 @@ pub enum Command {
 impl Command {
     pub fn run(self, out: Output) -> anyhow::Result<()> {
         match self {
+            Self::Reopen(arguments) => crate::block_on(arguments.run(out)),
             Self::Payments(command) => command.run(out),
             Self::Storm(command) => command.run(out),
         }

@@ -1,0 +1,232 @@
+//! A whole service on this machine: one process a node, on loopback ports.
+//!
+//! Its folder is what `kedge init` makes, with `cluster.json`, `cluster.toml` and `logs/` added.
+//! It is created and recovered by the same code as a service on real machines.
+
+mod command;
+mod import;
+mod listing;
+mod ports;
+mod process;
+mod readiness;
+mod recover;
+
+use std::num::NonZeroU64;
+use std::path::{Path, PathBuf};
+
+use anyhow::bail;
+use bytesize::ByteSize;
+pub use command::Command;
+pub use import::Source;
+use kedge_books::Member;
+use kedge_client::{Client, Settings};
+use kedge_node::config::{ClusterConfig, Machine, NodeConfig, NodeRole};
+pub use listing::{Listing, Node};
+pub use process::Launch;
+
+use crate::machine::folder::{self, Folder, KeyFiles};
+use crate::machine::init;
+use crate::output::Refusal;
+use crate::subcommand::Subcommand;
+
+/// What a new cluster is made of.
+#[derive(clap::Args, Clone)]
+pub struct Shape {
+    /// Nodes that vote
+    #[arg(long, default_value_t = Shape::default().replicas, value_parser = clap::value_parser!(u16).range(1..=15))]
+    pub replicas: u16,
+    /// Read-only nodes
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=2000))]
+    pub mirrors: u16,
+    /// Banks to make keys for, named bank01 and so on
+    #[arg(long, default_value_t = Shape::default().banks, value_parser = clap::value_parser!(u16).range(..=1000))]
+    pub banks: u16,
+    /// Transactions between snapshots
+    #[arg(long, value_name = "N", default_value_t = ClusterConfig::SNAPSHOT_EVERY)]
+    pub snapshot_every: NonZeroU64,
+    /// Copy sealed segments to this folder or s3:// URL
+    #[arg(long, value_name = "PLACE")]
+    pub archive: Option<String>,
+    /// Past this size, a replica drops sealed segments that the archive holds
+    #[arg(long, value_name = "SIZE", requires = "archive")]
+    pub disk_budget: Option<ByteSize>,
+}
+
+impl Default for Shape {
+    fn default() -> Self {
+        let snapshot_every = ClusterConfig::SNAPSHOT_EVERY;
+        Self {
+            replicas: 7,
+            mirrors: 0,
+            banks: 14,
+            snapshot_every,
+            archive: None,
+            disk_budget: None,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Cluster {
+    pub folder: Folder,
+}
+
+/// The name of a local cluster's bank, counting from 1.
+pub fn bank_name(number: u16) -> String {
+    format!("bank{number:02}")
+}
+
+impl Cluster {
+    /// The cluster that is, or will be, in `dir`.
+    pub fn at(dir: &Path) -> anyhow::Result<Self> {
+        Ok(Self {
+            folder: Folder::new(dir)?,
+        })
+    }
+
+    /// Creates the cluster if it is new, starts its stopped nodes, and waits until it takes writes.
+    pub async fn up(&self, shape: &Shape) -> anyhow::Result<()> {
+        if !self.exists() {
+            let description = self.describe(shape)?;
+            let nodes = init::prepare(&self.folder, &description)?;
+            init::found(&self.folder, &description)?;
+            self.enlist(&description, &nodes)?;
+        }
+        self.start(&self.listing()?.all_names(), &Launch::Serve)
+            .await?;
+        self.until_all_open().await
+    }
+
+    pub async fn down(&self) -> anyhow::Result<()> {
+        self.stop(&self.listing()?.all_names()).await
+    }
+
+    /// Prepares one more node, with an empty disk. It has yet to be started and admitted.
+    pub fn add(&self, role: NodeRole) -> anyhow::Result<Member> {
+        self.listing()?;
+        let _turn = self.take_turn()?;
+        let mut description = ClusterConfig::load(&self.description())?;
+        let machines = match role {
+            NodeRole::Replica => &mut description.replicas,
+            NodeRole::Mirror => &mut description.mirrors,
+        };
+        machines.push(machine(role, machines.len() + 1, ports::free(1)?[0]));
+        let mut nodes = init::add_nodes(&self.folder, &description)?;
+        self.enlist(&description, &nodes)?;
+        Ok(nodes.remove(0))
+    }
+
+    pub fn listing(&self) -> anyhow::Result<Listing> {
+        if !self.exists() {
+            let dir = self.folder.path().display();
+            let message =
+                format!("{dir} holds no cluster.json; `kedge cluster up` makes a cluster");
+            bail!(Refusal::new("no_cluster", message));
+        }
+        Listing::read(&self.folder)
+    }
+
+    /// Runs `work`, then kills every node, also if it fails or the user interrupts it.
+    pub async fn for_the_length_of<T>(
+        &self,
+        work: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        let result = crate::unless_interrupted(work).await;
+        if self.exists() {
+            self.kill(&self.listing()?.all_names()).await?;
+        }
+        result
+    }
+
+    /// `kedge cluster WORDS` for this cluster, as a process of its own.
+    pub fn command(&self, words: &str) -> anyhow::Result<Subcommand> {
+        Ok(Subcommand::new(&format!("cluster {words}"))?.with("--dir", self.folder.path()))
+    }
+
+    pub fn operator(&self) -> anyhow::Result<Client> {
+        self.client(self.folder.operator())
+    }
+
+    /// The client of the bank with this number, counting from 1.
+    pub fn bank(&self, number: u16) -> anyhow::Result<Client> {
+        self.client(self.folder.bank(&bank_name(number)))
+    }
+
+    /// A client of all the replicas, which follows the cluster's certificate through recoveries.
+    fn client(&self, caller: KeyFiles) -> anyhow::Result<Client> {
+        let urls = self.listing()?.urls(NodeRole::Replica);
+        Ok(Client::new(Settings::new(
+            urls,
+            self.folder.identity(),
+            caller.certificate,
+            caller.key,
+        ))?)
+    }
+
+    fn exists(&self) -> bool {
+        Listing::path(&self.folder).exists()
+    }
+
+    fn description(&self) -> PathBuf {
+        self.folder.path().join("cluster.toml")
+    }
+
+    fn describe(&self, shape: &Shape) -> anyhow::Result<ClusterConfig> {
+        let mut addresses = ports::free((shape.replicas + shape.mirrors).into())?.into_iter();
+        let mut machines = |role, count: u16| -> Vec<_> {
+            let numbered = (1..=count.into()).zip(&mut addresses);
+            numbered
+                .map(|(number, address)| machine(role, number, address))
+                .collect()
+        };
+        let description = ClusterConfig {
+            banks: (1..=shape.banks).map(bank_name).collect(),
+            snapshot_every: shape.snapshot_every,
+            archive: shape.archive.clone(),
+            disk_budget: shape.disk_budget,
+            replicas: machines(NodeRole::Replica, shape.replicas),
+            mirrors: machines(NodeRole::Mirror, shape.mirrors),
+        };
+        let checked = description.checked(&std::env::current_dir()?);
+        Ok(checked.map_err(|problem| Refusal::new("bad_settings", problem))?)
+    }
+
+    /// Adds prepared nodes to `cluster.json`, whose first writing completes a cluster's creation.
+    fn enlist(&self, description: &ClusterConfig, nodes: &[Member]) -> anyhow::Result<()> {
+        folder::replace(&self.description(), toml::to_string(description)?)?;
+        let mut listing = if self.exists() {
+            self.listing()?
+        } else {
+            Listing::default()
+        };
+        for node in nodes {
+            let NodeConfig {
+                name,
+                role,
+                url,
+                data,
+                ..
+            } = NodeConfig::load(&self.folder.node(&node.name).config())?;
+            listing.nodes.push(Node {
+                name,
+                role,
+                url,
+                pid: None,
+                data,
+            });
+        }
+        listing.write(&self.folder)
+    }
+}
+
+fn machine(role: NodeRole, number: usize, address: std::net::SocketAddr) -> Machine {
+    let name = match role {
+        NodeRole::Replica => format!("replica{number}"),
+        NodeRole::Mirror => format!("mirror{number}"),
+    };
+    Machine {
+        name,
+        url: format!("https://{address}"),
+        listen: Some(address),
+    }
+}

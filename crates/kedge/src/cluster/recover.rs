@@ -1,0 +1,63 @@
+//! Disaster recovery of a local cluster: `kedge recover`, with the operator's chores around it.
+
+use std::time::Duration;
+
+use kedge_node::config::{NodeRole, OperatorConfig};
+use kedge_restore::Report;
+
+use super::{Cluster, Launch};
+use crate::machine::recover::{Flags, Recovery};
+
+/// How often to start over because a replica's process ended under the recovery. The held nodes
+/// of a command that was just killed do that.
+const RETRIES: usize = 2;
+
+impl Cluster {
+    /// Returns once the service takes writes under a new identity, whichever nodes were running.
+    pub async fn recover(&self, flags: &Flags) -> anyhow::Result<Report> {
+        self.listing()?;
+        let recovery = Recovery::new(&OperatorConfig::load(&self.folder.config())?, flags)?;
+        self.carry_out(&recovery, &Launch::Hold { from: None })
+            .await
+    }
+
+    pub(super) async fn carry_out(
+        &self,
+        recovery: &Recovery,
+        hold: &Launch,
+    ) -> anyhow::Result<Report> {
+        let listing = self.listing()?;
+        let (replicas, mirrors) = (
+            listing.names(NodeRole::Replica),
+            listing.names(NodeRole::Mirror),
+        );
+        let mut held = Vec::new();
+        let mut retries = 0..RETRIES;
+        let report = loop {
+            held.extend(self.start(&replicas, hold).await?);
+            let refusal = match recovery.run().await {
+                Ok(report) => break report,
+                Err(refusal) => refusal,
+            };
+            // The nodes that this command started may be serving a rival by now.
+            if refusal.is("recovery_superseded") || recovery.identity_changed() {
+                return Err(refusal.into());
+            }
+            if replicas.iter().all(|name| self.is_running(name)) || retries.next().is_none() {
+                self.stop(&held.into_iter().map(|node| node.name).collect::<Vec<_>>())
+                    .await?;
+                return Err(refusal.into());
+            }
+        };
+        // A replica that took no part, because it was paused, rejoins when it finds the file.
+        replicas
+            .iter()
+            .try_for_each(|name| self.hand_out_identity(name))?;
+        if !mirrors.is_empty() {
+            self.stop(&mirrors).await?;
+            self.start(&mirrors, &Launch::Serve).await?;
+            self.until_open(Duration::from_secs(1)).await?;
+        }
+        Ok(report)
+    }
+}

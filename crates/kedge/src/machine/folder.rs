@@ -1,0 +1,158 @@
+//! Where `kedge init` puts things, and how it writes them.
+//!
+//! ```text
+//! service.pem  operator.pem  operator.key  operator.toml
+//! banks/NAME.pem  banks/NAME.key
+//! nodes/NAME/     node.toml  node.pem  node.key  service.pem  operator.pem  data/
+//! ```
+
+use std::fs::{self, Permissions};
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use kedge_trust::{
+    Anchor, Fingerprint, certificate_fingerprint, certificate_from_pem, generate_credentials,
+};
+use tempfile::NamedTempFile;
+
+pub const IDENTITY: &str = "service.pem";
+pub const OPERATOR_CERTIFICATE: &str = "operator.pem";
+pub const OPERATOR_KEY: &str = "operator.key";
+pub const NODE_CERTIFICATE: &str = "node.pem";
+pub const NODE_KEY: &str = "node.key";
+pub const DATA: &str = "data";
+
+/// The operator's folder.
+#[derive(Clone)]
+pub struct Folder(PathBuf);
+
+/// The folder that goes to one node's machine.
+pub struct NodeFolder(PathBuf);
+
+/// A certificate and its private key.
+pub struct KeyFiles {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+impl Folder {
+    pub fn new(path: &Path) -> std::io::Result<Self> {
+        std::path::absolute(path).map(Self)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn identity(&self) -> PathBuf {
+        self.0.join(IDENTITY)
+    }
+
+    pub fn config(&self) -> PathBuf {
+        self.0.join("operator.toml")
+    }
+
+    pub fn operator(&self) -> KeyFiles {
+        KeyFiles {
+            certificate: self.0.join(OPERATOR_CERTIFICATE),
+            key: self.0.join(OPERATOR_KEY),
+        }
+    }
+
+    pub fn bank(&self, name: &str) -> KeyFiles {
+        let file = |ending| self.0.join("banks").join(format!("{name}.{ending}"));
+        KeyFiles {
+            certificate: file("pem"),
+            key: file("key"),
+        }
+    }
+
+    pub fn node(&self, name: &str) -> NodeFolder {
+        NodeFolder(self.0.join("nodes").join(name))
+    }
+}
+
+impl NodeFolder {
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn config(&self) -> PathBuf {
+        self.0.join("node.toml")
+    }
+
+    pub fn identity(&self) -> PathBuf {
+        self.0.join(IDENTITY)
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.0.join(DATA)
+    }
+
+    pub fn keys(&self) -> KeyFiles {
+        KeyFiles {
+            certificate: self.0.join(NODE_CERTIFICATE),
+            key: self.0.join(NODE_KEY),
+        }
+    }
+}
+
+impl KeyFiles {
+    /// Writes a new key and its certificate. An existing key is never replaced.
+    pub fn generate(&self, name: &str) -> anyhow::Result<Fingerprint> {
+        let credentials = generate_credentials(name);
+        let secret = credentials.key_pem.as_bytes();
+        write(&self.key, secret, 0o600, |file| {
+            file.persist_noclobber(&self.key)
+        })?;
+        replace(&self.certificate, &credentials.certificate_pem)?;
+        self.fingerprint()
+    }
+
+    pub fn fingerprint(&self) -> anyhow::Result<Fingerprint> {
+        key_in_certificate(&self.certificate)
+    }
+}
+
+/// The fingerprint of the key that a PEM certificate carries.
+pub fn key_in_certificate(path: &Path) -> anyhow::Result<Fingerprint> {
+    let der = certificate_from_pem(&read(path)?);
+    let key = der.and_then(|der| certificate_fingerprint(&der));
+    key.with_context(|| format!("cannot use {}", path.display()))
+}
+
+pub fn anchor_in(path: &Path) -> anyhow::Result<Anchor> {
+    Anchor::from_pem(&read(path)?).with_context(|| format!("cannot use {}", path.display()))
+}
+
+pub fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
+    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Writes a file that anyone may read, atomically and durably.
+pub fn replace(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
+    write(path, contents.as_ref(), 0o644, |file| file.persist(path))
+}
+
+fn write(
+    path: &Path,
+    contents: &[u8],
+    mode: u32,
+    name_it: impl FnOnce(NamedTempFile) -> Result<fs::File, tempfile::PersistError>,
+) -> anyhow::Result<()> {
+    let write = || -> std::io::Result<()> {
+        let mut folder = std::path::absolute(path)?;
+        folder.pop();
+        fs::create_dir_all(&folder)?;
+        let mut file = NamedTempFile::new_in(&folder)?;
+        file.write_all(contents)?;
+        file.as_file()
+            .set_permissions(Permissions::from_mode(mode))?;
+        file.as_file().sync_all()?;
+        name_it(file)?;
+        fs::File::open(folder)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,262 @@
+//! `kedge init`: from a [`ClusterConfig`] to keys, a folder for each node, and the genesis record.
+//!
+//! No key is ever overwritten, so a mistaken second run harms nothing.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use kedge_books::{Change, Member, Signer};
+use kedge_node::config::{ClusterConfig, Machine, NodeConfig, NodeRole, OperatorConfig};
+use kedge_node::replica::{self, KeyFolder};
+use kedge_restore::Opening;
+use kedge_store::{LocalDisk, Membership};
+use kedge_trust::{Anchor, Epoch, LedgerId, ServiceKey};
+use rayon::prelude::*;
+use serde::Serialize;
+use serde_json::json;
+
+use super::folder::{self, Folder};
+use crate::output::{Output, Refusal};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The cluster's description: its replicas, mirrors, banks and archive
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The operator's folder
+    #[arg(long, visible_alias = "out")]
+    dir: PathBuf,
+    /// Keep the service that DIR already holds, and prepare only the nodes that are new in FILE
+    #[arg(long)]
+    add: bool,
+}
+
+impl Arguments {
+    pub fn run(self, out: Output) -> anyhow::Result<()> {
+        let (cluster, folder) = (ClusterConfig::load(&self.config)?, Folder::new(&self.dir)?);
+        let (nodes, next) = if self.add {
+            let next = "Then admit them, or name them in `kedge recover --onto`.";
+            (add_nodes(&folder, &cluster)?, next)
+        } else {
+            let nodes = prepare(&folder, &cluster)?;
+            found(&folder, &cluster)?;
+            (
+                nodes,
+                "Give each bank its two files from banks/, and service.pem.",
+            )
+        };
+        let fingerprint = folder::anchor_in(&folder.identity())?.fingerprint();
+        let mut text = format!("The service's identity is {fingerprint}.\n");
+        for node in &nodes {
+            text += &format!(
+                "{}  is for {}\n",
+                folder.node(&node.name).path().display(),
+                node.url
+            );
+        }
+        text +=
+            "Move each folder to its machine, and run `kedge node --config FOLDER/node.toml`.\n";
+        out.print(
+            &json!({"dir": folder.path(), "fingerprint": fingerprint, "nodes": nodes}),
+            text + next,
+        )
+    }
+}
+
+/// Makes everything but the ledger and its identity. Gives the nodes.
+pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<Member>> {
+    let taken = [folder.identity(), folder.config(), folder.operator().key];
+    if let Some(taken) = taken.iter().find(|path| path.exists()) {
+        let message = format!(
+            "{} exists, and a new service would replace its keys; choose another folder \
+             (or, for new nodes of that service, use `kedge init --add`)",
+            taken.display()
+        );
+        bail!(Refusal::new("already_initialised", message));
+    }
+    folder.operator().generate("operator")?;
+    cluster
+        .banks
+        .par_iter()
+        .try_for_each(|bank| folder.bank(bank).generate(bank).map(drop))?;
+    let nobody = OperatorConfig {
+        identity: folder::IDENTITY.into(),
+        certificate: folder::OPERATOR_CERTIFICATE.into(),
+        key: folder::OPERATOR_KEY.into(),
+        replicas: Vec::new(),
+        mirrors: Vec::new(),
+    };
+    prepare_nodes(folder, cluster, nobody)
+}
+
+/// Prepares, with empty disks, the nodes of `cluster` that the folder does not know yet.
+pub fn add_nodes(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<Member>> {
+    let mut operator = OperatorConfig::load(&folder.config())?;
+    let anchor = folder::anchor_in(&operator.identity)?;
+    let OperatorConfig {
+        identity,
+        certificate,
+        key,
+        ..
+    } = &mut operator;
+    for path in [identity, certificate, key] {
+        *path = path.strip_prefix(folder.path()).unwrap_or(path).into();
+    }
+    let nodes = prepare_nodes(folder, cluster, operator)?;
+    hand_out(folder, &nodes, &anchor)?;
+    Ok(nodes)
+}
+
+/// What a new ledger's directory, or an imported one's, must be told of this cluster.
+pub fn admissions(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<Change>> {
+    let operator = OperatorConfig::load(&folder.config())?;
+    let mut changes = vec![
+        Change::SnapshotEvery(cluster.snapshot_every.get()),
+        Change::AddOperator {
+            key: folder.operator().fingerprint()?,
+        },
+    ];
+    for name in &cluster.banks {
+        changes.push(Change::AddBank {
+            name: name.clone(),
+            key: folder.bank(name).fingerprint()?,
+        });
+    }
+    changes.extend(operator.mirrors.into_iter().map(Change::AddMirror));
+    Ok(changes)
+}
+
+/// Mints the first identity, and writes the genesis record to every replica's data directory.
+pub fn found(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<()> {
+    let operator = OperatorConfig::load(&folder.config())?;
+    let signer = Signer {
+        key: Arc::new(ServiceKey::generate()),
+        ledger: LedgerId::generate(),
+        epoch: Epoch(0),
+    };
+    let membership = Membership::of(operator.replicas.iter().cloned());
+    let opening = Opening::genesis(&signer, membership, admissions(folder, cluster)?)?;
+    operator.replicas.par_iter().try_for_each(|member| {
+        let node = folder.node(&member.name);
+        let (disk, vault) = (
+            Arc::new(LocalDisk::new(node.data())),
+            KeyFolder(node.path().into()),
+        );
+        replica::found(disk, &vault, member.key, &signer.key, &opening)
+            .with_context(|| format!("cannot write the genesis record of {}", member.name))
+    })?;
+    let anchor = signer.key.anchor(signer.ledger, signer.epoch);
+    hand_out(
+        folder,
+        &[operator.replicas, operator.mirrors].concat(),
+        &anchor,
+    )?;
+    folder::replace(&folder.identity(), anchor.pem())
+}
+
+pub fn hand_out(folder: &Folder, nodes: &[Member], anchor: &Anchor) -> anyhow::Result<()> {
+    let give = |node: &Member| folder::replace(&folder.node(&node.name).identity(), anchor.pem());
+    nodes.par_iter().try_for_each(give)
+}
+
+fn prepare_nodes(
+    folder: &Folder,
+    cluster: &ClusterConfig,
+    mut operator: OperatorConfig,
+) -> anyhow::Result<Vec<Member>> {
+    let machines = new_machines(cluster, &operator)?;
+    let nodes = machines.par_iter().map(|(_, Machine { name, url, .. })| {
+        let key = folder.node(name).keys().generate(name)?;
+        Ok(Member {
+            name: name.clone(),
+            url: url.clone(),
+            key,
+        })
+    });
+    let nodes = nodes.collect::<anyhow::Result<Vec<_>>>()?;
+    for ((role, _), node) in machines.iter().zip(&nodes) {
+        match role {
+            NodeRole::Replica => operator.replicas.push(node.clone()),
+            NodeRole::Mirror => operator.mirrors.push(node.clone()),
+        }
+    }
+    let certificate = folder::read(&folder.path().join(&operator.certificate))?;
+    machines.par_iter().try_for_each(|&(role, machine)| {
+        let node = folder.node(&machine.name);
+        fs::create_dir_all(node.data())?;
+        folder::replace(
+            &node.path().join(folder::OPERATOR_CERTIFICATE),
+            &certificate,
+        )?;
+        write_settings(
+            node.config(),
+            "node",
+            &node_config(cluster, role, machine, &operator.replicas)?,
+        )
+    })?;
+    write_settings(folder.config(), "recover", &operator)?;
+    Ok(nodes)
+}
+
+fn new_machines<'a>(
+    cluster: &'a ClusterConfig,
+    operator: &OperatorConfig,
+) -> anyhow::Result<Vec<(NodeRole, &'a Machine)>> {
+    let mut new = Vec::new();
+    for (role, machine) in cluster.machines() {
+        match operator.nodes().find(|known| known.name == machine.name) {
+            None => new.push((role, machine)),
+            Some(known) if known.url == machine.url => {}
+            Some(known) => bail!(Refusal::new(
+                "bad_settings",
+                format!(
+                    "{} was prepared for {}, not {}; give a new machine a new name",
+                    known.name, known.url, machine.url
+                )
+            )),
+        }
+    }
+    if new.is_empty() {
+        let message =
+            "every node in the file is prepared already; add the new one, under a new name";
+        bail!(Refusal::new("bad_settings", message));
+    }
+    Ok(new)
+}
+
+fn node_config(
+    cluster: &ClusterConfig,
+    role: NodeRole,
+    machine: &Machine,
+    replicas: &[Member],
+) -> anyhow::Result<NodeConfig> {
+    let keeps_history = role == NodeRole::Replica;
+    Ok(NodeConfig {
+        name: machine.name.clone(),
+        role,
+        url: machine.url.clone(),
+        listen: machine.listen()?,
+        data: folder::DATA.into(),
+        key: folder::NODE_KEY.into(),
+        certificate: folder::NODE_CERTIFICATE.into(),
+        identity: folder::IDENTITY.into(),
+        operator: folder::OPERATOR_CERTIFICATE.into(),
+        archive: cluster.archive.clone().filter(|_| keeps_history),
+        disk_budget: cluster.disk_budget.filter(|_| keeps_history),
+        peers: replicas
+            .iter()
+            .filter(|peer| peer.name != machine.name)
+            .cloned()
+            .collect(),
+    })
+}
+
+fn write_settings(path: PathBuf, command: &str, settings: &impl Serialize) -> anyhow::Result<()> {
+    let heading = format!("# For `kedge {command} --config`. Relative paths start at this file.");
+    folder::replace(
+        &path,
+        format!("{heading}\n\n{}", toml::to_string(settings)?),
+    )
+}

@@ -1,0 +1,251 @@
+//! `kedge node`: one process for one replica or mirror.
+//!
+//! This file joins a node to the operating system: its files, port, signals and limits.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use kedge_node::api;
+use kedge_node::config::{NodeConfig, NodeRole};
+use kedge_node::mirror::{self, Mirror};
+use kedge_node::recovery::AnchorPath;
+use kedge_node::replica::{self, KeyFolder, Replica};
+use kedge_node::service::Service;
+use kedge_node::tls::{NodeKey, TlsNetwork, host_and_port};
+use kedge_store::{Archive, LocalDisk};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use serde_json::json;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::info;
+
+use super::folder;
+use super::presence::Presence;
+use crate::output::{Output, Refusal};
+
+/// How long a predecessor that was just killed may keep the port or the data directory.
+const HANDOVER: Duration = Duration::from_secs(3);
+/// Room for every mirror and bank to reconnect at once.
+const BACKLOG: u32 = 4096;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The node's settings, as `kedge init` wrote them
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Take no part in the service, only in a recovery. If none has begun when standard input
+    /// closes, exit
+    #[arg(long)]
+    hold: bool,
+    /// Offer this data directory's history to `kedge recover --import`. It is only read
+    #[arg(long, value_name = "DATA_DIR", requires = "hold")]
+    from: Option<PathBuf>,
+    /// Leave the caller's session, and lock this file while listening
+    #[arg(long, value_name = "FILE", hide = true)]
+    detach: Option<PathBuf>,
+}
+
+impl Arguments {
+    pub fn run(self, out: Output) -> anyhow::Result<()> {
+        if self.detach.is_some() {
+            rustix::process::setsid()?;
+        }
+        allow_many_connections();
+        let config = NodeConfig::load(&self.config)?;
+        crate::block_on(self.serve(&config))?;
+        out.print(
+            &json!({"stopped": config.name}),
+            format_args!("{} stopped.", config.name),
+        )
+    }
+
+    async fn serve(&self, config: &NodeConfig) -> anyhow::Result<()> {
+        let stop = crate::interruption()?;
+        // A write past a file size limit must be an error, as on a full disk, and not a core dump.
+        let _too_large = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
+        let key = NodeKey::load(&config.certificate, &config.key)?;
+        // Held until the process ends, since threads may still be writing after `serve` returns.
+        std::mem::forget(patiently(|| lock_data(&config.data)).await?);
+        let listener = patiently(|| listen(config)).await?;
+        let node = Node::start(self, config, &key)?;
+        let presence = self.detach.as_deref().map(Presence::announce).transpose()?;
+        info!("{} is listening on {}", config.name, config.listen);
+
+        let failure = tokio::select! {
+            _ = api::serve(listener, key, node.service()) => None,
+            () = stop => None,
+            () = node.released(), if self.hold => None,
+            failure = node.failed() => Some(failure),
+        };
+        presence.map(Presence::leave).transpose()?;
+        match failure {
+            Some(failure) => Err(failure.into()),
+            None => node.shut_down().await,
+        }
+    }
+}
+
+enum Node {
+    Replica(Arc<Replica>),
+    Mirror(Arc<Mirror>),
+}
+
+impl Node {
+    fn start(arguments: &Arguments, config: &NodeConfig, key: &NodeKey) -> anyhow::Result<Self> {
+        let (name, peers) = (config.name.clone(), config.peers.clone());
+        let network = Arc::new(TlsNetwork::new(key));
+        let disk = Arc::new(LocalDisk::new(&config.data));
+        if config.role == NodeRole::Mirror {
+            if arguments.hold {
+                bail!(Refusal::new(
+                    "bad_settings",
+                    "a mirror takes no part in a recovery; drop --hold"
+                ));
+            }
+            let anchor = folder::anchor_in(&config.identity)?;
+            let setup = mirror::Setup {
+                name,
+                spki: key.spki(),
+                network,
+                anchor,
+                disk,
+                peers,
+            };
+            return Ok(Self::Mirror(Mirror::start(setup)));
+        }
+        let import = arguments
+            .from
+            .as_ref()
+            .map(|from| Arc::new(LocalDisk::new(from)) as _);
+        let keys = config
+            .key
+            .parent()
+            .context("the key's path has no folder")?;
+        Ok(Self::Replica(Replica::start(replica::Setup {
+            name,
+            key: key.fingerprint(),
+            spki: key.spki(),
+            host: host_and_port(&config.url)?.0,
+            operator: folder::key_in_certificate(&config.operator)?,
+            peers,
+            disk,
+            archive: config
+                .archive
+                .as_deref()
+                .map(Archive::open)
+                .transpose()?
+                .map(Arc::new),
+            disk_budget: config.disk_budget.map(|size| size.as_u64()),
+            import,
+            hold: arguments.hold,
+            anchor: Arc::new(AnchorPath(config.identity.clone())),
+            vault: Arc::new(KeyFolder(keys.into())),
+            network,
+            start: rand::random(),
+        })?))
+    }
+
+    fn service(&self) -> Arc<dyn Service> {
+        match self {
+            Self::Replica(replica) => replica.clone(),
+            Self::Mirror(mirror) => mirror.clone(),
+        }
+    }
+
+    /// Ends if standard input closes before any recovery has reached this node.
+    async fn released(&self) {
+        let _ = tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await;
+        if !matches!(self, Self::Replica(replica) if replica.is_held()) {
+            std::future::pending().await
+        }
+    }
+
+    async fn failed(&self) -> kedge_node::Refusal {
+        match self {
+            Self::Replica(replica) => replica.failed().await,
+            Self::Mirror(_) => std::future::pending().await,
+        }
+    }
+
+    async fn shut_down(&self) -> anyhow::Result<()> {
+        match self {
+            Self::Replica(replica) => replica.shutdown().await,
+            Self::Mirror(mirror) => mirror.stop(),
+        }
+        Ok(())
+    }
+}
+
+fn allow_many_connections() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // Where the system refuses, the node runs under the limit that it was given.
+    let _ = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    );
+}
+
+/// Repeats `claim` for as long as what it wants may be about to be given up.
+async fn patiently<T>(claim: impl Fn() -> Result<T, Refusal>) -> Result<T, Refusal> {
+    let since = Instant::now();
+    loop {
+        match claim() {
+            Err(refusal) if refusal.code.ends_with("_in_use") && since.elapsed() < HANDOVER => {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            claimed => return claimed,
+        }
+    }
+}
+
+/// Locks the directory itself, so that a backup or an emptied disk carries no stale lock.
+fn lock_data(data: &Path) -> Result<File, Refusal> {
+    let failed = |error| {
+        Refusal::new(
+            "io_error",
+            format!("cannot use {}: {error}", data.display()),
+        )
+    };
+    let directory = fs::create_dir_all(data)
+        .and_then(|()| File::open(data))
+        .map_err(failed)?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(TryLockError::Error(error)) => Err(failed(error)),
+        Err(TryLockError::WouldBlock) => Err(Refusal::new(
+            "data_in_use",
+            format!(
+                "another node is running on {}; stop it first",
+                data.display()
+            ),
+        )),
+    }
+}
+
+fn listen(config: &NodeConfig) -> Result<TcpListener, Refusal> {
+    let address = config.listen;
+    let bind = || {
+        let socket = if address.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    bind().map_err(|error: io::Error| {
+        let (code, next) = match error.kind() {
+            io::ErrorKind::AddrInUse => ("port_in_use", "stop the program that listens there"),
+            _ => ("io_error", "check `listen` in the node's settings"),
+        };
+        Refusal::new(code, format!("cannot listen on {address}: {error}; {next}"))
+    })
+}
