@@ -36,6 +36,16 @@ impl Caller {
     pub fn post(&self, url: &str, path: &str, body: &Value) -> reqwest::Result<Reply> {
         send(self.0.post(format!("{url}{path}")).json(body))
     }
+
+    pub fn post_within(
+        &self,
+        time: Duration,
+        url: &str,
+        path: &str,
+        body: &Value,
+    ) -> reqwest::Result<Reply> {
+        send(self.0.post(format!("{url}{path}")).json(body).timeout(time))
+    }
 }
 
 fn send(request: RequestBuilder) -> reqwest::Result<Reply> {

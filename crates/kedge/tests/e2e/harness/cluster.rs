@@ -103,6 +103,38 @@ impl Cluster {
         eventually("a leader", || self.replicas().into_iter().find(leads))
     }
 
+    /// Waits until every replica is open, holds all history, and has committed the same.
+    pub fn settle(&self) {
+        let replicas = self.replicas();
+        eventually("the replicas agree", || {
+            let statuses: Vec<_> = replicas.iter().map(|node| self.wait_open(node)).collect();
+            let current = |status: &Value| {
+                status["commit"] == statuses[0]["commit"] && status["history_complete"] == true
+            };
+            statuses.iter().all(current).then_some(())
+        });
+    }
+
+    pub fn start(&self, nodes: &[Node]) {
+        let names = nodes.iter().map(|node| &node.name);
+        names.fold(self.command("start"), Kedge::arg).ok();
+    }
+
+    /// Kills every node at once.
+    pub fn crash(&self) {
+        let mut nodes = self.nodes();
+        nodes.retain(Node::is_running);
+        nodes.iter().for_each(|node| node.signal(Signal::KILL));
+        nodes.iter().for_each(Node::wait_gone);
+    }
+
+    /// Copies today's certificate to a file of that name, to use after later recoveries.
+    pub fn save_identity(&self, name: &str) -> PathBuf {
+        let copy = self.dir().join(name);
+        std::fs::copy(self.identity(), &copy).unwrap();
+        copy
+    }
+
     fn print_logs(&self) {
         let Ok(logs) = std::fs::read_dir(self.dir().join("logs")) else {
             return;
@@ -127,15 +159,22 @@ impl Drop for Cluster {
 
 impl Node {
     pub fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_raw(self.pid).unwrap(), signal).unwrap();
+        let sent = kill_process(Pid::from_raw(self.pid).unwrap(), signal);
+        assert!(
+            sent.is_ok() || signal == Signal::KILL,
+            "{} is not running",
+            self.name
+        );
     }
 
     /// Sends SIGKILL, and waits until the process has let go of its files.
     pub fn kill(&self) {
         self.signal(Signal::KILL);
-        eventually("the killed node is gone", || {
-            (!self.is_running()).then_some(())
-        });
+        self.wait_gone();
+    }
+
+    pub fn wait_gone(&self) {
+        eventually("the node is gone", || (!self.is_running()).then_some(()));
     }
 
     /// A process that has ended but was not reaped has one thread, in state Z.

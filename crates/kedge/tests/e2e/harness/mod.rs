@@ -3,12 +3,16 @@
 mod caller;
 mod cluster;
 mod command;
+mod disks;
+mod witness;
 
 use std::time::{Duration, Instant};
 
 pub use caller::{Caller, Reply};
 pub use cluster::{Cluster, Node};
 pub use command::{Kedge, Refusal, kedge};
+pub use disks::{Backup, alter, files_under, state_in};
+pub use witness::Witness;
 
 /// How long a test waits for what must happen. It only ends a hung test; it measures nothing.
 const PATIENCE: Duration = Duration::from_secs(180);

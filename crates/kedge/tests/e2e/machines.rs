@@ -1,0 +1,230 @@
+//! `kedge init`, `node` and `recover`, used as the runbook says. Each folder stands for a machine.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Child;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::harness::{Backup, Cluster, Kedge, Witness, eventually, kedge, scratch};
+
+/// A service whose nodes are this test's own children.
+struct Site {
+    nodes: BTreeMap<usize, Child>,
+    urls: Vec<String>,
+    /// Lends its folder, its turn, and the ports that its stopped nodes were given.
+    lender: Cluster,
+}
+
+impl Site {
+    fn new(machines: usize) -> Self {
+        let lender = Cluster::up(&format!("--replicas {machines} --banks 0"));
+        lender.command("down").ok();
+        let urls = lender.nodes().into_iter().map(|node| node.url).collect();
+        Self {
+            nodes: BTreeMap::new(),
+            urls,
+            lender,
+        }
+    }
+
+    fn office(&self) -> PathBuf {
+        self.lender.dir().join("the operator's")
+    }
+
+    fn machine(&self, number: usize) -> PathBuf {
+        self.lender.dir().join(format!("machine {number}"))
+    }
+
+    /// Runs `kedge init` for the machines `numbers`, moves their folders there, and starts them.
+    fn prepare(&mut self, flags: &str, numbers: std::ops::Range<usize>) {
+        let mut text = "\u{feff}banks = ['bank01']\r\nsnapshot_every = 40\r\n".to_owned();
+        for number in numbers.clone() {
+            let url = &self.urls[number];
+            let listen = url.trim_start_matches("https://");
+            text += &format!(
+                "[[replicas]]\r\nurl = '{url}'\r\nname = 'r{number}'\r\nlisten = '{listen}'\r\n"
+            );
+        }
+        let config = self.lender.dir().join("described.toml");
+        fs::write(&config, text).unwrap();
+        init(&config, &self.office()).words(flags).ok();
+        for number in numbers {
+            fs::rename(
+                self.office().join(format!("nodes/r{number}")),
+                self.machine(number),
+            )
+            .unwrap();
+            self.start(number);
+        }
+    }
+
+    fn start(&mut self, number: usize) {
+        let node = kedge("node").with("--config", self.machine(number).join("node.toml"));
+        self.nodes.insert(number, node.spawn());
+    }
+
+    fn stop(&mut self, number: usize, signal: Signal) -> Option<i32> {
+        let mut node = self.nodes.remove(&number).unwrap();
+        kill_process(Pid::from_child(&node), signal).unwrap();
+        node.wait().unwrap().code()
+    }
+
+    fn destroy(&mut self, number: usize) {
+        self.stop(number, Signal::KILL);
+        fs::remove_dir_all(self.machine(number)).unwrap();
+    }
+
+    /// `kedge recover`, once the nodes that were started listen.
+    fn recover(&self, flags: &str) -> Kedge {
+        for number in self.nodes.keys() {
+            let address = self.urls[*number].trim_start_matches("https://");
+            eventually("the node listens", || {
+                std::net::TcpStream::connect(address).ok()
+            });
+        }
+        kedge("recover")
+            .with("--config", self.office().join("operator.toml"))
+            .words(flags)
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        for node in self.nodes.values_mut() {
+            let _ = node.kill();
+            let _ = node.wait();
+        }
+    }
+}
+
+fn init(config: &Path, dir: &Path) -> Kedge {
+    kedge("init").with("--config", config).with("--dir", dir)
+}
+
+#[test]
+fn a_service_is_recovered_onto_new_machines_and_outlives_the_old_ones() {
+    let mut site = Site::new(6);
+    site.prepare("", 0..3);
+    let witness = Witness::at(&site.office(), site.urls[..3].to_vec());
+    witness.pay(100);
+    witness.pay(5);
+
+    site.destroy(0);
+    assert_eq!(site.stop(1, Signal::TERM), Some(0));
+    site.start(1);
+    site.prepare("--add", 3..6);
+    assert_eq!(
+        site.recover("--onto r3,r4,r9").refused().code,
+        "unknown_node"
+    );
+    assert_eq!(
+        site.recover("--onto r3,r4,r5").refused().code,
+        "too_few_ledgers"
+    );
+    site.recover("--onto r3,r4,r5 --disks-intact").ok();
+    witness.move_to(site.urls[3..].to_vec());
+    witness.pay(5);
+
+    eventually("the new machines hold all history", || {
+        let status = kedge("status")
+            .with("--dir", site.office())
+            .with("--url", site.urls[3..].join(","))
+            .result()
+            .ok()?;
+        (status
+            .to_string()
+            .matches("\"history_complete\":true")
+            .count()
+            == 3)
+            .then_some(())
+    });
+    site.destroy(1);
+    site.destroy(2);
+    site.recover("--full-replay").ok();
+    witness.check();
+}
+
+#[test]
+fn a_backup_alone_brings_the_service_back_once_the_loss_is_accepted() {
+    let mut site = Site::new(6);
+    site.prepare("", 0..3);
+    let witness = Witness::at(&site.office(), site.urls[..3].to_vec());
+    witness.pay(100);
+    let last = witness.pay(5);
+    let holder = (0..3).find_map(|number| {
+        site.stop(number, Signal::TERM);
+        let rehearse = kedge("rehearse").with("--data", site.machine(number).join("data"));
+        let report = rehearse
+            .with("--identity", site.office().join("service.pem"))
+            .ok();
+        report["seqno"]
+            .as_u64()
+            .filter(|&seqno| seqno >= last)
+            .map(|seqno| (number, seqno))
+    });
+    let (holder, seqno) = holder.unwrap();
+    let backup = Backup::of(&site.machine(holder).join("data"));
+    for number in holder + 1..3 {
+        site.destroy(number);
+    }
+
+    site.prepare("--add", 3..6);
+    site.stop(3, Signal::KILL);
+    backup.restore(&site.machine(3).join("data"));
+    site.start(3);
+    let refusal = site.recover("--onto r3,r4,r5").refused();
+    assert!(
+        refusal
+            .message
+            .contains(&format!("--accept-loss-after {seqno}")),
+        "{refusal:?}"
+    );
+    site.recover(&format!("--onto r3,r4,r5 --accept-loss-after {seqno}"))
+        .ok();
+    witness.move_to(site.urls[3..].to_vec());
+    witness.pay(5);
+    witness.check();
+}
+
+#[test]
+fn init_takes_the_sample_file_and_never_replaces_a_service() {
+    let dir = scratch();
+    let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy/cluster.toml");
+    assert_eq!(
+        init(&sample, dir.path()).ok()["nodes"]
+            .as_array()
+            .unwrap()
+            .len(),
+        7
+    );
+    let before = Backup::of(dir.path());
+    assert_eq!(
+        init(&sample, dir.path()).refused().code,
+        "already_initialised"
+    );
+    assert_eq!(
+        init(&sample, dir.path()).arg("--add").refused().code,
+        "bad_settings"
+    );
+    assert!(before == Backup::of(dir.path()));
+}
+
+#[test]
+fn a_misspelt_setting_stops_init_before_it_writes() {
+    let dir = scratch();
+    let config = dir.path().join("cluster.toml");
+    fs::write(
+        &config,
+        "bank = []\n[[replicas]]\nname = 'a'\nurl = 'https://localhost:7400'",
+    )
+    .unwrap();
+    let refusal = init(&config, &dir.path().join("out")).refused();
+    assert_eq!(refusal.code, "bad_settings");
+    assert!(
+        refusal.message.contains("unknown field `bank`"),
+        "{refusal:?}"
+    );
+    assert!(!dir.path().join("out").exists());
+}
