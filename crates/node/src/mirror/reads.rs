@@ -18,7 +18,7 @@ use crate::api::query::{Answer, Query, from_state};
 use crate::peer::Stream;
 use crate::service::{Progress, Readiness, Role, Service, Status};
 
-/// How long a read waits for the feed to bring its commit point.
+/// How long a read waits for a commit point, and for the feed to bring it.
 const READ_PATIENCE: Duration = Duration::from_secs(2);
 /// A parent that has not brought a commit point by then is left. The tree mends sooner by itself.
 const PARENT_PATIENCE: Duration = Duration::from_secs(10);
@@ -96,12 +96,13 @@ impl Mirror {
 
     async fn barrier(&self) -> Result<(), Refusal> {
         self.books.applied().ok_or_else(not_ready)?;
-        let point = self.confirmation.call().await?;
-        timeout(READ_PATIENCE, self.books.reached(point))
+        let reached = async {
+            let point = self.confirmation.call().await?;
+            self.books.reached(point).await.ok_or_else(not_ready)
+        };
+        timeout(READ_PATIENCE, reached)
             .await
-            .ok()
-            .flatten()
-            .ok_or_else(not_ready)
+            .map_err(|_| not_ready())?
     }
 }
 

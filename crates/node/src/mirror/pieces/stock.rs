@@ -56,6 +56,10 @@ impl Stock {
             .send_modify(|all| all.retain(|stocked| stocked.holding.seqno() != seqno));
     }
 
+    pub fn clear(&self) {
+        self.0.send_modify(Vec::clear);
+    }
+
     pub fn newest(&self) -> Option<Arc<Holding>> {
         self.0
             .borrow()

@@ -11,13 +11,13 @@ mod source;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use kedge_books::{Block, Member};
 use kedge_trust::{Fingerprint, Seqno};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
@@ -40,6 +40,9 @@ const PIECE_SEATS: usize = GATEWAYS + 4;
 const CALL_SEATS: usize = 512;
 /// Reads of history that one replica answers for mirrors at once.
 const FORWARDED_READS: usize = 64;
+/// A replica stops handing over snapshots when the last mirror is revoked. After this many cuts,
+/// those in stock are not worth their memory.
+const STALE_AFTER: usize = 16;
 /// How soon a stream closes after its mirror is revoked.
 const RECHECK: Duration = Duration::from_millis(250);
 
@@ -65,8 +68,10 @@ impl Meter {
 pub struct Seeder {
     stock: Stock,
     relay: Relay<Block>,
-    /// Whether the disk has been searched for a snapshot.
-    loaded: OnceCell<()>,
+    /// Cuts since the newest snapshot in stock.
+    unpublished: AtomicUsize,
+    /// Held while the disk is searched for a snapshot.
+    loading: tokio::sync::Mutex<()>,
     budget: Mutex<Budget>,
     piece_seats: Seats,
     feed_seats: Seats,
@@ -89,7 +94,8 @@ impl Seeder {
         Arc::new(Self {
             stock: Stock::default(),
             relay: Relay::default(),
-            loaded: OnceCell::new(),
+            unpublished: AtomicUsize::new(0),
+            loading: tokio::sync::Mutex::new(()),
             budget: Mutex::new(Budget::new(Instant::now())),
             piece_seats: Seats::default(),
             feed_seats: Seats::default(),
@@ -104,6 +110,10 @@ impl Seeder {
     pub fn committed(&self, block: &Block) {
         if block.count == 0 {
             return;
+        }
+        if block.closes.is_some() && self.unpublished.fetch_add(1, Ordering::Relaxed) == STALE_AFTER
+        {
+            self.stock.clear();
         }
         let keeps_snapshots = self.stock.oldest().is_some();
         self.relay.send_modify(|relayed| {
@@ -126,6 +136,7 @@ impl Seeder {
             snapshot.state,
         ));
         self.stock.add(holding.clone());
+        self.unpublished.store(0, Ordering::Relaxed);
         self.relay.send_modify(|relayed| {
             relayed.publish(holding.seqno(), holding.offer().receipt.clone());
             relayed.trim(self.stock.oldest());
@@ -224,15 +235,20 @@ impl Visit {
 
     /// A replica that has published nothing since it started serves what its disk holds.
     async fn stock_up(&self) {
-        let (seeder, source) = (self.seeder.clone(), self.source.clone());
-        let load = move || {
+        if self.seeder.stock.oldest().is_some() {
+            return;
+        }
+        let Self { seeder, source, .. } = self.clone();
+        let load = async move {
+            let _turn = seeder.loading.lock().await;
             if seeder.stock.oldest().is_none()
-                && let Some(snapshot) = source.load_snapshot()
+                && let Some(snapshot) = offload(move || source.load_snapshot()).await
             {
                 seeder.published(snapshot);
             }
         };
-        self.seeder.loaded.get_or_init(|| offload(load)).await;
+        // A task of its own, so that a mirror that gives up waiting does not waste the work.
+        let _ = tokio::spawn(load).await;
     }
 }
 

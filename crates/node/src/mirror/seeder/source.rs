@@ -17,7 +17,7 @@ pub trait Source: Send + Sync {
     fn standing(&self) -> Option<Standing>;
 
     /// The newest snapshot on the replica's disk. May block. Called only when the replica has
-    /// published none since it started.
+    /// published none lately.
     fn load_snapshot(&self) -> Option<Snapshot>;
 
     /// The blocks of the sealed segment that holds `seqno`. May block. Called only for blocks from

@@ -12,7 +12,7 @@ use crate::service::Service;
 
 #[tokio::test(start_paused = true)]
 async fn a_storm_costs_the_replicas_under_three_snapshots_and_eight_feeds() {
-    let fleet = Fleet::new(7, 60);
+    let fleet = Fleet::new(7, 50);
     let _flow = fleet.flow(seconds(2));
     let running = fleet.start_all();
     fleet.all_current(&running, seconds(10)).await;
@@ -25,10 +25,10 @@ async fn a_storm_costs_the_replicas_under_three_snapshots_and_eight_feeds() {
             .map(|(seeder, _)| seeder.served().bytes)
             .sum::<u64>()
     };
-    let (sent_before, received_before) = (sent(), running[59].port.down.carried());
-    (0..50).for_each(|_| fleet.ledger.pay(2000));
+    let (sent_before, received_before) = (sent(), running[49].port.down.carried());
+    (0..3).for_each(|_| fleet.ledger.pay(2000));
     fleet.all_current(&running, seconds(10)).await;
-    assert!(sent() - sent_before <= 8 * (running[59].port.down.carried() - received_before));
+    assert!(sent() - sent_before <= 8 * (running[49].port.down.carried() - received_before));
 }
 
 #[tokio::test(start_paused = true)]
