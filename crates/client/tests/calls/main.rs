@@ -1,0 +1,6 @@
+//! The client against the node's real listener and API, with a scripted service behind them.
+
+mod admission;
+mod identity;
+mod retries;
+mod stage;

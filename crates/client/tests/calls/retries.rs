@@ -1,0 +1,83 @@
+use kedge_client::Error;
+use kedge_node::Refusal;
+
+use crate::stage::{Stage, impatient, payments, until};
+
+#[tokio::test]
+async fn the_same_request_is_sent_until_it_has_a_definite_answer() {
+    let stage = Stage::new(1).await;
+    let refusals = [
+        Refusal::no_leader(),
+        Refusal::outcome_unknown(),
+        Refusal::overloaded(),
+    ];
+    stage.nodes[0].script.lock().refusals = refusals.into();
+    let mut channel = stage.bank("a").channel_after("gw", 4);
+    assert_eq!(channel.pay(&payments(2, 0)).await.unwrap().len(), 2);
+    assert_eq!(stage.nodes[0].script.lock().seen, [5; 4]);
+    assert_eq!(channel.sequence(), 5);
+}
+
+#[tokio::test]
+async fn a_request_in_doubt_holds_its_channel_and_a_refused_one_does_not() {
+    let stage = Stage::new(1).await;
+    let refusals = [
+        Refusal::no_leader(),
+        Refusal::outcome_unknown(),
+        Refusal::no_leader(),
+    ];
+    stage.nodes[0].script.lock().refusals = refusals.into();
+    let mut channel = impatient(&stage.bank("a")).channel_after("gw", 0);
+    assert!(matches!(
+        channel.pay(&payments(1, 0)).await,
+        Err(Error::Unavailable { .. })
+    ));
+    assert!(matches!(
+        channel.pay(&payments(2, 0)).await,
+        Err(Error::OutcomeUnknown { .. })
+    ));
+    // That this attempt was not applied says nothing about the one before.
+    assert!(matches!(
+        channel.resolve().await,
+        Err(Error::Unavailable { .. })
+    ));
+    assert!(matches!(
+        channel.pay(&payments(3, 0)).await,
+        Err(Error::Unresolved { sequence: 1 })
+    ));
+    assert_eq!(channel.resolve().await.unwrap().unwrap().len(), 2);
+    assert_eq!(channel.pay(&payments(3, 0)).await.unwrap().len(), 3);
+    assert_eq!(stage.nodes[0].script.lock().seen, [1, 1, 1, 1, 2]);
+}
+
+#[tokio::test]
+async fn a_revocation_does_not_hide_that_an_earlier_attempt_may_have_paid() {
+    let stage = Stage::new(1).await;
+    let refusals = [
+        Refusal::outcome_unknown(),
+        Refusal::new("unknown_key", "revoked"),
+    ];
+    stage.nodes[0].script.lock().refusals = refusals.into();
+    let result = stage.bank("a").pay("gw", 1, &payments(1, 0)).await;
+    assert!(
+        matches!(result, Err(Error::OutcomeUnknown { .. })),
+        "{result:?}"
+    );
+}
+
+#[tokio::test]
+async fn a_request_stuck_at_a_deposed_leader_moves_to_the_new_one() {
+    let stage = Stage::new(3).await;
+    let [old, bystander, new] = &stage.nodes[..] else {
+        unreachable!()
+    };
+    old.script.lock().leads = Some(1);
+    old.stalled.send_replace(Some("a"));
+    bystander.stalled.send_replace(Some("a"));
+    let bank = stage.bank("a");
+    let paying = tokio::spawn(async move { bank.pay("gw", 1, &payments(1, 0)).await });
+    until(|| !old.script.lock().seen.is_empty()).await;
+    new.script.lock().leads = Some(2);
+    paying.await.unwrap().unwrap();
+    assert_eq!(new.script.lock().seen, [1]);
+}

@@ -1,0 +1,210 @@
+//! Nodes whose answers a test dictates.
+
+use std::collections::{HashMap, VecDeque};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use kedge_books::{Outcome, Payment, Principal, Reply, Request};
+use kedge_client::{Client, Settings};
+use kedge_node::api::query::{Answer, Query};
+use kedge_node::peer::Stream;
+use kedge_node::service::{Readiness, Role, Service, Status};
+use kedge_node::tls::NodeKey;
+use kedge_node::{Refusal, api};
+use kedge_trust::{Epoch, Fingerprint, LedgerId, Seqno, ServiceKey, generate_credentials};
+use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+pub struct Stage {
+    folder: tempfile::TempDir,
+    pub nodes: Vec<Arc<Node>>,
+}
+
+pub struct Node {
+    pub url: String,
+    pub key: NodeKey,
+    pub script: Mutex<Script>,
+    /// Payments of this bank wait until it changes.
+    pub stalled: watch::Sender<Option<&'static str>>,
+}
+
+#[derive(Default)]
+pub struct Script {
+    certificate: Option<Vec<u8>>,
+    pub keys: HashMap<Fingerprint, Principal>,
+    /// The term in which the node claims to lead.
+    pub leads: Option<u64>,
+    /// What the next requests get. After these, payments settle.
+    pub refusals: VecDeque<Refusal>,
+    /// The sequence numbers of the requests that arrived.
+    pub seen: Vec<u64>,
+}
+
+impl Stage {
+    pub async fn new(nodes: usize) -> Self {
+        let mut stage = Self {
+            folder: tempfile::tempdir().unwrap(),
+            nodes: Vec::new(),
+        };
+        for _ in 0..nodes {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let url = format!("https://{}", listener.local_addr().unwrap());
+            let node = Arc::new(Node {
+                url,
+                key: new_key(),
+                script: Mutex::default(),
+                stalled: Default::default(),
+            });
+            tokio::spawn(api::serve(listener, node.key.clone(), node.clone()));
+            stage.nodes.push(node);
+        }
+        stage.hand_out(&stage.recover());
+        stage
+    }
+
+    /// Gives the nodes a new identity, and returns its certificate.
+    pub fn recover(&self) -> String {
+        let identity = ServiceKey::generate();
+        for node in &self.nodes {
+            let issued = identity.issue(&node.key.spki(), &["127.0.0.1".into()]);
+            node.script.lock().certificate = Some(issued.unwrap());
+        }
+        identity.certificate(LedgerId::generate(), Epoch(0))
+    }
+
+    pub fn hand_out(&self, certificate: &str) {
+        std::fs::write(self.file("service.pem"), certificate).unwrap();
+    }
+
+    /// Adds a bank with a new key.
+    pub fn bank(&self, name: &str) -> Client {
+        let credentials = generate_credentials(name);
+        let (certificate, key) = (
+            self.file(&format!("{name}.pem")),
+            self.file(&format!("{name}.key")),
+        );
+        std::fs::write(&certificate, credentials.certificate_pem).unwrap();
+        std::fs::write(&key, credentials.key_pem).unwrap();
+        let fingerprint = NodeKey::load(&certificate, &key).unwrap().fingerprint();
+        for node in &self.nodes {
+            node.script
+                .lock()
+                .keys
+                .insert(fingerprint, Principal::Bank(name.into()));
+        }
+        let urls = self.nodes.iter().map(|node| &node.url);
+        Client::new(Settings::new(
+            urls,
+            self.file("service.pem"),
+            certificate,
+            key,
+        ))
+        .unwrap()
+    }
+
+    fn file(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+}
+
+pub fn new_key() -> NodeKey {
+    let credentials = generate_credentials("node");
+    NodeKey::from_pem(
+        credentials.certificate_pem.as_bytes(),
+        credentials.key_pem.as_bytes(),
+    )
+    .unwrap()
+}
+
+pub fn payments(count: usize, reference_bytes: usize) -> Vec<Payment> {
+    let reference = "r".repeat(reference_bytes);
+    vec![
+        Payment {
+            from: "a".into(),
+            to: "b".into(),
+            amount: 1,
+            currency: "EUR".into(),
+            reference
+        };
+        count
+    ]
+}
+
+/// A client that makes one attempt.
+pub fn impatient(client: &Client) -> Client {
+    client.with_patience(Duration::ZERO)
+}
+
+pub async fn until(condition: impl Fn() -> bool) {
+    let poll = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), poll)
+        .await
+        .expect("the test hung");
+}
+
+#[async_trait]
+impl Service for Node {
+    fn status(&self) -> Status {
+        let leads = self.script.lock().leads;
+        let role = leads.map_or(Role::Follower, |_| Role::Leader);
+        let status = Status::starting("node", role, Fingerprint([0; 32]));
+        Status {
+            state: Readiness::Open,
+            term: leads.unwrap_or(0),
+            ..status
+        }
+    }
+
+    fn principal(&self, key: &Fingerprint) -> Result<Option<Principal>, Refusal> {
+        Ok(self.script.lock().keys.get(key).cloned())
+    }
+
+    fn certificate(&self) -> Option<Vec<u8>> {
+        self.script.lock().certificate.clone()
+    }
+
+    async fn submit(&self, _: Fingerprint, request: Request) -> Result<Reply, Refusal> {
+        let Request::Payments(batch) = request else {
+            unimplemented!("only banks call")
+        };
+        self.script.lock().seen.push(batch.sequence());
+        let _ = self
+            .stalled
+            .subscribe()
+            .wait_for(|bank| *bank != Some(batch.bank()))
+            .await;
+        let settled = Reply::Payments {
+            first: Seqno(1),
+            outcomes: vec![Outcome::Settled; batch.count()],
+        };
+        self.script
+            .lock()
+            .refusals
+            .pop_front()
+            .map_or(Ok(settled), Err)
+    }
+
+    /// Like a node that learns, while it confirms the read, that every key was revoked.
+    async fn query(&self, _: Principal, _: Query) -> Result<Answer, Refusal> {
+        self.script.lock().keys.clear();
+        Ok(Answer(r#"{"sequence": 7}"#.into()))
+    }
+
+    async fn refresh(&self) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    /// Tells the peer which key it proved.
+    async fn serve_peer(&self, key: Fingerprint, mut stream: Stream) {
+        let _ = stream.write_all(&key.0).await;
+        let _ = stream.shutdown().await;
+    }
+}
