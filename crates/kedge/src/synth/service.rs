@@ -1,0 +1,251 @@
+//! Plays a service of one replica: signs blocks, records evidence and goes through recoveries.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use kedge_books::{Change, Committed, Executor, Member, Request, Signer, State};
+use kedge_restore::{Opening, Succession};
+use kedge_store::{Entry, EntryId, Head, Index, Membership, Payload};
+use kedge_trust::leaf::{self, Kind};
+use kedge_trust::merkle::{Frontier, Nodes};
+use kedge_trust::{
+    Anchor, Completeness, Epoch, Evidence, Hash, LedgerId, Receipt, Seqno, ServiceKey, Term,
+    generate_credentials,
+};
+
+use super::Settings;
+use super::script::{Event, Step};
+use super::sealing::{Feed, Sealing};
+use super::snapshots::Schedule;
+use super::target::Target;
+use super::workload::{BANKS, bank_name};
+
+/// Each epoch has one leader.
+const TERM: Term = Term(1);
+/// Evidence lands this many blocks after its cut, by when the sealer has mostly computed it.
+const EVIDENCE_LAG: u32 = 8;
+
+/// Where the history stops.
+pub struct Ending {
+    pub anchor: Anchor,
+    pub epoch: Epoch,
+    pub seqno: Seqno,
+    pub state_digest: Hash,
+}
+
+pub struct Service<'a> {
+    target: &'a Target,
+    sealing: Sealing,
+    schedule: Schedule,
+    executor: Executor,
+    membership: Membership,
+    signer: Signer,
+    /// The head of this epoch's first segment.
+    head: Head,
+    next_index: Index,
+    /// For each cut whose evidence is not yet recorded, the blocks since.
+    unrecorded: VecDeque<u32>,
+}
+
+impl<'a> Service<'a> {
+    /// Founds a ledger. The keys of its operator, banks and replica are thrown away.
+    pub fn new(settings: &Settings, target: &'a Target, sealing: Sealing) -> anyhow::Result<Self> {
+        let fresh_key = |name: &str| generate_credentials(name).fingerprint;
+        let replica = Member {
+            name: "synth".into(),
+            url: "https://synth.invalid:1".into(),
+            key: fresh_key("synth"),
+        };
+        let mut changes = vec![
+            Change::SnapshotEvery(settings.snapshot_every),
+            Change::AddOperator {
+                key: fresh_key("operator"),
+            },
+            Change::AddReplica(replica.clone()),
+        ];
+        changes.extend((0..BANKS).map(bank_name).map(|name| Change::AddBank {
+            key: fresh_key(&name),
+            name,
+        }));
+        let (signer, membership) = (
+            mint(LedgerId::generate(), Epoch(0)),
+            Membership::of([replica]),
+        );
+        let opening = Opening::genesis(&signer, membership.clone(), changes)?;
+        let mut service = Self {
+            target,
+            sealing,
+            schedule: Schedule::new(settings),
+            executor: Executor::new(State::empty()),
+            membership,
+            signer,
+            head: opening.head.clone(),
+            next_index: Index(0),
+            unrecorded: VecDeque::new(),
+        };
+        service.open(opening)?;
+        Ok(service)
+    }
+
+    pub fn take(&mut self, Step { event, remaining }: Step) -> anyhow::Result<()> {
+        self.schedule.set_remaining(remaining);
+        match event {
+            Event::Block(requests) => {
+                self.unrecorded.iter_mut().for_each(|blocks| *blocks += 1);
+                self.commit(&requests)?;
+                self.record_evidence(EVIDENCE_LAG)
+            }
+            Event::Recovery { crashed } => self.recover(crashed),
+        }
+    }
+
+    /// Stops cleanly, as an idle service does, and then lets some recoveries die.
+    pub fn stop(mut self, crashed: u32) -> anyhow::Result<Ending> {
+        self.record_evidence(0)?;
+        self.commit(&[])?;
+        self.sealing.feed(Feed::Stop)?;
+        let evidence = self.sealing.evidence()?;
+        self.crash(crashed, evidence)?;
+        let Signer { key, ledger, epoch } = &self.signer;
+        Ok(Ending {
+            anchor: key.anchor(*ledger, *epoch),
+            epoch: *epoch,
+            seqno: evidence.seqno,
+            state_digest: evidence.state,
+        })
+    }
+
+    fn recover(&mut self, crashed: u32) -> anyhow::Result<()> {
+        self.record_evidence(0)?;
+        let snapshot = self.schedule.at_recovery(self.executor.tip());
+        self.sealing.feed(Feed::EndEpoch { snapshot })?;
+        let evidence = self.sealing.evidence()?;
+        self.crash(crashed, evidence)?;
+        let opening;
+        (self.signer, opening) = self.succeed(evidence)?;
+        self.open(opening)
+    }
+
+    /// Leaves what recoveries do that die before they are recorded: an opening and no more.
+    fn crash(&mut self, attempts: u32, evidence: Evidence) -> anyhow::Result<()> {
+        for attempt in 1..=attempts {
+            let (signer, opening) = self.succeed(evidence)?;
+            opening.write(self.target.disk())?;
+            self.target
+                .keep_identity(&signer, &format!("-dangling-{attempt}"))?;
+        }
+        Ok(())
+    }
+
+    fn succeed(&mut self, evidence: Evidence) -> anyhow::Result<(Signer, Opening)> {
+        let signer = mint(self.signer.ledger, self.signer.epoch.next());
+        let succession = Succession {
+            completeness: Completeness::Quorum { disks: 1, of: 1 },
+            membership: self.membership.clone(),
+            changes: Vec::new(),
+            evidence: vec![evidence],
+        };
+        let opening = Opening::after(&mut self.executor, &self.head, &signer, succession)?;
+        Ok((signer, opening))
+    }
+
+    fn open(&mut self, Opening { head, entries }: Opening) -> anyhow::Result<()> {
+        self.target.keep_identity(&self.signer, "")?;
+        self.executor.begin_epoch();
+        self.sealing.feed(Feed::BeginEpoch(head.clone()))?;
+        self.head = head;
+        for entry in entries {
+            if let Some(block) = entry.block() {
+                self.executor.replay(block)?;
+            }
+            self.pass_on(entry)?;
+        }
+        self.append(Payload::Blank)
+    }
+
+    /// Records the evidence of each cut that is at least `lag` blocks old.
+    fn record_evidence(&mut self, lag: u32) -> anyhow::Result<()> {
+        while self
+            .unrecorded
+            .pop_front_if(|blocks| *blocks >= lag)
+            .is_some()
+        {
+            let evidence = self.sealing.evidence()?;
+            self.commit(&[Request::Evidence(evidence)])?;
+        }
+        Ok(())
+    }
+
+    fn commit(&mut self, requests: &[Request]) -> anyhow::Result<()> {
+        let (block, _) = self.executor.execute(requests, &self.signer, TERM);
+        self.append(Payload::Block(block))
+    }
+
+    fn append(&mut self, payload: Payload) -> anyhow::Result<()> {
+        self.pass_on(Entry {
+            id: EntryId {
+                term: TERM,
+                index: self.next_index,
+            },
+            payload,
+        })
+    }
+
+    /// Commits an entry whose block, if it has one, has been executed, and hands it to the sealer.
+    fn pass_on(&mut self, entry: Entry) -> anyhow::Result<()> {
+        self.next_index = Index::after(Some(entry.id));
+        let before = self.executor.committed().frontier().clone();
+        let committed = entry.block().map(|_| Box::new(self.executor.commit()));
+        let receipt = committed
+            .as_ref()
+            .and_then(|committed| self.evidence_receipt(&before, committed));
+        if entry.closes() {
+            self.unrecorded.push_back(0);
+        }
+        let snapshot = entry.closes() && self.schedule.at_cut(self.executor.tip());
+        self.sealing.feed(Feed::Entry {
+            entry,
+            committed,
+            snapshot,
+        })?;
+        receipt.map_or(Ok(()), |receipt| self.sealing.feed(Feed::Receipt(receipt)))
+    }
+
+    /// The receipt for the evidence with which a block ends, if it does.
+    fn evidence_receipt(&self, before: &Frontier, committed: &Committed) -> Option<Receipt> {
+        let Committed {
+            block,
+            leaf_hashes,
+            effects,
+        } = committed;
+        let has_payments = effects.banks().next().is_some();
+        let leaf = (!has_payments).then(|| block.leaves().last())??;
+        (leaf::kind(leaf)? == Kind::Evidence).then(|| {
+            let mut nodes = Nodes::new();
+            nodes.add_frontier(before);
+            nodes.add_leaves(before.size(), leaf_hashes);
+            let size = block.last();
+            let path = nodes
+                .inclusion_proof(size.index(), size.0)
+                .expect("the nodes cover the tree");
+            let Signer { key, ledger, epoch } = &self.signer;
+            Receipt::sign(
+                key,
+                *ledger,
+                *epoch,
+                size,
+                committed.frontier().root(),
+                leaf,
+                path,
+            )
+        })
+    }
+}
+
+fn mint(ledger: LedgerId, epoch: Epoch) -> Signer {
+    Signer {
+        key: Arc::new(ServiceKey::generate()),
+        ledger,
+        epoch,
+    }
+}
