@@ -137,7 +137,9 @@ pub fn found(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<()> {
         epoch: Epoch(0),
     };
     let membership = Membership::of(operator.replicas.iter().cloned());
-    let opening = Opening::genesis(&signer, membership, admissions(folder, cluster)?)?;
+    let mut changes = admissions(folder, cluster)?;
+    changes.extend(operator.replicas.iter().cloned().map(Change::AddReplica));
+    let opening = Opening::genesis(&signer, membership, changes)?;
     operator.replicas.par_iter().try_for_each(|member| {
         let node = folder.node(&member.name);
         let (disk, vault) = (
