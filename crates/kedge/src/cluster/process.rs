@@ -76,6 +76,14 @@ impl Cluster {
         self.end(names, Signal::KILL).await
     }
 
+    /// Sends a signal to a node that is running, as to pause it.
+    pub fn signal(&self, name: &str, signal: Signal) -> anyhow::Result<()> {
+        let holder = self
+            .holder(name)?
+            .with_context(|| format!("{name} is not running here"))?;
+        Ok(kill_process(holder.pid, signal)?)
+    }
+
     pub(super) fn is_running(&self, name: &str) -> bool {
         matches!(self.holder(name), Ok(Some(Holder { leaving: false, .. })))
     }

@@ -1,12 +1,66 @@
-//! Commands that call a running service.
+//! Commands that call a running service, through the same client that banks use.
+
+mod banking;
+pub mod connection;
+mod keys;
+mod nodes;
+mod status;
+mod table;
 
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Show how each node is
+    Status(status::Status),
+    /// Open accounts (operator)
+    OpenAccounts(banking::OpenAccounts),
+    /// Make a payment, or a file of them (bank)
+    Pay(banking::Pay),
+    /// Show an account and its balance
+    Balance(banking::Balance),
+    /// List transactions in ledger order
+    Transactions(banking::Transactions),
+    /// Save a transaction's receipt
+    Receipt(banking::Receipt),
+    /// List the banks, keys and nodes that the service knows (operator)
+    Directory(status::Directory),
+    /// Add banks (operator)
+    #[command(subcommand)]
+    Bank(keys::Bank),
+    /// Make, add, rotate and revoke keys
+    #[command(subcommand)]
+    Key(keys::Key),
+    /// Add, remove and replace replicas (operator)
+    #[command(subcommand)]
+    Replica(nodes::Replica),
+    /// Admit and revoke mirrors (operator)
+    #[command(subcommand)]
+    Mirror(nodes::Mirror),
+    /// Print the OpenAPI description of the HTTPS API
+    Openapi,
+}
 
 impl Command {
-    pub fn run(self, _out: Output) -> anyhow::Result<()> {
-        match self {}
+    pub fn run(self, out: Output) -> anyhow::Result<()> {
+        crate::block_on(async {
+            match self {
+                Self::Status(command) => command.run(out).await,
+                Self::OpenAccounts(command) => command.run(out).await,
+                Self::Pay(command) => command.run(out).await,
+                Self::Balance(command) => command.run(out).await,
+                Self::Transactions(command) => command.run(out).await,
+                Self::Receipt(command) => command.run(out).await,
+                Self::Directory(command) => command.run(out).await,
+                Self::Bank(command) => command.run(out).await,
+                Self::Key(command) => command.run(out).await,
+                Self::Replica(command) => command.run(out).await,
+                Self::Mirror(command) => command.run(out).await,
+                Self::Openapi => {
+                    let description = kedge_node::api::openapi();
+                    out.print(&description, description.to_pretty_json()?)
+                }
+            }
+        })
     }
 }

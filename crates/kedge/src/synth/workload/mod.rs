@@ -40,13 +40,25 @@ pub fn account_id(account: u64) -> String {
 
 /// What to open for an account.
 pub fn account(account: u64) -> NewAccount {
-    let has_credit = account % WITHOUT_CREDIT != WITHOUT_CREDIT - 1;
     NewAccount {
         id: account_id(account),
         bank: bank_name(bank_of(account)),
         currency: CURRENCY.to_owned(),
-        credit_limit: if has_credit { AMPLE_CREDIT } else { 0 },
+        credit_limit: credit_limit(account),
     }
+}
+
+/// How far below zero an account may go.
+pub fn credit_limit(account: u64) -> u64 {
+    let has_credit = account % WITHOUT_CREDIT != WITHOUT_CREDIT - 1;
+    if has_credit { AMPLE_CREDIT } else { 0 }
+}
+
+/// The inverse of [`account_id`]. Any other IBAN of that length gives some vast number.
+pub fn account_number(id: &str) -> Option<u64> {
+    const UNSCRAMBLE: u128 = 424_723_863_738_469_183;
+    let digits: u64 = id.get(4..)?.parse().ok()?;
+    ((u128::from(digits) * UNSCRAMBLE % 10u128.pow(ID_DIGITS as u32)) as u64).checked_sub(1)
 }
 
 fn push_account_id(out: &mut String, account: u64) {
@@ -80,6 +92,7 @@ mod tests {
     fn account_ids_are_distinct_valid_ibans() {
         let ids: HashSet<_> = (0..50_000).map(account_id).collect();
         assert_eq!(ids.len(), 50_000);
+        assert_eq!(account_number(&account_id(49_999)), Some(49_999));
         for id in ids {
             let rearranged: u128 = format!("{}1314{}", &id[4..], &id[2..4]).parse().unwrap();
             assert_eq!((id.len(), rearranged % 97), (22, 1), "{id}");

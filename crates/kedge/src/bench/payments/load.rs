@@ -1,0 +1,227 @@
+//! Sends payments through the banks' client, and checks each answer.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use kedge_client::{Channel, Client};
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Exp1;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::task::{JoinHandle, JoinSet};
+
+use super::audit::Checksum;
+use super::batch::Batch;
+use super::tally::Tally;
+use crate::synth::workload::{Traffic, bank_name};
+
+/// When requests fall due. Rates are payments a second, of all senders together.
+#[derive(Clone, Copy)]
+pub enum Pace {
+    /// At random, whatever became of earlier requests.
+    Open(f64),
+    /// On each channel once its last request is answered, but no faster than this.
+    UpTo(f64),
+}
+
+/// One bank's channels. A request that finds them all busy waits, and the wait counts as latency.
+pub struct Sender {
+    bank: usize,
+    idle: Mutex<Vec<Channel>>,
+    turns: Semaphore,
+}
+
+impl Sender {
+    pub async fn new(client: &Client, bank: usize, channels: usize) -> anyhow::Result<Self> {
+        let used = client.channels().await?;
+        let open = |number| {
+            let name = format!("bench-{number}");
+            let last = used
+                .iter()
+                .find(|used| used.channel == name)
+                .map_or(0, |used| used.sequence);
+            client.channel_after(&name, last)
+        };
+        let idle = Mutex::new((0..channels).rev().map(open).collect());
+        Ok(Self {
+            bank,
+            idle,
+            turns: Semaphore::new(channels),
+        })
+    }
+}
+
+pub struct Load {
+    traffic: Traffic,
+    senders: Vec<Sender>,
+    batch: Batch,
+    start: Instant,
+    stopped: AtomicBool,
+    tally: Mutex<Tally>,
+}
+
+/// Traffic that flows until this is stopped or dropped.
+pub struct Running {
+    load: Arc<Load>,
+    driver: JoinHandle<anyhow::Result<()>>,
+}
+
+impl Running {
+    pub fn started(&self) -> Instant {
+        self.load.start
+    }
+
+    /// Sends no more, and waits for the answers that are outstanding.
+    pub async fn stop(mut self) -> anyhow::Result<Tally> {
+        self.load.stopped.store(true, Ordering::Relaxed);
+        (&mut self.driver).await??;
+        Ok(self.load.tally.lock().clone())
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.load.stopped.store(true, Ordering::Relaxed);
+    }
+}
+
+/// A request that is due.
+struct Order {
+    sender: usize,
+    payments: usize,
+    seed: u64,
+    due: Instant,
+}
+
+impl Load {
+    pub fn start(
+        traffic: Traffic,
+        senders: Vec<Sender>,
+        batch: Batch,
+        seed: u64,
+        pace: Pace,
+    ) -> Running {
+        let start = Instant::now();
+        let tally = Mutex::new(Tally::new(start));
+        let load = Arc::new(Self {
+            traffic,
+            senders,
+            batch,
+            start,
+            stopped: false.into(),
+            tally,
+        });
+        let (driven, random) = (load.clone(), SmallRng::seed_from_u64(seed));
+        let driver = match pace {
+            // The async timer's millisecond is too coarse to say when a request is due.
+            Pace::Open(rate) => tokio::task::spawn_blocking(move || driven.open_loop(rate, random)),
+            Pace::UpTo(rate) => tokio::spawn(driven.closed_loop(rate, random)),
+        };
+        Running { load, driver }
+    }
+
+    fn open_loop(self: Arc<Self>, rate: f64, mut random: SmallRng) -> anyhow::Result<()> {
+        let mut requests = JoinSet::new();
+        let mut due = self.start;
+        while !self.stopped.load(Ordering::Relaxed) {
+            std::thread::sleep(due.saturating_duration_since(Instant::now()));
+            let order = self.order(random.random_range(0..self.senders.len()), due, &mut random);
+            requests.spawn(self.clone().send(order));
+            while let Some(finished) = requests.try_join_next() {
+                finished??;
+            }
+            due +=
+                Duration::from_secs_f64(random.sample::<f64, _>(Exp1) * self.batch.mean() / rate);
+        }
+        Handle::current()
+            .block_on(requests.join_all())
+            .into_iter()
+            .collect()
+    }
+
+    async fn closed_loop(self: Arc<Self>, rate: f64, mut random: SmallRng) -> anyhow::Result<()> {
+        let senders = self.senders.iter().enumerate();
+        let lanes: Vec<_> = senders
+            .flat_map(|(index, sender)| vec![index; sender.idle.lock().len()])
+            .collect();
+        let gap = Duration::from_secs_f64(self.batch.mean() * lanes.len() as f64 / rate);
+        let lane = |sender| {
+            self.clone()
+                .lane(sender, gap, SmallRng::from_rng(&mut random))
+        };
+        let lanes: JoinSet<_> = lanes.into_iter().map(lane).collect();
+        lanes.join_all().await.into_iter().collect()
+    }
+
+    async fn lane(
+        self: Arc<Self>,
+        sender: usize,
+        gap: Duration,
+        mut random: SmallRng,
+    ) -> anyhow::Result<()> {
+        let mut next = self.start + gap.mul_f64(random.random());
+        while !self.stopped.load(Ordering::Relaxed) {
+            if next > Instant::now() {
+                tokio::time::sleep_until(next.into()).await;
+            }
+            let due = Instant::now();
+            self.clone()
+                .send(self.order(sender, due, &mut random))
+                .await?;
+            next = due + gap;
+        }
+        Ok(())
+    }
+
+    fn order(&self, sender: usize, due: Instant, random: &mut SmallRng) -> Order {
+        Order {
+            sender,
+            payments: self.batch.draw(random),
+            seed: random.random(),
+            due,
+        }
+    }
+
+    async fn send(self: Arc<Self>, order: Order) -> anyhow::Result<()> {
+        let sender = &self.senders[order.sender];
+        let _turn = sender.turns.acquire().await?;
+        let mut channel = sender
+            .idle
+            .lock()
+            .pop()
+            .expect("a turn stands for an idle channel");
+        let result = self.pay(&mut channel, sender.bank, &order).await;
+        sender.idle.lock().push(channel);
+        result
+    }
+
+    async fn pay(&self, channel: &mut Channel, bank: usize, order: &Order) -> anyhow::Result<()> {
+        let payments = self
+            .traffic
+            .draw(
+                &mut SmallRng::seed_from_u64(order.seed),
+                bank,
+                order.payments,
+            )
+            .to_vec();
+        let results = channel.pay(&payments).await?;
+        let answered = Instant::now();
+        let in_order = results.windows(2).all(|pair| pair[0].seqno < pair[1].seqno);
+        ensure!(
+            results.len() == payments.len() && in_order,
+            "a wrong answer: {results:?}"
+        );
+        let bank = bank_name(bank);
+        let origin = (bank.as_str(), channel.name(), channel.sequence());
+        let mut checksum = Checksum::default();
+        for (payment, result) in payments.iter().zip(results) {
+            checksum += Checksum::of(origin, payment.borrowed(), result);
+        }
+        self.tally.lock().record(order.due, answered, checksum);
+        Ok(())
+    }
+}

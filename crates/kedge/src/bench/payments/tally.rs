@@ -1,0 +1,131 @@
+//! What was acknowledged, and how long it took from when it was due.
+
+use std::fmt;
+use std::ops::Range;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use hdrhistogram::Histogram;
+use serde::Serialize;
+
+use super::audit::Checksum;
+
+/// Latencies by the second in which their requests were due. Every payment counts once, so a slow
+/// batch weighs as much as the payments in it.
+#[derive(Clone)]
+pub struct Tally {
+    start: Instant,
+    start_unix: f64,
+    seconds: Vec<Second>,
+    last_acknowledgement: Instant,
+    pub longest_silence: Duration,
+    pub checksum: Checksum,
+}
+
+#[derive(Clone)]
+struct Second {
+    microseconds: Histogram<u64>,
+    acknowledged: u64,
+}
+
+/// The figures for a stretch of a run.
+#[derive(Serialize)]
+pub struct Figures {
+    /// When the stretch began.
+    pub unix_time: f64,
+    /// Payments acknowledged within the stretch, for each of its seconds.
+    pub payments_per_second: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub max_ms: f64,
+    /// The p99 of the worst single second, which a spike at a snapshot would raise.
+    pub worst_second_p99_ms: f64,
+}
+
+impl Tally {
+    pub fn new(start: Instant) -> Self {
+        Self {
+            start,
+            start_unix: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
+            seconds: Vec::new(),
+            last_acknowledgement: start,
+            longest_silence: Duration::ZERO,
+            checksum: Checksum::default(),
+        }
+    }
+
+    pub fn record(&mut self, due: Instant, answered: Instant, payments: Checksum) {
+        let latency = (answered - due).as_micros() as u64;
+        let recorded = self
+            .second(due)
+            .microseconds
+            .record_n(latency, payments.count);
+        recorded.expect("the histogram grows to fit");
+        self.second(answered).acknowledged += payments.count;
+        self.longest_silence = self
+            .longest_silence
+            .max(answered - self.last_acknowledgement);
+        self.last_acknowledgement = self.last_acknowledgement.max(answered);
+        self.checksum += payments;
+    }
+
+    fn second(&mut self, instant: Instant) -> &mut Second {
+        let index = (instant - self.start).as_secs() as usize;
+        while self.seconds.len() <= index {
+            self.seconds.push(Second {
+                microseconds: histogram(),
+                acknowledged: 0,
+            });
+        }
+        &mut self.seconds[index]
+    }
+
+    /// The figures for these seconds, counted from the start.
+    pub fn figures(&self, stretch: Range<usize>) -> Figures {
+        let seconds = self.seconds.iter().take(stretch.end).skip(stretch.start);
+        let all = seconds
+            .clone()
+            .fold(histogram(), |all, second| all + &second.microseconds);
+        let acknowledged: u64 = seconds.clone().map(|second| second.acknowledged).sum();
+        let p99s = seconds.map(|second| quantile_ms(&second.microseconds, 0.99));
+        Figures {
+            unix_time: self.start_unix + stretch.start as f64,
+            payments_per_second: acknowledged / stretch.len().max(1) as u64,
+            p50_ms: quantile_ms(&all, 0.5),
+            p99_ms: quantile_ms(&all, 0.99),
+            p999_ms: quantile_ms(&all, 0.999),
+            max_ms: quantile_ms(&all, 1.0),
+            worst_second_p99_ms: p99s.fold(0.0, f64::max),
+        }
+    }
+
+    /// The figures of every second of the run.
+    pub fn timeline(&self) -> Vec<Figures> {
+        (0..self.seconds.len())
+            .map(|second| self.figures(second..second + 1))
+            .collect()
+    }
+}
+
+pub fn histogram() -> Histogram<u64> {
+    Histogram::new(2).expect("two digits of precision are allowed")
+}
+
+pub fn quantile_ms(microseconds: &Histogram<u64>, quantile: f64) -> f64 {
+    microseconds.value_at_quantile(quantile) as f64 / 1000.0
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "{} payments/s; p50 {:.1} ms, p99 {:.1}, p99.9 {:.1}, max {:.1}; worst second's p99 {:.1}",
+            self.payments_per_second,
+            self.p50_ms,
+            self.p99_ms,
+            self.p999_ms,
+            self.max_ms,
+            self.worst_second_p99_ms
+        )
+    }
+}

@@ -1,0 +1,94 @@
+//! The flags that say which service to call, and as whom.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use kedge_client::{Client, Settings};
+use kedge_node::config::OperatorConfig;
+
+use crate::machine::folder::Folder;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct Connection {
+    /// The folder that `kedge init` or `kedge cluster up` made; it supplies the flags below
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    /// Call as this bank, with its key in DIR, rather than as the operator
+    #[arg(
+        long = "as",
+        value_name = "BANK",
+        requires = "dir",
+        conflicts_with = "cert"
+    )]
+    caller: Option<String>,
+    /// A node to call; repeat the flag, or separate several with commas
+    #[arg(long, value_delimiter = ',', required_unless_present = "dir")]
+    url: Vec<String>,
+    /// The service's current certificate
+    #[arg(long, value_name = "PEM", required_unless_present = "dir")]
+    identity: Option<PathBuf>,
+    /// Your certificate
+    #[arg(
+        long,
+        value_name = "PEM",
+        required_unless_present = "dir",
+        requires = "key"
+    )]
+    cert: Option<PathBuf>,
+    /// Your private key
+    #[arg(long, value_name = "PEM", requires = "cert")]
+    key: Option<PathBuf>,
+    /// Give up after this many seconds
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    timeout: u32,
+}
+
+impl Connection {
+    pub fn client(&self) -> anyhow::Result<Client> {
+        Ok(Client::new(self.settings()?)?)
+    }
+
+    pub fn settings(&self) -> anyhow::Result<Settings> {
+        let mut settings = match &self.dir {
+            Some(dir) => from_folder(&Folder::new(dir)?, self.caller.as_deref())?,
+            None => Settings::new(&self.url, "", "", ""),
+        };
+        if !self.url.is_empty() {
+            settings.urls.clone_from(&self.url);
+        }
+        let overrides = [
+            (&mut settings.anchor, &self.identity),
+            (&mut settings.certificate, &self.cert),
+            (&mut settings.key, &self.key),
+        ];
+        for (setting, flag) in overrides {
+            if let Some(path) = flag {
+                setting.clone_from(path);
+            }
+        }
+        settings.patience = Duration::from_secs(self.timeout.into());
+        Ok(settings)
+    }
+
+    /// The nodes that have been prepared in the operator's folder.
+    pub fn prepared(&self) -> anyhow::Result<OperatorConfig> {
+        let dir = self
+            .dir
+            .as_ref()
+            .context("give --dir, the folder in which the node was prepared")?;
+        Ok(OperatorConfig::load(&Folder::new(dir)?.config())?)
+    }
+}
+
+/// Settings for the replicas of an operator's folder, as one of its banks or as the operator.
+pub fn from_folder(folder: &Folder, bank: Option<&str>) -> anyhow::Result<Settings> {
+    let config = OperatorConfig::load(&folder.config())?;
+    let (certificate, key) = match bank.map(|name| folder.bank(name)) {
+        Some(files) => (files.certificate, files.key),
+        None => (config.certificate, config.key),
+    };
+    let urls = config.replicas.into_iter().map(|replica| replica.url);
+    Ok(Settings::new(urls, config.identity, certificate, key))
+}

@@ -1,0 +1,210 @@
+//! `kedge bank` and `kedge key`: whose keys the service accepts.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use kedge_client::Change;
+use kedge_trust::Fingerprint;
+use serde_json::json;
+
+use super::connection::Connection;
+use crate::machine::folder::{KeyFiles, key_in_certificate};
+use crate::output::{Output, Refusal};
+
+#[derive(clap::Subcommand)]
+pub enum Bank {
+    /// Add a bank, with its first key
+    Add {
+        name: String,
+        /// The bank's certificate, or its key's fingerprint
+        #[arg(value_name = "CERTIFICATE")]
+        first_key: String,
+        #[command(flatten)]
+        connection: Connection,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum Key {
+    /// Make a private key and its certificate, as PATH.key and PATH.pem
+    New { path: PathBuf },
+    /// Give a bank or the operator another key (operator)
+    Add {
+        /// A certificate, or a key's fingerprint
+        #[arg(value_name = "CERTIFICATE")]
+        new: String,
+        /// The bank that holds the key
+        #[arg(
+            long,
+            required_unless_present = "operator",
+            conflicts_with = "operator"
+        )]
+        bank: Option<String>,
+        /// The operator holds the key
+        #[arg(long)]
+        operator: bool,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Replace a bank's or the operator's key with another, in one step (operator)
+    Rotate {
+        /// The certificate or fingerprint of the key to revoke
+        old: String,
+        /// The certificate or fingerprint of the key that takes its place
+        new: String,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Revoke keys of banks or the operator, on open connections too (operator)
+    Revoke {
+        /// Certificates, or fingerprints
+        #[arg(value_name = "CERTIFICATE", required = true)]
+        keys: Vec<String>,
+        #[command(flatten)]
+        connection: Connection,
+    },
+}
+
+impl Bank {
+    pub async fn run(self, out: Output) -> anyhow::Result<()> {
+        let Self::Add {
+            name,
+            first_key,
+            connection,
+        } = self;
+        let key = fingerprint(&first_key)?;
+        let text = format!("The bank {name} may call with the key {key}.");
+        apply(&connection, &[Change::AddBank { name, key }], &text, out).await
+    }
+}
+
+impl Key {
+    pub async fn run(self, out: Output) -> anyhow::Result<()> {
+        match self {
+            Self::New { path } => generate(&path, out),
+            Self::Add {
+                new,
+                bank,
+                connection,
+                ..
+            } => {
+                let key = fingerprint(&new)?;
+                if let Some(name) = &bank
+                    && !connection
+                        .client()?
+                        .directory()
+                        .await?
+                        .banks
+                        .contains_key(name)
+                {
+                    let message = format!("there is no bank {name}; `kedge bank add` adds one");
+                    return Err(Refusal::new("unknown_bank", message).into());
+                }
+                apply(
+                    &connection,
+                    &[grant(bank, key)],
+                    &format!("Added the key {key}."),
+                    out,
+                )
+                .await
+            }
+            Self::Rotate {
+                old,
+                new,
+                connection,
+            } => {
+                let (old, new) = (fingerprint(&old)?, fingerprint(&new)?);
+                anyhow::ensure!(old != new, "the old key and the new one are the same");
+                let changes = [
+                    grant(holder(&connection, old).await?, new),
+                    Change::RevokeKey { key: old },
+                ];
+                apply(
+                    &connection,
+                    &changes,
+                    &format!("The key {new} has replaced {old}."),
+                    out,
+                )
+                .await
+            }
+            Self::Revoke { keys, connection } => {
+                let mut changes = Vec::new();
+                for key in &keys {
+                    let key = fingerprint(key)?;
+                    // A mistyped fingerprint must not pass for a revocation.
+                    holder(&connection, key).await?;
+                    changes.push(Change::RevokeKey { key });
+                }
+                apply(
+                    &connection,
+                    &changes,
+                    &format!("Revoked {}.", keys.join(", ")),
+                    out,
+                )
+                .await
+            }
+        }
+    }
+}
+
+pub async fn apply(
+    connection: &Connection,
+    changes: &[Change],
+    done: &str,
+    out: Output,
+) -> anyhow::Result<()> {
+    connection.client()?.change(changes).await?;
+    out.print(&json!({ "applied": changes }), done)
+}
+
+/// Gives a key to a bank, or else to the operator.
+fn grant(bank: Option<String>, key: Fingerprint) -> Change {
+    match bank {
+        Some(name) => Change::AddBank { name, key },
+        None => Change::AddOperator { key },
+    }
+}
+
+/// The bank that holds a key, or `None` if the operator does.
+async fn holder(connection: &Connection, key: Fingerprint) -> anyhow::Result<Option<String>> {
+    let listing = connection.client()?.directory().await?;
+    let bank = listing
+        .banks
+        .into_iter()
+        .find(|(_, keys)| keys.contains(&key));
+    if bank.is_none() && !listing.operator.contains(&key) {
+        let message = format!("no bank or operator holds the key {key}; see `kedge directory`");
+        return Err(Refusal::new("not_found", message).into());
+    }
+    Ok(bank.map(|(name, _)| name))
+}
+
+/// The key that an argument names, by its fingerprint or by a certificate file.
+fn fingerprint(argument: &str) -> anyhow::Result<Fingerprint> {
+    match hex::FromHex::from_hex(argument) {
+        Ok(bytes) => Ok(Fingerprint(bytes)),
+        Err(_) => key_in_certificate(Path::new(argument))
+            .context("a key is named by a PEM certificate or by 64 hex digits"),
+    }
+}
+
+fn generate(path: &Path, out: Output) -> anyhow::Result<()> {
+    let name = path
+        .file_name()
+        .context("PATH must end in a name, such as keys/bank15")?;
+    let files = KeyFiles {
+        certificate: path.with_added_extension("pem"),
+        key: path.with_added_extension("key"),
+    };
+    let fingerprint = files.generate(&name.to_string_lossy())?;
+    let KeyFiles { certificate, key } = files;
+    let text = format!(
+        "Keep {} secret. Give {} to the operator.\nFingerprint: {fingerprint}",
+        key.display(),
+        certificate.display()
+    );
+    out.print(
+        &json!({ "certificate": certificate, "key": key, "fingerprint": fingerprint }),
+        text,
+    )
+}

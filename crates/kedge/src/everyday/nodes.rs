@@ -1,0 +1,200 @@
+//! `kedge replica` and `kedge mirror`: which nodes take part.
+//!
+//! Each command describes an end state and skips what is already so, so running it again after
+//! an interruption finishes the job.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::future::join_all;
+use kedge_client::wire::{Readiness, Role};
+use kedge_client::{Change, Client, Member};
+use serde_json::json;
+
+use super::connection::Connection;
+use super::keys::apply;
+use super::table;
+use crate::output::{Output, Refusal};
+
+const POLL_GAP: Duration = Duration::from_millis(100);
+
+#[derive(clap::Subcommand)]
+pub enum Replica {
+    /// Add a prepared, running replica, and wait until it has caught up and votes
+    Add {
+        name: String,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Remove a replica, and wait until it no longer votes
+    Remove {
+        name: String,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Add NEW, wait until it votes, then remove OLD
+    Replace {
+        old: String,
+        new: String,
+        #[command(flatten)]
+        connection: Connection,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum Mirror {
+    /// Admit mirrors: the named ones prepared in DIR, all of those, or those in a file
+    Admit {
+        #[arg(required_unless_present_any = ["all", "file"], conflicts_with_all = ["all", "file"])]
+        names: Vec<String>,
+        /// Admit every mirror prepared in DIR
+        #[arg(long, conflicts_with = "file")]
+        all: bool,
+        /// CSV with the header name,url,key (a fingerprint), or a .json array of the same
+        #[arg(long)]
+        file: Option<PathBuf>,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Revoke mirrors
+    Revoke {
+        #[arg(required_unless_present = "all", conflicts_with = "all")]
+        names: Vec<String>,
+        /// Revoke every mirror
+        #[arg(long)]
+        all: bool,
+        #[command(flatten)]
+        connection: Connection,
+    },
+}
+
+impl Replica {
+    pub async fn run(self, out: Output) -> anyhow::Result<()> {
+        let (old, new, connection) = match self {
+            Self::Add { name, connection } => (None, Some(name), connection),
+            Self::Remove { name, connection } => (Some(name), None, connection),
+            Self::Replace {
+                old,
+                new,
+                connection,
+            } => (Some(old), Some(new), connection),
+        };
+        anyhow::ensure!(old != new, "a replica cannot replace itself");
+        let client = connection.client()?;
+        let listed = client.directory().await?.replicas;
+        if let Some(old) = &old
+            && find(&listed, old).is_err()
+        {
+            // Removed already, unless the name is mistyped.
+            find(&connection.prepared()?.replicas, old)?;
+        }
+        let mut voters = Vec::new();
+        if let Some(name) = &new {
+            let member = find(&connection.prepared()?.replicas, name)?;
+            if !listed.contains(&member) {
+                client.change(&[Change::AddReplica(member)]).await?;
+            }
+            out.say(format_args!(
+                "Waiting for {name} to catch up; it must be running."
+            ));
+            voters = wait_for_voters(&client, |voters| voters.contains(name)).await?;
+        }
+        if let Some(name) = &old {
+            if find(&listed, name).is_ok() {
+                client
+                    .change(&[Change::RemoveReplica { name: name.clone() }])
+                    .await?;
+            }
+            out.say(format_args!("Waiting until {name} no longer votes."));
+            voters = wait_for_voters(&client, |voters| !voters.contains(name)).await?;
+        }
+        out.print(
+            &json!({ "voters": voters }),
+            format_args!("The voters are {}.", voters.join(", ")),
+        )
+    }
+}
+
+/// Waits until the leader's voters are as wanted. Catching up takes as long as it takes.
+async fn wait_for_voters(
+    client: &Client,
+    wanted: impl Fn(&[String]) -> bool,
+) -> anyhow::Result<Vec<String>> {
+    loop {
+        let replicas = client.directory().await?.replicas;
+        let statuses = join_all(replicas.iter().map(|replica| client.status(&replica.url))).await;
+        let leader = (statuses.into_iter().flatten())
+            .filter(|status| (status.role, status.state) == (Role::Leader, Readiness::Open))
+            .max_by_key(|status| (status.epoch, status.term));
+        match leader {
+            Some(leader) if wanted(&leader.voters) => return Ok(leader.voters),
+            _ => tokio::time::sleep(POLL_GAP).await,
+        }
+    }
+}
+
+impl Mirror {
+    pub async fn run(self, out: Output) -> anyhow::Result<()> {
+        match self {
+            Self::Admit {
+                names,
+                all,
+                file,
+                connection,
+            } => {
+                let mirrors = match file {
+                    Some(file) => table::read(&file)?,
+                    None => choose(connection.prepared()?.mirrors, &names, all)?,
+                };
+                let changes: Vec<_> = mirrors.into_iter().map(Change::AddMirror).collect();
+                apply(
+                    &connection,
+                    &changes,
+                    &format!("Mirrors admitted: {}.", changes.len()),
+                    out,
+                )
+                .await
+            }
+            Self::Revoke {
+                names,
+                all,
+                connection,
+            } => {
+                let mirrors = choose(connection.client()?.directory().await?.mirrors, &names, all)?;
+                let revoke = |mirror: Member| Change::RemoveMirror { name: mirror.name };
+                let changes: Vec<_> = mirrors.into_iter().map(revoke).collect();
+                apply(
+                    &connection,
+                    &changes,
+                    &format!("Mirrors revoked: {}.", changes.len()),
+                    out,
+                )
+                .await
+            }
+        }
+    }
+}
+
+fn choose(nodes: Vec<Member>, names: &[String], all: bool) -> anyhow::Result<Vec<Member>> {
+    if all {
+        return Some(nodes)
+            .filter(|nodes| !nodes.is_empty())
+            .context("there are no mirrors");
+    }
+    names.iter().map(|name| Ok(find(&nodes, name)?)).collect()
+}
+
+fn find(nodes: &[Member], name: &str) -> Result<Member, Refusal> {
+    nodes
+        .iter()
+        .find(|node| node.name == name)
+        .cloned()
+        .ok_or_else(|| {
+            let message = format!(
+                "no such node is called {name}; `kedge directory` lists the service's nodes, and \
+             operator.toml those that `kedge init` has prepared"
+            );
+            Refusal::new("not_found", message)
+        })
+}

@@ -1,0 +1,83 @@
+//! Lists that people keep in files, and lists printed for them.
+
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use serde::de::DeserializeOwned;
+
+/// Reads a JSON array if the file's name ends in `.json`, and otherwise CSV with a header.
+pub fn read<T: DeserializeOwned>(path: &Path) -> anyhow::Result<Vec<T>> {
+    let file = path.display();
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {file}"))?;
+    let rows: Vec<T> = if path
+        .extension()
+        .is_some_and(|end| end.eq_ignore_ascii_case("json"))
+    {
+        kedge_client::wire::from_json(&bytes)
+            .with_context(|| format!("{file} is not the expected JSON array"))?
+    } else {
+        let mut reader = csv::ReaderBuilder::new()
+            .trim(csv::Trim::Headers)
+            .from_reader(&bytes[..]);
+        let rows = reader.deserialize().collect::<Result<_, _>>();
+        rows.with_context(|| format!("{file} must be UTF-8, comma-separated, with a header first"))?
+    };
+    ensure!(!rows.is_empty(), "{file} has no rows");
+    Ok(rows)
+}
+
+/// Lines up rows under a header. Control characters are escaped, because cells hold callers' text.
+pub fn layout<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let rows = rows.into_iter().map(|row| row.map(|cell| printable(&cell)));
+    let rows: Vec<_> = std::iter::once(header.map(String::from))
+        .chain(rows)
+        .collect();
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        rows.iter()
+            .map(|row| row[column].chars().count())
+            .max()
+            .unwrap_or(0)
+    });
+    let line = |row: &[String; N]| {
+        let cells = row
+            .iter()
+            .zip(widths)
+            .map(|(cell, width)| format!("{cell:width$}"));
+        cells.collect::<Vec<_>>().join("  ").trim_end().to_owned()
+    };
+    rows.iter().map(line).collect::<Vec<_>>().join("\n")
+}
+
+/// The name that a value has in the API's JSON, or nothing for `None`.
+pub fn word(value: impl serde::Serialize) -> String {
+    match serde_json::to_value(value) {
+        Ok(serde_json::Value::String(word)) => word,
+        Ok(serde_json::Value::Null) | Err(_) => String::new(),
+        Ok(other) => other.to_string(),
+    }
+}
+
+fn printable(text: &str) -> String {
+    let escape = |c: char| {
+        if c.is_control() {
+            c.escape_default().to_string()
+        } else {
+            c.to_string()
+        }
+    };
+    text.chars().map(escape).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_callers_text_cannot_drive_the_terminal() {
+        let text = layout(["a", "b"], [["x\x1b[2J\n".into(), "é".into()]]);
+        assert_eq!(text, "a             b\nx\\u{1b}[2J\\n  é");
+    }
+}

@@ -1,1 +1,0 @@
-//! The HTTPS API, and the commands that call it.
