@@ -18,9 +18,10 @@ use tokio::time::{Instant, timeout};
 use super::holding::Checked;
 use super::link::{Event, Links};
 use super::picker::{Picker, Share, SourceId};
+use super::spread::Spread;
 use super::{Cache, Holding, Stock, Verified};
 use crate::mirror::backoff::Backoff;
-use crate::mirror::position::{ACTIVE_NEIGHBOURS, GATEWAYS, Position};
+use crate::mirror::position::Position;
 use crate::mirror::wire::{Offer, is_lie};
 use crate::peer::Network;
 
@@ -68,6 +69,7 @@ pub struct Fetched {
 pub struct Fetch<'a> {
     swarm: &'a Swarm,
     position: &'a Position,
+    spread: Spread,
     links: Links,
     chosen: watch::Sender<Option<Arc<Holding>>>,
     events: mpsc::Receiver<(SourceId, Event)>,
@@ -85,6 +87,7 @@ impl Swarm {
     pub fn fetch<'a>(&'a self, position: &'a Position) -> Fetch<'a> {
         let (events, received) = mpsc::channel(32);
         let chosen = watch::Sender::new(None);
+        let spread = Spread::of(position);
         let mut fetch = Fetch {
             swarm: self,
             position,
@@ -96,13 +99,14 @@ impl Swarm {
             chosen,
             events: received,
             tasks: JoinSet::new(),
-            active: Arc::new(Semaphore::new(ACTIVE_NEIGHBOURS)),
+            active: Arc::new(Semaphore::new(spread.active)),
+            spread,
             fed: watch::Sender::new(Instant::now()),
             fetched: Fetched::default(),
             calls_neighbours: false,
             calls_replicas: false,
         };
-        for (index, neighbour) in position.neighbours.iter().enumerate() {
+        for (index, neighbour) in fetch.spread.sources.clone().iter().enumerate() {
             fetch.keep_linked(SourceId::Mirror(index), neighbour);
         }
         fetch
@@ -141,7 +145,10 @@ impl Fetch<'_> {
     pub async fn complete(mut self, holding: &Arc<Holding>) -> Result<Fetched, Unavailable> {
         self.swarm.stock.add(holding.clone());
         self.chosen.send_replace(Some(holding.clone()));
-        let share = Share::new(self.position.place, self.position.fleet.min(GATEWAYS));
+        let share = Share::new(
+            self.position.place,
+            self.position.fleet.min(self.spread.gateways),
+        );
         let mut picker = Picker::new(
             holding
                 .outline()
@@ -152,6 +159,7 @@ impl Fetch<'_> {
             rand::random(),
             Instant::now(),
         );
+        picker.window = self.spread.window;
         let (stored, mut from_disk) = self.swarm.cache.read(holding).await;
         stored.into_iter().for_each(|number| picker.reserve(number));
         let mut requests = BTreeMap::new();
@@ -237,7 +245,7 @@ impl Fetch<'_> {
     /// How long this mirror goes hungry before it troubles the replicas. Each doubling of the
     /// fleet waits a second longer, so a few mirrors end a famine before the rest join in.
     fn deference(&self) -> Duration {
-        match (self.position.place / GATEWAYS).checked_ilog2() {
+        match (self.position.place / self.spread.gateways).checked_ilog2() {
             None => Duration::ZERO,
             Some(doublings) => HUNGRY + Duration::from_secs(1 + u64::from(doublings)),
         }

@@ -9,6 +9,7 @@ mod holding;
 mod link;
 mod picker;
 mod serve;
+mod spread;
 mod stock;
 
 pub use cache::Cache;
