@@ -87,14 +87,19 @@ impl Cluster {
     /// Creates the cluster if it is new, starts its stopped nodes, and waits until it takes writes.
     pub async fn up(&self, shape: &Shape) -> anyhow::Result<()> {
         if !self.exists() {
-            let description = self.describe(shape)?;
-            let nodes = init::prepare(&self.folder, &description)?;
-            init::found(&self.folder, &description)?;
-            self.enlist(&description, &nodes)?;
+            self.create(shape)?;
         }
         self.start(&self.listing()?.all_names(), &Launch::Serve)
             .await?;
         self.until_all_open().await
+    }
+
+    /// Makes the keys, folders and genesis record of a new cluster, and starts nothing.
+    pub fn create(&self, shape: &Shape) -> anyhow::Result<()> {
+        let description = self.describe(shape)?;
+        let nodes = init::prepare(&self.folder, &description)?;
+        init::found(&self.folder, &description)?;
+        self.enlist(&description, &nodes)
     }
 
     pub async fn down(&self) -> anyhow::Result<()> {
