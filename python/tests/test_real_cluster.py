@@ -114,4 +114,5 @@ def test_a_bank_pays_once_and_proves_it_across_recoveries(cluster):
             verify_receipt(anchor, receipt)
         proven = verify_receipt(anchor, receipt, bank.chain(settled.seqno))
         assert (proven.seqno, proven.kind, proven.chain_links) == (settled.seqno, "payment", 2)
+        assert proven.transaction == next(bank.transactions(settled.seqno))
         assert verify_receipt(anchor, bank.receipt(settled.seqno)).leaf == proven.leaf

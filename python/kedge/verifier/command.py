@@ -21,7 +21,8 @@ def main(arguments: list[str] | None = None) -> int:
     except Rejected as error:
         print(json.dumps({"error": {"code": error.code, "message": error.message}}))
         return 1
-    print(json.dumps(asdict(proven) | {"leaf": proven.leaf.hex(), "anchor": anchor.fingerprint}))
+    shown = {"leaf": proven.leaf.hex(), "transaction": proven.transaction}
+    print(json.dumps(asdict(proven) | shown | {"anchor": anchor.fingerprint}))
     return 0
 
 

@@ -4,8 +4,10 @@ from dataclasses import dataclass
 
 from scitt_cose import merkle
 
+from kedge.model import Json
 from kedge.verifier.chain import walk
 from kedge.verifier.formats import KINDS, Anchor, Receipt, Rejected, Sidecar, is_signed
+from kedge.verifier.transactions import transaction
 
 
 @dataclass(frozen=True)
@@ -16,6 +18,10 @@ class Proven:
     kind: str
     leaf: bytes
     chain_links: int
+
+    @property
+    def transaction(self) -> Json:
+        return transaction(self.leaf)
 
 
 def verify_receipt(anchor: Anchor, receipt: bytes, chain: bytes | None = None) -> Proven:

@@ -1,0 +1,38 @@
+"""Reads a proven leaf as the JSON that `/v1/transactions` gives (docs/formats/transactions.md)."""
+
+import io
+
+from kedge.model import Json
+from kedge.verifier.formats import KINDS
+
+REASONS = (
+    "unknown_account",
+    "not_owner",
+    "same_account",
+    "currency_mismatch",
+    "insufficient_funds",
+    "overflow",
+)
+
+
+def transaction(leaf: bytes) -> Json:
+    """All fields of a payment or an account; of the service's own records, the seqno and kind."""
+    body = io.BytesIO(leaf[9:])
+
+    def number(size: int) -> int:
+        return int.from_bytes(body.read(size), "little")
+
+    def text(length_size: int = 1) -> str:
+        return body.read(number(length_size)).decode()
+
+    found: Json = {"seqno": int.from_bytes(leaf[:8]), "kind": KINDS[leaf[8]]}
+    if found["kind"] == "account":
+        found |= {"id": text(), "bank": text(), "currency": text(), "credit_limit": number(8)}
+    if found["kind"] == "payment":
+        outcome, _payees_bank = number(1), text()
+        found |= {"bank": text(), "channel": text(), "sequence": number(8)}
+        found |= {"from": text(), "to": text(), "currency": text(), "amount": number(8)}
+        found |= {"reference": text(2), "status": "rejected" if outcome else "settled"}
+        if outcome:
+            found["reason"] = REASONS[outcome - 1]
+    return found
