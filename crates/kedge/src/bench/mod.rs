@@ -12,8 +12,8 @@ pub enum Command {
     Reopen(reopen::Arguments),
     #[command(flatten)]
     Payments(payments::Command),
-    #[command(flatten)]
-    Storm(storm::Command),
+    /// Time many mirrors starting at once, and check each one's state
+    Storm(storm::Arguments),
 }
 
 impl Command {
@@ -21,7 +21,7 @@ impl Command {
         match self {
             Self::Reopen(arguments) => crate::block_on(arguments.run(out)),
             Self::Payments(command) => command.run(out),
-            Self::Storm(command) => command.run(out),
+            Self::Storm(arguments) => crate::block_on(arguments.run(out)),
         }
     }
 }
