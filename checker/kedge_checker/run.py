@@ -11,7 +11,7 @@ from pathlib import Path
 
 from kedge_checker.clients.collect import collect
 from kedge_checker.faults import episodes
-from kedge_checker.faults.cluster import Cluster, names
+from kedge_checker.faults.cluster import ARCHIVE, Cluster, names
 from kedge_checker.faults.disasters import Disasters
 from kedge_checker.faults.drills import drill
 from kedge_checker.faults.stage import Skipped, Stage
@@ -33,6 +33,7 @@ class Plan:
     replicas: int
     mirrors: int
     snapshot_every: int
+    archive: bool
 
 
 def run(plan: Plan, no_partitions: str | None) -> None:
@@ -44,6 +45,7 @@ def run(plan: Plan, no_partitions: str | None) -> None:
         program.must(
             *("cluster", "up", "--dir", home, "--banks", 4, "--replicas", plan.replicas),
             *("--mirrors", plan.mirrors, "--snapshot-every", plan.snapshot_every),
+            *(["--archive", home / ARCHIVE] if plan.archive else []),
         )
         cluster = Cluster(program, home)
         stage = Stage(cluster, random.Random(plan.seed), record, plan.directory, no_partitions)
@@ -54,7 +56,7 @@ def run(plan: Plan, no_partitions: str | None) -> None:
         finally:
             cluster.kill(cluster.nodes)
         disk = stage.rng.choice(cluster.replicas).data
-        drill(program, disk, cluster.site.identity, record, plan.directory)
+        drill(program, disk, cluster.sources(), record)
     except Stalled as stall:
         record.add(Stall(str(stall)))
 

@@ -49,7 +49,7 @@ class Honest:
             applied(second, rejected),
         ]
         balances = {"A": -60, "B": 60}
-        state = {"seqno": 4, "epoch": 0, "state_digest": "d", "snapshot": None}
+        state = {"seqno": 4, "epoch": 1, "state_digest": "d", "snapshot": None}
         page = {"seqnos": [3], "digest": digest(self.ledger[2:3]), "next": None}
 
         self.resend = Attempt("first", "r", 3, 4, 200, {"results": [dict(settled)]})
@@ -85,6 +85,7 @@ def sent_before_the_first(record):
     record.events.append(Attempt("second", "r", 0.1, 0.2, 200, record.second.body))
 
 
+BY_THE_FORGED_SIDECAR = {"file": "x/1.snapshot", "epoch": 0, "chain_from": "sidecar"}
 LIES = [
     ("survival", lambda r: r.ledger.pop()),
     ("survival", lambda r: r.ledger[3].update(amount=61)),
@@ -108,10 +109,7 @@ LIES = [
     ("mirror-reads", lambda r: r.channel.body.update(sequence=1)),
     ("cut-off-reads", lambda r: r.channel.body.update(sequence=1)),
     ("recoveries", lambda r: r.recovery.report.update(seqno=3)),
-    (
-        "chains",
-        lambda r: r.drill.report.update(snapshot={"file": "x/1.snapshot", "chain_from": "sidecar"}),
-    ),
+    ("chains", lambda r: r.drill.report.update(snapshot=BY_THE_FORGED_SIDECAR)),
     ("tampering", lambda r: r.drill.report.update(state_digest="e")),
     ("tampering", lambda r: setattr(r.drill, "report", {"error": {"code": "ledger_damaged"}})),
     ("receipts", lambda r: setattr(r.receipt, "genuine", False)),

@@ -12,6 +12,8 @@ from pathlib import Path
 from kedge_checker.clients.site import Site
 from kedge_checker.program import Program
 
+ARCHIVE = "archive"
+
 
 @dataclass(frozen=True)
 class Node:
@@ -33,6 +35,11 @@ class Cluster:
         self.mirrors = [node for node in self.nodes if node.role == "mirror"]
         self.minority = (len(self.replicas) - 1) // 2
         self.site = Site(directory, urls(self.replicas), urls(self.mirrors))
+
+    def sources(self) -> list[object]:
+        """The flags with which offline commands find the identity, and history that a disk lacks."""
+        archive = self.directory / ARCHIVE
+        return ["--identity", self.site.identity, *(["--archive", archive] * archive.exists())]
 
     def pids(self) -> dict[Node, int]:
         """The nodes that are running now."""

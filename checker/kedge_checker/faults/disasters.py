@@ -59,9 +59,8 @@ class Disasters:
     def snapshots_are_tampered_with(self) -> None:
         self._cluster.kill(self._cluster.nodes)
         how = self._stage.rng.choice(list(tampering.WAYS))
-        identity = self._cluster.site.identity
         for node in self._cluster.replicas:
-            self._cluster.program.run("sidecars", "--data", node.data, "--identity", identity)
+            self._cluster.program.run("sidecars", "--data", node.data, *self._cluster.sources())
         forged = [tampering.apply(how, self._stage.rng, node.data) for node in self._cluster.nodes]
         on_all = set.intersection(*forged[: len(self._cluster.replicas)])
         self._recover("recover after tampering", how=how, forged=sorted(on_all))

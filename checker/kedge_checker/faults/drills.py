@@ -2,7 +2,9 @@
 
 import csv
 import random
+import tempfile
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from kedge_checker.faults import disks, tampering
@@ -10,7 +12,14 @@ from kedge_checker.program import Program
 from kedge_checker.record import Restore, Writer
 
 
-def drill(program: Program, data: Path, identity: Path, record: Writer, scratch: Path) -> None:
+def drill(program: Program, data: Path, sources: Sequence[object], record: Writer) -> None:
+    with tempfile.TemporaryDirectory() as scratch:
+        _drill(program, data, sources, record, Path(scratch))
+
+
+def _drill(
+    program: Program, data: Path, sources: Sequence[object], record: Writer, scratch: Path
+) -> None:
     copy, balances = scratch / "drill", scratch / "balances.csv"
     disk = f"{data.parent.name}/{data.name} at {time.monotonic():.0f}"
     rng = random.Random(disk)
@@ -19,7 +28,7 @@ def drill(program: Program, data: Path, identity: Path, record: Writer, scratch:
         balances.unlink(missing_ok=True)
         start = time.monotonic()
         report = program.run(
-            "rehearse", "--data", copy, "--identity", identity, "--balances", balances, *flags
+            "rehearse", "--data", copy, *sources, "--balances", balances, *flags
         ).output
         end = time.monotonic()
         record.add(
@@ -31,7 +40,7 @@ def drill(program: Program, data: Path, identity: Path, record: Writer, scratch:
     rehearse("none", set())
     for how in tampering.WAYS:
         disks.replace(copy / "snapshots", data / "snapshots")
-        program.run("sidecars", "--data", copy, "--identity", identity)
+        program.run("sidecars", "--data", copy, *sources)
         forged = tampering.apply(how, rng, copy)
         rehearse(how, forged)
         for oldest in tampering.snapshots(copy)[:1]:

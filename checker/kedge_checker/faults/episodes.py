@@ -7,7 +7,7 @@ The caller then waits until all nodes are open, so spoilt disks catch up before 
 from collections.abc import Callable
 
 from kedge_checker.faults import disks, tampering
-from kedge_checker.faults.cluster import Node
+from kedge_checker.faults.cluster import ARCHIVE, Node
 from kedge_checker.faults.network import between, one_way
 from kedge_checker.faults.stage import Skipped, Stage
 
@@ -116,6 +116,20 @@ def tamper_with_all(stage: Stage) -> None:
     _restart_after(stage, "tamper and restart", stage.cluster.nodes, tamper)
 
 
+def tamper_with_archive(stage: Stage) -> None:
+    """Damages or deletes a third of the archive, just before a replica needs its history."""
+    files = sorted((stage.cluster.directory / ARCHIVE).glob("ledger/*.segment"))
+    if not files:
+        raise Skipped("nothing was archived")
+    with stage.fault("tamper with archive", []):
+        for path in stage.rng.sample(files, len(files) // 3 + 1):
+            if stage.rng.random() < 0.5:
+                path.unlink()
+            else:
+                disks.flip_bit(stage.rng, path)
+    empty_minority(stage)
+
+
 def spoil_mirror(stage: Stage) -> None:
     _restart_after(stage, "spoil mirror", [_a_mirror(stage)], lambda node: spoil(stage, node))
 
@@ -203,4 +217,5 @@ ALL: list[Callable[[Stage], None]] = [
     spoil_mirror,
     strand_leader,
     tamper_with_all,
+    tamper_with_archive,
 ]

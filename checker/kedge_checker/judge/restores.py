@@ -25,7 +25,9 @@ def bad_chains_are_never_used(history: History) -> Check:
     for restore in history.record.all(Restore):
         if restore.forged:
             used = restore.report.get("snapshot") or {}
-            trusted = used.get("chain_from") == "sidecar"
+            # A snapshot that the anchor itself signed needs no chain.
+            old = bool(used) and used["epoch"] < restore.report["epoch"]
+            trusted = old and used["chain_from"] == "sidecar"
             misled = trusted and PurePath(used["file"]).name in restore.forged
             check.expect(not misled, restore.tampering, restore.report)
     return check
