@@ -21,11 +21,13 @@ use crate::Error;
 use crate::history::{History, Origin};
 use survey::{Segment, Survey};
 
-/// A job that failed is tried again after this many idle steps.
-const RETRY_STEPS: u64 = 4;
-/// Each replica waits this many idle steps longer than the one before to archive a segment, so that
+/// The most ticks before a job that keeps failing is tried again. A scrub is in no hurry, and each
+/// attempt reads a whole segment.
+const LONGEST_WAIT: u64 = 8;
+const LONGEST_SCRUB_WAIT: u64 = 4096;
+/// Each replica waits this many ticks longer than the one before to archive a segment, so that
 /// normally only one uploads it.
-const TURN_STEPS: u64 = 10;
+const TURN_TICKS: u64 = 10;
 
 /// A replica's place among those that share an archive, by which they divide its upkeep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +75,7 @@ pub struct Custody {
     pub problem: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Job {
     Fill,
     Upload,
@@ -81,17 +83,24 @@ enum Job {
     Scrub,
 }
 
+impl Job {
+    /// Which of a segment's setbacks holds this job up. The archive's failures hold up only its own.
+    fn lane(self) -> usize {
+        usize::from(matches!(self, Job::Upload | Job::Drop))
+    }
+}
+
 /// One replica's upkeep of its history, for as long as one identity lasts.
 pub struct Custodian {
     disk_budget: Option<u64>,
     survey: Survey,
-    /// Idle steps so far: the only clock.
+    /// The only clock. It ticks at each step that has nothing more urgent to do than scrub.
     now: u64,
+    /// After the archive fails for one segment, it is left alone until then for all.
+    archive_rests_until: u64,
     scrubs: u64,
     repaired: u64,
     has_archive: bool,
-    /// The cut of the newest snapshot on the disk.
-    snapshot: Seqno,
 }
 
 impl Custodian {
@@ -101,10 +110,10 @@ impl Custodian {
             disk_budget,
             survey: Survey::default(),
             now: 0,
+            archive_rests_until: 0,
             scrubs: 0,
             repaired: 0,
             has_archive: false,
-            snapshot: Seqno(0),
         }
     }
 
@@ -140,39 +149,55 @@ impl Custodian {
         };
         self.repaired += work.repaired;
         let bytes = work.bytes;
-        segment.setback = outcome
+        let in_no_hurry = job == Job::Scrub && segment.is_held() && !segment.local_damaged;
+        let longest = if in_no_hurry {
+            LONGEST_SCRUB_WAIT
+        } else {
+            LONGEST_WAIT
+        };
+        let setback = &mut segment.setbacks[job.lane()];
+        *setback = outcome
             .err()
-            .map(|error| Setback::new(&error, now, segment.setback.as_ref()));
+            .map(|error| Setback::new(&error, now, setback.as_ref(), longest));
+        match (job, setback) {
+            (Job::Scrub, _) => self.now += 1,
+            (Job::Upload | Job::Drop, Some(setback)) => self.archive_rests_until = setback.retry_at,
+            _ => {}
+        }
         Step::Worked { bytes }
     }
 
-    fn choose(&mut self, history: &History, share: Share) -> Option<(Job, Seqno)> {
-        let over_budget = self.is_over_budget();
-        if over_budget && let Ok(snapshots) = kedge_store::snapshot::list(&*history.library().disk)
-        {
-            self.snapshot = snapshots.last().map_or(Seqno(0), |newest| newest.seqno);
-        }
-        let ready = || {
+    /// History is filled in and scrubbed newest first, and leaves the disk oldest first.
+    fn choose(&self, history: &History, share: Share) -> Option<(Job, Seqno)> {
+        let due = |job: Job| {
+            let is_due =
+                move |segment: &&Segment| Setback::allows(&segment.setbacks[job.lane()], self.now);
             self.survey
                 .segments
                 .values()
-                .filter(|segment| Setback::allows(&segment.setback, self.now))
+                .filter(is_due)
+                .map(move |segment| (job, segment))
         };
-        let my_turn = |segment: &Segment| {
-            self.now >= segment.found_at + TURN_STEPS * share.place_for(segment, self.scrubs)
+        let archive_ready = self.has_archive && self.now >= self.archive_rests_until;
+        let to_upload = |segment: &Segment| {
+            let turn = segment.found_at + TURN_TICKS * share.place_for(segment, self.scrubs);
+            archive_ready && !segment.archived && segment.local && self.now >= turn
         };
-        let to_upload = |segment: &&Segment| {
-            self.has_archive && !segment.archived && segment.local && my_turn(segment)
+        let to_drop = || {
+            let before =
+                (archive_ready && self.is_over_budget()).then(|| newest_snapshot(history))??;
+            due(Job::Drop)
+                .find(|(_, segment)| segment.local && segment.archived && segment.last < before)
         };
-        let to_drop = |segment: &&Segment| {
-            over_budget && segment.local && segment.archived && segment.last < self.snapshot
-        };
-        let pick = |job, segment: Option<&Segment>| segment.map(|segment| (job, segment.last));
-        pick(Job::Fill, ready().rfind(|segment| !segment.is_held()))
-            .or_else(|| pick(Job::Scrub, ready().rfind(|segment| segment.doubted)))
-            .or_else(|| pick(Job::Upload, ready().find(to_upload)))
-            .or_else(|| pick(Job::Drop, ready().find(to_drop)))
-            .or_else(|| pick(Job::Scrub, ready().rfind(|segment| !segment.scrubbed)))
+        due(Job::Fill)
+            .rfind(|(_, segment)| !segment.is_held())
+            .or_else(|| {
+                due(Job::Scrub).rfind(|(_, segment)| segment.doubted || segment.local_damaged)
+            })
+            .or_else(|| due(Job::Upload).find(|(_, segment)| to_upload(segment)))
+            .or_else(to_drop)
+            .or_else(|| due(Job::Scrub).rfind(|(_, segment)| !segment.scrubbed))
+            .map(|(job, segment)| (job, segment.last))
     }
 
     fn is_over_budget(&self) -> bool {
@@ -191,7 +216,7 @@ impl Custodian {
         history.library().relist(Origin::Disk);
         history.library().relist(Origin::Archive);
         for segment in self.survey.segments.values_mut() {
-            segment.scrubbed = false;
+            (segment.scrubbed, segment.setbacks) = (false, [None, None]);
             segment.look(history.library());
         }
     }
@@ -201,7 +226,7 @@ impl Custodian {
         let count =
             |test: fn(&Segment) -> bool| segments().filter(|segment| test(segment)).count() as u64;
         let setback = segments()
-            .find_map(|segment| segment.setback.as_ref())
+            .find_map(|segment| segment.setbacks.iter().flatten().next())
             .or(self.survey.setback.as_ref());
         Custody {
             history_complete: self.survey.is_complete() && segments().all(Segment::is_held),
@@ -219,22 +244,27 @@ impl Custodian {
     }
 }
 
+/// The cut of the newest snapshot on the disk.
+fn newest_snapshot(history: &History) -> Option<Seqno> {
+    let snapshots = kedge_store::snapshot::list(&*history.library().disk).ok()?;
+    snapshots.last().map(|newest| newest.seqno)
+}
+
 /// Why a job failed, and when to try again.
 struct Setback {
     message: String,
+    wait: u64,
     retry_at: u64,
 }
 
 impl Setback {
-    /// Logs the error, unless the last attempt met the same.
-    fn new(error: &Error, now: u64, before: Option<&Setback>) -> Self {
-        let message = error.to_string();
-        if before.is_none() {
-            tracing::warn!("the upkeep of history is held up: {message}");
-        }
+    /// Waits twice as long as the time before, up to `longest`.
+    fn new(error: &Error, now: u64, before: Option<&Setback>, longest: u64) -> Self {
+        let wait = before.map_or(2, |before| longest.min(before.wait * 2));
         Setback {
-            message,
-            retry_at: now + RETRY_STEPS,
+            message: error.to_string(),
+            wait,
+            retry_at: now + wait,
         }
     }
 

@@ -8,7 +8,7 @@ use kedge_store::{Sealed, SegmentName};
 use kedge_trust::merkle::{self, Frontier};
 use kedge_trust::{Evidence, Hash, Seqno, leaf};
 
-use super::Setback;
+use super::{LONGEST_WAIT, Setback};
 use crate::Error;
 use crate::history::{History, Library, Origin};
 
@@ -35,7 +35,7 @@ pub(super) struct Segment {
     /// A read of some copy failed.
     pub doubted: bool,
     pub found_at: u64,
-    pub setback: Option<Setback>,
+    pub setbacks: [Option<Setback>; 2],
 }
 
 impl Segment {
@@ -85,7 +85,12 @@ impl Survey {
             match find(history.library(), end) {
                 Ok(sealed) => self.add(history.library(), &sealed, now),
                 Err(error) => {
-                    self.setback = Some(Setback::new(&error, now, self.setback.as_ref()));
+                    self.setback = Some(Setback::new(
+                        &error,
+                        now,
+                        self.setback.as_ref(),
+                        LONGEST_WAIT,
+                    ));
                     break;
                 }
             }
@@ -117,7 +122,7 @@ impl Survey {
             scrubbed: false,
             doubted: false,
             found_at: now,
-            setback: None,
+            setbacks: [None, None],
         };
         segment.look(library);
         self.segments.insert(segment.last, segment);

@@ -1,5 +1,6 @@
 //! What the store promises, on real and on failing disks.
 
+mod archive;
 mod disks;
 mod fixture;
 mod golden;

@@ -15,7 +15,7 @@ fn check(file: &str, accepts: impl Fn(&Value) -> Option<bool>) {
     let Some(folder) = std::env::var_os("KEDGE_MERKLE_VECTORS") else {
         // Written past the test harness's capture, so that the skip is seen.
         writeln!(
-            std::io::stderr(),
+            std::io::stderr().lock(),
             "SKIPPED: {file}, since KEDGE_MERKLE_VECTORS is not set"
         )
         .unwrap();

@@ -1,0 +1,200 @@
+//! The custodian keeps history whole, and never gives up a copy that it cannot do without.
+
+use std::sync::atomic::Ordering;
+
+use kedge_restore::{Custodian, Custody, History, Share, Step};
+use kedge_store::{Disk, snapshot, write_atomic};
+
+use crate::fixture::{FORGERY, LEDGER, Ledger, Probe, all_pages};
+
+/// Steps until the custodian has long had nothing to do but retry.
+fn settle(custodian: &mut Custodian, history: &History) -> Custody {
+    for _ in 0..1000 {
+        custodian.step(history, Share::ALL);
+    }
+    custodian.status()
+}
+
+fn has_snapshot_at(disk: &Probe, segment: usize) {
+    write_atomic(disk, &snapshot::name(LEDGER.sealed(segment).last()), b"").unwrap();
+}
+
+#[test]
+fn an_empty_disk_is_filled_from_whichever_peers_have_true_copies() {
+    let (disk, liar) = (LEDGER.disk(|_| false), FORGERY.disk(|_| true));
+    write_atomic(&*liar, &LEDGER.files[7].0, &LEDGER.with_false_payments(7)).unwrap();
+    let (history, mut custodian) = (LEDGER.history(&disk, None), Custodian::new(None));
+    history.set_peers(vec![liar.clone(), LEDGER.disk(|number| number > 7)]);
+    let partial = settle(&mut custodian, &history);
+    assert!(!partial.history_complete && partial.problem.is_some());
+    assert!(disk.files() == LEDGER.files[8..]);
+    history.set_peers(vec![
+        liar,
+        LEDGER.disk(|number| number % 2 == 0),
+        LEDGER.disk(|number| number % 2 == 1),
+    ]);
+    let whole = settle(&mut custodian, &history);
+    assert!(
+        whole.history_complete && !whole.scrubbing && whole.problem.is_none(),
+        "{whole:?}"
+    );
+    assert!(disk.files() == LEDGER.files);
+}
+
+#[test]
+fn what_the_archive_holds_is_not_fetched_and_without_a_budget_nothing_is_dropped() {
+    let (disk, archive) = (
+        LEDGER.disk(|number| number >= 20),
+        LEDGER.disk(|number| number < 15),
+    );
+    has_snapshot_at(&disk, 30);
+    let history = LEDGER.history(&disk, Some(&archive));
+    history.set_peers(vec![LEDGER.disk(|_| true)]);
+    let custody = settle(&mut Custodian::new(None), &history);
+    assert!(custody.history_complete && custody.unarchived == 0);
+    assert!(disk.files() == LEDGER.files[15..] && archive.files() == LEDGER.files);
+}
+
+#[test]
+fn the_scrub_repairs_the_disk_and_the_archive_from_each_other() {
+    let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|_| true));
+    let name = |number: usize| &LEDGER.files[number].0;
+    let delta_of = |ledger: &Ledger, number| {
+        let at = ledger.sealed(number).summary().offsets;
+        at.delta..at.summary
+    };
+    let alike = (6..)
+        .find(|number| delta_of(&LEDGER, *number) == delta_of(&FORGERY, *number))
+        .unwrap();
+    let delta = delta_of(&LEDGER, alike);
+    let false_delta = &FORGERY.files[alike].1[delta.start as usize..delta.end as usize];
+    disk.disk.flip_bit(name(1), 80_000).unwrap();
+    disk.disk
+        .tamper(name(2), |bytes| bytes.truncate(5000))
+        .unwrap();
+    write_atomic(&*disk, name(3), &LEDGER.with_false_payments(3)).unwrap();
+    write_atomic(&*archive, name(4), &LEDGER.with_false_payments(4)).unwrap();
+    archive.disk.tamper(name(5), Vec::clear).unwrap();
+    write_atomic(
+        &*archive,
+        name(alike),
+        &LEDGER.spliced(alike, delta, false_delta),
+    )
+    .unwrap();
+    let custody = settle(
+        &mut Custodian::new(None),
+        &LEDGER.history(&disk, Some(&archive)),
+    );
+    assert!(disk.files() == LEDGER.files && archive.files() == LEDGER.files);
+    assert_eq!(
+        (custody.repaired, custody.scrubbing, custody.problem),
+        (6, false, None)
+    );
+}
+
+#[test]
+fn damage_with_no_good_copy_is_reported_and_the_file_is_left_alone() {
+    let disk = LEDGER.disk(|_| true);
+    let (history, mut custodian) = (LEDGER.history(&disk, None), Custodian::new(None));
+    assert!(settle(&mut custodian, &history).history_complete);
+    disk.disk.flip_bit(&LEDGER.files[3].0, 80_000).unwrap();
+    let damaged = disk.files();
+    assert!(all_pages(&history, 10_000, None).is_err());
+    let custody = settle(&mut custodian, &history);
+    assert!(!custody.history_complete && custody.problem.is_some() && disk.files() == damaged);
+    history.set_peers(vec![LEDGER.disk(|_| true)]);
+    assert!(settle(&mut custodian, &history).history_complete && disk.files() == LEDGER.files);
+}
+
+#[test]
+fn a_later_scrub_finds_a_segment_that_was_deleted() {
+    let disk = LEDGER.disk(|_| true);
+    let (history, mut custodian) = (LEDGER.history(&disk, None), Custodian::new(None));
+    history.set_peers(vec![LEDGER.disk(|_| true)]);
+    settle(&mut custodian, &history);
+    disk.remove(&LEDGER.files[3].0).unwrap();
+    custodian.scrub_again(&history);
+    assert!(settle(&mut custodian, &history).history_complete && disk.files() == LEDGER.files);
+}
+
+#[test]
+fn a_budget_drops_only_what_the_archive_gives_back_and_no_snapshot_needs() {
+    let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|number| number < 9));
+    write_atomic(
+        &*archive,
+        &LEDGER.files[2].0,
+        &LEDGER.with_false_payments(2),
+    )
+    .unwrap();
+    has_snapshot_at(&disk, 30);
+    let (history, mut custodian) = (
+        LEDGER.history(&disk, Some(&archive)),
+        Custodian::new(Some(1)),
+    );
+    archive.down.store(true, Ordering::Relaxed);
+    let custody = settle(&mut custodian, &history);
+    assert!(
+        custody.history_complete && !custody.scrubbing && custody.problem.is_some(),
+        "{custody:?}"
+    );
+    assert!(disk.files() == LEDGER.files);
+    archive.down.store(false, Ordering::Relaxed);
+    assert!(settle(&mut custodian, &history).history_complete);
+    assert!(disk.files() == LEDGER.files[30..] && archive.files() == LEDGER.files);
+    assert!(all_pages(&history, 10_000, None).unwrap() == LEDGER.leaves);
+}
+
+#[test]
+fn power_loss_at_any_write_to_the_archive_leaves_every_segment_somewhere() {
+    for writes in 0..40 {
+        let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|number| number > 5));
+        has_snapshot_at(&disk, 8);
+        archive.disk.fail_after(writes);
+        let (history, mut custodian) = (
+            LEDGER.history(&disk, Some(&archive)),
+            Custodian::new(Some(1)),
+        );
+        for _ in 0..24 {
+            custodian.step(&history, Share::ALL);
+        }
+        let survivors = [disk.disk.power_loss(), archive.disk.power_loss()];
+        for (name, bytes) in &LEDGER.files {
+            let holds = |disk| {
+                kedge_store::Shelf::read(disk, name, 0..u64::MAX).is_ok_and(|found| found == bytes)
+            };
+            assert!(survivors.iter().any(holds), "{name} after {writes} writes");
+        }
+    }
+}
+
+#[test]
+fn replicas_take_turns_to_upload_and_cover_for_one_that_is_down() {
+    let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|_| false));
+    let (history, mut custodian) = (LEDGER.history(&disk, Some(&archive)), Custodian::new(None));
+    let share = Share { rank: 2, of: 7 };
+    while custodian.status().scrubbed == 0 {
+        custodian.step(&history, share);
+    }
+    assert!((1..LEDGER.files.len() / 2).contains(&archive.files().len()));
+    let idle = (0..200)
+        .filter(|_| custodian.step(&history, share) == Step::Idle)
+        .count();
+    assert!(idle > 0 && archive.files() == LEDGER.files);
+}
+
+#[test]
+fn a_banks_page_skips_stripes_only_on_the_word_of_a_checked_index() {
+    let disk = LEDGER.disk(|_| true);
+    let (history, rare) = (
+        LEDGER.history(&disk, None),
+        LEDGER.readable_by(Some("rare")),
+    );
+    assert!(all_pages(&history, 10_000, Some("rare")).unwrap() == rare);
+    let unchecked = disk.take_bytes_read();
+    settle(&mut Custodian::new(None), &history);
+    disk.take_bytes_read();
+    assert!(all_pages(&history, 10_000, Some("rare")).unwrap() == rare);
+    let checked = disk.take_bytes_read();
+    assert!(checked < unchecked / 3, "{checked} of {unchecked} bytes");
+    assert!(all_pages(&history, 61, Some("steady")).unwrap() == LEDGER.readable_by(Some("steady")));
+}

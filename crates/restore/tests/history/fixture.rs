@@ -1,0 +1,347 @@
+//! A seeded ledger of three epochs and some forty segments, with the truth kept beside it.
+
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use kedge_books::{
+    Batch, Change, Executor, Member, NewAccount, Payment, Request, Signer, State, parties,
+};
+use kedge_restore::{History, Opening, Page, Succession};
+use kedge_store::{
+    Archive, Cut, Disk, DiskFile, Entry, EntryId, Index, Membership, MemoryDisk, OpenPart, Payload,
+    Sealed, Sealer, Shelf, write_atomic,
+};
+use kedge_trust::{
+    Anchor, Chain, Completeness, Epoch, Evidence, Fingerprint, LedgerId, Seqno, ServiceKey, Term,
+};
+use rand::prelude::*;
+
+pub const BANKS: [&str; 3] = ["busy", "steady", "rare"];
+
+pub static LEDGER: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(1));
+/// The same seqnos under the same keys, with other payments: what a thief of those keys can write.
+pub static FORGERY: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(2));
+
+pub fn signer(epoch: u64) -> Signer {
+    Signer {
+        key: Arc::new(ServiceKey::from_seed([epoch as u8; 32])),
+        ledger: LedgerId([1; 16]),
+        epoch: Epoch(epoch),
+    }
+}
+
+pub fn anchor(epoch: u64) -> Anchor {
+    signer(epoch).key.anchor(signer(epoch).ledger, Epoch(epoch))
+}
+
+pub struct Ledger {
+    pub leaves: Vec<Bytes>,
+    /// Each sealed segment's name and bytes, oldest first.
+    pub files: Vec<(String, Bytes)>,
+    /// The newest epoch's log.
+    pub entries: Vec<Entry>,
+    pub last_cut: OpenPart,
+    pub open: OpenPart,
+    pub chain: Chain,
+}
+
+struct Writer {
+    executor: Executor,
+    sealer: Sealer,
+    cuts: Vec<Cut>,
+    unrecorded: Vec<Evidence>,
+    leaves: Vec<Bytes>,
+    entries: Vec<Entry>,
+}
+
+impl Writer {
+    fn feed(&mut self, entry: Entry) {
+        let committed = entry.block().map(|block| {
+            self.leaves
+                .extend(block.leaves().map(Bytes::copy_from_slice));
+            self.executor.commit()
+        });
+        let cut = self.sealer.feed(&entry, committed.as_ref());
+        self.note(cut);
+        self.entries.push(entry);
+    }
+
+    fn note(&mut self, cut: Option<Cut>) {
+        self.unrecorded.extend(cut.as_ref().map(|cut| cut.evidence));
+        self.cuts.extend(cut);
+    }
+
+    fn open(&mut self, opening: Opening) {
+        self.entries.clear();
+        for entry in opening.entries {
+            entry
+                .block()
+                .into_iter()
+                .for_each(|block| self.executor.replay(block).unwrap());
+            self.feed(entry);
+        }
+    }
+
+    fn execute(&mut self, epoch: u64, request: Request) {
+        let requests: Vec<_> = self
+            .unrecorded
+            .drain(..)
+            .map(Request::Evidence)
+            .chain([request])
+            .collect();
+        let (block, _) = self.executor.execute(&requests, &signer(epoch), Term(1));
+        let id = EntryId {
+            term: Term(1),
+            index: Index(self.entries.len() as u64),
+        };
+        self.feed(Entry {
+            id,
+            payload: Payload::Block(block),
+        });
+    }
+
+    fn succeed(&mut self, epoch: u64) -> Opening {
+        let (parent, cut) = (
+            self.sealer.open_part().head().clone(),
+            self.sealer.end_epoch(),
+        );
+        self.note(cut);
+        self.executor.begin_epoch();
+        let succession = Succession {
+            completeness: Completeness::Quorum { disks: 1, of: 1 },
+            membership: membership(),
+            changes: Vec::new(),
+            evidence: std::mem::take(&mut self.unrecorded),
+        };
+        let opening =
+            Opening::after(&mut self.executor, &parent, &signer(epoch), succession).unwrap();
+        self.sealer.begin_epoch(opening.head.clone());
+        opening
+    }
+}
+
+fn membership() -> Membership {
+    Membership::of([Member {
+        name: "replica1".into(),
+        url: "https://localhost:1".into(),
+        key: Fingerprint([9; 32]),
+    }])
+}
+
+/// Mostly from the busy bank to itself or the steady one; the rare bank takes part now and then.
+fn payments(round: u64, seed: u64) -> Request {
+    let random = &mut StdRng::seed_from_u64(round);
+    let sender = if round % 97 == 96 {
+        "rare"
+    } else {
+        BANKS[usize::from(round.is_multiple_of(5))]
+    };
+    let payment = |number: usize| Payment {
+        from: format!("{sender}0"),
+        to: format!(
+            "{}1",
+            if round % 89 == 88 {
+                "rare"
+            } else {
+                BANKS[number % 2]
+            }
+        ),
+        amount: seed,
+        currency: if number % 7 == 3 { "USD" } else { "EUR" }.into(),
+        reference: "x".repeat(number % 200),
+    };
+    let payments: Vec<_> = (0..random.random_range(1..150)).map(payment).collect();
+    Request::Payments(Batch::new(sender, &format!("channel{round}"), 1, &payments).unwrap())
+}
+
+impl Ledger {
+    fn new(seed: u64) -> Self {
+        let bank = |(number, name): (u8, &str)| Change::AddBank {
+            name: name.into(),
+            key: Fingerprint([number; 32]),
+        };
+        let changes = (0..)
+            .zip(BANKS)
+            .map(bank)
+            .chain([Change::SnapshotEvery(900)])
+            .collect();
+        let genesis = Opening::genesis(&signer(0), membership(), changes).unwrap();
+        let mut writer = Writer {
+            executor: Executor::new(State::empty()),
+            sealer: Sealer::new(State::empty(), genesis.head.clone(), None),
+            cuts: Vec::new(),
+            unrecorded: Vec::new(),
+            leaves: Vec::new(),
+            entries: Vec::new(),
+        };
+        writer.open(genesis);
+        let account = |number: usize| NewAccount {
+            id: format!("{}{}", BANKS[number / 2], number % 2),
+            bank: BANKS[number / 2].into(),
+            currency: "EUR".into(),
+            credit_limit: 1 << 40,
+        };
+        writer.execute(0, Request::accounts((0..6).map(account).collect()).unwrap());
+        let mut chain = Chain::genesis(&anchor(0));
+        for (epoch, rounds) in [(0, 0..200), (1, 200..203), (2, 203..505)] {
+            if epoch > 0 {
+                let opening = writer.succeed(epoch);
+                chain = chain
+                    .extend(&anchor(epoch), opening.head.link.clone().unwrap())
+                    .unwrap();
+                writer.open(opening);
+            }
+            rounds.for_each(|round| writer.execute(epoch, payments(round, seed)));
+        }
+        Ledger {
+            files: writer
+                .cuts
+                .iter()
+                .map(|cut| (cut.name().to_string(), cut.bytes()))
+                .collect(),
+            last_cut: writer.cuts.last().unwrap().segment().clone(),
+            open: writer.sealer.open_part().clone(),
+            leaves: writer.leaves,
+            entries: writer.entries,
+            chain,
+        }
+    }
+
+    /// A disk with these of the sealed segments.
+    pub fn disk(&self, holds: impl Fn(usize) -> bool) -> Arc<Probe> {
+        let disk = Probe {
+            disk: MemoryDisk::new(0),
+            down: AtomicBool::new(false),
+            read: AtomicU64::new(0),
+        };
+        for (_, (name, bytes)) in self
+            .files
+            .iter()
+            .enumerate()
+            .filter(|(number, _)| holds(*number))
+        {
+            write_atomic(&disk, name, bytes).unwrap();
+        }
+        Arc::new(disk)
+    }
+
+    pub fn history(&self, disk: &Arc<Probe>, archive: Option<&Arc<Probe>>) -> History {
+        let archive = archive.map(|disk| Arc::new(Archive::on_disk(disk.clone())));
+        History::new(disk.clone(), archive, self.chain.clone(), self.open.clone())
+    }
+
+    pub fn sealed(&self, number: usize) -> Sealed {
+        Sealed::parse(&self.files[number].0, &self.files[number].1).unwrap()
+    }
+
+    pub fn readable_by(&self, bank: Option<&str>) -> Vec<Bytes> {
+        let may_read = |leaf: &&Bytes| {
+            bank.is_none_or(|bank| parties(leaf).is_some_and(|to| to.include(bank)))
+        };
+        self.leaves.iter().filter(may_read).cloned().collect()
+    }
+
+    /// Segment `number` with `part` of it in place of the original's, and every checksum right.
+    pub fn spliced(&self, number: usize, part: Range<u64>, replacement: &[u8]) -> Vec<u8> {
+        let mut file = self.files[number].1.to_vec();
+        assert_ne!(&file[part.start as usize..part.end as usize], replacement);
+        file[part.start as usize..part.end as usize].copy_from_slice(replacement);
+        file
+    }
+
+    /// Segment `number` under its true summary and index, but with the forgery's payments.
+    pub fn with_false_payments(&self, number: usize) -> Vec<u8> {
+        let body = self.sealed(number).body();
+        self.spliced(
+            number,
+            body.clone(),
+            &FORGERY.files[number].1[body.start as usize..body.end as usize],
+        )
+    }
+}
+
+pub fn all_pages(
+    history: &History,
+    limit: usize,
+    bank: Option<&str>,
+) -> Result<Vec<Bytes>, kedge_restore::Error> {
+    let (mut all, mut from) = (Vec::new(), Some(Seqno(1)));
+    while let Some(seqno) = from {
+        let Page { leaves, next } = history.page(seqno, limit, bank)?;
+        assert!(leaves.len() <= limit && next.is_none_or(|next| next > seqno));
+        all.extend(leaves);
+        from = next;
+    }
+    Ok(all)
+}
+
+/// A disk in memory that counts the bytes read from it, and can be taken down.
+pub struct Probe {
+    pub disk: MemoryDisk,
+    pub down: AtomicBool,
+    read: AtomicU64,
+}
+
+impl Probe {
+    pub fn take_bytes_read(&self) -> u64 {
+        self.read.swap(0, Ordering::Relaxed)
+    }
+
+    pub fn files(&self) -> Vec<(String, Bytes)> {
+        let names = self.disk.list("ledger").unwrap().into_iter();
+        names
+            .map(|(name, length)| (name.clone(), self.disk.read(&name, 0..length).unwrap()))
+            .collect()
+    }
+
+    fn up(&self) -> io::Result<&MemoryDisk> {
+        (!self.down.load(Ordering::Relaxed))
+            .then_some(&self.disk)
+            .ok_or_else(|| io::Error::other("it is down"))
+    }
+}
+
+impl Shelf for Probe {
+    fn label(&self) -> String {
+        self.disk.label()
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        self.up()?.list(folder)
+    }
+
+    fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let bytes = self.up()?.read(name, range)?;
+        self.read.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        Ok(bytes)
+    }
+}
+
+impl Disk for Probe {
+    fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        self.up()?.create(name)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        self.up()?.open(name)
+    }
+
+    fn length(&self, name: &str) -> io::Result<u64> {
+        self.up()?.length(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.up()?.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.up()?.remove(name)
+    }
+
+    fn sync_folder(&self, folder: &str) -> io::Result<()> {
+        self.up()?.sync_folder(folder)
+    }
+}

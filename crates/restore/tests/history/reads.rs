@@ -1,0 +1,185 @@
+//! What [`History`] returns is the committed ledger, whatever the files say.
+
+use std::sync::atomic::Ordering;
+
+use kedge_restore::History;
+use kedge_store::{Index, write_atomic};
+use kedge_trust::{Chain, Epoch, Receipt, Seqno};
+use rand::prelude::*;
+
+use crate::fixture::{BANKS, FORGERY, LEDGER, all_pages, anchor, signer};
+
+/// Each segment's first and last seqno, with some in between and some that are not sealed yet.
+fn sample() -> Vec<Seqno> {
+    let ends = (0..LEDGER.files.len()).map(|number| LEDGER.sealed(number));
+    let spread = (1..=LEDGER.leaves.len() as u64)
+        .rev()
+        .step_by(211)
+        .map(Seqno);
+    ends.flat_map(|sealed| [sealed.first(), sealed.last()])
+        .chain(spread)
+        .collect()
+}
+
+#[test]
+fn pages_of_any_size_add_up_to_what_the_reader_may_see() {
+    let history = LEDGER.history(&LEDGER.disk(|_| true), None);
+    for bank in BANKS.map(Some).into_iter().chain([None, Some("unknown")]) {
+        for limit in [97, 10_000] {
+            assert!(
+                all_pages(&history, limit, bank).unwrap() == LEDGER.readable_by(bank),
+                "{bank:?} by {limit}"
+            );
+        }
+    }
+    let past_the_end = history.page(history.seqno().next(), 10, None).unwrap();
+    assert_eq!((past_the_end.leaves.len(), past_the_end.next), (0, None));
+}
+
+#[test]
+fn every_transaction_gets_a_receipt_that_needs_no_chain() {
+    let newest = LEDGER.files.len() - 1;
+    let history = LEDGER.history(&LEDGER.disk(|number| number != newest), None);
+    let history = history.at(vec![LEDGER.last_cut.clone(), LEDGER.open.clone()]);
+    for seqno in sample() {
+        let receipt = history.receipt(seqno, &signer(2)).unwrap().unwrap();
+        assert_eq!(
+            receipt.verify(&anchor(2), None).unwrap().bytes(),
+            LEDGER.leaves[seqno.index() as usize]
+        );
+    }
+    for absent in [Seqno(0), history.seqno().next(), Seqno(u64::MAX)] {
+        assert_eq!(history.receipt(absent, &signer(2)).unwrap(), None);
+    }
+}
+
+#[test]
+fn a_sidecar_joins_an_old_receipt_to_the_anchor_even_if_the_node_began_with_a_short_chain() {
+    let short = Chain::walk(&anchor(2), LEDGER.chain.links(), Epoch(1)).unwrap();
+    let history = History::new(LEDGER.disk(|_| true), None, short, LEDGER.open.clone());
+    let (size, root) = LEDGER.chain.end_of(Epoch(0)).unwrap();
+    for seqno in sample().into_iter().filter(|seqno| *seqno <= size) {
+        let (sidecar, old) = (history.sidecar(seqno).unwrap().unwrap(), signer(0));
+        let leaf = &LEDGER.leaves[seqno.index() as usize];
+        let receipt = Receipt::sign(
+            &old.key,
+            old.ledger,
+            old.epoch,
+            size,
+            root,
+            leaf,
+            sidecar.path.clone(),
+        );
+        assert_eq!(
+            receipt.verify(&anchor(2), Some(&sidecar)).unwrap().seqno(),
+            seqno
+        );
+    }
+    assert_eq!(history.sidecar(history.seqno()).unwrap().unwrap().links, []);
+}
+
+#[test]
+fn the_oldest_receipt_reads_a_few_summaries_and_not_the_ledger() {
+    let disk = LEDGER.disk(|_| true);
+    LEDGER
+        .history(&disk, None)
+        .receipt(Seqno(20), &signer(2))
+        .unwrap()
+        .unwrap();
+    let (read, summaries) = (
+        disk.take_bytes_read(),
+        u64::from(LEDGER.files.len().ilog2()) + 2,
+    );
+    assert!(read < summaries * 8192 + 70_000, "{read} bytes");
+}
+
+#[test]
+fn a_lagging_follower_or_mirror_gets_the_log_as_it_was_written() {
+    let history = LEDGER.history(&LEDGER.disk(|_| true), None);
+    for max_bytes in [0, 100_000] {
+        let (mut entries, mut leaves) = (Vec::new(), Vec::new());
+        while let more @ [_, ..] = &history
+            .entries_from(Index(entries.len() as u64), max_bytes)
+            .unwrap()[..]
+        {
+            entries.extend_from_slice(more);
+        }
+        assert!(entries == LEDGER.entries);
+        while let blocks @ [_, ..] = &history
+            .blocks_from(Seqno(leaves.len() as u64 + 1), max_bytes)
+            .unwrap()[..]
+        {
+            leaves.extend(
+                blocks
+                    .iter()
+                    .flat_map(|block| block.leaves().map(<[u8]>::to_vec)),
+            );
+        }
+        assert!(leaves == LEDGER.leaves);
+    }
+}
+
+#[test]
+fn false_payments_with_sound_checksums_are_never_served() {
+    let (disk, archive) = (LEDGER.disk(|number| number > 9), LEDGER.disk(|_| true));
+    write_atomic(
+        &*archive,
+        &LEDGER.files[5].0,
+        &LEDGER.with_false_payments(5),
+    )
+    .unwrap();
+    FORGERY
+        .files
+        .iter()
+        .for_each(|(name, bytes)| write_atomic(&*disk, name, bytes).unwrap());
+    let (history, seqno) = (
+        LEDGER.history(&disk, Some(&archive)),
+        LEDGER.sealed(5).last(),
+    );
+    assert_eq!(history.leaf(seqno).unwrap_err().code(), "ledger_damaged");
+    assert!(history.blocks_from(seqno, 1).is_err() && all_pages(&history, 500, None).is_err());
+    history.set_peers(vec![LEDGER.disk(|number| number == 5)]);
+    assert!(all_pages(&history, 500, None).unwrap() == LEDGER.leaves);
+}
+
+#[test]
+fn a_flipped_bit_anywhere_costs_only_a_read_from_another_copy() {
+    for seed in 0..12 {
+        let (disk, random) = (LEDGER.disk(|_| true), &mut StdRng::seed_from_u64(seed));
+        for (name, bytes) in &LEDGER.files {
+            let near_the_end =
+                bytes
+                    .len()
+                    .saturating_sub(if seed % 2 == 0 { 3000 } else { usize::MAX });
+            disk.disk
+                .flip_bit(
+                    name,
+                    random.random_range(near_the_end * 8..bytes.len() * 8) as u64,
+                )
+                .unwrap();
+        }
+        let history = LEDGER.history(&disk, Some(&LEDGER.disk(|_| true)));
+        assert!(
+            all_pages(&history, 5000, None).unwrap() == LEDGER.leaves,
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn an_archive_that_is_down_fails_only_the_reads_that_need_it() {
+    let (disk, archive) = (LEDGER.disk(|number| number > 9), LEDGER.disk(|_| true));
+    archive.down.store(true, Ordering::Relaxed);
+    let history = LEDGER.history(&disk, Some(&archive));
+    assert!(
+        history
+            .receipt(LEDGER.sealed(10).first(), &signer(2))
+            .unwrap()
+            .is_some()
+    );
+    let refusal = history.leaf(Seqno(1)).unwrap_err().to_string();
+    assert!(
+        refusal.contains("seqno 1 ") && refusal.contains("it is down"),
+        "{refusal}"
+    );
+}

@@ -1,0 +1,107 @@
+//! A SeaweedFS server on free loopback ports, if `weed` is on the path.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use tempfile::TempDir;
+
+pub const ACCESS_KEY: &str = "test";
+pub const SECRET_KEY: &str = "testsecret";
+
+const PARTS: [&str; 4] = ["s3", "master", "volume", "filer"];
+
+pub struct Server {
+    /// Each part's HTTP port, then its gRPC port.
+    ports: [u16; 8],
+    process: Child,
+    url: String,
+    folder: TempDir,
+}
+
+impl Server {
+    pub fn start() -> Option<Self> {
+        let folder = tempfile::tempdir().unwrap();
+        let flags = PARTS.map(|part| [format!("-{part}.port"), format!("-{part}.port.grpc")]);
+        let listeners = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
+        let started = Command::new("weed")
+            .args([
+                "server",
+                "-dir=.",
+                "-ip=127.0.0.1",
+                "-ip.bind=127.0.0.1",
+                "-master.telemetry=false",
+            ])
+            .args([
+                "-s3",
+                "-s3.port.iceberg=0",
+                "-volume.max=64",
+                "-master.volumeSizeLimitMB=64",
+            ])
+            .args(
+                flags
+                    .iter()
+                    .flatten()
+                    .zip(ports)
+                    .map(|(flag, port)| format!("{flag}={port}")),
+            )
+            .envs([
+                ("AWS_ACCESS_KEY_ID", ACCESS_KEY),
+                ("AWS_SECRET_ACCESS_KEY", SECRET_KEY),
+            ])
+            .args(["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"])
+            .current_dir(folder.path())
+            .stdout(Stdio::null())
+            .stderr(File::create(folder.path().join("log")).unwrap())
+            .spawn();
+        if started
+            .as_ref()
+            .is_err_and(|error| error.kind() == ErrorKind::NotFound)
+        {
+            // Written past the test harness's capture, so that the skip is seen.
+            writeln!(
+                std::io::stderr().lock(),
+                "SKIPPED: the archive on real S3, since SeaweedFS (weed) is not installed"
+            )
+            .unwrap();
+            return None;
+        }
+        Some(Self {
+            ports,
+            process: started.unwrap(),
+            url: format!("http://127.0.0.1:{}", ports[0]),
+            folder,
+        })
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    pub fn wait_until(&self, ready: impl Fn() -> bool) {
+        for _ in 0..120 {
+            if ready() {
+                return;
+            }
+            std::thread::sleep(Duration::from_millis(250));
+        }
+        panic!(
+            "SeaweedFS did not start:\n{}",
+            fs::read_to_string(self.folder.path().join("log")).unwrap()
+        );
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+        // No flag moves these out of /tmp.
+        for (part, ports) in PARTS.iter().zip(self.ports.chunks(2)) {
+            let _ = fs::remove_file(format!("/tmp/seaweedfs-{part}-grpc-{}.sock", ports[1]));
+        }
+    }
+}
