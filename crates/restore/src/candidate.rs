@@ -142,20 +142,10 @@ impl Candidate {
     pub fn verify(
         &self,
         anchor: &Anchor,
-        sidecar: Option<Sidecar>,
+        sidecar: Option<kedge_trust::Result<Sidecar>>,
     ) -> Result<(Receipt, ProvenEvidence, State), Rejected> {
         let (file, _) = self.read()?;
-        let sidecar = sidecar.map(Ok).or_else(|| self.sidecar()).transpose();
-        let proven = match sidecar {
-            Ok(sidecar) => file.receipt.verify(anchor, sidecar.as_ref()),
-            Err(damage) => file.receipt.verify(anchor, None).map_err(|error| {
-                if error.wants_collection() {
-                    damage
-                } else {
-                    error
-                }
-            }),
-        };
+        let proven = verify_receipt(&file.receipt, anchor, sidecar.or_else(|| self.sidecar()));
         let evidence = self.evidence(proven)?;
         let state = snapshot::load(&[&*self.home], &file.packing, &evidence)
             .map_err(|error| self.reject(SNAPSHOT_DAMAGED, error))?;
@@ -291,6 +281,25 @@ impl Candidate {
             code: code.to_owned(),
             message: message.to_string(),
         }
+    }
+}
+
+/// Verifies a receipt with whatever came of reading its sidecar. A damaged sidecar is blamed only
+/// if the receipt needs one.
+pub fn verify_receipt(
+    receipt: &Receipt,
+    anchor: &Anchor,
+    sidecar: Option<kedge_trust::Result<Sidecar>>,
+) -> kedge_trust::Result<ProvenLeaf> {
+    match sidecar.transpose() {
+        Ok(sidecar) => receipt.verify(anchor, sidecar.as_ref()),
+        Err(damage) => receipt.verify(anchor, None).map_err(|error| {
+            if error.wants_collection() {
+                damage
+            } else {
+                error
+            }
+        }),
     }
 }
 

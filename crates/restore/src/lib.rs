@@ -36,7 +36,7 @@ mod sources;
 mod tail;
 
 pub use audit::{Audit, audit};
-pub use candidate::Candidate;
+pub use candidate::{Candidate, verify_receipt};
 pub use catalogue::{Catalogue, End, Shelved};
 pub use collect::collect_chain;
 pub use custody::{Custodian, Custody, Share, Step};

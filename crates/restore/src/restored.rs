@@ -77,7 +77,13 @@ impl Origin {
         tail: &Tail,
     ) -> Restored {
         let Origin { ledger, meter, .. } = &self;
-        let tail_bytes: u64 = tail.entries().map(|entry| entry.encoded_len() as u64).sum();
+        let heads = tail
+            .segments
+            .iter()
+            .map(|segment| segment.head.encode().len());
+        let tail_bytes = heads
+            .chain(tail.entries().map(Entry::encoded_len))
+            .sum::<usize>() as u64;
         meter.add(tail_bytes);
         let report = Report {
             path: if snapshot.is_some() {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use kedge_books::Transaction;
-use kedge_restore::Candidate;
+use kedge_restore::{Candidate, verify_receipt};
 use kedge_store::snapshot::SnapshotFile;
 use kedge_trust::{Anchor, Receipt, Sidecar};
 use serde_json::json;
@@ -27,6 +27,8 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self, out: Output) -> anyhow::Result<()> {
         let anchor = read_anchor(&self.identity)?;
+        let read_chain =
+            |path| read_at_most(path, Sidecar::MAX_LEN).map(|bytes| Sidecar::from_bytes(&bytes));
         let chain = self.chain.as_deref().map(read_chain).transpose()?;
         let bytes = read_at_most(&self.file, Receipt::MAX_LEN)?;
         let is_named_snapshot = self
@@ -38,9 +40,7 @@ impl Arguments {
         }
         let does_not_verify = || format!("{} does not verify", self.file.display());
         let receipt = Receipt::from_bytes(&bytes).with_context(does_not_verify)?;
-        let proven = receipt
-            .verify(&anchor, chain.as_ref())
-            .with_context(does_not_verify)?;
+        let proven = verify_receipt(&receipt, &anchor, chain).with_context(does_not_verify)?;
         let transaction = Transaction::decode(proven.bytes())?;
         let text = format!(
             "Verified: transaction {} is committed in ledger {} of identity {}.\n{}",
@@ -66,7 +66,7 @@ impl Arguments {
 fn snapshot(
     path: &Path,
     anchor: &Anchor,
-    chain: Option<Sidecar>,
+    chain: Option<kedge_trust::Result<Sidecar>>,
     out: Output,
 ) -> anyhow::Result<()> {
     let verdict = Candidate::at(path).verify(anchor, chain);
@@ -98,9 +98,4 @@ fn snapshot(
         "accounts": state.account_count(),
     });
     out.print(&proved, text)
-}
-
-fn read_chain(path: &Path) -> anyhow::Result<Sidecar> {
-    let bytes = read_at_most(path, Sidecar::MAX_LEN)?;
-    Sidecar::from_bytes(&bytes).with_context(|| format!("cannot use {}", path.display()))
 }

@@ -1,1 +1,10 @@
-//! `rehearse`, `sidecars`, `verify` and `audit`.
+//! `rehearse`, `sidecars`, `verify` and `audit`, on synthetic histories.
+
+mod damage;
+mod fallback;
+mod forger;
+mod history;
+mod identity;
+mod paths;
+mod receipts;
+mod retired_keys;
