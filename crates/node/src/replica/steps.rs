@@ -305,12 +305,7 @@ impl Recovery {
             .restore(&host, &anchor, &tail, &options)?;
             Ok::<_, Refusal>(restored.finish(&tail)?)
         });
-        let finished = finished
-            .await
-            .map_err(|refusal| match job.cancelled.is_cancelled() {
-                true => Outbid(ballot).into(),
-                false => refusal,
-            })?;
+        let finished = finished.await?;
         let report = finished.report.clone();
         self.restored = Some((ballot, finished));
         Ok(report)

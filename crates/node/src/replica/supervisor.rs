@@ -16,6 +16,7 @@ use crate::Refusal;
 use crate::engine::{Ending, Engine, Loaded};
 use crate::protocol::{Reply, Step};
 use crate::rules::clearance::Clearance;
+use crate::rules::fence::Outbid;
 use crate::tasks::offload;
 
 /// How often the anchor file is read, and how long a failed start waits before the next.
@@ -77,10 +78,15 @@ pub async fn run(replica: Arc<Replica>, mut orders: mpsc::Receiver<Order>) {
             reply,
         }) = order
         {
+            let ballot = step.ballot();
+            let answer = recovery
+                .step(&replica, identity, step, &job, &mut handover)
+                .await;
+            // A step that a rival's fence called off fails in whatever it was doing just then.
+            let outbid =
+                ballot.filter(|_| job.cancelled.is_cancelled() && !replica.stopping.is_cancelled());
             let _ = reply.send(
-                recovery
-                    .step(&replica, identity, step, &job, &mut handover)
-                    .await,
+                answer.map_err(|refusal| outbid.map_or(refusal, |ballot| Outbid(ballot).into())),
             );
             continue;
         }
