@@ -67,9 +67,15 @@ impl Watcher {
             "the storm begins too soon to measure the quiet before it"
         );
         sleep(ahead().saturating_sub(LEAD_IN)).await;
+        // After a recovery, a call that is retried makes the client read the new certificate.
+        self.service.operator.directory().await?;
         let payments = self.service.start(0).await?;
         sleep(ahead().saturating_sub(POLL)).await;
         let before = self.replica_statuses().await;
+        ensure!(
+            before.len() == self.replicas.len(),
+            "not every replica answers before the storm"
+        );
         sleep(ahead()).await;
         let first_second = payments.started().elapsed().as_secs_f64().round() as usize;
         strike.await?;
