@@ -56,11 +56,12 @@ struct Movement {
     outcome: Outcome,
 }
 
-/// Checks that the ledger has no gap, that its payments after `before` are exactly those
+/// Checks that the ledger has no gap from `from` on, that its payments after `before` are exactly those
 /// acknowledged, and that every outcome and a sample of the balances follow from the payments.
 pub async fn audit(
     operator: &Client,
     accounts: u64,
+    from: Seqno,
     before: Seqno,
     acknowledged: Checksum,
 ) -> anyhow::Result<()> {
@@ -69,7 +70,7 @@ pub async fn audit(
         let end = (first + MAX_PAGE as u64).min(last + 1);
         tokio::spawn(read_stretch(operator.clone(), first, end, before))
     };
-    let mut stretches = stream::iter((1..=last).step_by(MAX_PAGE))
+    let mut stretches = stream::iter((from.0..=last).step_by(MAX_PAGE))
         .map(read)
         .buffered(PAGES_AT_ONCE);
     let (mut balances, mut recorded) = (vec![0; accounts as usize], Checksum::default());

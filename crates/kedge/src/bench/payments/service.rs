@@ -50,6 +50,8 @@ pub struct Service {
     pub traffic: Traffic,
     /// The last transaction before this run's payments.
     pub before: Seqno,
+    /// Where the audit begins: no earlier payment touched the accounts.
+    audit_from: Seqno,
 }
 
 impl Service {
@@ -69,6 +71,7 @@ impl Service {
         let banks = (0..BANKS).map(client).collect::<anyhow::Result<_>>();
         let banks = banks.with_context(|| format!("the benchmark needs {BANKS} banks' keys"))?;
         out.say(format_args!("Opening {} accounts.", traffic.accounts));
+        let are_new = operator.account(&workload::account_id(0)).await.is_err_and(|error| error.code() == "not_found");
         open_accounts(&operator, traffic.accounts).await?;
         let before = operator.directory().await?.as_of;
         Ok(Self {
@@ -76,6 +79,7 @@ impl Service {
             banks,
             traffic: traffic.clone(),
             before,
+            audit_from: Seqno(if are_new { before.0 + 1 } else { 1 }),
         })
     }
 
@@ -121,6 +125,7 @@ impl Service {
         audit::audit(
             &self.operator,
             self.traffic.accounts,
+            self.audit_from,
             self.before,
             acknowledged,
         )
