@@ -6,14 +6,14 @@ import sys
 import tempfile
 from pathlib import Path
 
-from kedge_checker import run
+from kedge_checker import remote, run
 from kedge_checker.clients import load
 from kedge_checker.clients.collect import collect
 from kedge_checker.clients.site import Site
 from kedge_checker.faults import sandbox
 from kedge_checker.faults.drills import drill
 from kedge_checker.judge import CHECKS, judge
-from kedge_checker.program import Program
+from kedge_checker.program import PATIENCE, Program
 from kedge_checker.record import Record, Writer
 
 
@@ -51,6 +51,22 @@ def _drill(given: argparse.Namespace) -> int:
     sources = ["--identity", given.identity, *(["--archive", given.archive] * bool(given.archive))]
     drill(_program(given), given.data, sources, Writer(given.dir, "drills"))
     return 0
+
+
+def _cut_off(given: argparse.Namespace) -> int:
+    remote.cut_off(Writer(given.dir, "faults"), given.urls, given.seconds)
+    return 0
+
+
+def _survived(given: argparse.Namespace) -> int:
+    back = remote.survived(Writer(given.dir, "faults"), _site(given), given.name, given.patience)
+    return 0 if back else 1
+
+
+def _recover(given: argparse.Namespace) -> int:
+    record = Writer(given.dir, "faults")
+    done = remote.recover(record, _program(given), given.config, given.die_after, given.flags)
+    return 0 if done else 1
 
 
 def _verdict(directory: Path, excused: list[str]) -> int:
@@ -108,6 +124,22 @@ def _parser() -> argparse.ArgumentParser:
     recording = add("record", parents=[record, site, clients], help="load a new, running service")
     recording.add_argument("--seconds", type=float, help="default: until SIGTERM or SIGINT")
     recording.set_defaults(act=_record)
+
+    cutting = add("cut-off", parents=[record], help="note that nodes are cut off for a while")
+    cutting.add_argument("urls", nargs="+", metavar="URL")
+    cutting.add_argument("--seconds", type=float, required=True)
+    cutting.set_defaults(act=_cut_off)
+
+    surviving = add("survived", parents=[record, site], help="note a fault, and wait for all nodes")
+    surviving.add_argument("--name", help="of the fault that has just ended")
+    surviving.add_argument("--patience", type=float, default=PATIENCE, metavar="SECONDS")
+    surviving.set_defaults(act=_survived)
+
+    recovering = add("recover", parents=[record, program], help="run and note `kedge recover`")
+    recovering.add_argument("--config", type=_path, required=True, help="operator.toml")
+    recovering.add_argument("--die-after", action="append", default=[], metavar="STEP")
+    recovering.add_argument("flags", nargs="*", help="after --, more for `kedge recover`")
+    recovering.set_defaults(act=_recover)
 
     collecting = add("collect", parents=[record, site, program], help="add the final ledger")
     collecting.set_defaults(act=_collect)

@@ -59,9 +59,9 @@ class Site:
                 return {"state": str(error)}
         return response.json() if response.status == 200 else {"state": repr(response)}
 
-    def wait_until_open(self) -> None:
+    def wait_until_open(self, patience: float = PATIENCE) -> None:
         """Returns once every node is open and has seen a commit made after this call."""
-        deadline = time.monotonic() + PATIENCE
+        deadline = time.monotonic() + patience
         first: int | None = None
         while True:
             statuses = {url: self.status(url) for url in self.nodes}
@@ -72,5 +72,5 @@ class Site:
             ):
                 return
             if time.monotonic() > deadline:
-                raise Stalled(f"no progress {PATIENCE:.0f} s after the fault ended: {statuses}")
+                raise Stalled(f"no progress {patience:.0f} s after the fault ended: {statuses}")
             time.sleep(0.1)

@@ -37,7 +37,7 @@ class Cluster:
         self.site = Site(directory, urls(self.replicas), urls(self.mirrors))
 
     def sources(self) -> list[object]:
-        """The flags with which offline commands find the identity, and history that a disk lacks."""
+        """The flags with which offline commands find the identity and the archive."""
         archive = self.directory / ARCHIVE
         return ["--identity", self.site.identity, *(["--archive", archive] * archive.exists())]
 

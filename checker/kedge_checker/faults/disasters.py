@@ -11,6 +11,8 @@ from kedge_checker.faults.stage import Stage
 from kedge_checker.program import Stalled, finish
 from kedge_checker.record import Restore
 
+STEPS = ["fence", "choose", "mint", "record", "publish"]
+
 
 class Disasters:
     def __init__(self, stage: Stage) -> None:
@@ -81,15 +83,19 @@ class Disasters:
         self._recover("recover after rivals")
 
     def _interrupt(self, nodes_too: bool) -> int:
-        """Kills up to three recoveries at random moments. Returns how many had not ended."""
-        killed = 0
-        for _ in range(self._stage.rng.randint(1, 3)):
-            process = self._begin()
-            self._stage.linger(0, self._usual_seconds)
-            process.kill()
+        """Kills up to three recoveries at a step or a random moment. Counts those cut short."""
+        rng, killed = self._stage.rng, 0
+        for _ in range(rng.randint(1, 3)):
+            if rng.random() < 0.4:
+                process = self._begin(["--die-after", rng.choice(STEPS)])
+                finish(process)
+            else:
+                process = self._begin()
+                self._stage.linger(0, self._usual_seconds)
+                process.kill()
             if nodes_too:
                 self._cluster.kill(self._cluster.nodes)
-            process.communicate()
+            process.wait()
             killed += process.returncode == -signal.SIGKILL
         return killed
 
