@@ -165,7 +165,8 @@ pub struct Credentials {
 
 /// Mints credentials with an ECDSA P-256 key, which every TLS library can present.
 pub fn generate_credentials(name: &str) -> Credentials {
-    let key = KeyPair::generate().expect("the system supplies random bytes");
+    let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+        .expect("the system supplies random bytes");
     let mut params = CertificateParams::default();
     params.distinguished_name = common_name(name);
     let certificate = params.self_signed(&key).expect("the parameters are valid");

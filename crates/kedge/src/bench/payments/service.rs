@@ -71,7 +71,10 @@ impl Service {
         let banks = (0..BANKS).map(client).collect::<anyhow::Result<_>>();
         let banks = banks.with_context(|| format!("the benchmark needs {BANKS} banks' keys"))?;
         out.say(format_args!("Opening {} accounts.", traffic.accounts));
-        let are_new = operator.account(&workload::account_id(0)).await.is_err_and(|error| error.code() == "not_found");
+        let are_new = operator
+            .account(&workload::account_id(0))
+            .await
+            .is_err_and(|error| error.code() == "not_found");
         open_accounts(&operator, traffic.accounts).await?;
         let before = operator.directory().await?.as_of;
         Ok(Self {
