@@ -5,7 +5,7 @@ pub mod connection;
 mod keys;
 mod nodes;
 mod status;
-mod table;
+pub mod table;
 
 use crate::output::Output;
 

@@ -60,7 +60,7 @@ pub fn word(value: impl serde::Serialize) -> String {
     }
 }
 
-fn printable(text: &str) -> String {
+pub fn printable(text: &str) -> String {
     let escape = |c: char| {
         if c.is_control() {
             c.escape_default().to_string()

@@ -1,6 +1,6 @@
 //! Commands that work on files alone, with no running service.
 
-mod gauge;
+pub mod gauge;
 mod rehearse;
 mod verify;
 
@@ -66,7 +66,8 @@ impl Command {
 }
 
 impl Ledger {
-    fn open(&self) -> anyhow::Result<Opened> {
+    /// The data directory, all the sources with it first, and the anchor.
+    pub fn locate(&self) -> anyhow::Result<(Arc<LocalDisk>, Sources, Anchor)> {
         let anchor = read_anchor(&self.identity)?;
         ensure!(
             self.data.is_dir(),
@@ -80,6 +81,11 @@ impl Ledger {
                 Archive::open(url).with_context(|| format!("cannot use the archive {url}"))?;
             sources.shelves.push(Arc::new(archive));
         }
+        Ok((disk, sources, anchor))
+    }
+
+    fn open(&self) -> anyhow::Result<Opened> {
+        let (disk, sources, anchor) = self.locate()?;
         let tail = own_log(&*disk, &anchor)?;
         Ok(Opened {
             disk,

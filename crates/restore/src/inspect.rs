@@ -1,0 +1,196 @@
+//! Everything that a data directory shows, for an operator to look at.
+//!
+//! Unlike a restore, an inspection never refuses: it goes on past whatever is wrong and reports it.
+//! Its verdicts come from the same code as a recovery's, and nothing is decided by them.
+
+mod gaps;
+mod lineage;
+
+use kedge_store::{Shelf, Tail};
+use kedge_trust::{Anchor, Epoch, Fingerprint, LedgerId, Seqno};
+use serde::Serialize;
+
+pub use gaps::Gap;
+pub use lineage::{Reign, Standing};
+
+use crate::candidate::{Candidate, Pieces, Sidecars, Unused};
+use crate::ledger::Ledger;
+use crate::progress::{Phase, Progress};
+use crate::{Catalogue, ChainFrom, Error, Options, Rejected, Report, Sources, own_log, restore};
+
+/// What was found.
+#[derive(Clone, Debug, Serialize)]
+pub struct Inspection {
+    pub anchor: Fingerprint,
+    pub ledger: Option<LedgerId>,
+    /// The last seqno that any identity here reaches.
+    pub seqno: Seqno,
+    /// By epoch; within one, the anchor's own line comes last.
+    pub identities: Vec<Reign>,
+    /// The sealed segments whose summaries lead back from the ledger's end.
+    pub segments: u64,
+    pub gaps: Vec<Gap>,
+    /// Newest first.
+    pub snapshots: Vec<SnapshotVerdict>,
+    /// The path that a recovery from these files would take, unless it would refuse.
+    pub recovery: Option<Report>,
+    pub refusal: Option<Reason>,
+}
+
+/// Why something would not be used.
+#[derive(Clone, Debug, Serialize)]
+pub struct Reason {
+    pub code: String,
+    pub message: String,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct SnapshotVerdict {
+    pub file: String,
+    /// What its name claims.
+    pub seqno: Seqno,
+    /// What its receipt claims, if that can be read.
+    pub epoch: Option<Epoch>,
+    #[serde(flatten)]
+    pub verdict: Verdict,
+}
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(tag = "verdict", rename_all = "snake_case")]
+pub enum Verdict {
+    /// Its receipt, chain and every byte of its state verify.
+    Verified {
+        chain_links: u64,
+        chain_from: ChainFrom,
+    },
+    Rejected(Reason),
+    /// It verifies, but is of a later cut than this directory's log starts at.
+    Ahead,
+    NotChecked,
+}
+
+/// Inspects the data directory `own`, which is the first of `sources`. Of its snapshots, it checks
+/// the `newest` so many. It runs a whole restore, and writes nothing.
+pub fn inspect(
+    own: &dyn Shelf,
+    sources: &Sources,
+    anchor: &Anchor,
+    newest: usize,
+    options: &Options,
+) -> Result<Inspection, Error> {
+    let drill = own_log(own, anchor).and_then(|tail| {
+        Ok(restore(sources, anchor, &tail, options)?
+            .finish(&tail)?
+            .report)
+    });
+    // A log that a recovery refuses, as stale or damaged, still vouches for what lies before it.
+    let tail = Tail::read(own, &anchor.fingerprint()).ok().flatten();
+    let catalogue = Catalogue::list(sources);
+    let mut ledger = tail
+        .as_ref()
+        .and_then(|tail| Ledger::open(catalogue.clone(), anchor, tail).ok());
+    let identities = lineage::reigns(own, anchor, ledger.as_ref().map(|ledger| &ledger.chain))?;
+    let (segments, gaps) = gaps::find(own, &catalogue, tail.as_ref());
+    Ok(Inspection {
+        anchor: anchor.fingerprint(),
+        ledger: identities
+            .iter()
+            .rfind(|reign| reign.standing.is_trusted())
+            .map(|reign| reign.ledger),
+        seqno: identities
+            .iter()
+            .filter_map(|reign| reign.last)
+            .max()
+            .unwrap_or_default(),
+        identities,
+        segments,
+        gaps,
+        snapshots: judge_all(sources, anchor, ledger.as_mut(), newest, &options.progress)?,
+        refusal: drill.as_ref().err().map(Reason::from),
+        recovery: drill.ok(),
+    })
+}
+
+fn judge_all(
+    sources: &Sources,
+    anchor: &Anchor,
+    mut ledger: Option<&mut Ledger>,
+    newest: usize,
+    progress: &Progress,
+) -> Result<Vec<SnapshotVerdict>, Error> {
+    let (candidates, mut pieces) = (Candidate::list(sources), Pieces::new(sources));
+    progress.begin(Phase::CheckingSnapshots, candidates.len() as u64);
+    let mut verdicts = Vec::new();
+    for candidate in candidates {
+        let verdict = match &mut ledger {
+            _ if verdicts.len() >= newest => Verdict::NotChecked,
+            Some(ledger) => judge(&candidate, ledger, &mut pieces),
+            None => judge_alone(&candidate, anchor),
+        };
+        // A running node may have thinned its snapshots meanwhile.
+        if !candidate.is_gone() {
+            verdicts.push(SnapshotVerdict {
+                file: candidate.file(),
+                seqno: candidate.named_for().unwrap_or_default(),
+                epoch: candidate.read().ok().map(|(file, _)| file.receipt.epoch()),
+                verdict,
+            });
+        }
+        progress.advance(1)?;
+    }
+    Ok(verdicts)
+}
+
+fn judge(candidate: &Candidate, ledger: &mut Ledger, pieces: &mut Pieces) -> Verdict {
+    match candidate.load(ledger, pieces, Sidecars::Use, &Progress::default()) {
+        Ok(loaded) => Verdict::Verified {
+            chain_links: loaded.used.chain_links,
+            chain_from: loaded.used.chain_from,
+        },
+        Err(Unused::Rejected(rejected) | Unused::BadSidecar(rejected)) => rejected.into(),
+        Err(Unused::Ahead) => Verdict::Ahead,
+        Err(Unused::Ledger(error)) => Verdict::Rejected(Reason {
+            message: format!("the ledger after it cannot be proved: {error}"),
+            ..Reason::from(&error)
+        }),
+    }
+}
+
+/// With no log of the anchor's to go by, only a snapshot's own sidecar can speak for it.
+fn judge_alone(candidate: &Candidate, anchor: &Anchor) -> Verdict {
+    match candidate.verify(anchor, None) {
+        Ok((receipt, ..)) => {
+            let sidecar = candidate
+                .sidecar()
+                .and_then(Result::ok)
+                .filter(|_| receipt.signer() != anchor.key());
+            let own = sidecar
+                .iter()
+                .flat_map(|sidecar| &sidecar.links)
+                .find(|link| link.signer() == anchor.key());
+            let chain_links = own.map_or(0, |link| {
+                link.claims().epoch.0.saturating_sub(receipt.epoch().0)
+            });
+            Verdict::Verified {
+                chain_links,
+                chain_from: ChainFrom::Sidecar,
+            }
+        }
+        Err(rejected) => rejected.into(),
+    }
+}
+
+impl From<Rejected> for Verdict {
+    fn from(Rejected { code, message, .. }: Rejected) -> Self {
+        Verdict::Rejected(Reason { code, message })
+    }
+}
+
+impl From<&Error> for Reason {
+    fn from(error: &Error) -> Self {
+        Reason {
+            code: error.code().to_owned(),
+            message: error.to_string(),
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The tree of identities: the anchor's verified line, and whatever else the files claim.
+
+use std::collections::BTreeMap;
+
+use kedge_store::{Shelf, Tail};
+use kedge_trust::{
+    Anchor, Chain, Completeness, Epoch, Fingerprint, LedgerId, Link, PublicKey, Seqno,
+};
+use serde::Serialize;
+
+use crate::{Error, Identity, identities};
+
+/// One identity.
+#[derive(Clone, Debug, Serialize)]
+pub struct Reign {
+    pub fingerprint: Fingerprint,
+    pub ledger: LedgerId,
+    pub epoch: Epoch,
+    pub parent: Option<Fingerprint>,
+    pub standing: Standing,
+    pub first: Seqno,
+    /// `None` if neither its log nor a successor's endorsement is here.
+    pub last: Option<Seqno>,
+    /// How the recovery that made it showed its parent's ledger to be complete.
+    pub completeness: Option<Completeness>,
+}
+
+/// How an identity stands to the anchor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// The identity supplied.
+    Anchor,
+    /// On the anchor's verified chain.
+    Endorsed,
+    /// Left by a recovery that died before it opened. It holds no payment.
+    Dangling,
+    /// It has opened, but the anchor does not vouch for it: it is later, or of another line.
+    Unendorsed,
+}
+
+impl Standing {
+    pub fn is_trusted(self) -> bool {
+        matches!(self, Standing::Anchor | Standing::Endorsed)
+    }
+}
+
+/// `chain` is the anchor's, if its log is sound. Otherwise it is walked over the links found here.
+pub(super) fn reigns(
+    own: &dyn Shelf,
+    anchor: &Anchor,
+    chain: Option<&Chain>,
+) -> Result<Vec<Reign>, Error> {
+    let found = identities(own)?;
+    let links: Vec<Link> = found
+        .iter()
+        .filter_map(|identity| identity.link.clone())
+        .collect();
+    let walked = || Chain::walk(anchor, &links, Epoch(0)).ok();
+    let chain = chain
+        .cloned()
+        .or_else(walked)
+        .unwrap_or_else(|| Chain::genesis(anchor));
+
+    let mut reigns = BTreeMap::new();
+    for identity in &found {
+        reigns.insert(identity.key, claimed(own, identity, &links));
+    }
+    for link in chain.links() {
+        let (claims, key) = (link.claims(), link.signer());
+        let parent = reigns
+            .entry(claims.previous)
+            .or_insert_with(|| Reign::new(claims.previous, claims.ledger, None));
+        (parent.epoch, parent.standing) = (Epoch(claims.epoch.0 - 1), Standing::Endorsed);
+        (parent.first, parent.last) = (claims.first, Some(claims.last));
+        let last = reigns.get(&key).and_then(|reign| reign.last);
+        reigns.insert(
+            key,
+            Reign {
+                last,
+                ..Reign::new(key, claims.ledger, Some(link))
+            },
+        );
+    }
+    reigns
+        .entry(anchor.key())
+        .and_modify(|reign| reign.standing = Standing::Anchor);
+    let mut reigns: Vec<Reign> = reigns.into_values().collect();
+    reigns.sort_by_key(|reign| {
+        (
+            reign.epoch,
+            reign.standing != Standing::Dangling,
+            reign.standing.is_trusted(),
+        )
+    });
+    Ok(reigns)
+}
+
+/// What the files say of an identity, unverified.
+fn claimed(own: &dyn Shelf, identity: &Identity, links: &[Link]) -> Reign {
+    let log = Tail::read(own, &identity.fingerprint()).ok().flatten();
+    let endorsed = links
+        .iter()
+        .map(Link::claims)
+        .filter(|claims| claims.previous == identity.key);
+    let endorsed = endorsed.map(|claims| claims.last).max();
+    let opened = log
+        .as_ref()
+        .is_none_or(|log| log.has_opened() || log.damage.is_some());
+    Reign {
+        epoch: identity.epoch,
+        standing: if opened {
+            Standing::Unendorsed
+        } else {
+            Standing::Dangling
+        },
+        last: log.map(|log| log.last_seqno()).or(endorsed),
+        ..Reign::new(identity.key, identity.ledger, identity.link.as_ref())
+    }
+}
+
+impl Reign {
+    /// The identity that signed `link`, or else a genesis identity.
+    fn new(key: PublicKey, ledger: LedgerId, link: Option<&Link>) -> Self {
+        let claims = link.map(Link::claims);
+        Reign {
+            fingerprint: key.fingerprint(),
+            ledger,
+            epoch: claims.map_or(Epoch(0), |claims| claims.epoch),
+            parent: claims.map(|claims| claims.previous.fingerprint()),
+            standing: Standing::Unendorsed,
+            first: claims.map_or(Seqno(1), |claims| claims.last.next()),
+            last: None,
+            completeness: claims.map(|claims| claims.completeness),
+        }
+    }
+}
