@@ -7,6 +7,8 @@
 //!
 //! Invariants:
 //! - Only bytes that were checked whole are written, to the disk or to the archive.
+//! - Only a disk budget lets a replica lean on the archive. Without one it fetches every segment,
+//!   or replacing disks one by one would leave the archive's as the only copy.
 //! - A local copy is dropped only under a budget, and only just after the archive's copy was read
 //!   back and found to be the same bytes. Those that the newest snapshot needs always stay.
 //! - No failure stops it. The job is put off, reported in [`Custody::problem`] and tried again.
@@ -104,7 +106,7 @@ pub struct Custodian {
 }
 
 impl Custodian {
-    /// With no budget, or no archive, nothing is ever dropped.
+    /// With no budget, the disk gets and keeps every segment.
     pub fn new(disk_budget: Option<u64>) -> Self {
         Custodian {
             disk_budget,
@@ -196,8 +198,13 @@ impl Custodian {
             })
             .or_else(|| due(Job::Upload).find(|(_, segment)| to_upload(segment)))
             .or_else(to_drop)
+            .or_else(|| due(Job::Fill).rfind(|(_, segment)| self.is_wanted_here(segment)))
             .or_else(|| due(Job::Scrub).rfind(|(_, segment)| !segment.scrubbed))
             .map(|(job, segment)| (job, segment.last))
+    }
+
+    fn is_wanted_here(&self, segment: &Segment) -> bool {
+        self.disk_budget.is_none() && !segment.local
     }
 
     fn is_over_budget(&self) -> bool {

@@ -27,6 +27,9 @@ pub struct Source {
     pub flags: Flags,
 }
 
+/// Any budget keeps each replica from fetching its own copy of the archive; this one drops nothing.
+const NEVER_REACHED: bytesize::ByteSize = bytesize::ByteSize::pib(1);
+
 impl Cluster {
     /// Whether the cluster is yet to be created, or its import did not finish.
     pub fn can_import(&self) -> bool {
@@ -55,6 +58,7 @@ impl Cluster {
                 .ok()
                 .context("the cluster's path is not UTF-8")?;
             description.archive.get_or_insert(own_archive);
+            description.disk_budget.get_or_insert(NEVER_REACHED);
             let nodes = init::prepare(&self.folder, &description)?;
             init::hand_out(&self.folder, &nodes, &anchor)?;
             folder::replace(&self.marker(), data.as_os_str().as_encoded_bytes())?;

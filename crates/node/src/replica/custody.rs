@@ -16,6 +16,7 @@ use crate::engine::{Engine, Kept};
 use crate::tasks::offload;
 
 const IDLE: Duration = Duration::from_millis(500);
+const SCRUB_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
 /// Upkeep yields to payments: it moves at most this many bytes a second, half of the time.
 const BYTES_A_SECOND: f64 = 200e6;
 
@@ -88,7 +89,7 @@ impl Upkeep {
     async fn run(self) {
         let mut custodian = Custodian::new(self.replica.host.setup.disk_budget);
         let (mut members, mut share) = (Default::default(), Share::ALL);
-        let mut pause = Duration::ZERO;
+        let (mut pause, mut scrub_began) = (Duration::ZERO, Instant::now());
         while self
             .stopping
             .run_until_cancelled(sleep(pause))
@@ -116,8 +117,15 @@ impl Upkeep {
                     .at(vec![self.engine.kept.borrow().open.clone()]),
                 Instant::now(),
             );
+            let scrub_due = began >= scrub_began + SCRUB_EVERY && !self.report.borrow().scrubbing;
+            if scrub_due {
+                scrub_began = began;
+            }
             let step;
             (custodian, step) = offload(move || {
+                if scrub_due {
+                    custodian.scrub_again(&history);
+                }
                 let step = custodian.step(&history, share);
                 (custodian, step)
             })

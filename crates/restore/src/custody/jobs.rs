@@ -47,7 +47,8 @@ impl<'a> Work<'a> {
             tracing::info!(%name, "repaired a segment on this disk");
             self.repaired += 1;
         }
-        (self.segment.local, self.segment.scrubbed) = (true, true);
+        self.segment.local = true;
+        self.segment.scrubbed |= !self.segment.archived;
         self.segment.length = bytes.len() as u64;
         Ok(())
     }

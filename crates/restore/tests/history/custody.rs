@@ -42,17 +42,19 @@ fn an_empty_disk_is_filled_from_whichever_peers_have_true_copies() {
 }
 
 #[test]
-fn what_the_archive_holds_is_not_fetched_and_without_a_budget_nothing_is_dropped() {
-    let (disk, archive) = (
-        LEDGER.disk(|number| number >= 20),
-        LEDGER.disk(|number| number < 15),
-    );
-    has_snapshot_at(&disk, 30);
-    let history = LEDGER.history(&disk, Some(&archive));
-    history.set_peers(vec![LEDGER.disk(|_| true)]);
-    let custody = settle(&mut Custodian::new(None), &history);
-    assert!(custody.history_complete && custody.unarchived == 0);
-    assert!(disk.files() == LEDGER.files[15..] && archive.files() == LEDGER.files);
+fn only_a_budget_lets_a_replica_lean_on_the_archive() {
+    for (budget, first_kept) in [(None, 0), (Some(u64::MAX), 15)] {
+        let (disk, archive) = (
+            LEDGER.disk(|number| number >= 20),
+            LEDGER.disk(|number| number < 15),
+        );
+        has_snapshot_at(&disk, 30);
+        let history = LEDGER.history(&disk, Some(&archive));
+        history.set_peers(vec![LEDGER.disk(|number| number >= 10)]);
+        let custody = settle(&mut Custodian::new(budget), &history);
+        assert!(custody.history_complete && custody.unarchived == 0);
+        assert!(disk.files() == LEDGER.files[first_kept..] && archive.files() == LEDGER.files);
+    }
 }
 
 #[test]
