@@ -14,7 +14,7 @@ use super::types::{self, Types};
 use super::{Core, Ending, Engine};
 use crate::Refusal;
 use crate::protocol::{Append, Appended, Vote, VoteAsked, VoteGiven};
-use crate::rules::clearance::Candidacy;
+use crate::rules::clearance::{Candidacy, Clearance};
 
 fn suspect() -> Refusal {
     Refusal::catching_up("this replica has restarted, and is not yet cleared")
@@ -102,6 +102,7 @@ impl Engine {
     }
 
     pub async fn vote(&self, asked: VoteAsked, binding: bool) -> Result<VoteGiven, Refusal> {
+        let _no_promise = self.voting.lock().await;
         if !self.core.clearance().may_vote(asked.vote.candidacy) {
             return Err(suspect());
         }
@@ -132,9 +133,18 @@ impl Engine {
             won: false,
         });
         let mut request = VoteRequest::new(vote, last.map(types::log_id));
+        let (host, identity) = (&self.core.host, self.core.identity);
+        let _no_other_vote = self.voting.lock().await;
+        let before = host.change_clearance(identity, Clearance::promise);
+        self.allow_elections(false);
         // A leader that lost its majority would otherwise be protected from elections.
         request.leadership_transfer_from = Some(types::raft_vote(self.core.log.vote()));
-        Ok(self.raft.vote(request).await.map_err(stopped)?.vote_granted)
+        let granted = self.raft.vote(request).await.map_err(stopped)?.vote_granted;
+        if !granted {
+            host.change_clearance(identity, |_| before);
+            self.allow_elections(before == Clearance::Cleared);
+        }
+        Ok(granted)
     }
 
     /// Moves to `term` without voting for any replica in it.

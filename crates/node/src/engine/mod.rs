@@ -133,6 +133,8 @@ pub struct Engine {
     raft: types::Raft,
     proposals: mpsc::Sender<sequencer::Proposal>,
     commit_points: Batched<EntryId>,
+    /// Held from the check of the clearance until Raft has taken the vote.
+    voting: tokio::sync::Mutex<()>,
     /// Tasks that are simply dropped when the engine stops.
     tasks: Mutex<JoinSet<()>>,
     /// Tasks that write files, and are waited for.
@@ -229,6 +231,10 @@ impl Engine {
         self.core.log.window.read().membership()
     }
 
+    pub fn is_member(&self, key: &Fingerprint) -> bool {
+        self.core.log.window.read().is_member(key)
+    }
+
     pub fn sealed_end(&self) -> Option<(EntryId, Seqno)> {
         self.core.log.window.read().sealed_end()
     }
@@ -254,9 +260,9 @@ impl Engine {
         self.core.log.writer.write(Write::Flush).await
     }
 
-    /// Lets the replica stand for election whenever it misses a leader.
-    pub fn allow_elections(&self) {
-        self.raft.runtime_config().elect(true);
+    /// Says whether the replica stands for election whenever it misses a leader.
+    pub fn allow_elections(&self, allowed: bool) {
+        self.raft.runtime_config().elect(allowed);
     }
 
     /// Stands for the next term, once.

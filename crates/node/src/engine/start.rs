@@ -133,6 +133,7 @@ impl Engine {
                 raft,
                 proposals,
                 commit_points,
+                voting: Default::default(),
                 tasks: Default::default(),
                 writing,
             }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use kedge_store::{Entry, EntryId, Head, Index, Membership, Payload, SegmentFile};
-use kedge_trust::Seqno;
+use kedge_trust::{Fingerprint, Seqno};
 
 /// Sealed entries stay in memory up to this many bytes, for followers that lag a little.
 const SEALED_BYTES: usize = 96 << 20;
@@ -63,6 +63,12 @@ impl Window {
             .last()
             .map(|(_, members)| members.clone())
             .unwrap_or_default()
+    }
+
+    pub fn is_member(&self, key: &Fingerprint) -> bool {
+        self.memberships
+            .last()
+            .is_some_and(|(_, now)| now.members.values().any(|member| member.key == *key))
     }
 
     pub fn get(&self, index: Index) -> Option<&Entry> {

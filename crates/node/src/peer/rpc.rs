@@ -16,7 +16,7 @@ use kedge_books::Member;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -117,6 +117,19 @@ where
         while running.try_join_next().is_some() {}
     }
     Ok(())
+}
+
+/// Answers a stranger's first call with `reply`, without reading more than a few of its bytes.
+pub async fn turn_away(mut stream: Stream, reply: &(impl Serialize + Sync)) {
+    let refusing = async {
+        stream.read_u8().await?;
+        FramedWrite::new(&mut stream, codec())
+            .send(encode(0, reply))
+            .await?;
+        // Closing with bytes unread would reset the connection before the reply is read.
+        tokio::io::copy(&mut stream.take(64 << 10), &mut tokio::io::sink()).await
+    };
+    let _ = timeout(Duration::from_millis(200), refusing).await;
 }
 
 /// The calls that await a reply on one connection; `None` once it has ended.

@@ -29,6 +29,8 @@ pub enum Step {
     },
     /// `Report`: restores the chosen log.
     Prepare(Prepare),
+    /// `Option<Progress>`: how far the restore has come. Changes nothing.
+    Watch,
     /// [`Minted`]. With `replace_keys`, the opening block revokes every older operator and bank key.
     Mint {
         ballot: Ballot,
@@ -107,7 +109,7 @@ impl Step {
             | Self::Mint { ballot, .. }
             | Self::Install { ballot, .. }
             | Self::Record { ballot, .. } => Some(*ballot),
-            Self::Look { .. } | Self::Rehearse { .. } | Self::Open { .. } => None,
+            Self::Look { .. } | Self::Watch | Self::Rehearse { .. } | Self::Open { .. } => None,
         }
     }
 }

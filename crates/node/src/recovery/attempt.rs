@@ -1,6 +1,7 @@
 //! One attempt to end one identity and open its successor.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,9 +18,10 @@ use super::gather::{Gathered, gather};
 use super::{AnchorFile, Milestone, Plan};
 use crate::Refusal;
 use crate::peer::Network;
-use crate::protocol::{Call, Links, Minted, Prepare, Roll, Step, Successor, Survey};
+use crate::protocol::{Call, Link, Links, Minted, Prepare, Roll, Step, Successor, Survey};
 use crate::rules::disks;
 use crate::rules::fence::{self, Ballot};
+use crate::service::Progress;
 
 /// For a step that reads at most the open segments.
 const BRIEF: Duration = Duration::from_secs(10);
@@ -29,6 +31,7 @@ const WRITING: Duration = Duration::from_secs(120);
 const RESTORING: Duration = Duration::from_secs(7 * 24 * 3600);
 /// How long stragglers get, once enough replicas have answered a brief step.
 const GRACE: Duration = Duration::from_millis(250);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 pub enum Ending {
     Opened(Box<Report>),
@@ -39,6 +42,7 @@ pub enum Ending {
 pub struct Attempt<'a> {
     plan: &'a Plan,
     published: &'a dyn AnchorFile,
+    network: Arc<dyn Network>,
     links: Links,
     /// Every replica heard of. The operator's address for one overrides the ledger's.
     known: BTreeMap<ReplicaId, Member>,
@@ -55,7 +59,8 @@ impl<'a> Attempt<'a> {
         let mut attempt = Self {
             plan,
             published,
-            links: Links::new(network),
+            links: Links::new(network.clone()),
+            network,
             known,
             ballot,
         };
@@ -225,8 +230,40 @@ impl<'a> Attempt<'a> {
         let asked = replicas
             .iter()
             .map(|member| self.ask(id_of(member), step.clone(), RESTORING));
-        let prepared = gather(asked, |reports| agreed(reports).is_some(), Duration::ZERO).await;
+        let prepared = tokio::select! {
+            biased;
+            prepared = gather(asked, |reports| agreed(reports).is_some(), Duration::ZERO) => prepared,
+            never = self.tell_progress(replicas) => match never {},
+        };
         agreed(&prepared.answers).ok_or_else(|| prepared.shortfall("restore the same state"))
+    }
+
+    /// Says every few seconds how far one of the restoring replicas has come.
+    async fn tell_progress(&self, replicas: &[Member]) -> Infallible {
+        loop {
+            sleep(PROGRESS_INTERVAL).await;
+            for replica in replicas {
+                // A connection of its own, since a late reply would end the one that the restore is on.
+                let link = Link::new(self.network.clone(), self.known[&id_of(replica)].clone());
+                let watch = Call::Recovery(self.plan.anchor.fingerprint(), Box::new(Step::Watch));
+                if let Ok(Some(Progress {
+                    phase,
+                    done,
+                    total,
+                    seconds_left,
+                })) = link.ask(&watch, PROGRESS_INTERVAL).await
+                {
+                    let left = seconds_left.map(|left| format!(", about {left:.0} s left"));
+                    let (phase, percent) = (phase.replace('_', " "), done * 100 / total.max(1));
+                    info!(
+                        "{}: {phase}, {percent}%{}",
+                        replica.name,
+                        left.unwrap_or_default()
+                    );
+                    break;
+                }
+            }
+        }
     }
 
     /// Returns the new certificate, and a replica that holds its epoch.

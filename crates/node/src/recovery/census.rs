@@ -39,7 +39,7 @@ pub fn is_ample(surveys: &Surveys) -> bool {
     )
 }
 
-/// Chooses the log. `name` gives a replica's name for messages.
+/// Chooses the log. `silence` says why the other replicas gave no survey.
 pub fn choose(plan: &Plan, surveys: &Surveys, silence: &[Refusal]) -> Result<Choice, Refusal> {
     let trouble = |code| {
         let troubles = surveys
@@ -55,7 +55,7 @@ pub fn choose(plan: &Plan, surveys: &Surveys, silence: &[Refusal]) -> Result<Cho
     }
     let holdings = holdings(surveys);
     let Some((holder, log)) = disks::best(&holdings) else {
-        let explained = ["ledger_damaged", "unknown_identity"]
+        let explained = ["ledger_damaged", "unknown_identity", "not_admitted"]
             .into_iter()
             .find_map(trouble);
         return Err(explained.unwrap_or_else(|| no_ledger(plan, surveys, silence)));

@@ -7,7 +7,8 @@
 //! 1. Look, and refuse where possible, before anything changes.
 //! 2. Fence, so that the old service can commit nothing more. Only then count and read the disks.
 //! 3. Restore the best log, mint a key, and install its epoch on the new replicas, still closed.
-//! 4. Record the new certificate on the fenced disks. It is final once a majority holds it.
+//! 4. Record the new certificate on the fenced disks. It is final once as many hold it as were
+//!    needed to go ahead.
 //! 5. Publish it to the operator's file.
 //! 6. Open.
 

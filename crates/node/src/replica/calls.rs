@@ -11,6 +11,7 @@ use super::{Replica, files};
 use crate::Refusal;
 use crate::engine::Engine;
 use crate::protocol::{Call, Reply, Roll, ServiceCall, Start, reply};
+use crate::rules::clearance::Clearance;
 use crate::rules::roll_call::Presence;
 use crate::tasks::offload;
 
@@ -27,20 +28,13 @@ impl Replica {
             Some(directory) => matches!(directory.principal(key), Some(Principal::Replica(_))),
             None => self.host.setup.peers.iter().any(|peer| peer.key == *key),
         };
-        let is_member = |engine: &Engine| {
-            engine
-                .membership()
-                .members
-                .values()
-                .any(|member| member.key == *key)
-        };
         is_listed
             || self.host.was_introduced(key)
             || self
                 .running
                 .load()
                 .as_ref()
-                .is_some_and(|running| is_member(&running.engine))
+                .is_some_and(|running| running.engine.is_member(key))
     }
 
     /// Only a current ledger can overrule the configuration, since a stale one may lack the key.
@@ -51,29 +45,56 @@ impl Replica {
         is_listed || (*key == self.host.setup.operator && self.open().is_err())
     }
 
+    /// An identity's key goes only to that identity's own replicas, never to those that it replaced.
+    fn may_hold_key(&self, identity: &Fingerprint, key: &Fingerprint) -> bool {
+        let Some(engine) = self.engine(identity) else {
+            return self.heirs.lock().contains(&(*identity, *key));
+        };
+        let is_listed = matches!(
+            engine.core.directory.load().principal(key),
+            Some(Principal::Replica(_))
+        );
+        engine.is_member(key) || (is_listed && self.open().is_ok())
+    }
+
+    /// A healthy replica that is fetching a snapshot must not be taken for a suspect one.
+    fn is_reloading(&self, identity: &Fingerprint) -> bool {
+        self.engine(identity).is_none()
+            && self.host.clearance(identity) == Clearance::Cleared
+            && !self.host.standing.get().is_fenced(identity)
+    }
+
+    fn not_serving(&self) -> Refusal {
+        Refusal::catching_up(format!("{} is not serving", self.host.setup.name))
+    }
+
+    pub(super) fn stranger(&self, key: &Fingerprint) -> Refusal {
+        let message = format!(
+            "{} does not know key {key} in that role; use the key of the operator or replica that its \
+             configuration or its ledger names",
+            self.host.setup.name
+        );
+        Refusal::new("not_admitted", message)
+    }
+
     /// Takes one call, in the order of its connection, and returns the rest of the work.
     pub(super) async fn accept(self: &Arc<Self>, caller: Fingerprint, call: Call) -> Work {
         let is_allowed = match call {
             Call::Recovery(..) => self.is_operator(&caller),
             Call::Roll(_) => self.is_replica(&caller) || self.is_operator(&caller),
+            Call::Key(identity) => self.may_hold_key(&identity, &caller),
             _ => self.is_replica(&caller),
         };
         if !is_allowed {
-            let message = format!(
-                "{} does not know key {caller} in that role",
-                self.host.setup.name
-            );
-            return done(Err(Refusal::new("unknown_key", message)));
+            return done(Err(self.stranger(&caller)));
         }
         let shelf = self.offered();
         match call {
             Call::Service(identity, call) => match self.engine(&identity) {
                 Some(engine) => self.accept_for(engine, call).await,
-                None => done(Err(Refusal::catching_up(format!(
-                    "{} is not serving",
-                    self.host.setup.name
-                )))),
+                None => done(Err(self.not_serving())),
             },
+            Call::Roll(identity) if self.is_reloading(&identity) => done(Err(self.not_serving())),
             Call::Roll(identity) => done(reply(Ok(self.answer_roll(&identity)))),
             Call::Key(identity) => {
                 let key = self.host.setup.vault.get(&identity).map(|key| key.to_pem());

@@ -92,21 +92,38 @@ impl Clearing<'_> {
         self.replica.host.change_clearance(self.identity, change);
     }
 
-    /// Waits until the replica holds the entry that clears it, and makes that durable.
+    /// Opens the replica each time that it comes to hold the entry that clears it.
     async fn clear(&self) {
-        let (core, identity) = (self.engine.core.clone(), self.identity);
-        let mut applied = core.applied.subscribe();
+        let mut applied = self.engine.core.applied.subscribe();
+        let mut is_open = false;
         loop {
             let (clearance, entry) = (self.clearance(), applied.borrow_and_update().entry);
-            if entry.map_or(clearance, |entry| clearance.hold(entry)) == Clearance::Cleared {
-                break;
+            let held =
+                |clearance: Clearance| entry.map_or(clearance, |entry| clearance.hold(entry));
+            is_open &= clearance == Clearance::Cleared;
+            if !is_open && held(clearance) == Clearance::Cleared {
+                if let Err(refusal) = self.note_open().await {
+                    return self.replica.host.fail(refusal);
+                }
+                self.change(held);
+                is_open = self.clearance() == Clearance::Cleared;
+                self.engine.allow_elections(is_open);
+                self.replica.outlook.lock().waiting = None;
+                tracing::info!("open under identity {}", self.identity);
             }
-            let _ = timeout(INTERVAL, applied.changed()).await;
+            if is_open {
+                sleep(INTERVAL).await;
+            } else {
+                let _ = timeout(INTERVAL, applied.changed()).await;
+            }
         }
-        if self.engine.flush().await.is_err() {
-            return;
-        }
-        let opened = offload(move || {
+    }
+
+    /// Notes durably that the disk counts and the identity has opened, and destroys older keys.
+    async fn note_open(&self) -> Result<(), Refusal> {
+        self.engine.flush().await?;
+        let (core, identity) = (self.engine.core.clone(), self.identity);
+        offload(move || {
             let ancestors = core
                 .chain
                 .links()
@@ -116,14 +133,8 @@ impl Clearing<'_> {
                 .standing
                 .update(|standing| standing.open(identity, ancestors))?;
             Ok(core.host.setup.vault.keep_only(&identity)?)
-        });
-        if let Err(refusal) = opened.await {
-            return self.replica.host.fail(refusal);
-        }
-        self.change(|_| Clearance::Cleared);
-        self.engine.allow_elections();
-        self.replica.outlook.lock().waiting = None;
-        tracing::info!("open under identity {identity}");
+        })
+        .await
     }
 
     /// Whenever no leader is at work here, finds one or helps to make one.
@@ -135,16 +146,9 @@ impl Clearing<'_> {
             if clearance != seen {
                 (seen, since) = (clearance, Instant::now());
             }
-            if clearance == Clearance::Suspect
-                || (since.elapsed() > SILENCE && !self.engine.is_led(SILENCE))
-            {
-                self.change(|now| {
-                    if now == clearance && now != Clearance::Cleared {
-                        Clearance::Suspect
-                    } else {
-                        now
-                    }
-                });
+            let is_abandoned = since.elapsed() > SILENCE && !self.engine.is_led(SILENCE);
+            if is_abandoned || matches!(clearance, Clearance::Suspect | Clearance::Promised) {
+                self.lapse(clearance);
                 let waited = first
                     || could_call_since.is_some_and(|since: Instant| since.elapsed() > STRAGGLERS);
                 let could_call = self.look_around(waited).await;
@@ -157,6 +161,19 @@ impl Clearing<'_> {
             let is_opening = self.engine.term() <= Term(2) && since.elapsed() < SILENCE;
             sleep(if is_opening { INTERVAL / 10 } else { INTERVAL }).await;
         }
+    }
+
+    /// Gives up a `stale` promise, permit or leader's word, so that another can be asked for. A
+    /// replica that won its roll call keeps the permit, since nobody else could vouch for it.
+    fn lapse(&self, stale: Clearance) {
+        let own = self.engine.candidacy();
+        let has_won = own.replica == self.replica.host.id && self.engine.is_leading();
+        self.change(|now| match now {
+            Clearance::Cleared => now,
+            _ if now != stale => now,
+            Clearance::Permitted(_) | Clearance::Suspect if has_won => now.permit(own),
+            _ => Clearance::Suspect,
+        });
     }
 
     /// Returns whether a roll call could go ahead.

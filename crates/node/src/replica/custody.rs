@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_restore::{Custodian, History, Share, Step};
+use kedge_restore::{Custodian, History, Share, Sources, Step, own_log, write_sidecars};
 use kedge_trust::{Chain, Seqno};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -90,6 +90,7 @@ impl Upkeep {
         let mut custodian = Custodian::new(self.replica.host.setup.disk_budget);
         let (mut members, mut share) = (Default::default(), Share::ALL);
         let (mut pause, mut scrub_began) = (Duration::ZERO, Instant::now());
+        let mut has_sidecars = false;
         while self
             .stopping
             .run_until_cancelled(sleep(pause))
@@ -131,11 +132,43 @@ impl Upkeep {
             })
             .await;
             self.note(custodian.status());
+            if !has_sidecars
+                && self.engine.core.signer.epoch.0 > 0
+                && step == Step::Idle
+                && self.replica.open().is_ok()
+            {
+                has_sidecars = true;
+                self.refresh_sidecars().await;
+            }
             pause = match step {
                 Step::Idle => IDLE,
                 Step::Worked { bytes } => Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND)
                     .max(began.elapsed().min(IDLE)),
             };
+        }
+    }
+
+    /// Lets the snapshots of earlier identities verify on their own under this one.
+    async fn refresh_sidecars(&self) {
+        let (host, anchor) = (self.replica.host.clone(), self.replica.anchor.load_full());
+        let progress = self.replica.job.lock().progress.clone();
+        let written = offload(move || {
+            let (disk, sources) = (
+                host.setup.disk.clone(),
+                Sources {
+                    shelves: host.own_shelves(),
+                },
+            );
+            write_sidecars(
+                disk.clone(),
+                &sources,
+                &anchor,
+                &own_log(&*disk, &anchor)?,
+                &progress,
+            )
+        });
+        if let Err(error) = written.await {
+            tracing::debug!("the sidecars are not refreshed: {error}");
         }
     }
 

@@ -11,6 +11,7 @@ use super::{Replica, Running};
 use crate::Refusal;
 use crate::api::query::{self, Answer, Query};
 use crate::peer::{self, Stream};
+use crate::protocol;
 use crate::rules::clearance::Clearance;
 use crate::service::{Progress, Readiness, Role, Service, Status};
 use crate::tasks::offload;
@@ -92,7 +93,7 @@ impl Replica {
         }
     }
 
-    fn restore_progress(&self) -> Option<Progress> {
+    pub(super) fn restore_progress(&self) -> Option<Progress> {
         let reading = self.job.lock().progress.reading();
         let phase = serde_json::to_value(reading.phase)
             .ok()?
@@ -177,6 +178,8 @@ impl Service for Replica {
             if let Some(Err(error)) = self.stopping.run_until_cancelled(serving).await {
                 tracing::debug!("a peer's connection ended: {error}");
             }
+        } else {
+            peer::turn_away(stream, &protocol::Reply::Err(self.stranger(&key))).await;
         }
     }
 }

@@ -52,17 +52,17 @@ impl Host {
         known.map_or(Clearance::Suspect, |(_, clearance)| clearance)
     }
 
+    /// Returns the clearance from before the change.
     pub fn change_clearance(
         &self,
         identity: Fingerprint,
         change: impl FnOnce(Clearance) -> Clearance,
-    ) {
+    ) -> Clearance {
         let mut known = self.clearance.lock();
         let before = known.filter(|(under, _)| *under == identity);
-        *known = Some((
-            identity,
-            change(before.map_or(Clearance::Suspect, |(_, clearance)| clearance)),
-        ));
+        let before = before.map_or(Clearance::Suspect, |(_, clearance)| clearance);
+        *known = Some((identity, change(before)));
+        before
     }
 
     /// Describes this replica's log of `identity`.

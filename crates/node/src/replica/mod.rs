@@ -98,6 +98,8 @@ pub struct Replica {
     /// The history to import, until a recovery has opened from it.
     import: Mutex<Option<Arc<dyn Shelf>>>,
     is_held: AtomicBool,
+    /// The identity that this replica last minted, with the key of each of its replicas.
+    heirs: Mutex<Vec<(Fingerprint, Fingerprint)>>,
     outlook: Mutex<Outlook>,
     orders: mpsc::Sender<Order>,
     /// What the supervisor is doing.
@@ -118,6 +120,7 @@ impl Replica {
             directory: ArcSwapOption::empty(),
             import: Mutex::new(host.setup.import.clone()),
             is_held: host.setup.hold.into(),
+            heirs: Mutex::default(),
             outlook: Mutex::default(),
             orders,
             job: Mutex::default(),

@@ -79,6 +79,7 @@ impl Replica {
             Step::Look { anchor } => {
                 offload(move || reply(Ok(replica.survey(&parse(anchor)?)))).boxed()
             }
+            Step::Watch => done(reply(Ok(self.restore_progress()))),
             Step::Rehearse { anchor, choices } => {
                 offload(move || reply(replica.rehearse(&parse(anchor)?, choices))).boxed()
             }
@@ -198,9 +199,11 @@ impl Recovery {
                     changes,
                     replace_keys,
                 );
-                let host = replica.host.clone();
+                let (host, heirs) = (replica.host.clone(), replicas.clone());
                 let (finished, minted) =
                     offload(move || mint(&host, finished, completeness, replicas, changes)).await?;
+                let successor = minted.opening.head.key.fingerprint();
+                *replica.heirs.lock() = heirs.iter().map(|heir| (successor, heir.key)).collect();
                 self.restored = Some((ballot, finished));
                 reply(Ok(minted))
             }
@@ -209,9 +212,11 @@ impl Recovery {
                 minted,
                 minter,
             } => {
+                // By the time that a slow replica asks, the minter may have restarted.
+                let holders: Vec<_> = [minter].into_iter().chain(replica.contacts()).collect();
                 let finished = self.take_restored(&replica.host, ballot)?;
                 replica
-                    .service_key(&minted.opening.head.key.fingerprint(), &[minter], job)
+                    .service_key(&minted.opening.head.key.fingerprint(), &holders, job)
                     .await?;
                 let host = replica.host.clone();
                 self.installed = Some(offload(move || install(&host, finished, minted)).await?);
@@ -234,7 +239,7 @@ impl Recovery {
                 replica.set_anchor(successor);
                 reply(Ok(()))
             }
-            Step::Look { .. } | Step::Rehearse { .. } | Step::Record { .. } => {
+            Step::Look { .. } | Step::Watch | Step::Rehearse { .. } | Step::Record { .. } => {
                 unreachable!("never queued")
             }
         }

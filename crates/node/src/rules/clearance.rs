@@ -18,6 +18,8 @@ pub struct Candidacy {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Clearance {
     Suspect,
+    /// As suspect, and a leader's word that was asked for earlier is void.
+    Promised,
     /// A roll call allows this one candidacy.
     Permitted(Candidacy),
     /// This entry was made after the replica started and committed without it. A majority holds
@@ -38,6 +40,15 @@ impl Clearance {
             Self::Vouched(barrier) => leader.term >= barrier.term,
             _ => self.may_vote(leader),
         }
+    }
+
+    /// The clearance from the moment that the replica promises a roll call its vote.
+    ///
+    /// A promise acts like a restart, even on a healthy replica. Otherwise it could still give a
+    /// silent candidate of a higher term the last vote that it needs beside a forgotten one.
+    #[must_use]
+    pub fn promise(self) -> Self {
+        Self::Promised
     }
 
     /// The clearance once a roll call that this replica promised its vote to has enough promises.

@@ -108,10 +108,16 @@ pub fn completeness(
 }
 
 /// Whether a successor that `recorded` hold is final: every later recovery will find it.
+///
+/// It takes as many disks as the count rested on. A bare majority of five would let a rolled-back
+/// disk be the only one shared with a rival, and would leave one fence answer unconfirmed.
 pub fn is_final(fenced: &Holdings, chosen: &Holding, recorded: &BTreeSet<ReplicaId>) -> bool {
     let counts = |id: &ReplicaId| fenced.get(id).is_some_and(|held| held.counts);
-    if is_majority(&chosen.voters, counts) {
-        is_majority(&chosen.voters, |id| counts(id) && recorded.contains(id))
+    let holds = |id: &ReplicaId| counts(id) && recorded.contains(id);
+    if is_beyond_majority(&chosen.voters, counts) {
+        is_beyond_majority(&chosen.voters, holds)
+    } else if is_majority(&chosen.voters, counts) {
+        is_majority(&chosen.voters, holds)
     } else {
         // The operator accepted a loss, and attested that these are the only disks left.
         fenced.keys().all(|id| recorded.contains(id))
