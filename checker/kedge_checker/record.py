@@ -7,6 +7,7 @@ sent and its `end` after the answer, so `a.end < b.start` means that `a` really 
 import hashlib
 import json
 import threading
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
@@ -120,7 +121,6 @@ class Final:
     """What one node served once the faults and the load had ended."""
 
     node: str
-    length: int
     digest: str
     balances: dict[str, int]
 
@@ -171,6 +171,9 @@ class Record:
         return [event for event in self.events if isinstance(event, kind)]
 
 
-def digest(transactions: list[Json]) -> str:
+def digest(transactions: Iterable[Json]) -> str:
     """A short stand-in for transactions, so that the record need not repeat them."""
-    return hashlib.sha256(json.dumps(transactions, sort_keys=True).encode()).hexdigest()[:16]
+    hasher = hashlib.sha256()
+    for transaction in transactions:
+        hasher.update(repr(sorted(transaction.items())).encode())
+    return hasher.hexdigest()[:16]

@@ -63,8 +63,8 @@ class Honest:
         self.recovery = Restore("recovery", 11, 12, dict(state))
         self.drill = Restore("drill", 0, 0, dict(state), "forged", ["1.snapshot"], 0, "", balances)
         self.receipt = Verified(3, True, True, {"transaction": dict(self.ledger[2])})
-        whole = digest([{"parts": [digest([each]) for each in self.ledger]}])
-        self.final = Final("r", 4, whole, dict(balances))
+        whole = digest(self.ledger)
+        self.final = Final("r", whole, dict(balances))
         self.events = [
             *(Opened(a, 0), Opened(b, 0), first, second, self.refused),
             request("spent", 1, 5, conflicting=True),

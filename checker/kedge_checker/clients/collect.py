@@ -5,7 +5,8 @@ import itertools
 import json
 import random
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from kedge import Client, KedgeError
@@ -38,8 +39,8 @@ def collect(site: Site, directory: Path, program: Program) -> None:
     except KedgeError as error:
         writer.add(Stall(f"the ledger and its chains could not be read: {error!r}"))
         return
-    with ThreadPoolExecutor() as pool:
-        for final in pool.map(lambda url: _final(site, url, length, accounts), site.nodes):
+    with ProcessPoolExecutor(len(site.nodes)) as pool:
+        for final in pool.map(partial(_final, site, length, accounts), site.nodes):
             writer.add(final)
 
 
@@ -49,15 +50,14 @@ def _save_ledger(operator: Client, path: Path) -> int:
     return len(lines)
 
 
-def _final(site: Site, url: str, length: int, accounts: list[str]) -> Final | Stall:
+def _final(site: Site, length: int, accounts: list[str], url: str) -> Final | Stall:
     try:
         with site.operator([url]) as node:
-            served = itertools.islice(node.transactions(), length)
-            parts = [digest([transaction]) for transaction in served]
+            served = digest(itertools.islice(node.transactions(), length))
             balances = {account: node.account(account).balance for account in accounts}
     except KedgeError as error:
         return Stall(f"{url} did not serve the whole ledger: {error!r}")
-    return Final(url, len(parts), digest([{"parts": parts}]), balances)
+    return Final(url, served, balances)
 
 
 def _verify_receipts(

@@ -58,10 +58,12 @@ class Judgement:
             f"faults: {self.faults.total()} ({kinds})",
             *(f"skipped: {name}, because {why}" for name, why in self.skipped.items()),
             f"recoveries: {len(self.recoveries)}, of which {interrupted} were killed and repeated",
-            f"payments acknowledged: {survival.examined:,}; lost: {survival.violations:,}",
-            self._conclusion(),
         ]
-        return "\n".join(lines)
+        if survival.examined:
+            lines.append(
+                f"payments acknowledged: {survival.examined:,}; lost: {survival.violations:,}"
+            )
+        return "\n".join([*lines, self._conclusion()])
 
     def _conclusion(self) -> str:
         if not self.passed:
@@ -73,8 +75,11 @@ class Judgement:
 def judge(record: Record, excused: Collection[str] = ()) -> Judgement:
     history = History(record)
     faults = record.all(Fault)
+    checks = {name: check(history) for name, check in CHECKS.items()}
+    if not record.ledger:  # Then all would seem lost, though nothing is known.
+        checks |= {name: Check(checks[name].promise) for name in CHECKS if name != "progress"}
     return Judgement(
-        checks={name: check(history) for name, check in CHECKS.items()},
+        checks=checks,
         excused=excused,
         faults=Counter(fault.name for fault in faults if not fault.skipped),
         skipped={fault.name: fault.skipped for fault in faults if fault.skipped},

@@ -104,10 +104,10 @@ def outcomes_follow_the_rules(history: History) -> Check:
 def nodes_agree(history: History) -> Check:
     check = Check("Every node serves the same ledger and balances, and money is conserved")
     ledger, books = history.record.ledger, history.books
-    whole = digest([{"parts": [digest([transaction]) for transaction in ledger]}])
+    whole = digest(ledger)
     balances = books.balances(len(ledger))
     for final in history.record.all(Final):
-        check.expect(final.digest == whole, final.node, "serves another ledger of", final.length)
+        check.expect(final.digest == whole, final.node, "serves another ledger")
         totals: Counter[str] = Counter()
         for account, balance in final.balances.items():
             totals[books.accounts.get(account, {}).get("currency", "")] += balance
