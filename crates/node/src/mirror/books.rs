@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kedge_books::{Block, Directory, Executor, State, View};
+use kedge_books::{Block, Directory, Executor, Member, State, View};
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Epoch, Seqno};
 use parking_lot::{RwLock, RwLockWriteGuard};
@@ -33,6 +33,18 @@ pub(super) struct Applied {
     executor: Arc<RwLock<Executor>>,
 }
 
+impl Applied {
+    /// Reads the books, which may have gone further by now.
+    pub fn read<T>(&self, read: impl FnOnce(&View<'_>) -> T) -> T {
+        read(&self.executor.read().committed())
+    }
+
+    /// The only nodes whose word on a commit point counts.
+    pub fn replicas(&self) -> Vec<Member> {
+        self.directory.replicas().cloned().collect()
+    }
+}
+
 /// Open from when a verified state is loaded until the round ends.
 #[derive(Default)]
 pub(super) struct Books(watch::Sender<Option<Applied>>);
@@ -42,15 +54,10 @@ impl Books {
         self.0.borrow().clone()
     }
 
-    pub fn read<T>(&self, read: impl FnOnce(&View<'_>) -> T) -> Option<T> {
-        Some(read(&self.applied()?.executor.read().committed()))
-    }
-
     /// Waits until the books hold `seqno`; `None` if they close first.
-    pub async fn reached(&self, seqno: Seqno) -> Option<()> {
+    pub async fn reached(&self, seqno: Seqno) -> Option<Applied> {
         self.wait(|applied| applied.is_none_or(|applied| applied.seqno >= seqno))
             .await
-            .then_some(())
     }
 
     pub async fn opened(&self) {
@@ -65,13 +72,13 @@ impl Books {
         self.0.send_replace(None);
     }
 
-    /// Returns whether the books were open when `until` held.
-    async fn wait(&self, until: impl Fn(Option<&Applied>) -> bool) -> bool {
+    async fn wait(&self, until: impl Fn(Option<&Applied>) -> bool) -> Option<Applied> {
         let mut changes = self.0.subscribe();
         changes
             .wait_for(|applied| until(applied.as_ref()))
             .await
-            .is_ok_and(|applied| applied.is_some())
+            .ok()?
+            .clone()
     }
 }
 
@@ -117,11 +124,7 @@ impl Mirror {
             let executor = executor.read();
             (executor.tip(), executor.state().directory().clone())
         };
-        self.fleet.send_if_modified(|fleet| {
-            fleet
-                .as_mut()
-                .is_some_and(|fleet| fleet.learn(&directory, seqno))
-        });
+        self.learn(&directory, seqno);
         self.books.0.send_replace(Some(Applied {
             seqno,
             epoch,

@@ -19,6 +19,7 @@ use crate::peer::{self, Stream};
 
 /// Room for every neighbour, stand-ins included.
 const PIECE_SEATS: usize = 2 * ACTIVE_NEIGHBOURS + 4;
+const CALL_SEATS: usize = 256;
 /// In a storm a peer may come a moment before this mirror knows of it, or has a feed to give.
 const EARLY: Duration = Duration::from_secs(4);
 
@@ -55,7 +56,7 @@ impl Fleet {
 
     /// Takes the mirror's own directory as of `seqno`, unless the introduction was newer. Returns
     /// whether anything changed.
-    pub fn learn(&mut self, directory: &Arc<Directory>, seqno: Seqno) -> bool {
+    fn learn(&mut self, directory: &Arc<Directory>, seqno: Seqno) -> bool {
         match &self.listing {
             Listing::Introduced(as_of) if seqno < *as_of => return false,
             Listing::Own(known) if Arc::ptr_eq(known, directory) => return false,
@@ -89,6 +90,15 @@ impl Mirror {
             .map(|fleet| fleet.position.clone())
     }
 
+    /// Takes the mirror's own directory as of `seqno`.
+    pub(super) fn learn(&self, directory: &Arc<Directory>, seqno: Seqno) {
+        self.fleet.send_if_modified(|fleet| {
+            fleet
+                .as_mut()
+                .is_some_and(|fleet| fleet.learn(directory, seqno))
+        });
+    }
+
     /// Serves a stream from the holder of `key` for as long as that is an admitted mirror.
     pub(super) async fn host(&self, key: Fingerprint, stream: Stream) -> io::Result<()> {
         let mut fleet = self.fleet.subscribe();
@@ -111,16 +121,14 @@ impl Mirror {
             Opening::Calls => {
                 let answer =
                     |call| std::future::ready(std::future::ready(self.answer(peer, &call)));
-                peer::serve(stream, answer).await
+                self.call_seats
+                    .serve(peer, CALL_SEATS, peer::serve(stream, answer))
+                    .await
             }
             Opening::Pieces { .. } => {
-                let Ok(seat) = self.piece_seats.take(peer, Claim::Stranger, PIECE_SEATS) else {
-                    return Ok(());
-                };
                 let (reader, writer) = wire::split(stream, self.meter.clone());
-                seat.while_held(pieces::serve(reader, writer, &self.swarm.stock, &Ungated))
-                    .await
-                    .unwrap_or(Ok(()))
+                let serving = pieces::serve(reader, writer, &self.swarm.stock, &Ungated);
+                self.piece_seats.serve(peer, PIECE_SEATS, serving).await
             }
             Opening::Feed { after, .. } => {
                 self.feed(peer, after, wire::split(stream, self.meter.clone()).1)
@@ -149,10 +157,10 @@ impl Mirror {
             if own { Claim::Child } else { Claim::Stranger },
             relay::SEATS,
         ) {
-            Ok(seat) => seat
-                .while_held(relay::serve(writer, after, relay, relay))
-                .await
-                .unwrap_or(Ok(())),
+            Ok(seat) => {
+                seat.while_held(relay::serve(writer, after, relay, relay))
+                    .await
+            }
             Err(others) => writer.send(&Feed::Full(others)).await,
         }
     }

@@ -46,6 +46,7 @@ use self::relay::{Follower, Relay};
 use self::seats::Seats;
 use self::uplink::Uplink;
 use self::wire::Meter;
+use crate::Refusal;
 use crate::peer::Network;
 use crate::tasks::Batched;
 
@@ -80,6 +81,7 @@ pub struct Mirror {
     doubt: Notify,
     feed_seats: Seats,
     piece_seats: Seats,
+    call_seats: Seats,
     meter: Arc<Meter>,
     condition: Mutex<Condition>,
     stopped: CancellationToken,
@@ -88,7 +90,8 @@ pub struct Mirror {
 /// What the mirror says of itself.
 #[derive(Default)]
 struct Condition {
-    certificate: Option<Vec<u8>>,
+    /// With the key of the node that it came from.
+    certificate: Option<(Fingerprint, Vec<u8>)>,
     /// Whether it had caught up when it last checked with a replica.
     current: bool,
     /// When it first became current.
@@ -98,6 +101,18 @@ struct Condition {
     alarms: Vec<String>,
     /// When it last asked for a commit point.
     confirmed_at: Option<Instant>,
+}
+
+impl Condition {
+    /// Records a check that the mirror is current.
+    fn checked(&mut self, refusal: Option<&Refusal>) {
+        self.current = refusal.is_none();
+        self.message = refusal.map(Refusal::to_string);
+        if self.current && self.open_since.is_none() {
+            tracing::info!("this mirror is verified and current");
+            self.open_since = Some(SystemTime::now());
+        }
+    }
 }
 
 impl Mirror {
@@ -141,6 +156,7 @@ impl Mirror {
                 doubt: Notify::new(),
                 feed_seats: Seats::default(),
                 piece_seats: Seats::default(),
+                call_seats: Seats::default(),
                 meter: Arc::default(),
                 condition: Mutex::default(),
                 stopped: stopped.clone(),

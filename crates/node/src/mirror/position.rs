@@ -23,6 +23,9 @@ const RINGS: usize = 3;
 /// How many neighbours a mirror fetches from at once. The others stand in for dead ones.
 pub const ACTIVE_NEIGHBOURS: usize = 2 * RINGS;
 
+/// Far more parents and replicas than any mirror has.
+const MOST_UPSTREAM: usize = 256;
+
 /// The order of mirrors: by name, with `mirror9` before `mirror10`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank<'a>(usize, &'a str);
@@ -88,6 +91,13 @@ impl Position {
 
     pub fn in_directory(key: &Fingerprint, directory: &Directory) -> Option<Self> {
         Self::of(key, directory.mirrors(), directory.replicas())
+    }
+
+    /// Whether a position that came from a peer could be one that [`Position::of`] made.
+    pub fn is_plausible(&self) -> bool {
+        self.place < self.fleet
+            && self.neighbours.len() <= 2 * ACTIVE_NEIGHBOURS
+            && self.parents.len() + self.replicas.len() <= MOST_UPSTREAM
     }
 
     /// The peer that holds `key`, among those that may come to this mirror.

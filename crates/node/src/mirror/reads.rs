@@ -4,7 +4,7 @@
 //! so it passes reads of history to a replica.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use kedge_books::{Principal, Reply, Request};
@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Mirror;
 use super::backoff::{Backoff, jittered};
+use super::books::Applied;
 use crate::Refusal;
 use crate::api::query::{Answer, Query, from_state};
 use crate::peer::Stream;
@@ -31,15 +32,15 @@ const CONFIRMATION_GAP: Duration = Duration::from_micros(20);
 
 /// One confirmation, for every read that was waiting when it began.
 pub(super) async fn confirm(mirror: Option<Arc<Mirror>>) -> Result<Seqno, Refusal> {
-    let known = mirror.and_then(|mirror| Some((mirror.position()?, mirror)));
-    let (position, mirror) = known.ok_or_else(not_ready)?;
-    let gap = CONFIRMATION_GAP * position.fleet as u32;
+    let known = mirror.and_then(|mirror| Some((mirror.books.applied()?, mirror)));
+    let (applied, mirror) = known.ok_or_else(not_ready)?;
+    let gap = CONFIRMATION_GAP * applied.directory.mirrors().len() as u32;
     let due = mirror.condition.lock().confirmed_at.map(|last| last + gap);
     if let Some(due) = due.filter(|due| *due > Instant::now()) {
         tokio::time::sleep_until(due).await;
     }
     mirror.condition.lock().confirmed_at = Some(Instant::now());
-    mirror.uplink.confirm(&position.replicas).await
+    mirror.uplink.confirm(&applied.replicas()).await
 }
 
 fn not_ready() -> Refusal {
@@ -56,17 +57,8 @@ impl Mirror {
         loop {
             self.books.opened().await;
             let verdict = self.check().await;
-            let uncertified = {
-                let mut condition = self.condition.lock();
-                condition.current = verdict.is_ok();
-                if condition.current && condition.open_since.is_none() {
-                    tracing::info!("this mirror is verified and current");
-                    condition.open_since = Some(SystemTime::now());
-                }
-                condition.message = verdict.as_ref().err().map(Refusal::to_string);
-                condition.certificate.is_none()
-            };
-            if verdict.is_err() || (uncertified && self.introduce().await.is_err()) {
+            self.condition.lock().checked(verdict.as_ref().err());
+            if verdict.is_err() {
                 backoff.wait().await;
                 continue;
             }
@@ -85,24 +77,48 @@ impl Mirror {
             let began = Instant::now();
             let reached = timeout(PARENT_PATIENCE, self.books.reached(point)).await;
             if reached.is_err() && self.follower.end() < point {
+                self.forget_introduction();
                 self.follower.starved.notify_waiters();
             }
-            reached.ok().flatten().ok_or_else(not_ready)?;
+            let applied = reached.ok().flatten().ok_or_else(not_ready)?;
             if began.elapsed() <= CURRENT {
-                return Ok(());
+                return self.settle_in(&applied).await;
             }
         }
     }
 
-    async fn barrier(&self) -> Result<(), Refusal> {
+    fn forget_introduction(&self) {
+        if let Some(applied) = self.books.applied() {
+            self.learn(&applied.directory, Seqno(u64::MAX));
+        }
+    }
+
+    /// Once current, a mirror drops whatever it has only on another mirror's word.
+    async fn settle_in(&self, applied: &Applied) -> Result<(), Refusal> {
+        self.forget_introduction();
+        let replicas = applied.replicas();
+        let issuer = self
+            .condition
+            .lock()
+            .certificate
+            .as_ref()
+            .map(|(issuer, _)| *issuer);
+        if !replicas.iter().any(|replica| Some(replica.key) == issuer) {
+            self.introduce(&replicas).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns books that reflect everything acknowledged before the call.
+    async fn barrier(&self) -> Result<Applied, Refusal> {
         self.books.applied().ok_or_else(not_ready)?;
         let reached = async {
             let point = self.confirmation.call().await?;
             self.books.reached(point).await.ok_or_else(not_ready)
         };
-        timeout(READ_PATIENCE, reached)
-            .await
-            .map_err(|_| not_ready())?
+        let reached = timeout(READ_PATIENCE, reached).await;
+        let reached = reached.unwrap_or_else(|_| Err(not_ready()));
+        reached.inspect_err(|_| self.doubt.notify_waiters())
     }
 }
 
@@ -159,7 +175,8 @@ impl Service for Mirror {
     }
 
     fn certificate(&self) -> Option<Vec<u8>> {
-        self.condition.lock().certificate.clone()
+        let issued = self.condition.lock().certificate.clone();
+        issued.map(|(_, certificate)| certificate)
     }
 
     async fn submit(&self, _key: Fingerprint, _request: Request) -> Result<Reply, Refusal> {
@@ -170,23 +187,19 @@ impl Service for Mirror {
     }
 
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
-        self.refresh().await?;
+        let applied = self.barrier().await?;
         match query {
-            Query::State(query) => self
-                .books
-                .read(|view| from_state(view, &caller, &query))
-                .ok_or_else(not_ready)?,
+            Query::State(query) => applied.read(|view| from_state(view, &caller, &query)),
             history @ Query::History(_) => {
-                let position = self.position().ok_or_else(not_ready)?;
-                self.uplink.query(&position.replicas, caller, history).await
+                self.uplink
+                    .query(&applied.replicas(), caller, history)
+                    .await
             }
         }
     }
 
     async fn refresh(&self) -> Result<(), Refusal> {
-        self.barrier()
-            .await
-            .inspect_err(|_| self.doubt.notify_waiters())
+        self.barrier().await.map(drop)
     }
 
     async fn serve_peer(&self, key: Fingerprint, stream: Stream) {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::State;
+use kedge_books::{Member, State};
 use kedge_trust::{Receipt, Seqno};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -63,6 +63,10 @@ impl Mirror {
                 .relay
                 .send_modify(|relayed| relayed.backlog = None);
             self.note(&setback);
+            if matches!(setback, Setback::Unavailable(_)) {
+                // The introduction may be to blame.
+                self.uplink.move_on();
+            }
             backoff.wait().await;
         }
     }
@@ -81,7 +85,7 @@ impl Mirror {
     }
 
     async fn round(self: &Arc<Self>) -> Result<std::convert::Infallible, Setback> {
-        let (state, following) = match self.introduce().await {
+        let (state, following) = match self.introduce(&self.introducers()).await {
             Ok(introduction) => self.join(introduction).await?,
             Err(refusal) => self.resume_alone().await.ok_or(refusal)?,
         };
@@ -96,24 +100,18 @@ impl Mirror {
         }
     }
 
-    /// Asks the configured peers, and any replica that the mirror has learnt of since.
-    pub(super) async fn introduce(&self) -> Result<Introduction, Refusal> {
-        let mut peers = self.peers.clone();
-        let known = self
-            .position()
-            .map(|position| position.replicas.clone())
-            .unwrap_or_default();
-        peers.extend(
-            known
-                .into_iter()
-                .filter(|replica| !self.peers.contains(replica)),
-        );
-        let introduction = self.uplink.introduce(&peers, self.spki.clone()).await?;
+    /// The configured peers, and any replica that the mirror has learnt of since.
+    fn introducers(&self) -> Vec<Member> {
+        let position = self.position();
+        let learnt = position.iter().flat_map(|position| &position.replicas);
+        let learnt = learnt.filter(|replica| !self.peers.contains(replica));
+        self.peers.iter().chain(learnt).cloned().collect()
+    }
+
+    pub(super) async fn introduce(&self, peers: &[Member]) -> Result<Introduction, Refusal> {
+        let (from, introduction) = self.uplink.introduce(peers, self.spki.clone()).await?;
         if let Some(certificate) = &introduction.certificate {
-            self.condition
-                .lock()
-                .certificate
-                .get_or_insert_with(|| certificate.clone());
+            self.condition.lock().certificate = Some((from, certificate.clone()));
         }
         Ok(introduction)
     }

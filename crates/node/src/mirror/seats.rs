@@ -4,6 +4,7 @@
 //! mirrors nearest the replicas are the lowest in rank, and whoever is refused is referred to
 //! living mirrors that it may follow.
 
+use std::io;
 use std::sync::Arc;
 
 use kedge_books::Member;
@@ -76,12 +77,28 @@ impl Seats {
         }
         Ok(Seat(vacated))
     }
+
+    /// Runs `serving` for as long as `member` has a seat, if it gets one.
+    pub async fn serve(
+        &self,
+        member: &Member,
+        capacity: usize,
+        serving: impl Future<Output = io::Result<()>>,
+    ) -> io::Result<()> {
+        match self.take(member, Claim::Stranger, capacity) {
+            Ok(seat) => seat.while_held(serving).await,
+            Err(_) => Ok(()),
+        }
+    }
 }
 
 impl Seat {
-    /// Runs `work` for as long as the seat is held.
-    pub async fn while_held<T>(&self, work: impl Future<Output = T>) -> Option<T> {
-        self.0.run_until_cancelled(work).await
+    /// Runs `serving` for as long as the seat is held.
+    pub async fn while_held(
+        &self,
+        serving: impl Future<Output = io::Result<()>>,
+    ) -> io::Result<()> {
+        self.0.run_until_cancelled(serving).await.unwrap_or(Ok(()))
     }
 
     #[cfg(test)]

@@ -61,12 +61,12 @@ impl Uplink {
         }
     }
 
-    /// Asks each of `peers` in turn, which may be replicas or mirrors.
+    /// Asks each of `peers` in turn, which may be replicas or mirrors, and says who answered.
     pub async fn introduce(
         &self,
         peers: &[Member],
         spki: Vec<u8>,
-    ) -> Result<Introduction, Refusal> {
+    ) -> Result<(Fingerprint, Introduction), Refusal> {
         match self
             .call(
                 peers,
@@ -76,8 +76,13 @@ impl Uplink {
             )
             .await?
         {
-            Reply::Introduction(introduction) => Ok(*introduction),
-            _ => Err(unexpected()),
+            (from, Reply::Introduction(introduction)) if introduction.position.is_plausible() => {
+                Ok((from, *introduction))
+            }
+            _ => {
+                self.move_on();
+                Err(unexpected())
+            }
         }
     }
 
@@ -87,7 +92,7 @@ impl Uplink {
             .call(replicas, ATTEMPTS, &Call::Confirm, CONFIRM_WITHIN)
             .await?
         {
-            Reply::Confirmed(seqno) => Ok(seqno),
+            (_, Reply::Confirmed(seqno)) => Ok(seqno),
             _ => Err(unexpected()),
         }
     }
@@ -107,9 +112,15 @@ impl Uplink {
             )
             .await?
         {
-            Reply::Answer(answer) => Ok(answer),
+            (_, Reply::Answer(answer)) => Ok(answer),
             _ => Err(unexpected()),
         }
+    }
+
+    /// Makes the next call go to another node.
+    pub fn move_on(&self) {
+        let caller = self.current.lock().caller.clone();
+        caller.inspect(|caller| self.give_up_on(caller));
     }
 
     async fn call(
@@ -118,14 +129,16 @@ impl Uplink {
         attempts: usize,
         call: &Call,
         patience: Duration,
-    ) -> Result<Reply, Refusal> {
+    ) -> Result<(Fingerprint, Reply), Refusal> {
         let mut refusal =
             Refusal::catching_up("this mirror knows of no replica; list some under `peers`");
         for _ in 0..attempts.min(nodes.len()) {
             let caller = self.caller(nodes);
             let name = &caller.peer().name;
             refusal = match caller.call(call, patience).await {
-                Ok(Ok((identity, reply))) if identity == self.identity => return Ok(reply),
+                Ok(Ok((identity, reply))) if identity == self.identity => {
+                    return Ok((caller.peer().key, reply));
+                }
                 Ok(Ok((identity, _))) => Refusal::recovering(format!(
                     "{name} serves identity {identity}, and this mirror was given {}; after a \
                      recovery, restart it with the new certificate",

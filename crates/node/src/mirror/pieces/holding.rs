@@ -132,6 +132,10 @@ impl Holding {
         self.arrivals.borrow().len() == self.len()
     }
 
+    pub fn could_have(&self, pieces: &[PieceNumber]) -> bool {
+        pieces.len() <= self.len() && pieces.iter().all(|&number| number < self.len())
+    }
+
     pub fn size(&self, number: PieceNumber) -> Option<u64> {
         self.entry(number).map(|entry| entry.size.into())
     }

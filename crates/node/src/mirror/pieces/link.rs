@@ -73,9 +73,7 @@ impl Links {
     ) -> io::Result<Infallible> {
         loop {
             let event = match reader.message().await? {
-                Give::Have(pieces) if pieces.iter().all(|&number| number < holding.len()) => {
-                    Event::Has(pieces)
-                }
+                Give::Have(pieces) if holding.could_have(&pieces) => Event::Has(pieces),
                 Give::Piece { number, size } if holding.size(number) == Some(size) => {
                     let checked = holding.check(number, reader.body(size as usize).await?);
                     Event::Piece(checked.ok_or_else(|| {

@@ -8,24 +8,18 @@ use kedge_trust::Fingerprint;
 use super::{CALL_SEATS, Standing, Visit};
 use crate::Refusal;
 use crate::mirror::position::Position;
-use crate::mirror::seats::Claim;
 use crate::mirror::wire::{Call, Introduction, Replied, Reply};
 use crate::peer::{self, Stream};
 use crate::tls::host_and_port;
 
 impl Visit {
     pub(super) async fn answer_calls(&self, stream: Stream) -> io::Result<()> {
-        let Ok(seat) = self
-            .seeder
-            .call_seats
-            .take(&self.mirror, Claim::Stranger, CALL_SEATS)
-        else {
-            return Ok(());
-        };
         let accept = |call| std::future::ready(self.clone().metered(call));
-        seat.while_held(peer::serve(stream, accept))
+        let serving = peer::serve(stream, accept);
+        self.seeder
+            .call_seats
+            .serve(&self.mirror, CALL_SEATS, serving)
             .await
-            .unwrap_or(Ok(()))
     }
 
     async fn metered(self, call: Call) -> Replied {

@@ -204,16 +204,12 @@ impl Visit {
     }
 
     async fn seed(&self, (reader, writer): (Reader, Writer)) -> io::Result<()> {
-        let Ok(seat) = self
-            .seeder
-            .piece_seats
-            .take(&self.mirror, Claim::Stranger, PIECE_SEATS)
-        else {
-            return Ok(());
-        };
         self.stock_up().await;
-        let served = seat.while_held(pieces::serve(reader, writer, &self.seeder.stock, self));
-        served.await.unwrap_or(Ok(()))
+        let serving = pieces::serve(reader, writer, &self.seeder.stock, self);
+        self.seeder
+            .piece_seats
+            .serve(&self.mirror, PIECE_SEATS, serving)
+            .await
     }
 
     async fn feed(&self, mut writer: Writer, after: Seqno, replicas: usize) -> io::Result<()> {
@@ -225,10 +221,10 @@ impl Visit {
             .feed_seats
             .take(&self.mirror, Claim::Stranger, (FEEDS / replicas).max(1))
         {
-            Ok(seat) => seat
-                .while_held(relay::serve(writer, after, &self.seeder.relay, self))
-                .await
-                .unwrap_or(Ok(())),
+            Ok(seat) => {
+                seat.while_held(relay::serve(writer, after, &self.seeder.relay, self))
+                    .await
+            }
             Err(others) => writer.send(&Feed::Full(others)).await,
         }
     }

@@ -158,11 +158,8 @@ impl Running {
     /// A linearizable read.
     pub async fn balance(&self, id: &str) -> Result<i64, Refusal> {
         self.mirror.refresh().await?;
-        Ok(self
-            .mirror
-            .books
-            .read(|view| view.account(id).unwrap().balance)
-            .unwrap())
+        let applied = self.mirror.books.applied().unwrap();
+        Ok(applied.read(|view| view.account(id).unwrap().balance))
     }
 
     /// How much of its snapshot the mirror has, from 0 to 1.

@@ -1,21 +1,30 @@
 //! Admitted mirrors that lie about pieces, sizes and the feed.
 
+use std::future::ready;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use kedge_books::{Block, Signer};
+use kedge_store::MemoryDisk;
 use kedge_trust::{Epoch, LedgerId, Seqno, ServiceKey};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
 use super::fleet::{Fleet, Running};
 use super::seconds;
 use crate::mirror::Mirror;
+use crate::mirror::pieces::{self, Ungated};
+use crate::mirror::position::Position;
 use crate::mirror::relay::runs_of;
-use crate::mirror::wire::{self, Ask, Feed, Give, HEARTBEAT, Opening};
-use crate::peer::Stream;
+use crate::mirror::wire::{
+    self, Ask, Call, Feed, Give, HEARTBEAT, Introduction, Opening, Replied, Reply,
+};
+use crate::peer::{self, Stream};
+use crate::service::Service;
 
 #[derive(Clone, Copy)]
 enum Lie {
@@ -134,4 +143,85 @@ async fn peers_that_lie_cost_only_the_pieces_that_they_spoilt() {
         received < running.len() as u64 * size * 6 / 5,
         "{received} bytes for a snapshot of {size}"
     );
+}
+
+/// A configured peer may be a mirror, and so may lie about who the replicas are.
+#[tokio::test(start_paused = true)]
+async fn a_lying_introducer_cannot_make_a_read_stale() {
+    let fleet = Fleet::new(3, 2);
+    let liar = fleet.start(0);
+    fleet
+        .all_current(std::slice::from_ref(&liar), seconds(20))
+        .await;
+    let position =
+        Position::of(&fleet.mirrors[1].key, &fleet.mirrors, &fleet.mirrors[..1]).unwrap();
+    let introduction = Introduction {
+        position,
+        as_of: Seqno(u64::MAX),
+        floor: Some(Seqno(0)),
+        certificate: Some(vec![1]),
+    };
+    let (identity, mirror) = (fleet.ledger.anchor().fingerprint(), liar.mirror.clone());
+    liar.port.listen(move |_, mut stream| {
+        let (introduction, mirror) = (introduction.clone(), mirror.clone());
+        async move {
+            let answer = |call| {
+                let reply = match call {
+                    Call::Introduce { .. } => Reply::Introduction(Box::new(introduction.clone())),
+                    _ => Reply::Confirmed(Seqno(1)),
+                };
+                ready(ready(Replied::Ok((identity, reply))))
+            };
+            let _ended = match wire::opening(&mut stream).await {
+                Ok(Opening::Calls) => peer::serve(stream, answer).await,
+                Ok(Opening::Pieces { .. }) => {
+                    let (reader, writer) = wire::split(stream, Arc::default());
+                    pieces::serve(reader, writer, &mirror.swarm.stock, &Ungated).await
+                }
+                _ => Ok(()),
+            };
+        }
+    });
+
+    let dupe = [fleet.start_with(1, Arc::new(MemoryDisk::new(0)), fleet.mirrors[..1].to_vec())];
+    fleet.all_current(&dupe, seconds(30)).await;
+    assert_ne!(dupe[0].mirror.certificate(), Some(vec![1]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_bytes_from_an_admitted_mirror_harm_a_node() {
+    let fleet = Fleet::new(1, 2);
+    let honest = [fleet.start(0)];
+    fleet.all_current(&honest, seconds(20)).await;
+    let cut = honest[0].mirror.status().snapshot_seqno.unwrap();
+    let port = fleet.wires.plug(fleet.mirrors[1].key);
+    for seed in 0..400 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (insist, after) = (
+            true,
+            Seqno(random.random::<u64>() >> random.random_range(0..64)),
+        );
+        let opening = match seed % 3 {
+            0 => Opening::Calls,
+            1 => Opening::Pieces { insist },
+            _ => Opening::Feed {
+                after: if seed % 5 == 0 {
+                    Seqno(u64::MAX)
+                } else {
+                    after
+                },
+                insist,
+            },
+        };
+        let target = [&fleet.replicas[0], &fleet.mirrors[0]][seed as usize % 2];
+        let stream = wire::open(&port, target, opening).await.unwrap();
+        let (_reader, mut writer) = wire::split(stream, Arc::default());
+        let _ = writer.send(&Ask::Hold(cut)).await;
+        let _ = writer.send(&Ask::Piece(after.0 as usize)).await;
+        let noise: [u8; 12] = random.random();
+        let _ = writer.put(&noise.map(|byte| byte % 4), &noise).await;
+        sleep(seconds(1) / 50).await;
+    }
+    assert!(!fleet.wires.has_panicked());
+    fleet.all_current(&honest, seconds(20)).await;
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -73,9 +73,17 @@ pub struct Port {
 }
 
 #[derive(Clone, Default)]
-pub struct Wires(Arc<Mutex<BTreeMap<Fingerprint, Arc<Port>>>>);
+pub struct Wires {
+    ports: Arc<Mutex<BTreeMap<Fingerprint, Arc<Port>>>>,
+    /// Whether serving any stream has panicked.
+    panicked: Arc<AtomicBool>,
+}
 
 impl Wires {
+    pub fn has_panicked(&self) -> bool {
+        self.panicked.load(Ordering::Relaxed)
+    }
+
     pub fn plug(&self, key: Fingerprint) -> Arc<Port> {
         let (up, down, dead) = (Pipe::new(), Pipe::new(), CancellationToken::new());
         let port = Arc::new(Port {
@@ -86,7 +94,7 @@ impl Wires {
             listener: Mutex::default(),
             dead,
         });
-        self.0.lock().insert(key, port.clone());
+        self.ports.lock().insert(key, port.clone());
         port
     }
 }
@@ -114,7 +122,7 @@ impl Network for Arc<Port> {
         sleep(Duration::from_millis(2)).await;
         let far = self
             .wires
-            .0
+            .ports
             .lock()
             .get(&peer.key)
             .cloned()
@@ -125,7 +133,9 @@ impl Network for Arc<Port> {
             .clone()
             .ok_or(io::ErrorKind::ConnectionRefused)?;
         let ((near_end, near_wire), (far_end, far_wire)) = (duplex(BUFFER), duplex(BUFFER));
-        tokio::spawn(listener(self.key, Box::new(far_end)));
+        let serving = tokio::spawn(listener(self.key, Box::new(far_end)));
+        let panicked = self.wires.panicked.clone();
+        tokio::spawn(async move { panicked.fetch_or(serving.await.is_err(), Ordering::Relaxed) });
         let near = self.clone();
         tokio::spawn(async move {
             let ((from_near, to_near), (from_far, to_far)) = (split(near_wire), split(far_wire));
