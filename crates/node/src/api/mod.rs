@@ -14,6 +14,7 @@ pub mod query;
 mod reads;
 mod routes;
 mod shares;
+mod turns;
 mod writes;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ pub use routes::openapi;
 
 use self::metrics::Metrics;
 use self::shares::Shares;
+use self::turns::Turns;
 use crate::service::Service;
 
 /// The bytes of requests and replies that a node holds at once, for all callers together.
@@ -35,6 +37,7 @@ struct Api {
     service: Arc<dyn Service>,
     read_only: bool,
     memory: Shares,
+    history_reads: Turns,
     metrics: Metrics,
 }
 
@@ -44,6 +47,7 @@ impl Api {
             read_only: service.status().role == Role::Mirror,
             service,
             memory: Shares::new(MEMORY),
+            history_reads: Turns::default(),
             metrics: Metrics::new(),
         }
     }

@@ -19,8 +19,8 @@ use super::error::ApiError;
 use super::query::{HistoryQuery, Query, StateQuery, only_bank};
 
 const DEFAULT_PAGE: usize = 1000;
-/// What a read of history is assumed to need while it works, and for each transaction listed.
-const HISTORY_READ_BYTES: usize = 512 << 10;
+/// Room for a receipt or a sidecar, and for each transaction listed, until the size is known.
+const HISTORY_READ_BYTES: usize = 64 << 10;
 const TRANSACTION_BYTES: usize = 1 << 10;
 
 type Reply = Result<Response, ApiError>;
@@ -155,6 +155,10 @@ async fn answer(api: &Api, mut caller: Caller, query: Query) -> Reply {
         }
     };
     caller.reserve(working_bytes)?;
+    let _turn = match query {
+        Query::History(_) => Some(api.history_reads.wait(&caller.principal).await?),
+        Query::State(_) => None,
+    };
     let answer = api.service.query(caller.principal.clone(), query).await;
     // Even a refusal says something about the books.
     caller.confirm(api)?;

@@ -16,6 +16,7 @@ mod log;
 mod machine;
 mod members;
 mod outbound;
+mod pace;
 mod requests;
 mod sequencer;
 mod start;
@@ -132,6 +133,7 @@ pub struct Engine {
     pub kept: watch::Receiver<Kept>,
     raft: types::Raft,
     proposals: mpsc::Sender<sequencer::Proposal>,
+    pace: Mutex<pace::Pace>,
     commit_points: Batched<EntryId>,
     /// Held from the check of the clearance until Raft has taken the vote.
     voting: tokio::sync::Mutex<()>,

@@ -9,7 +9,7 @@ use kedge_trust::Fingerprint;
 use openraft::ReadPolicy;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::machine::Responder;
 use super::sequencer::Proposal;
@@ -43,6 +43,16 @@ impl Engine {
         key: Option<Fingerprint>,
         request: Request,
     ) -> Result<Reply, Refusal> {
+        if let Request::Payments(batch) = &request {
+            let wait = self
+                .pace
+                .lock()
+                .admit(batch.bank(), batch.count(), Instant::now());
+            let wait = wait.ok_or_else(Refusal::overloaded)?;
+            if !wait.is_zero() {
+                sleep(wait).await;
+            }
+        }
         Ok(self
             .enqueue(|responder| Proposal::Request(key, request, responder))
             .await?

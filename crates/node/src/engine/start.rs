@@ -132,6 +132,7 @@ impl Engine {
                 kept,
                 raft,
                 proposals,
+                pace: Default::default(),
                 commit_points,
                 voting: Default::default(),
                 tasks: Default::default(),
