@@ -24,7 +24,7 @@ mod seeder;
 #[cfg(test)]
 mod tests;
 mod uplink;
-mod wire;
+pub mod wire;
 
 use std::sync::Arc;
 use std::time::SystemTime;

@@ -1,0 +1,70 @@
+//! Fuzz targets for everything that Kedge reads from disks and peers.
+//!
+//! A target takes any bytes and must not panic. Most repair checksums first, so that the input
+//! reaches the parser behind them, and then assert that nothing false was accepted.
+
+mod directory;
+mod messages;
+mod sample;
+mod signed;
+mod state;
+
+/// One family of parsers.
+pub struct Target {
+    pub name: &'static str,
+    /// Well-formed inputs to start from.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+    pub run: fn(&[u8]),
+}
+
+pub const TARGETS: [Target; 7] = [
+    Target {
+        name: "receipt",
+        seeds: signed::receipts,
+        run: signed::receipt,
+    },
+    Target {
+        name: "sidecar",
+        seeds: signed::sidecars,
+        run: signed::sidecar,
+    },
+    Target {
+        name: "block",
+        seeds: state::blocks,
+        run: state::block,
+    },
+    Target {
+        name: "delta",
+        seeds: state::deltas,
+        run: state::delta,
+    },
+    Target {
+        name: "piece",
+        seeds: state::pieces,
+        run: state::piece,
+    },
+    Target {
+        name: "message",
+        seeds: messages::seeds,
+        run: messages::run,
+    },
+    Target {
+        name: "directory",
+        seeds: directory::seeds,
+        run: directory::run,
+    },
+];
+
+/// An input whose first byte picks one of `choices`, with the rest of it.
+fn pick<'a, T>(choices: &'a [T], input: &'a [u8]) -> Option<(&'a T, &'a [u8])> {
+    let (choice, rest) = input.split_first()?;
+    Some((&choices[usize::from(*choice) % choices.len()], rest))
+}
+
+/// For each of `bodies`, the input that picks its own place.
+fn picking<T: AsRef<[u8]>>(bodies: impl IntoIterator<Item = T>) -> Vec<Vec<u8>> {
+    (0..=u8::MAX)
+        .zip(bodies)
+        .map(|(choice, body)| [&[choice], body.as_ref()].concat())
+        .collect()
+}

@@ -1,0 +1,178 @@
+//! What replicas, mirrors and the recovery command send each other.
+
+use std::sync::Arc;
+
+use kedge_books::{Batch, Change, Member, NewAccount, Payment, Principal, Request, Signer};
+use kedge_node::api::query::{HistoryQuery, Query};
+use kedge_node::mirror::wire;
+use kedge_node::peer;
+use kedge_node::protocol::{self, Append, Call, ServiceCall, Step, Vote};
+use kedge_node::rules::clearance::Candidacy;
+use kedge_restore::{Opening, Report};
+use kedge_store::ReplicaId;
+use kedge_trust::{Epoch, Fingerprint, LedgerId, Seqno, ServiceKey, Term};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::pick;
+use crate::sample::SAMPLE;
+
+const DECODERS: [fn(&[u8]); 16] = [
+    call,
+    framed::<protocol::Reply>,
+    framed::<wire::Call>,
+    framed::<wire::Replied>,
+    plain::<wire::Give>,
+    plain::<wire::Feed>,
+    plain::<Opening>,
+    plain::<wire::Ask>,
+    plain::<(u8, wire::Opening)>,
+    plain::<protocol::Appended>,
+    plain::<protocol::VoteGiven>,
+    plain::<protocol::Roll>,
+    plain::<protocol::Survey>,
+    plain::<protocol::Minted>,
+    plain::<kedge_books::Reply>,
+    plain::<Report>,
+];
+
+pub fn run(input: &[u8]) {
+    if let Some((decode, bytes)) = pick(&DECODERS, input) {
+        decode(bytes);
+    }
+}
+
+fn plain<T: DeserializeOwned>(bytes: &[u8]) {
+    let _ = postcard::from_bytes::<T>(bytes);
+}
+
+fn framed<T: DeserializeOwned>(frame: &[u8]) {
+    let _ = peer::decode::<T>(frame);
+}
+
+/// Whatever request a leader takes from a follower, every replica can replay the block it makes.
+fn call(frame: &[u8]) {
+    let Ok((_, Call::Service(_, ServiceCall::Submit(_, request)))) = peer::decode(frame) else {
+        return;
+    };
+    let signer = Signer {
+        key: Arc::new(ServiceKey::from_seed([0; 32])),
+        ledger: LedgerId([0; 16]),
+        epoch: Epoch(0),
+    };
+    let (before, _) = &SAMPLE.blocks[SAMPLE.blocks.len() - 1];
+    let (mut leader, mut follower) = (before.clone(), before.clone());
+    let (block, _) = leader.execute(&[request], &signer, Term(1));
+    follower.replay(&block).unwrap();
+    follower.commit();
+    leader.commit();
+    assert_eq!(follower.digest(), leader.digest());
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let (key, entries) = (
+        Fingerprint([1; 32]),
+        SAMPLE.tail.entries().cloned().collect::<Vec<_>>(),
+    );
+    let leader = Vote {
+        candidacy: Candidacy {
+            term: Term(1),
+            replica: ReplicaId(1),
+        },
+        won: true,
+    };
+    let append = Append {
+        leader,
+        previous: None,
+        entries: entries.clone(),
+        commit: None,
+    };
+    let service = requests()
+        .into_iter()
+        .map(|request| ServiceCall::Submit(key, request));
+    let calls = service
+        .chain([ServiceCall::Append(append)])
+        .map(|call| Call::Service(key, call));
+    let look = Call::Recovery(
+        key,
+        Box::new(Step::Look {
+            anchor: SAMPLE.anchor.pem().into(),
+        }),
+    );
+    let query = Query::History(HistoryQuery::Receipt(Seqno(5)));
+    let receipt = SAMPLE.snapshots[0].0.receipt.to_bytes().into();
+    let others = [
+        seed(
+            2,
+            &(1u8, 7u64, wire::Call::Query(Principal::Operator, query)),
+        ),
+        seed(
+            4,
+            &wire::Give::Offer(wire::Offer {
+                receipt,
+                outline: "outline".into(),
+            }),
+        ),
+        seed(5, &wire::Feed::Full(vec![member()])),
+        seed(
+            6,
+            &Opening {
+                head: SAMPLE.tail.head().clone(),
+                entries,
+            },
+        ),
+    ];
+    // Zeros are the first variant of every enum, and empty lists.
+    let zeros = (0..DECODERS.len() as u8).map(|decoder| seed(decoder, &(1u8, [[0u8; 32]; 6])));
+    calls
+        .chain([look])
+        .map(|call| seed(0, &(1u8, 7u64, call)))
+        .chain(others)
+        .chain(zeros)
+        .collect()
+}
+
+fn seed(decoder: u8, message: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(message, vec![decoder]).unwrap()
+}
+
+fn member() -> Member {
+    Member {
+        name: "mirror1".into(),
+        url: "https://localhost:1".into(),
+        key: Fingerprint([2; 32]),
+    }
+}
+
+fn requests() -> Vec<Request> {
+    let state = SAMPLE.blocks[SAMPLE.blocks.len() - 1].0.state();
+    let ids: Vec<String> = state.balances().map(|(id, _)| id.into()).collect();
+    let payment = |to: &String| Payment {
+        from: ids[0].clone(),
+        to: to.clone(),
+        amount: 5,
+        currency: "EUR".into(),
+        reference: "é".into(),
+    };
+    let payments: Vec<_> = ids[..4].iter().map(payment).collect();
+    let account = NewAccount {
+        id: "new".into(),
+        bank: "bank01".into(),
+        currency: "EUR".into(),
+        credit_limit: 9,
+    };
+    let key = Fingerprint([3; 32]);
+    vec![
+        Request::Payments(Batch::new("bank01", "fuzz", 1, &payments).unwrap()),
+        Request::accounts(vec![account]).unwrap(),
+        Request::Changes(vec![
+            Change::AddBank {
+                name: "new".into(),
+                key,
+            },
+            Change::RevokeKey { key },
+        ]),
+        Request::Changes(vec![Change::AddMirror(member()), Change::SnapshotEvery(3)]),
+        Request::Endorsement(SAMPLE.chain.links()[0].clone()),
+    ]
+}

@@ -1,0 +1,95 @@
+//! The true ledger that inputs are made from and compared with.
+//!
+//! `sample/` is the output of
+//! `kedge synth --size 24KB --recoveries 2 --crashed 1 --accounts 28 --snapshot-every 20`.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use kedge_books::{Block, Executor, State};
+use kedge_restore::{Options, Sources, own_log, restore};
+use kedge_store::snapshot::SnapshotFile;
+use kedge_store::{Entry, LEDGER, LocalDisk, OpenPart, PIECES, SNAPSHOTS, Sealed, Shelf, Tail};
+use kedge_trust::{Anchor, Chain, Hash, Sidecar};
+
+pub static SAMPLE: LazyLock<Sample> = LazyLock::new(Sample::read);
+
+pub struct Sample {
+    pub anchor: Anchor,
+    pub files: BTreeMap<String, Bytes>,
+    pub tail: Tail,
+    pub chain: Chain,
+    /// An open part at the tail's start, with nothing in it.
+    pub open: OpenPart,
+    pub digest: Hash,
+    pub leaves: Vec<Vec<u8>>,
+    /// Each sealed block, after the executor that is about to replay it.
+    pub blocks: Vec<(Executor, Block)>,
+    /// Each sealed segment, between the state at its start and its delta.
+    pub segments: Vec<(State, Sealed, Bytes)>,
+    pub snapshots: Vec<(SnapshotFile, Sidecar)>,
+}
+
+impl Sample {
+    fn read() -> Self {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("sample");
+        let anchor = Anchor::from_pem(&std::fs::read(folder.join("service.pem")).unwrap()).unwrap();
+        let disk = Arc::new(LocalDisk::new(folder.join("data")));
+        let listing = ["", LEDGER, SNAPSHOTS, PIECES]
+            .into_iter()
+            .flat_map(|folder| disk.list(folder).unwrap());
+        let files =
+            listing.map(|(name, length)| (name.clone(), disk.read(&name, 0..length).unwrap()));
+        let tail = own_log(&*disk, &anchor).unwrap();
+        let restored = restore(
+            &Sources::one(disk.clone()),
+            &anchor,
+            &tail,
+            &Options::default(),
+        )
+        .unwrap();
+        let mut sample = Self {
+            files: files.collect(),
+            chain: restored.chain.clone(),
+            open: restored.sealer.open_part().clone(),
+            digest: restored.finish(&tail).unwrap().report.state_digest,
+            leaves: Vec::new(),
+            blocks: Vec::new(),
+            segments: Vec::new(),
+            snapshots: Vec::new(),
+            anchor,
+            tail,
+        };
+        sample.take_apart();
+        sample
+    }
+
+    fn take_apart(&mut self) {
+        let mut executor = Executor::new(State::empty());
+        for (name, bytes) in &self.files {
+            if let Ok(sealed) = Sealed::parse(name, bytes) {
+                let parts = sealed.split(bytes).unwrap();
+                executor.begin_epoch();
+                self.segments
+                    .push((executor.state().clone(), sealed, parts.delta));
+                for block in parts.entries.iter().filter_map(Entry::block) {
+                    self.blocks.push((executor.clone(), block.clone()));
+                    executor.replay(block).unwrap();
+                    executor.commit();
+                }
+            } else if let Ok(snapshot) = SnapshotFile::decode(name, bytes.clone()) {
+                let sidecar = &self.files[&kedge_store::snapshot::sidecar_name(name)];
+                self.snapshots
+                    .push((snapshot, Sidecar::from_bytes(sidecar).unwrap()));
+            }
+        }
+        let blocks = self
+            .blocks
+            .iter()
+            .map(|(_, block)| block)
+            .chain(self.tail.entries().filter_map(Entry::block));
+        self.leaves = blocks.flat_map(Block::leaves).map(Vec::from).collect();
+    }
+}
