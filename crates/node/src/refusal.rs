@@ -52,6 +52,13 @@ impl Refusal {
         )
     }
 
+    /// A later recovery has taken over.
+    pub fn superseded() -> Self {
+        let message =
+            "another recovery has taken over from this one; let it finish, or run this one again";
+        Self::new("recovery_superseded", message)
+    }
+
     /// Whether a peer gave no answer at all, as opposed to refusing.
     pub fn is_silence(&self) -> bool {
         self.is("unreachable") || self.is("no_reply")

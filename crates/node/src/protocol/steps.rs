@@ -76,6 +76,14 @@ pub struct Survey {
     pub trouble: Option<Refusal>,
 }
 
+impl Survey {
+    pub fn has_trouble(&self, code: &str) -> bool {
+        self.trouble
+            .as_ref()
+            .is_some_and(|trouble| trouble.is(code))
+    }
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Prepare {
     pub anchor: String,

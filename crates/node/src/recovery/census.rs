@@ -142,13 +142,10 @@ fn too_few(plan: &Plan, found: TooFew, surveys: &Surveys, members: &[Member]) ->
         absences.join("; "),
         mismatch.unwrap_or_default()
     );
-    let is_damaged = |survey: &Survey| {
-        survey
-            .trouble
-            .as_ref()
-            .is_some_and(|t| t.is("ledger_damaged"))
-    };
-    let all_damaged = disks == 0 && surveys.values().any(is_damaged);
+    let all_damaged = disks == 0
+        && surveys
+            .values()
+            .any(|survey| survey.has_trouble("ledger_damaged"));
     Refusal::new(
         if all_damaged {
             "ledger_damaged"

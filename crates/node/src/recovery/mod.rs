@@ -16,6 +16,8 @@ mod anchor_file;
 mod attempt;
 mod census;
 mod gather;
+mod heirs;
+mod roster;
 
 use std::sync::Arc;
 
@@ -31,7 +33,8 @@ pub use crate::rules::disks::Attestation;
 
 use crate::Refusal;
 use crate::peer::Network;
-use attempt::{Attempt, Ending};
+use attempt::Ending;
+use roster::Roster;
 
 /// What the operator asks for.
 #[derive(Clone)]
@@ -74,10 +77,7 @@ pub async fn recover(
     published: &dyn AnchorFile,
 ) -> Result<Report, Refusal> {
     loop {
-        match Attempt::new(&plan, network.clone(), published)
-            .run()
-            .await?
-        {
+        match attempt::run(Roster::new(&plan, network.clone()), published).await? {
             Ending::Opened(report) => return Ok(*report),
             Ending::Adopted(successor) => {
                 plan.anchor = Anchor::from_pem(successor.certificate.as_bytes())?;

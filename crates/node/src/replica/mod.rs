@@ -14,6 +14,7 @@ mod load;
 mod seeding;
 mod standing;
 mod steps;
+mod succession;
 mod supervisor;
 mod survey;
 mod vault;

@@ -8,33 +8,26 @@ use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use kedge_books::{Change, Directory, Member, Principal, Signer};
 use kedge_restore::{Finished, Options, Report};
-use kedge_store::{Membership, Shelf, Tail};
-use kedge_trust::{Anchor, Completeness, Epoch, Fingerprint, ServiceKey};
+use kedge_store::{Shelf, Tail};
+use kedge_trust::{Anchor, Fingerprint};
 use tokio::sync::oneshot;
 
 use super::calls::done;
 use super::load::Supply;
 use super::standing::Standing;
+use super::succession::{install, mint, opening_changes};
 use super::supervisor::{Handover, Job, Order};
 use super::{Host, Replica};
 use crate::Refusal;
 use crate::engine::Loaded;
-use crate::protocol::{Minted, Prepare, Reply, Start, Step, Successor, reply};
+use crate::protocol::{Prepare, Reply, Start, Step, Successor, reply};
 use crate::rules::fence::{Ballot, Fence, Outbid};
 use crate::tasks::offload;
 
-fn superseded(why: &str) -> Refusal {
-    Refusal::new(
-        "recovery_superseded",
-        format!("{why}; let the other recovery finish, or run this one again"),
-    )
-}
-
 impl From<Outbid> for Refusal {
     fn from(_: Outbid) -> Self {
-        superseded("another recovery has taken over from this one")
+        Self::superseded()
     }
 }
 
@@ -315,88 +308,4 @@ impl Recovery {
         self.restored = Some((ballot, finished));
         Ok(report)
     }
-}
-
-/// The changes that make the directory name exactly `replicas`, around the operator's own.
-fn opening_changes(
-    old: &Directory,
-    replicas: &[Member],
-    own: Vec<Change>,
-    replace_keys: bool,
-) -> Vec<Change> {
-    let is_kept = |member: &Member| {
-        replicas
-            .iter()
-            .any(|new| new.name == member.name && new.key == member.key)
-    };
-    let removed = old.replicas().filter(|member| !is_kept(member));
-    let removed = removed.map(|member| Change::RemoveReplica {
-        name: member.name.clone(),
-    });
-    let added = replicas
-        .iter()
-        .filter(|new| old.replica(&new.name) != Some(new))
-        .cloned()
-        .map(Change::AddReplica);
-    let is_renewed = |key: &Fingerprint| {
-        own.iter().any(|change| matches!(change, Change::AddBank { key: new, .. } | Change::AddOperator { key: new } if new == key))
-    };
-    let revoked = old.keys().filter(|(key, role)| {
-        replace_keys && matches!(role, Principal::Operator | Principal::Bank(_)) && !is_renewed(key)
-    });
-    let revoked: Vec<_> = revoked
-        .map(|(key, _)| Change::RevokeKey { key: *key })
-        .collect();
-    removed.chain(added).chain(own).chain(revoked).collect()
-}
-
-fn mint(
-    host: &Host,
-    mut finished: Finished,
-    completeness: Completeness,
-    replicas: Vec<Member>,
-    changes: Vec<Change>,
-) -> Result<(Finished, Minted), Refusal> {
-    let (ledger, epoch) = (finished.head().ledger, Epoch(finished.head().epoch.0 + 1));
-    let signer = Signer {
-        key: Arc::new(ServiceKey::generate()),
-        ledger,
-        epoch,
-    };
-    let opening = finished.succeed(&signer, completeness, Membership::of(replicas), changes)?;
-    host.setup.vault.put(&signer.key)?;
-    let certificate = signer.key.certificate(signer.ledger, signer.epoch);
-    Ok((
-        finished,
-        Minted {
-            certificate,
-            opening,
-        },
-    ))
-}
-
-fn install(host: &Host, finished: Finished, minted: Minted) -> Result<Loaded, Refusal> {
-    let Minted {
-        certificate,
-        opening,
-    } = minted;
-    let successor = Anchor::from_pem(certificate.as_bytes())?;
-    let installed = finished.install(&*host.setup.disk, &successor, &opening)?;
-    host.standing
-        .update(|standing| standing.counts_for.insert(successor.fingerprint()))?;
-    let kedge_restore::Installed {
-        executor,
-        sealer,
-        chain,
-        first_cut,
-        ..
-    } = installed;
-    Ok(Loaded {
-        executor,
-        sealer,
-        chain,
-        cut: first_cut,
-        snapshot: None,
-        tail: opening.tail(),
-    })
 }
