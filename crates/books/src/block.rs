@@ -1,7 +1,7 @@
 //! A run of consecutive leaves under one signature: the unit of consensus.
 
 use bytes::Bytes;
-use kedge_trust::merkle::{self, Frontier};
+use kedge_trust::merkle::{self, CompactRange, Frontier};
 use kedge_trust::{Hash, Seqno, leaf};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::wire::{self, Malformed, Put, Reader};
 
 /// Leaves that are worth waking another thread for.
-pub(crate) const LEAVES_PER_TASK: usize = 256;
+const LEAVES_PER_TASK: usize = 1024;
 
 /// Transactions with the leader's signature over the tree that they end. Cloning is cheap.
 ///
@@ -48,17 +48,30 @@ impl Block {
             .nth(seqno.0.checked_sub(self.first.0)?.try_into().ok()?)
     }
 
-    /// The Merkle hash of each leaf; in parallel, if there are enough.
-    pub fn leaf_hashes(&self) -> Vec<Hash> {
-        if (self.count as usize) < 4 * LEAVES_PER_TASK {
-            return self.leaves().map(merkle::leaf_hash).collect();
-        }
+    /// Adds the leaves to `tree`, and returns their hashes. Works in parallel if there are enough.
+    pub(crate) fn grow(&self, tree: &mut Frontier) -> Vec<Hash> {
         let leaves: Vec<_> = self.leaves().collect();
-        leaves
-            .into_par_iter()
-            .with_min_len(LEAVES_PER_TASK)
-            .map(merkle::leaf_hash)
-            .collect()
+        let mut hashes = vec![Hash([0; 32]); leaves.len()];
+        let size = tree.size();
+        let hash = |(task, (leaves, hashes)): (usize, (&[&[u8]], &mut [Hash]))| {
+            hashes
+                .iter_mut()
+                .zip(leaves)
+                .for_each(|(hash, leaf)| *hash = merkle::leaf_hash(leaf));
+            CompactRange::of_leaves(size + (task * LEAVES_PER_TASK) as u64, hashes)
+        };
+        let ranges = if leaves.len() < 2 * LEAVES_PER_TASK {
+            vec![hash((0, (&leaves, &mut hashes)))]
+        } else {
+            let tasks = leaves
+                .par_chunks(LEAVES_PER_TASK)
+                .zip(hashes.par_chunks_mut(LEAVES_PER_TASK));
+            tasks.enumerate().map(hash).collect()
+        };
+        for range in &ranges {
+            tree.append(range).expect("the ranges are consecutive");
+        }
+        hashes
     }
 
     /// How many bytes [`Block::encode`] appends.

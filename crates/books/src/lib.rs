@@ -13,6 +13,7 @@ mod account;
 mod batch;
 mod bits;
 mod block;
+mod cache;
 mod directory;
 mod effects;
 mod executor;

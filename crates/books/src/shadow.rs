@@ -6,6 +6,7 @@
 
 use kedge_trust::{Evidence, Seqno};
 
+use crate::cache::GROUP;
 use crate::effects::Effects;
 use crate::executor::Committed;
 use crate::state::delta::Changed;
@@ -52,9 +53,14 @@ impl Shadow {
         while let Ok(terms) = opened.medium() {
             state.accounts.open(terms);
         }
-        for change in &effects.balances {
-            state.accounts.set_balance(change.account, change.after);
-            changed.note_balance(change.account);
+        for group in effects.balances.chunks(2 * GROUP) {
+            state
+                .accounts
+                .fetch_balances(group.iter().map(|change| change.account));
+            for change in group {
+                state.accounts.set_balance(change.account, change.after);
+                changed.note_balance(change.account);
+            }
         }
         for change in &effects.channels {
             state.channels.set(change.bank, change.after.clone());

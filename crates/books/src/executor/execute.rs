@@ -1,5 +1,7 @@
 //! The leader's side: from requests to leaves.
 
+use std::ops::Range;
+
 use kedge_trust::leaf::Kind;
 
 use super::rules::{Books, Plan, Sent, Standing};
@@ -32,6 +34,12 @@ pub(super) fn execute(
         match &run[0] {
             Request::Payments(_) => draft.pay_all(run, &mut replies),
             Request::Accounts(accounts) => {
+                draft.books.fetch_ids(
+                    accounts
+                        .as_slice()
+                        .iter()
+                        .map(|account| account.id.as_str()),
+                );
                 let outcomes = accounts
                     .as_slice()
                     .iter()
@@ -51,6 +59,12 @@ pub(super) fn execute(
         }
     }
     (draft.leaves.finish(), replies)
+}
+
+/// The payments of a run of batches, with a plan for each.
+struct Planned<'a> {
+    payments: Vec<Sent<'a>>,
+    plans: Vec<Plan>,
 }
 
 /// A block in the making.
@@ -77,18 +91,20 @@ impl Draft<'_> {
             batches.push((batch, bank, start..payments.len()));
         }
         let plans = self.books.plan_all(&payments);
+        let planned = Planned { payments, plans };
         replies.extend(batches.into_iter().map(|(batch, bank, range)| match bank {
-            Some(bank) => self.pay(batch, bank, &payments[range.clone()], &plans[range]),
+            Some(bank) => self.pay(batch, bank, &planned, range),
             None => Reply::UnknownBank,
         }));
     }
 
+    /// Executes one batch, whose payments are those of `planned` in `own`.
     fn pay(
         &mut self,
         batch: &Batch,
         bank: BankNumber,
-        payments: &[Sent<'_>],
-        plans: &[Plan],
+        planned: &Planned<'_>,
+        own: Range<usize>,
     ) -> Reply {
         let origin = batch.origin();
         match self.books.standing(bank, origin.channel, origin.sequence) {
@@ -108,17 +124,16 @@ impl Draft<'_> {
             Standing::TooManyChannels => return Reply::TooManyChannels,
         }
         let first = self.leaves.next();
-        let outcomes: Vec<_> = plans
-            .iter()
-            .map(|&plan| self.books.settle(plan, self.effects))
-            .collect();
-        for (position, (sent, &outcome)) in payments.iter().zip(&outcomes).enumerate() {
+        let mut outcomes = Vec::with_capacity(own.len());
+        for position in own.clone() {
+            let outcome = self.books.settle(&planned.plans, position, self.effects);
+            outcomes.push(outcome);
             let record = PaymentRecord {
                 outcome,
-                payee_bank: self.books.payee_bank(plans[position], outcome),
+                payee_bank: self.books.payee_bank(planned.plans[position], outcome),
                 origin,
-                order: sent.order,
-                ends_request: (position + 1 == payments.len()).then_some(&batch.digest().0),
+                order: planned.payments[position].order,
+                ends_request: (position + 1 == own.end).then_some(&batch.digest().0),
             };
             self.leaves.push(Kind::Payment, |out| record.put(out));
         }

@@ -7,20 +7,20 @@ mod execute;
 mod index;
 mod replay;
 mod rules;
+mod table;
 mod view;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kedge_trust::merkle::{CompactRange, Frontier};
+use kedge_trust::merkle::Frontier;
 use kedge_trust::{BlockHeader, Epoch, Hash, LedgerId, Seqno, ServiceKey, Term};
-use rayon::prelude::*;
 
 pub use self::replay::Divergence;
 pub use self::view::View;
 
 use self::rules::Books;
-use crate::block::{Block, LEAVES_PER_TASK};
+use crate::block::Block;
 use crate::effects::Effects;
 use crate::request::{Reply, Request};
 use crate::state::{Delta, State, StateError};
@@ -120,8 +120,7 @@ impl Executor {
         let commit = self.committed().seqno();
         let mut effects = self.journal(requests.iter().map(Request::items).sum());
         let (mut block, replies) = execute::execute(&mut self.books, requests, &mut effects);
-        let leaf_hashes = block.leaf_hashes();
-        grow(&mut effects.frontier, &leaf_hashes);
+        let leaf_hashes = block.grow(&mut effects.frontier);
         let header = BlockHeader {
             ledger: signer.ledger,
             epoch: signer.epoch,
@@ -146,9 +145,8 @@ impl Executor {
         let diverges = |detail: &str| Divergence::at(block.first, detail);
         let header = BlockHeader::peek(&block.signature)
             .map_err(|_| diverges("the block's header is unreadable"))?;
-        let leaf_hashes = block.leaf_hashes();
-        let mut effects = self.journal(leaf_hashes.len());
-        grow(&mut effects.frontier, &leaf_hashes);
+        let mut effects = self.journal(block.leaves().count());
+        let leaf_hashes = block.grow(&mut effects.frontier);
         let checked = replay::replay(&mut self.books, std::slice::from_ref(block), &mut effects)
             .and_then(|()| {
                 if header.size != block.last() || header.root != effects.frontier.root() {
@@ -304,22 +302,5 @@ impl Executor {
             self.uncommitted.is_empty(),
             "uncommitted blocks are in the way"
         );
-    }
-}
-
-/// Adds leaves to a tree; in parallel, if there are enough.
-fn grow(frontier: &mut Frontier, leaf_hashes: &[Hash]) {
-    if leaf_hashes.len() < 4 * LEAVES_PER_TASK {
-        return leaf_hashes.iter().for_each(|&hash| frontier.push(hash));
-    }
-    let size = frontier.size();
-    let tasks = leaf_hashes.par_chunks(LEAVES_PER_TASK).enumerate();
-    let ranges: Vec<_> = tasks
-        .map(|(task, hashes)| {
-            CompactRange::of_leaves(size + (task * LEAVES_PER_TASK) as u64, hashes)
-        })
-        .collect();
-    for range in &ranges {
-        frontier.append(range).expect("the ranges are consecutive");
     }
 }

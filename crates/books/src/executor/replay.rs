@@ -181,9 +181,14 @@ impl<'a> Prepared<'a> {
         Ok(())
     }
 
-    fn take_steps(&self, books: &mut Books, effects: &mut Effects) -> Result<(), Divergence> {
+    fn take_steps(mut self, books: &mut Books, effects: &mut Effects) -> Result<(), Divergence> {
         let (mut seqno, mut payment) = (self.first, 0);
-        for step in &self.steps {
+        let steps = std::mem::take(&mut self.steps);
+        books.fetch_ids(steps.iter().filter_map(|step| match step {
+            Step::Account(account) => Some(account.id),
+            _ => None,
+        }));
+        for step in &steps {
             seqno.0 += match step {
                 &Step::Request {
                     origin,
@@ -232,7 +237,7 @@ impl<'a> Prepared<'a> {
 
     /// Settles one request's payments, of which the first has the seqno `first`.
     fn settle(
-        &self,
+        &mut self,
         books: &mut Books,
         bank: BankNumber,
         first: Seqno,
@@ -241,14 +246,18 @@ impl<'a> Prepared<'a> {
     ) -> Result<Vec<Outcome>, Divergence> {
         let mut outcomes = Vec::with_capacity(payments.len());
         for (seqno, payment) in (first.0..).zip(payments) {
-            let plan = match self.plans[payment] {
-                Err(Reason::UnknownAccount) if !effects.opened.is_empty() => books.plan(&Sent {
+            if matches!(self.plans[payment], Err(Reason::UnknownAccount))
+                && !effects.opened.is_empty()
+            {
+                self.plans[payment] = books.plan(&Sent {
                     bank,
                     ..self.payments[payment]
-                }),
-                plan => plan,
-            };
-            let (claim, outcome) = (self.claims[payment], books.settle(plan, effects));
+                });
+            }
+            let (claim, outcome) = (
+                self.claims[payment],
+                books.settle(&self.plans, payment, effects),
+            );
             if outcome != claim.outcome {
                 let detail = format!(
                     "the payment is recorded as {}, and here it is {outcome}",
@@ -256,7 +265,7 @@ impl<'a> Prepared<'a> {
                 );
                 return Err(Divergence::at(Seqno(seqno), detail));
             }
-            if claim.payee_bank != books.payee_bank(plan, outcome) {
+            if claim.payee_bank != books.payee_bank(self.plans[payment], outcome) {
                 return Err(Divergence::at(
                     Seqno(seqno),
                     "the payment names the wrong bank as its payee",

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use super::index::Index;
 use crate::account::AccountOutcome;
 use crate::batch::Order;
-use crate::block::LEAVES_PER_TASK;
+use crate::cache::GROUP;
 use crate::directory::{BankNumber, Change};
 use crate::effects::{BalanceChange, ChannelChange, Effects};
 use crate::limits::MAX_CHANNELS;
@@ -22,8 +22,8 @@ use crate::state::accounts::{AccountNumber, Terms};
 use crate::state::channels::Channel;
 use crate::wire::Put;
 
-/// Payments whose accounts are looked up together, so that their cache misses overlap.
-const LOOKUPS_TOGETHER: usize = 32;
+/// Payments that are worth waking another thread to plan.
+const PLANS_PER_TASK: usize = 4096;
 
 /// A payment that passed every check but those on balances.
 #[derive(Clone, Copy, Debug)]
@@ -87,49 +87,52 @@ impl Books {
         let mut plans = vec![Err(Reason::UnknownAccount); payments.len()];
         let plan_group =
             |(payments, plans): (&[Sent<'_>], &mut [Plan])| self.plan_group(payments, plans);
-        if payments.len() < 4 * LEAVES_PER_TASK {
+        if payments.len() < 2 * PLANS_PER_TASK {
             payments
-                .chunks(LOOKUPS_TOGETHER)
-                .zip(plans.chunks_mut(LOOKUPS_TOGETHER))
+                .chunks(GROUP)
+                .zip(plans.chunks_mut(GROUP))
                 .for_each(plan_group);
         } else {
-            let groups = payments
-                .par_chunks(LOOKUPS_TOGETHER)
-                .zip(plans.par_chunks_mut(LOOKUPS_TOGETHER));
+            let groups = payments.par_chunks(GROUP).zip(plans.par_chunks_mut(GROUP));
             groups
-                .with_min_len(LEAVES_PER_TASK / LOOKUPS_TOGETHER)
+                .with_min_len(PLANS_PER_TASK / GROUP)
                 .for_each(plan_group);
         }
         plans
     }
 
-    /// A lookup is a chain of cache misses. Taking each link for the whole group before the next
-    /// lets the processor wait for many at once.
+    /// A lookup is a chain of cache misses, so each link is taken for the whole group at once.
     fn plan_group(&self, payments: &[Sent<'_>], plans: &mut [Plan]) {
         let ids = || {
             payments
                 .iter()
                 .flat_map(|sent| [sent.order.from, sent.order.to])
         };
-        let keys: Vec<_> = ids().map(|id| self.index.key(id)).collect();
-        let guesses: Vec<_> = keys.into_iter().map(|key| self.index.guess(key)).collect();
-        let with_terms = |account| (account, self.state.accounts.terms(account));
-        let guesses: Vec<_> = guesses
-            .into_iter()
-            .map(|guess| guess.map(with_terms))
-            .collect();
-        let mut found = ids().zip(guesses).map(|(id, guess)| match guess {
-            Some((_, terms)) if terms.id != id => self.find(id),
-            certain => certain,
+        let guesses = self.index.guess_all(ids());
+        self.state.accounts.fetch_terms(&guesses);
+        let mut found = ids().zip(guesses).map(|(id, guess)| {
+            let (account, terms) = (guess?, self.state.accounts.terms(guess?));
+            if terms.id == id {
+                Some((account, terms))
+            } else {
+                self.find(id)
+            }
         });
         for (sent, plan) in payments.iter().zip(plans) {
             *plan = judge(sent, found.next().flatten(), found.next().flatten());
         }
     }
 
+    /// Settles `plans[next]`. Those that follow it are expected to come next.
     #[inline]
-    pub fn settle(&mut self, plan: Plan, effects: &mut Effects) -> Outcome {
-        match plan.and_then(|transfer| self.transfer(transfer, effects)) {
+    pub fn settle(&mut self, plans: &[Plan], next: usize, effects: &mut Effects) -> Outcome {
+        if next.is_multiple_of(GROUP) {
+            let transfers = plans[next..].iter().take(GROUP).flatten();
+            self.state
+                .accounts
+                .fetch_balances(transfers.flat_map(|transfer| [transfer.from, transfer.to]));
+        }
+        match plans[next].and_then(|transfer| self.transfer(transfer, effects)) {
             Ok(()) => Outcome::Settled,
             Err(reason) => Outcome::Rejected(reason),
         }
@@ -205,6 +208,11 @@ impl Books {
         });
     }
 
+    /// Brings into cache what opening accounts with these ids will read.
+    pub fn fetch_ids<'a>(&self, ids: impl Iterator<Item = &'a str>) {
+        std::hint::black_box(self.index.guess_all(ids.map(str::as_bytes)));
+    }
+
     pub fn open(&mut self, account: &AccountRecord<'_>, effects: &mut Effects) -> AccountOutcome {
         let Some(bank) = self.state.directory.bank_number(account.bank.as_bytes()) else {
             return AccountOutcome::UnknownBank;
@@ -266,7 +274,10 @@ fn judge(sent: &Sent<'_>, payer: Found<'_>, payee: Found<'_>) -> Plan {
     if from == to {
         return Err(Reason::SameAccount);
     }
-    if payer.currency != sent.order.currency || payee.currency != sent.order.currency {
+    // Byte by byte: for three letters, a call to `memcmp` costs more than it saves.
+    if payer.currency.iter().ne(sent.order.currency)
+        || payee.currency.iter().ne(sent.order.currency)
+    {
         return Err(Reason::CurrencyMismatch);
     }
     Ok(Transfer {

@@ -9,6 +9,7 @@ use bytes::{Bytes, BytesMut};
 use kedge_trust::Hash;
 use rayon::prelude::*;
 
+use crate::cache::fetch;
 use crate::directory::BankNumber;
 use crate::limits::MAX_AMOUNT;
 use crate::wire::{self, Malformed, Put, Reader};
@@ -91,7 +92,7 @@ impl TermsColumn {
         self.starts.len()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, slot: usize) -> Terms<'_> {
         Terms::read(&mut Reader::new(&self.bytes[self.starts[slot] as usize..]))
             .expect("checked on the way in")
@@ -102,6 +103,7 @@ impl TermsColumn {
     }
 
     /// The encoded terms from `slot` on.
+    #[inline]
     pub fn since(&self, slot: usize) -> &[u8] {
         self.starts
             .get(slot)
@@ -263,6 +265,26 @@ impl Accounts {
     pub fn terms(&self, account: AccountNumber) -> Terms<'_> {
         let (chunk, slot) = account.place();
         self.chunks[chunk].terms.get(slot)
+    }
+
+    /// Brings these accounts' terms into cache: where each starts, then its two ends.
+    pub fn fetch_terms(&self, accounts: &[Option<AccountNumber>]) {
+        const TYPICAL_LEN: usize = 36;
+        let places = || {
+            let places = accounts.iter().flatten().map(|account| account.place());
+            places.map(|(chunk, slot)| (&self.chunks[chunk].terms, slot))
+        };
+        fetch(places().map(|(column, slot)| &column.starts[slot]));
+        fetch(places().flat_map(|(column, slot)| {
+            let terms = column.since(slot);
+            [&terms[0], &terms[TYPICAL_LEN.min(terms.len() - 1)]]
+        }));
+    }
+
+    /// Brings these accounts' balances into cache.
+    pub fn fetch_balances(&self, accounts: impl Iterator<Item = AccountNumber>) {
+        let places = accounts.map(AccountNumber::place);
+        fetch(places.map(|(chunk, slot)| &self.chunks[chunk].balances.values[slot]));
     }
 
     #[inline]
