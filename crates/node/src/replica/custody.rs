@@ -1,9 +1,12 @@
 //! The history behind a running engine: read for callers, and tended in the background.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kedge_books::Member;
 use kedge_restore::{Custodian, History, Share, Sources, Step, own_log, write_sidecars};
+use kedge_store::ReplicaId;
 use kedge_trust::{Chain, Seqno};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -38,6 +41,7 @@ impl Custody {
         let upkeep = Upkeep {
             replica: replica.clone(),
             engine: engine.clone(),
+            acquaintances: replica.contacts(),
             history: history.at(vec![kept.borrow().open.clone()]),
             report,
             stopping: stopping.clone(),
@@ -80,6 +84,8 @@ impl Custody {
 struct Upkeep {
     replica: Arc<Replica>,
     engine: Arc<Engine>,
+    /// After a recovery onto new machines, only replicas that no longer vote hold early history.
+    acquaintances: Vec<Member>,
     history: History,
     report: watch::Sender<kedge_restore::Custody>,
     stopping: CancellationToken,
@@ -88,7 +94,7 @@ struct Upkeep {
 impl Upkeep {
     async fn run(self) {
         let mut custodian = Custodian::new(self.replica.host.setup.disk_budget);
-        let (mut members, mut share) = (Default::default(), Share::ALL);
+        let (mut company, mut share) = (Default::default(), Share::ALL);
         let (mut pause, mut scrub_began) = (Duration::ZERO, Instant::now());
         let mut has_sidecars = false;
         while self
@@ -98,20 +104,13 @@ impl Upkeep {
             .is_some()
             && !self.stopping.is_cancelled()
         {
-            let now = self.engine.membership().members;
-            if now != members {
-                let own = self.replica.host.id;
-                let peers = now.iter().filter(|(id, _)| **id != own);
-                self.history.set_peers(
-                    peers
-                        .map(|(_, peer)| self.replica.shelf_of(peer, &self.stopping))
-                        .collect(),
-                );
-                share = Share {
-                    rank: now.range(..own).count(),
-                    of: now.len(),
-                };
-                members = now;
+            let now = (
+                self.engine.membership().members,
+                self.report.borrow().history_complete,
+            );
+            if now != company {
+                share = self.consort_with(&now.0, now.1);
+                company = now;
             }
             let (history, began) = (
                 self.history
@@ -145,6 +144,29 @@ impl Upkeep {
                 Step::Worked { bytes } => Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND)
                     .max(began.elapsed().min(IDLE)),
             };
+        }
+    }
+
+    /// Tells the history whom to ask for what it lacks, and gives this replica's share of upkeep.
+    fn consort_with(&self, members: &BTreeMap<ReplicaId, Member>, is_complete: bool) -> Share {
+        let own = self.replica.host.id;
+        let peers = members
+            .iter()
+            .filter(|(id, _)| **id != own)
+            .map(|(_, peer)| peer);
+        let is_former = |known: &&Member| !members.contains_key(&ReplicaId::of(&known.key));
+        let former = self
+            .acquaintances
+            .iter()
+            .filter(|_| !is_complete)
+            .filter(is_former);
+        let shelves = peers
+            .chain(former)
+            .map(|peer| self.replica.shelf_of(peer, &self.stopping));
+        self.history.set_peers(shelves.collect());
+        Share {
+            rank: members.range(..own).count(),
+            of: members.len(),
         }
     }
 
