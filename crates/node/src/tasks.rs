@@ -9,16 +9,46 @@ use crate::Refusal;
 
 /// Runs blocking work off the async threads.
 ///
-/// A single-threaded runtime runs it in place, which keeps a simulation deterministic.
+/// A single-threaded runtime runs it on that thread, which keeps a simulation deterministic.
 pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
-        return work();
-    }
-    match tokio::task::spawn_blocking(work).await {
+    let task = match Handle::current().runtime_flavor() {
+        RuntimeFlavor::CurrentThread => tokio::spawn(async {
+            #[cfg(feature = "faults")]
+            delays::wait().await;
+            work()
+        }),
+        _ => tokio::task::spawn_blocking(work),
+    };
+    match task.await {
         Ok(value) => value,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down, and this task with it.
         Err(_) => std::future::pending().await,
+    }
+}
+
+/// Lets a simulation say how long blocking work takes, so that other tasks get to run meanwhile.
+#[cfg(feature = "faults")]
+pub mod delays {
+    use std::cell::RefCell;
+    use std::time::Duration;
+
+    type Source = Box<dyn FnMut() -> Duration>;
+
+    thread_local! {
+        static SOURCE: RefCell<Source> = RefCell::new(Box::new(|| Duration::ZERO));
+    }
+
+    /// From now on, work that this thread offloads first waits for as long as `source` says.
+    pub fn set(source: impl FnMut() -> Duration + 'static) {
+        SOURCE.set(Box::new(source));
+    }
+
+    pub(super) async fn wait() {
+        let delay = SOURCE.with_borrow_mut(|source| source());
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
     }
 }
 

@@ -16,7 +16,7 @@ use super::keeper::Keeper;
 use super::log::RaftLog;
 use super::machine::Machine;
 use super::outbound::Outbound;
-use super::types::Raft;
+use super::types::{Raft, Seeded};
 use super::window::Window;
 use super::writer::Writer;
 use super::{Applied, Core, Ending, Engine, attest, members, sequencer};
@@ -113,9 +113,12 @@ impl Engine {
             Outbound(core.clone()),
             core.log.clone(),
             applier,
-        )
-        .await
-        .map_err(|error| Refusal::new("ledger_damaged", format!("the log is unusable: {error}")))?;
+        );
+        let raft = Seeded::scope(core.host.start.0, raft)
+            .await
+            .map_err(|error| {
+                Refusal::new("ledger_damaged", format!("the log is unusable: {error}"))
+            })?;
         let writing = TaskTracker::new();
         writing.spawn(keeper.run(cut));
         let (proposals, proposed) = mpsc::channel(PROPOSALS);

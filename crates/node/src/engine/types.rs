@@ -6,6 +6,8 @@ use kedge_books::{Block, Member};
 use kedge_store::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
 use kedge_trust::Term;
 use openraft::EntryPayload;
+use openraft::impls::TokioRuntime;
+use openraft::rt::deterministic_rng::DeterministicRng;
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 use openraft::vote::leader_id_std::{CommittedLeaderId, LeaderId};
 
@@ -19,7 +21,12 @@ openraft::declare_raft_types!(
         Node = Member,
         // The default allows several leaders in one term, and a signed block names only its term.
         LeaderId = LeaderId<u64, u64>,
+        AsyncRuntime = Seeded,
 );
+
+/// Tokio, with election timeouts that follow from the replica's own random number, so that a
+/// simulation replays. Whatever makes Raft spawn a task must run inside [`Seeded::scope`].
+pub type Seeded = DeterministicRng<TokioRuntime>;
 
 pub type Raft = openraft::Raft<Types, super::apply::Applier>;
 pub type LogId = LogIdOf<Types>;

@@ -8,6 +8,11 @@ use std::path::PathBuf;
 use kedge_trust::{Fingerprint, ServiceKey};
 
 pub trait Vault: Send + Sync {
+    /// A key that was never used before. It is not stored yet.
+    fn generate(&self) -> ServiceKey {
+        ServiceKey::generate()
+    }
+
     /// The key of `identity`, unless it is missing or damaged.
     fn get(&self, identity: &Fingerprint) -> Option<ServiceKey>;
 

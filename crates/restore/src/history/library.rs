@@ -5,11 +5,13 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use kedge_store::{Archive, Disk, Sealed, SegmentFile, SegmentIndex, SegmentName, Shelf, Stripes};
 use kedge_trust::{Hash, Seqno};
 use parking_lot::{Mutex, RwLock};
+// The system's clock, unless a simulation has put its own in place.
+use tokio::time::Instant;
 
 use crate::Error;
 use crate::catalogue::Shelved;

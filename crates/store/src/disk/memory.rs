@@ -42,7 +42,7 @@ struct MemoryFile {
 }
 
 impl MemoryDisk {
-    /// An empty disk. The seed decides what its crashes keep.
+    /// An empty disk. The seed decides what its crashes keep, and is its label.
     pub fn new(seed: u64) -> Self {
         Self::holding(Medium::new(seed))
     }
@@ -163,7 +163,7 @@ impl MemoryDisk {
 
 impl Shelf for MemoryDisk {
     fn label(&self) -> String {
-        "memory".to_owned()
+        format!("memory {}", self.device.lock().medium.seed)
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {

@@ -13,6 +13,7 @@ const SECTOR: usize = 512;
 pub(super) struct Inode(usize);
 
 pub(super) struct Medium {
+    pub seed: u64,
     random: StdRng,
     contents: Vec<Content>,
     names: BTreeMap<String, Inode>,
@@ -40,6 +41,7 @@ struct Renaming {
 impl Medium {
     pub fn new(seed: u64) -> Self {
         Self {
+            seed,
             random: StdRng::seed_from_u64(seed),
             contents: Vec::new(),
             names: BTreeMap::new(),
