@@ -44,6 +44,10 @@ pub trait Disk: Shelf {
     /// Makes the names in `folder` durable. The top folder is `""`.
     fn sync_folder(&self, folder: &str) -> io::Result<()>;
 
+    /// Hints that a file will not be read soon, so that it need not take up memory. Bytes that have
+    /// yet to be written start on their way, and are let go at the next hint.
+    fn uncache(&self, _name: &str) {}
+
     /// Syncs each of a few files, with a result for each. A disk may do them all at once.
     fn sync_each(&self, files: Vec<Box<dyn DiskFile>>) -> Vec<io::Result<()>> {
         files.into_iter().map(|mut file| file.sync()).collect()

@@ -16,8 +16,8 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
 use super::Mirror;
-use super::pieces::{Holding, proven_evidence};
-use super::relay::{RUN_BYTES, Run};
+use super::pieces::{Holding, Stock, proven_evidence};
+use super::relay::{RUN_BYTES, Run, Span};
 use super::rounds::Setback;
 use crate::tasks::offload;
 
@@ -85,7 +85,7 @@ impl Books {
 impl Mirror {
     /// Opens the books at `state`, and keeps them up with the backlog.
     pub(super) async fn keep_books(
-        &self,
+        self: &Arc<Self>,
         state: State,
         mut epoch: Option<Epoch>,
     ) -> Result<Infallible, Setback> {
@@ -94,10 +94,11 @@ impl Mirror {
         let mut cuts: VecDeque<State> = VecDeque::new();
         loop {
             let seqno = self.show(&executor, epoch);
-            let (runs, published) = {
+            let (runs, end, published) = {
                 let relayed = relay.borrow_and_update();
                 (
                     relayed.read(seqno, 4 * RUN_BYTES)?,
+                    relayed.end(),
                     relayed.published.clone(),
                 )
             };
@@ -112,8 +113,13 @@ impl Mirror {
                 continue;
             };
             epoch = Some(last.epoch());
-            let executor = executor.clone();
-            cuts.extend(offload(move || execute(&executor, &runs)).await?);
+            // A snapshot can wait until the mirror has caught up.
+            let live = Span::last(last) == end;
+            let (mirror, executor) = (self.clone(), executor.clone());
+            cuts.extend(
+                offload(move || execute(&executor, &runs, live.then_some(&mirror.swarm.stock)))
+                    .await?,
+            );
             cuts.drain(..cuts.len().saturating_sub(PENDING_CUTS));
         }
     }
@@ -147,25 +153,31 @@ impl Mirror {
     }
 }
 
-/// Executes the blocks of `runs` that are new, and returns the states at the last cuts among them.
-fn execute(executor: &RwLock<Executor>, runs: &[Run]) -> Result<Vec<State>, Setback> {
-    let blocks: Result<Vec<Block>, _> = runs.iter().flat_map(Run::blocks).collect();
-    let mut blocks = blocks.map_err(Setback::diverged)?;
-    let tip = executor.read().tip();
-    blocks.retain(|block| block.first > tip);
+/// Executes the blocks of `runs` that are new. If there is a `stock` to put them in, returns the
+/// states at the last cuts among them.
+fn execute(
+    executor: &RwLock<Executor>,
+    runs: &[Run],
+    stock: Option<&Stock>,
+) -> Result<Vec<State>, Setback> {
     let mut cuts = Vec::new();
-    for block in &blocks {
-        if opens_epoch(block) {
+    for block in runs.iter().flat_map(Run::blocks) {
+        let block = block.map_err(Setback::diverged)?;
+        // Replicas divide the ledger into different runs, so those of a new parent can overlap.
+        if block.first <= executor.read().tip() {
+            continue;
+        }
+        if opens_epoch(&block) {
             executor.write().begin_epoch();
-            cuts.push(cut(executor));
+            cuts.extend(stock.map(|stock| cut(executor, stock)));
         }
         {
             let mut executor = executor.write();
-            executor.replay(block).map_err(Setback::diverged)?;
+            executor.replay(&block).map_err(Setback::diverged)?;
             executor.commit();
         }
         if block.closes.is_some() {
-            cuts.push(cut(executor));
+            cuts.extend(stock.map(|stock| cut(executor, stock)));
         }
         cuts.drain(..cuts.len().saturating_sub(PENDING_CUTS));
     }
@@ -177,8 +189,42 @@ fn opens_epoch(block: &Block) -> bool {
 }
 
 /// Hashes in place, so that the executor remembers the hashes of the pieces that never change.
-fn cut(executor: &RwLock<Executor>) -> State {
+fn cut(executor: &RwLock<Executor>, stock: &Stock) -> State {
+    stock.make_room();
     let mut executor = executor.write();
     executor.digest();
     RwLockWriteGuard::downgrade(executor).state().clone()
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_books::{Change, Request, Signer};
+    use kedge_trust::{LedgerId, ServiceKey, Term};
+
+    use super::*;
+    use crate::mirror::relay::runs_of;
+
+    #[test]
+    fn a_block_in_two_runs_is_executed_once() {
+        let key = Arc::new(ServiceKey::from_seed([1; 32]));
+        let signer = Signer {
+            key,
+            ledger: LedgerId([1; 16]),
+            epoch: Epoch(0),
+        };
+        let mut leader = Executor::new(State::empty());
+        let blocks = [100, 200, 300].map(|every| {
+            let request = Request::Changes(vec![Change::SnapshotEvery(every)]);
+            leader.execute(&[request], &signer, Term(1)).0
+        });
+        let runs = [
+            runs_of(&blocks[..2], &signer),
+            runs_of(&blocks[1..], &signer),
+        ]
+        .concat();
+
+        let mirror = RwLock::new(Executor::new(State::empty()));
+        execute(&mirror, &runs, None).unwrap();
+        assert_eq!(mirror.write().digest(), leader.digest());
+    }
 }

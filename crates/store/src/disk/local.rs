@@ -113,6 +113,13 @@ impl Disk for LocalDisk {
         File::open(self.path(folder))?.sync_all()
     }
 
+    fn uncache(&self, name: &str) {
+        #[cfg(target_os = "linux")]
+        if let Ok(file) = File::open(self.path(name)) {
+            let _only_a_hint = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+        }
+    }
+
     /// Syncs that wait together share one commit of the file system's journal.
     fn sync_each(&self, mut files: Vec<Box<dyn DiskFile>>) -> Vec<io::Result<()>> {
         let Some((first, rest)) = files.split_first_mut() else {

@@ -5,7 +5,7 @@
 //! here is the only copy of anything, and every piece is checked when it is read. So pieces are
 //! not synced, and a disk that fails costs only time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -26,6 +26,8 @@ pub type Stored = (PieceNumber, Option<Checked>);
 
 /// Pieces read in one go.
 const BATCH: usize = 16;
+/// A piece has reached the disk by the time that this many more have been written.
+const ON_THEIR_WAY: usize = 24;
 
 enum Job {
     Write(Arc<Holding>, PieceNumber),
@@ -99,6 +101,7 @@ async fn read_all(
         let (disk, holding, batch) = (disk.clone(), holding.clone(), batch.to_vec());
         let read = move |(number, file): (PieceNumber, PieceFile)| {
             let bytes = disk.read(&file.name(), 0..file.length.into()).ok();
+            disk.uncache(&file.name());
             (number, bytes.and_then(|bytes| holding.check(number, bytes)))
         };
         for stored in offload(move || batch.into_iter().map(read).collect::<Vec<_>>()).await {
@@ -110,23 +113,19 @@ async fn read_all(
 }
 
 async fn work(disk: Arc<dyn Disk>, mut queue: mpsc::UnboundedReceiver<Job>) {
+    let mut writer = Writer {
+        disk,
+        cached: VecDeque::new(),
+        failing: false,
+    };
     let mut jobs = Vec::new();
-    let mut failing = false;
     while queue.recv_many(&mut jobs, usize::MAX).await > 0 {
-        let (disk, batch) = (disk.clone(), std::mem::take(&mut jobs));
-        let done = offload(move || {
-            batch.into_iter().try_for_each(|job| match job {
-                Job::Write(holding, number) => write_piece(&*disk, &holding, number),
-                Job::Save(holding) => save(&*disk, &holding),
-            })
-        });
-        let done = done.await;
-        if let (Err(error), false) = (&done, failing) {
-            tracing::warn!(
-                "cannot keep the snapshot on disk, so a restart will fetch it again: {error}"
-            );
-        }
-        failing = done.is_err();
+        let batch = std::mem::take(&mut jobs);
+        writer = offload(move || {
+            batch.into_iter().for_each(|job| writer.run(job));
+            writer
+        })
+        .await;
     }
 }
 
@@ -134,48 +133,83 @@ fn present(disk: &dyn Disk) -> std::io::Result<BTreeSet<(String, u64)>> {
     Ok(disk.list(PIECES)?.into_iter().collect())
 }
 
-fn write_piece(disk: &dyn Disk, holding: &Holding, number: PieceNumber) -> Outcome {
-    let (file, bytes) = PieceFile::all_in(holding.outline())
-        .nth(number)
-        .zip(holding.piece(number))
-        .ok_or("no such piece")?;
-    Ok(disk.create(&file.name())?.append(&bytes)?)
+struct Writer {
+    disk: Arc<dyn Disk>,
+    /// The newest files, which are still on their way to the disk.
+    cached: VecDeque<String>,
+    failing: bool,
 }
 
-fn save(disk: &dyn Disk, holding: &Holding) -> Outcome {
-    let present = present(disk)?;
-    for (number, file) in PieceFile::all_in(holding.outline()).enumerate() {
-        if !present.contains(&(file.name(), file.length.into())) {
-            write_piece(disk, holding, number)?;
+impl Writer {
+    fn run(&mut self, job: Job) {
+        let done = match job {
+            Job::Write(holding, number) => self.write_piece(&holding, number),
+            Job::Save(holding) => self.save(&holding),
+        };
+        if let (Err(error), false) = (&done, self.failing) {
+            tracing::warn!(
+                "cannot keep the snapshot on disk, so a restart will fetch it again: {error}"
+            );
         }
+        self.failing = done.is_err();
     }
-    let offer = holding.offer();
-    let outline = PieceFile::of(&offer.outline);
-    disk.create(&outline.name())?.append(&offer.outline)?;
-    let packing = Packing {
-        outline,
-        deltas: Vec::new(),
-        end: holding.outline().frontier.clone(),
-    };
-    let needed: BTreeSet<String> = packing
-        .files(holding.outline())
-        .map(|file| file.name())
-        .collect();
-    let file = SnapshotFile {
-        receipt: Receipt::from_bytes(&offer.receipt)?,
-        packing,
-    };
-    kedge_store::write_atomic(disk, &file.name(), &file.encode())?;
 
-    let others = snapshot::list(disk)?
-        .into_iter()
-        .map(|listed| listed.name)
-        .filter(|name| *name != file.name());
-    let unused = present
-        .into_iter()
-        .map(|(name, _)| name)
-        .filter(|name| !needed.contains(name));
-    Ok(others
-        .chain(unused)
-        .try_for_each(|name| disk.remove(&name))?)
+    fn write_piece(&mut self, holding: &Holding, number: PieceNumber) -> Outcome {
+        let file = PieceFile::all_in(holding.outline()).nth(number);
+        let (file, bytes) = file.zip(holding.piece(number)).ok_or("no such piece")?;
+        self.write(file, &bytes)
+    }
+
+    /// Reuses a little of the page cache rather than filling it with a second copy of the state.
+    /// In a virtual machine, touching new memory can cost more than fetching what goes into it.
+    fn write(&mut self, file: PieceFile, bytes: &[u8]) -> Outcome {
+        let name = file.name();
+        self.disk.create(&name)?.append(bytes)?;
+        self.disk.uncache(&name);
+        self.cached.push_back(name);
+        let written = self.cached.len().saturating_sub(ON_THEIR_WAY);
+        self.cached
+            .drain(..written)
+            .for_each(|name| self.disk.uncache(&name));
+        Ok(())
+    }
+
+    fn save(&mut self, holding: &Holding) -> Outcome {
+        let disk = self.disk.clone();
+        let present = present(&*disk)?;
+        for (number, file) in PieceFile::all_in(holding.outline()).enumerate() {
+            if !present.contains(&(file.name(), file.length.into())) {
+                self.write_piece(holding, number)?;
+            }
+        }
+        let offer = holding.offer();
+        let outline = PieceFile::of(&offer.outline);
+        self.write(outline, &offer.outline)?;
+        let packing = Packing {
+            outline,
+            deltas: Vec::new(),
+            end: holding.outline().frontier.clone(),
+        };
+        let needed: BTreeSet<String> = packing
+            .files(holding.outline())
+            .map(|file| file.name())
+            .collect();
+        let file = SnapshotFile {
+            receipt: Receipt::from_bytes(&offer.receipt)?,
+            packing,
+        };
+        kedge_store::write_atomic(&*disk, &file.name(), &file.encode())?;
+
+        let others = snapshot::list(&*disk)?
+            .into_iter()
+            .map(|listed| listed.name)
+            .filter(|name| *name != file.name());
+        let unused = present
+            .into_iter()
+            .map(|(name, _)| name)
+            .filter(|name| !needed.contains(name));
+        Ok(others
+            .chain(unused)
+            .try_for_each(|name| disk.remove(&name))?)
+    }
 }

@@ -43,12 +43,14 @@ impl Stock {
                 first_used: None,
             });
             all.sort_by_key(|stocked| stocked.holding.seqno());
-            let mut newer = all.len();
-            all.retain(|stocked| {
-                newer -= 1;
-                newer < NEWEST || stocked.rallies() || Arc::strong_count(&stocked.holding) > 1
-            });
+            thin(all, NEWEST);
         });
+    }
+
+    /// Lets go early of the snapshot that the next will displace, so that copying the state at a
+    /// cut reuses its memory.
+    pub fn make_room(&self) {
+        self.0.send_modify(|all| thin(all, NEWEST - 1));
     }
 
     pub fn remove(&self, seqno: Seqno) {
@@ -123,4 +125,12 @@ impl Stock {
             }
         }
     }
+}
+
+fn thin(all: &mut Vec<Stocked>, newest: usize) {
+    let mut newer = all.len();
+    all.retain(|stocked| {
+        newer -= 1;
+        newer < newest || stocked.rallies() || Arc::strong_count(&stocked.holding) > 1
+    });
 }

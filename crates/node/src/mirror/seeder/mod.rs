@@ -111,9 +111,11 @@ impl Seeder {
         if block.count == 0 {
             return;
         }
-        if block.closes.is_some() && self.unpublished.fetch_add(1, Ordering::Relaxed) == STALE_AFTER
-        {
-            self.stock.clear();
+        if block.closes.is_some() {
+            match self.unpublished.fetch_add(1, Ordering::Relaxed) {
+                STALE_AFTER => self.stock.clear(),
+                _ => self.stock.make_room(),
+            }
         }
         let keeps_snapshots = self.stock.oldest().is_some();
         self.relay.send_modify(|relayed| {
