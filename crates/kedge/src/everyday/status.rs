@@ -27,18 +27,33 @@ struct Node {
 #[serde(untagged)]
 enum Answer {
     Status(Box<wire::Status>),
-    Failed { error: Refusal },
+    Failed {
+        name: Option<String>,
+        error: Refusal,
+    },
 }
 
 impl Status {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
         let settings = self.connection.settings()?;
         let client = kedge_client::Client::new(settings.clone())?;
+        let prepared = self.connection.prepared().ok();
+        let name_at = |url: &str| {
+            Some(
+                prepared
+                    .as_ref()?
+                    .nodes()
+                    .find(|node| node.url == url)?
+                    .name
+                    .clone(),
+            )
+        };
         let nodes = join_all(settings.urls.into_iter().map(async |url| {
             let answer = match client.status(&url).await {
                 Ok(status) => Answer::Status(Box::new(status)),
                 Err(error) => Answer::Failed {
-                    error: Refusal::new(error.code(), &error),
+                    name: name_at(&url),
+                    error: Refusal::new(error.code(), why_silent(&error)),
                 },
             };
             Node { url, answer }
@@ -46,7 +61,7 @@ impl Status {
         .await;
         if let [
             Node {
-                answer: Answer::Failed { error },
+                answer: Answer::Failed { error, .. },
                 ..
             },
             ..,
@@ -74,9 +89,17 @@ impl Node {
     fn row(&self) -> [String; 8] {
         let url = self.url.as_str();
         match &self.answer {
-            Answer::Failed { error } => {
-                ["?", url, "", "silent", "", "", "", &error.message].map(String::from)
-            }
+            Answer::Failed { name, error } => [
+                name.as_deref().unwrap_or("?"),
+                url,
+                "",
+                "silent",
+                "",
+                "",
+                "",
+                &error.message,
+            ]
+            .map(String::from),
             Answer::Status(status) => [
                 status.name.clone(),
                 url.into(),
@@ -93,6 +116,16 @@ impl Node {
                 notes(status),
             ],
         }
+    }
+}
+
+fn why_silent(error: &kedge_client::Error) -> String {
+    match error {
+        kedge_client::Error::Unavailable { last } if last.ends_with("tls handshake eof") => {
+            "it runs, but has no certificate yet: it waits to be admitted, or for a recovery".into()
+        }
+        kedge_client::Error::Unavailable { last } => last.clone(),
+        other => other.to_string(),
     }
 }
 

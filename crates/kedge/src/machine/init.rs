@@ -179,6 +179,9 @@ fn prepare_nodes(
     });
     let nodes = nodes.collect::<anyhow::Result<Vec<_>>>()?;
     for ((role, _), node) in machines.iter().zip(&nodes) {
+        for list in [&mut operator.replicas, &mut operator.mirrors] {
+            list.retain(|earlier| earlier.url != node.url);
+        }
         match role {
             NodeRole::Replica => operator.replicas.push(node.clone()),
             NodeRole::Mirror => operator.mirrors.push(node.clone()),

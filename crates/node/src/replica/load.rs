@@ -18,7 +18,7 @@ use super::supervisor::Job;
 use super::{Host, Replica};
 use crate::Refusal;
 use crate::engine::Loaded;
-use crate::protocol::Call;
+use crate::protocol::{Call, Link};
 use crate::recovery::gather;
 use crate::rules::clearance::Clearance;
 use crate::tasks::offload;
@@ -92,7 +92,11 @@ impl Replica {
             return Ok(key);
         }
         let ask = async |holder: &Member| {
-            let link = self.host.link(holder);
+            // A recovery asks only once, and an older connection may have been turned away.
+            let link = Link::new(
+                self.host.setup.network.clone(),
+                self.host.address_of(holder),
+            );
             let pem = link
                 .ask::<String>(&Call::Key(*identity), KEY_PATIENCE)
                 .await;
