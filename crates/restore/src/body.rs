@@ -6,6 +6,8 @@ use kedge_store::{Entry, InFile, Payload, Sealed};
 use kedge_trust::ProvenEvidence;
 use kedge_trust::merkle::{self, CompactRange};
 
+use rayon::prelude::*;
+
 use crate::Error;
 use crate::catalogue::{End, Shelved};
 use crate::ledger::{Ledger, Segment};
@@ -105,14 +107,12 @@ impl Segment {
 
     fn check_leaves(&self, copy: &Shelved, entries: &[Entry]) -> Result<(), Error> {
         let proved = &self.sealed.summary().range;
+        let blocks: Vec<&Block> = entries.iter().filter_map(Entry::block).collect();
+        let ranges: Vec<CompactRange> = blocks.par_iter().map(|block| range_of(block)).collect();
         let mut found = CompactRange::new(proved.start());
-        for block in entries.iter().filter_map(Entry::block) {
-            if block.first.index() != found.end() {
-                return Err(copy.damaged(block.first, "its blocks are out of order"));
-            }
-            block
-                .leaves()
-                .for_each(|leaf| found.push(merkle::leaf_hash(leaf)));
+        for (block, range) in blocks.iter().zip(&ranges) {
+            let merged = found.merge(range);
+            merged.map_err(|_| copy.damaged(block.first, "its blocks are out of order"))?;
         }
         if found != *proved {
             let problem = kedge_trust::Error::RootMismatch(self.sealed.last());
@@ -120,4 +120,10 @@ impl Segment {
         }
         Ok(())
     }
+}
+
+fn range_of(block: &Block) -> CompactRange {
+    let mut range = CompactRange::new(block.first.index());
+    block.leaves().for_each(|leaf| range.push(merkle::leaf_hash(leaf)));
+    range
 }

@@ -19,10 +19,10 @@ const DELTAS: Window = Window {
 };
 /// Deltas are applied this many bytes at a time, which passes over the state once for all of them.
 const BATCH_BYTES: u64 = 64 << 20;
-/// Each reader also hashes its segment, at about a quarter of a fast disk's speed.
+/// Six full segments: enough reads in flight for a fast disk or a dozen S3 gateways.
 pub(crate) const BODIES: Window = Window {
     readers: 16,
-    bytes: 640 << 20,
+    bytes: 400 << 20,
 };
 
 /// Whether derived data may stand in for transactions.
