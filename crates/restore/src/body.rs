@@ -124,6 +124,8 @@ impl Segment {
 
 fn range_of(block: &Block) -> CompactRange {
     let mut range = CompactRange::new(block.first.index());
-    block.leaves().for_each(|leaf| range.push(merkle::leaf_hash(leaf)));
+    block
+        .leaves()
+        .for_each(|leaf| range.push(merkle::leaf_hash(leaf)));
     range
 }
