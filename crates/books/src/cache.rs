@@ -17,3 +17,11 @@ pub(crate) fn fetch<'a, T: Copy + 'a>(places: impl Iterator<Item = &'a T>) {
         std::hint::black_box(*place);
     }
 }
+
+/// Reads `bytes` from end to end, for no other effect than on the cache. Going from leaf to leaf by
+/// their lengths would wait for each in turn.
+#[inline]
+pub(crate) fn stream(bytes: &[u8]) {
+    const LINE: usize = 64;
+    std::hint::black_box(bytes.iter().step_by(LINE).fold(0, |sum, byte| sum ^ byte));
+}

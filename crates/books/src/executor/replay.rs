@@ -11,6 +11,7 @@ use super::rules::{Books, Plan, Sent, Standing};
 use crate::account::AccountOutcome;
 use crate::batch::Origin;
 use crate::block::Block;
+use crate::cache::stream;
 use crate::directory::{BankNumber, Change};
 use crate::effects::Effects;
 use crate::payment::{Outcome, Reason};
@@ -84,6 +85,16 @@ enum Step<'a> {
 struct Claim<'a> {
     outcome: Outcome,
     payee_bank: &'a [u8],
+    /// Whether `payee_bank` is right, if the outcome is. Judged along with the plan, because the
+    /// leaf has left the cache by the time that the payment is settled.
+    names_payee: bool,
+}
+
+impl Claim<'_> {
+    #[inline]
+    fn judge_payee(&mut self, books: &Books, plan: Plan) {
+        self.names_payee = self.payee_bank == books.payee_bank(plan, self.outcome);
+    }
 }
 
 struct Prepared<'a> {
@@ -102,6 +113,7 @@ const LATER_BANK: BankNumber = BankNumber(u16::MAX);
 
 impl<'a> Prepared<'a> {
     fn new(books: &Books, block: &'a Block) -> Result<Self, Divergence> {
+        stream(&block.leaves);
         block
             .check_framing()
             .map_err(|malformed| Divergence::at(block.first, malformed))?;
@@ -125,6 +137,9 @@ impl<'a> Prepared<'a> {
             ));
         }
         prepared.plans = books.plan_all(&prepared.payments);
+        for (claim, plan) in prepared.claims.iter_mut().zip(&prepared.plans) {
+            claim.judge_payee(books, *plan);
+        }
         Ok(prepared)
     }
 
@@ -169,6 +184,7 @@ impl<'a> Prepared<'a> {
         self.claims.push(Claim {
             outcome: record.outcome,
             payee_bank: record.payee_bank,
+            names_payee: false,
         });
         if let Some(digest) = record.request_digest() {
             self.steps.push(Step::Request {
@@ -253,6 +269,7 @@ impl<'a> Prepared<'a> {
                     bank,
                     ..self.payments[payment]
                 });
+                self.claims[payment].judge_payee(books, self.plans[payment]);
             }
             let (claim, outcome) = (
                 self.claims[payment],
@@ -265,7 +282,7 @@ impl<'a> Prepared<'a> {
                 );
                 return Err(Divergence::at(Seqno(seqno), detail));
             }
-            if claim.payee_bank != books.payee_bank(self.plans[payment], outcome) {
+            if !claim.names_payee {
                 return Err(Divergence::at(
                     Seqno(seqno),
                     "the payment names the wrong bank as its payee",
