@@ -8,7 +8,7 @@ mod gateway;
 mod s3;
 mod settings;
 
-use std::{io, ops::Range, sync::Arc};
+use std::{io, ops::Range, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 
@@ -16,8 +16,12 @@ pub use settings::S3Settings;
 
 use crate::{
     disk::{Disk, LocalDisk, write_atomic},
+    note::{read_note, write_note},
     shelf::Shelf,
 };
+
+/// The note in a data directory that names its archive.
+const NOTE: &str = "archive-at";
 
 /// An open archive. Its calls block, and may be made from any thread.
 pub struct Archive(Backend);
@@ -47,6 +51,21 @@ impl Archive {
     pub fn on_s3(location: &str, settings: &S3Settings) -> io::Result<Self> {
         let bucket = s3::Bucket::new(location, settings)?;
         Ok(Self(Backend::S3(Arc::new(bucket))))
+    }
+
+    /// Notes in a data directory where this archive is, if it is a directory.
+    pub fn note_in(&self, data: &dyn Disk) -> crate::Result<()> {
+        match &self.0 {
+            Backend::Directory(disk) if Self::noted_in(data) != Some(disk.label().into()) => {
+                write_note(data, NOTE, &disk.label())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The directory that a data directory's node last used as its archive. It is only a hint.
+    pub fn noted_in(data: &dyn Shelf) -> Option<PathBuf> {
+        read_note::<String>(data, NOTE).ok()?.map(PathBuf::from)
     }
 
     /// Durably stores a file, in place of any other of that name.

@@ -43,6 +43,7 @@ pub struct Ledger {
     #[arg(long, value_name = "PEM")]
     identity: PathBuf,
     /// The archive that holds what the directory lacks: a directory, or s3://BUCKET/PREFIX
+    /// [default: the archive directory that its node last used]
     #[arg(long, value_name = "URL")]
     archive: Option<String>,
 }
@@ -80,6 +81,12 @@ impl Ledger {
             let archive =
                 Archive::open(url).with_context(|| format!("cannot use the archive {url}"))?;
             sources.shelves.push(Arc::new(archive));
+        } else if let Some(noted) = Archive::noted_in(&*disk).filter(|path| path.is_dir()) {
+            tracing::info!(
+                "reading what the directory lacks from its archive, {}",
+                noted.display()
+            );
+            sources.shelves.push(Arc::new(LocalDisk::new(noted)));
         }
         Ok((disk, sources, anchor))
     }

@@ -121,6 +121,11 @@ fn a_cluster_starts_from_a_synthetic_history_without_changing_or_copying_it() {
     cluster.command("recover --full-replay").ok();
     witness.pay(5);
 
+    cluster.command("down").ok();
+    // A replica's directory knows of the archive that holds the rest of its history.
+    let audit = kedge("audit").with("--data", &cluster.replicas()[0].data);
+    audit.with("--identity", cluster.identity()).ok();
+
     assert!(before == Backup::of(source.path()));
     let bytes = |folder: &std::path::Path| {
         files_under(&folder.join("ledger"))

@@ -132,7 +132,11 @@ impl Clearing<'_> {
             core.host
                 .standing
                 .update(|standing| standing.open(identity, ancestors))?;
-            Ok(core.host.setup.vault.keep_only(&identity)?)
+            let setup = &core.host.setup;
+            if let Some(archive) = &setup.archive {
+                archive.note_in(&*setup.disk)?;
+            }
+            Ok(setup.vault.keep_only(&identity)?)
         })
         .await
     }

@@ -129,3 +129,79 @@ impl StandingFile {
         Ok(result)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kedge_books::Member;
+    use kedge_store::{LocalDisk, ReplicaId};
+    use kedge_trust::Term;
+
+    use super::*;
+    use crate::rules::fence::Ballot;
+
+    const GOLDEN: &[u8] = include_bytes!("../../tests/golden/v1/standing");
+    const OWNER: Fingerprint = Fingerprint([1; 32]);
+    const PARENT: Fingerprint = Fingerprint([2; 32]);
+    const IDENTITY: Fingerprint = Fingerprint([3; 32]);
+
+    fn fill(standing: &mut Standing) {
+        standing.open(IDENTITY, [PARENT]);
+        standing.vote = Some((
+            IDENTITY,
+            Candidacy {
+                term: Term(7),
+                replica: ReplicaId(9),
+            },
+        ));
+        let replica = Member {
+            name: "replica1".into(),
+            url: "https://one.example:7100".into(),
+            key: OWNER,
+        };
+        let successor = Successor {
+            certificate: "a certificate".into(),
+            replicas: vec![replica],
+        };
+        let fence = standing.fences.entry(IDENTITY).or_default();
+        fence
+            .record(
+                Ballot {
+                    round: 2,
+                    attempt: 300,
+                },
+                successor,
+            )
+            .unwrap();
+    }
+
+    fn read(bytes: &[u8], owner: Fingerprint) -> Arc<Standing> {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join(FILE), bytes).unwrap();
+        StandingFile::read(Arc::new(LocalDisk::new(folder.path())), owner)
+            .unwrap()
+            .get()
+    }
+
+    #[test]
+    fn the_golden_note_opens_whole_and_is_what_is_written_today() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = StandingFile::read(Arc::new(LocalDisk::new(folder.path())), OWNER).unwrap();
+        file.update(fill).unwrap();
+        assert_eq!(std::fs::read(folder.path().join(FILE)).unwrap(), GOLDEN);
+        assert_eq!(read(GOLDEN, OWNER), file.get());
+    }
+
+    #[test]
+    fn a_copy_of_another_replicas_disk_keeps_its_fences_but_does_not_count() {
+        let copied = read(GOLDEN, Fingerprint([8; 32]));
+        assert!(copied.counts_for.is_empty() && copied.vote.is_none());
+        assert!(copied.is_fenced(&IDENTITY) && copied.is_fenced(&PARENT));
+    }
+
+    #[test]
+    fn a_disk_with_a_damaged_note_does_not_count() {
+        let mut damaged = GOLDEN.to_vec();
+        *damaged.last_mut().unwrap() ^= 1;
+        assert!(read(&damaged, OWNER).counts_for.is_empty());
+    }
+}
