@@ -1,0 +1,375 @@
+//! Raft behind the gate of [`Clearance`], with vouching and the roll call.
+//!
+//! A step is one request that is delivered and answered. A message that is lost is a step never
+//! taken, and one that is delayed is a step taken late. Replies are remembered for as long as their
+//! receiver runs, whatever happens to their sender.
+
+use kedge_node::rules::clearance::{Candidacy, Clearance};
+use kedge_node::rules::disks;
+use kedge_node::rules::roll_call::{self, Presence, Verdict};
+use kedge_store::{EntryId, ReplicaId};
+use kedge_trust::Term;
+
+use crate::model::Protocol;
+use crate::safeguard::Safeguard::*;
+use crate::world::*;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Stands `terms` terms on: it may have stood before, and nobody heard.
+    Stand {
+        candidate: At,
+        terms: u64,
+    },
+    /// `present` has a bit for each replica that answers.
+    CallRoll {
+        candidate: At,
+        present: u8,
+    },
+    Promise {
+        candidate: At,
+        voter: At,
+    },
+    Permit {
+        candidate: At,
+        voter: At,
+    },
+    /// A roll call's candidate stands.
+    Rise {
+        candidate: At,
+    },
+    Vote {
+        candidate: At,
+        voter: At,
+    },
+    Win {
+        candidate: At,
+    },
+    Propose {
+        leader: At,
+    },
+    Append {
+        leader: At,
+        follower: At,
+    },
+    AskToVouch {
+        leader: At,
+        suspect: At,
+    },
+    HearVouch {
+        suspect: At,
+    },
+}
+
+impl Protocol {
+    /// Takes a step, or gives `None` and changes nothing if the protocol does not allow it.
+    pub fn consent(&self, world: &mut World, step: Step) -> Option<()> {
+        match step {
+            Step::Stand { candidate, terms } => self.stand(world, candidate, terms),
+            Step::CallRoll { candidate, present } => self.call_roll(world, candidate, present),
+            Step::Promise { candidate, voter } => self.promise(world, candidate, voter),
+            Step::Permit { candidate, voter } => self.permit(world, candidate, voter),
+            Step::Rise { candidate } => self.rise(world, candidate),
+            Step::Vote { candidate, voter } => self.vote(world, candidate, voter),
+            Step::Win { candidate } => win(world, candidate),
+            Step::Propose { leader } => propose(world, leader).map(drop),
+            Step::Append { leader, follower } => self.append(world, leader, follower),
+            Step::AskToVouch { leader, suspect } => self.ask_to_vouch(world, leader, suspect),
+            Step::HearVouch { suspect } => self.hear_vouch(world, suspect),
+        }
+    }
+
+    pub fn serves(&self, replica: &Replica, identity: Identity) -> bool {
+        replica.anchor == identity
+            && !(replica.store().is_fenced() && self.keeps(FenceStopsService))
+    }
+
+    /// The roll call's verdict on the answers of those `present`.
+    pub fn verdict(&self, world: &World, identity: Identity, present: u8) -> Verdict {
+        let answer = |at: At| {
+            let replica = &world.replicas[at];
+            let store = Some(replica.store()).filter(|_| self.serves(replica, identity));
+            let presence = Presence {
+                holding: store.and_then(|store| world.holding(store, replica.is_cleared())),
+                term: store.map_or(Term(0), |store| store.vote.term),
+                fenced: replica.disk[identity].is_fenced(),
+            };
+            (id(at), presence)
+        };
+        roll_call::decide(
+            &world
+                .everyone()
+                .filter(|at| present >> at & 1 == 1)
+                .map(answer)
+                .collect(),
+        )
+    }
+
+    fn stand(&self, world: &mut World, candidate: At, terms: u64) -> Option<()> {
+        let replica = &world.replicas[candidate];
+        require(replica.is_cleared() && self.serves(replica, replica.anchor))?;
+        let term = Term(replica.store().vote.term.0 + terms);
+        let candidacy = candidacy(world, candidate, term);
+        cast(world, candidate, candidacy);
+        world.replicas[candidate].role = Role::Standing(candidacy);
+        Some(())
+    }
+
+    /// Any disk that counts may be the candidate, as in a new epoch. Raft's own rule for votes
+    /// keeps a worse log from collecting promises.
+    fn call_roll(&self, world: &mut World, candidate: At, present: u8) -> Option<()> {
+        let (identity, own) = (
+            world.replicas[candidate].anchor,
+            world.replicas[candidate].store(),
+        );
+        require(
+            self.keeps(RollIsCalled)
+                && own.counts
+                && self.serves(&world.replicas[candidate], identity),
+        )?;
+        let term = match self.verdict(world, identity, present) {
+            Verdict::Call { candidacy, .. } => candidacy.term,
+            Verdict::WaitFor(_) if !self.keeps(RollCallNeedsMargin) => Term(own.vote.term.0 + 2),
+            _ => return None,
+        };
+        let (candidacy, name) = (candidacy(world, candidate, term), world.name(candidate));
+        cast(world, candidate, unvoted(Term(term.0 - 1)));
+        self.note_promise(&mut world.replicas[candidate]);
+        world.replicas[candidate].role = Role::Calling(candidacy);
+        for voter in world
+            .everyone()
+            .filter(|&at| at != candidate && present >> at & 1 == 1)
+        {
+            world.replicas[voter].heard[name].answered = true;
+        }
+        Some(())
+    }
+
+    fn promise(&self, world: &mut World, candidate: At, voter: At) -> Option<()> {
+        let Role::Calling(candidacy) = world.replicas[candidate].role else {
+            return None;
+        };
+        let (replica, name) = (&world.replicas[voter], world.replicas[candidate].name?);
+        require(
+            replica.heard[name].answered && !replica.heard[name].promised && replica.store().counts,
+        )?;
+        self.grant(world, candidate, voter, candidacy)?;
+        self.note_promise(&mut world.replicas[voter]);
+        world.replicas[voter].heard[name].promised = true;
+        Some(())
+    }
+
+    fn note_promise(&self, replica: &mut Replica) {
+        if self.keeps(PromiseSuspends) {
+            replica.clearance = replica.clearance.promise();
+        }
+    }
+
+    fn has_enough_promises(&self, world: &World, candidate: At) -> bool {
+        let name = world.replicas[candidate]
+            .name
+            .expect("a candidate has a name");
+        let mut promised = world.those(|replica| replica.heard[name].promised);
+        promised.insert(id(candidate));
+        match self.keeps(RollCallNeedsMargin) {
+            true => roll_call::may_stand(&world.voters(), &promised),
+            false => disks::is_majority(&world.voters(), |id| promised.contains(id)),
+        }
+    }
+
+    fn permit(&self, world: &mut World, candidate: At, voter: At) -> Option<()> {
+        let (Role::Calling(candidacy) | Role::Standing(candidacy) | Role::Leading(candidacy)) =
+            world.replicas[candidate].role
+        else {
+            return None;
+        };
+        let (replica, name) = (&world.replicas[voter], world.replicas[candidate].name?);
+        require(replica.heard[name].answered && replica.heard[name].promised)?;
+        require(
+            self.serves(replica, world.replicas[candidate].anchor)
+                && replica.store().vote == candidacy,
+        )?;
+        require(self.has_enough_promises(world, candidate))?;
+        let replica = &mut world.replicas[voter];
+        replica.clearance = replica.clearance.permit(candidacy);
+        replica.heard[name].answered = false;
+        Some(())
+    }
+
+    fn rise(&self, world: &mut World, candidate: At) -> Option<()> {
+        let Role::Calling(candidacy) = world.replicas[candidate].role else {
+            return None;
+        };
+        require(self.has_enough_promises(world, candidate))?;
+        let replica = &mut world.replicas[candidate];
+        replica.clearance = replica.clearance.permit(candidacy);
+        replica.store_mut().vote = candidacy;
+        replica.role = Role::Standing(candidacy);
+        Some(())
+    }
+
+    fn vote(&self, world: &mut World, candidate: At, voter: At) -> Option<()> {
+        let Role::Standing(candidacy) = world.replicas[candidate].role else {
+            return None;
+        };
+        let (replica, name) = (&world.replicas[voter], world.replicas[candidate].name?);
+        require(
+            !replica.heard[name].voted && world.replicas[candidate].clearance.may_vote(candidacy),
+        )?;
+        require(replica.clearance.may_vote(candidacy) || !self.keeps(SuspectsDoNotVote))?;
+        self.grant(world, candidate, voter, candidacy)?;
+        world.replicas[voter].heard[name].voted = true;
+        Some(())
+    }
+
+    /// Raft's rule: one vote a term, and only for a log at least as good.
+    fn grant(
+        &self,
+        world: &mut World,
+        candidate: At,
+        voter: At,
+        candidacy: Candidacy,
+    ) -> Option<()> {
+        let (asking, asked) = (&world.replicas[candidate], &world.replicas[voter]);
+        require(self.serves(asked, asking.anchor))?;
+        require(candidacy.term > asked.store().vote.term || candidacy == asked.store().vote)?;
+        require(asking.store().log.last() >= asked.store().log.last())?;
+        cast(world, voter, candidacy);
+        Some(())
+    }
+
+    /// Brings a follower level with the leader, and tells it what is committed.
+    fn append(&self, world: &mut World, leader: At, follower: At) -> Option<()> {
+        let Role::Leading(candidacy) = world.replicas[leader].role else {
+            return None;
+        };
+        let (sender, replica) = (&world.replicas[leader], &world.replicas[follower]);
+        let (log, name) = (sender.store().log, sender.name?);
+        require(
+            self.serves(replica, sender.anchor) && candidacy.term >= replica.store().vote.term,
+        )?;
+        require(
+            replica.clearance.may_acknowledge(candidacy) || !self.keeps(SuspectsDoNotAcknowledge),
+        )?;
+        cast(world, follower, candidacy);
+        let replica = &mut world.replicas[follower];
+        replica.store_mut().log = log;
+        replica.heard[name].matched = log.len() as u8;
+        if let Some(committed) = commit(world, leader, candidacy) {
+            hold(world, leader, committed);
+            hold(world, follower, committed);
+        }
+        Some(())
+    }
+
+    /// Whatever clearance the replica had short of `Cleared` lapses first.
+    fn ask_to_vouch(&self, world: &mut World, leader: At, suspect: At) -> Option<()> {
+        let replica = &world.replicas[suspect];
+        require(!replica.is_cleared() && self.serves(replica, world.replicas[leader].anchor))?;
+        let barrier = propose(world, leader)?;
+        world.suspect(suspect);
+        world.replicas[suspect].barrier = Some(barrier);
+        Some(())
+    }
+
+    fn hear_vouch(&self, world: &mut World, suspect: At) -> Option<()> {
+        let replica = &mut world.replicas[suspect];
+        let is_committed = |barrier: &mut EntryId| {
+            world.identities[replica.anchor]
+                .acknowledged
+                .holds(*barrier)
+        };
+        let barrier = replica
+            .barrier
+            .take_if(|barrier| is_committed(barrier) || !self.keeps(BarrierIsCommitted))?;
+        replica.clearance = replica.clearance.vouch(barrier);
+        Some(())
+    }
+}
+
+fn candidacy(world: &mut World, candidate: At, term: Term) -> Candidacy {
+    Candidacy {
+        term,
+        replica: ReplicaId(world.name(candidate) as u64 + 1),
+    }
+}
+
+/// Stores a vote, which ends any candidacy of the voter's own.
+fn cast(world: &mut World, voter: At, vote: Candidacy) {
+    world.depose(voter);
+    world.replicas[voter].store_mut().vote = vote;
+}
+
+fn win(world: &mut World, candidate: At) -> Option<()> {
+    let Role::Standing(candidacy) = world.replicas[candidate].role else {
+        return None;
+    };
+    let name = world.replicas[candidate].name?;
+    let has_voted = |id: &ReplicaId| {
+        position(*id) == candidate || world.replicas[position(*id)].heard[name].voted
+    };
+    require(disks::is_majority(&world.voters(), has_voted))?;
+    world
+        .replicas
+        .iter_mut()
+        .for_each(|replica| replica.heard[name].voted = false);
+    world.replicas[candidate].role = Role::Leading(candidacy);
+    let reign = &mut world.identities[world.replicas[candidate].anchor];
+    world.led_twice |= reign.terms_led >> candidacy.term.0 & 1 == 1;
+    reign.terms_led |= 1 << candidacy.term.0;
+    propose(world, candidate).map(drop)
+}
+
+fn propose(world: &mut World, leader: At) -> Option<EntryId> {
+    let Role::Leading(candidacy) = world.replicas[leader].role else {
+        return None;
+    };
+    let store = world.replicas[leader].store_mut();
+    store.log = store.log.with(candidacy.term);
+    store.log.last()
+}
+
+/// Acknowledges what a majority holds, if that ends in the leader's own term.
+fn commit(world: &mut World, leader: At, candidacy: Candidacy) -> Option<EntryId> {
+    let (log, name) = (
+        world.replicas[leader].store().log,
+        world.replicas[leader].name?,
+    );
+    let voters = world.voters();
+    let holds = |at: At, len: usize| {
+        at == leader || usize::from(world.replicas[at].heard[name].matched) >= len
+    };
+    let len = (1..=log.len())
+        .rfind(|&len| disks::is_majority(&voters, |id| holds(position(*id), len)))?;
+    let committed = log.prefix(len);
+    let last = committed
+        .last()
+        .filter(|last| last.term == candidacy.term)?;
+    let acknowledged = &mut world.identities[world.replicas[leader].anchor].acknowledged;
+    if committed.extends(acknowledged) {
+        *acknowledged = committed;
+    } else if !acknowledged.extends(&committed) {
+        world.overwritten = true;
+    }
+    Some(last)
+}
+
+/// A replica learns that it holds the committed log up to `entry`.
+fn hold(world: &mut World, at: At, entry: EntryId) {
+    let clearance = world.replicas[at].clearance;
+    if clearance == Clearance::Cleared || clearance.hold(entry) != Clearance::Cleared {
+        return;
+    }
+    for ancestor in world
+        .ancestors(world.replicas[at].anchor)
+        .collect::<Vec<_>>()
+    {
+        world.replicas[at].disk[ancestor] = Store {
+            retired: true,
+            ..Store::empty()
+        };
+    }
+    let replica = &mut world.replicas[at];
+    (replica.clearance, replica.rolled_back) = (Clearance::Cleared, false);
+    replica.store_mut().counts = true;
+}

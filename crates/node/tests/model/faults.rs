@@ -1,0 +1,98 @@
+//! What can go wrong with a replica.
+
+use kedge_trust::Term;
+
+use crate::model::Protocol;
+use crate::safeguard::Safeguard::*;
+use crate::world::*;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Restart {
+        replica: At,
+    },
+    PowerCut,
+    Empty {
+        replica: At,
+    },
+    /// The disk goes back to when it held `entries` of `identity`'s log, and forgets every vote,
+    /// fence and identity that it can have learnt of since.
+    RollBack {
+        replica: At,
+        identity: Identity,
+        entries: usize,
+    },
+}
+
+impl Protocol {
+    pub fn suffer(&self, world: &mut World, fault: Fault) -> Option<()> {
+        match fault {
+            Fault::Restart { replica } => self.restart(world, replica),
+            Fault::PowerCut => world
+                .everyone()
+                .for_each(|replica| self.restart(world, replica)),
+            Fault::Empty { replica } => {
+                let emptied = if self.keeps(EmptiedDisksDoNotCount) {
+                    Store::empty()
+                } else {
+                    Store::installed()
+                };
+                world.replicas[replica].disk.fill(emptied);
+                world.replicas[replica].rolled_back = false;
+                self.restart(world, replica);
+            }
+            Fault::RollBack {
+                replica,
+                identity,
+                entries,
+            } => {
+                roll_back(world, replica, identity, entries)?;
+                self.restart(world, replica);
+            }
+        }
+        Some(())
+    }
+
+    fn restart(&self, world: &mut World, at: At) {
+        world.depose(at);
+        if self.keeps(StartsAreSuspect) {
+            world.suspect(at);
+        }
+        let replica = &mut world.replicas[at];
+        replica
+            .heard
+            .iter_mut()
+            .for_each(|heard| heard.answered = false);
+        for survey in replica
+            .surveys
+            .iter_mut()
+            .flatten()
+            .filter(|survey| !survey.recorded)
+        {
+            survey.has_restarted = true;
+        }
+        if !self.keeps(FenceSurvivesRestart) {
+            replica.disk.iter_mut().for_each(|store| store.fence = None);
+        }
+    }
+}
+
+fn roll_back(world: &mut World, at: At, identity: Identity, entries: usize) -> Option<()> {
+    let disk = &mut world.replicas[at].disk;
+    // A retired identity's log is still on the disk, but the model keeps only its opening.
+    let log = if disk[identity].retired {
+        Log::opening()
+    } else {
+        disk[identity].log
+    };
+    require(entries <= log.len())?;
+    let log = log.prefix(entries);
+    disk[identity..].fill(Store::empty());
+    disk[identity] = Store {
+        log,
+        vote: unvoted(log.last().map_or(Term(0), |last| last.term)),
+        ..Store::installed()
+    };
+    world.replicas[at].rolled_back = true;
+    Some(())
+}

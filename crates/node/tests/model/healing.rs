@@ -1,0 +1,162 @@
+//! The way out of any state, once faults stop and messages arrive. A state without one is a dead
+//! end.
+//!
+//! The service must reopen by itself unless a recovery has begun or disks were harmed. Otherwise
+//! the operator runs the recover command with the newest certificate, and attests something only
+//! if disks were harmed.
+
+use kedge_node::rules::roll_call::Verdict;
+
+use crate::consensus::Step::*;
+use crate::model::Protocol;
+use crate::recovery::{Step, Word};
+use crate::world::*;
+
+const ALL_PRESENT: u8 = u8::MAX;
+
+impl Protocol {
+    pub fn heals(&self, world: &World, disks_were_harmed: bool) -> bool {
+        let world = &mut world.clone();
+        let newest = newest(world);
+        let is_fenced = world
+            .replicas
+            .iter()
+            .any(|replica| replica.disk[newest].is_fenced());
+        if self.reopen(world).is_some() {
+            return true;
+        }
+        (is_fenced || disks_were_harmed)
+            && self
+                .run_command(world, disks_were_harmed)
+                .and_then(|()| self.reopen(world))
+                .is_some()
+    }
+
+    /// One run of the command, which goes on from any successor that it adopts.
+    fn run_command(&self, world: &mut World, may_attest: bool) -> Option<()> {
+        let (attempt, identities) = (world.attempts.len(), world.identities.len());
+        self.recover(
+            world,
+            Step::Begin {
+                anchor: newest(world),
+            },
+        )?;
+        world
+            .everyone()
+            .for_each(|replica| _ = self.recover(world, Step::Fence { attempt, replica }));
+        let words = [Word::Nothing, Word::DisksIntact, Word::AcceptLoss].into_iter();
+        words
+            .take(if may_attest { 3 } else { 1 })
+            .find_map(|word| {
+                self.recover(
+                    world,
+                    Step::Choose {
+                        attempt,
+                        word,
+                        missed: 0,
+                    },
+                )
+            })?;
+        world
+            .everyone()
+            .for_each(|replica| _ = self.recover(world, Step::Record { attempt, replica }));
+        self.recover(world, Step::Publish { attempt })?;
+        let has_minted = world.identities.len() > identities;
+        if has_minted {
+            Some(())
+        } else {
+            self.run_command(world, may_attest)
+        }
+    }
+
+    /// Lets every timeout pass, and then every message arrive. Succeeds if a new entry is
+    /// acknowledged and every replica that is not fenced ends up cleared.
+    pub fn reopen(&self, world: &mut World) -> Option<()> {
+        let identity = newest(world);
+        for replica in world.everyone() {
+            self.recover(world, Step::Anchor { replica, identity });
+            world.depose(replica);
+            if !world.replicas[replica].is_cleared() {
+                world.suspect(replica);
+            }
+        }
+        let leader = self.elect(world, identity)?;
+        let others: Vec<_> = world.everyone().filter(|&at| at != leader).collect();
+        let replicate = |world: &mut World| {
+            for &follower in others.iter().chain(&others) {
+                self.consent(world, Append { leader, follower });
+            }
+        };
+        replicate(world);
+        others
+            .iter()
+            .for_each(|&suspect| _ = self.consent(world, AskToVouch { leader, suspect }));
+        replicate(world);
+        others
+            .iter()
+            .for_each(|&suspect| _ = self.consent(world, HearVouch { suspect }));
+        replicate(world);
+        require(world.identities[identity].acknowledged == world.replicas[leader].store().log)?;
+        require(
+            world
+                .replicas
+                .iter()
+                .all(|replica| replica.is_cleared() || !self.serves(replica, identity)),
+        )
+    }
+
+    fn elect(&self, world: &mut World, identity: Identity) -> Option<At> {
+        let candidate = match self.verdict(world, identity, ALL_PRESENT) {
+            Verdict::Call { candidacy, .. } => {
+                self.hold_roll_call(world, position(candidacy.replica))?
+            }
+            _ => self.stand_best_cleared(world, identity)?,
+        };
+        for voter in world.everyone().filter(|&voter| voter != candidate) {
+            self.consent(world, Vote { candidate, voter });
+        }
+        self.consent(world, Win { candidate })?;
+        Some(candidate)
+    }
+
+    fn hold_roll_call(&self, world: &mut World, candidate: At) -> Option<At> {
+        self.consent(
+            world,
+            CallRoll {
+                candidate,
+                present: ALL_PRESENT,
+            },
+        )?;
+        world
+            .everyone()
+            .for_each(|voter| _ = self.consent(world, Promise { candidate, voter }));
+        world
+            .everyone()
+            .for_each(|voter| _ = self.consent(world, Permit { candidate, voter }));
+        self.consent(world, Rise { candidate })?;
+        Some(candidate)
+    }
+
+    fn stand_best_cleared(&self, world: &mut World, identity: Identity) -> Option<At> {
+        let may_stand = |at: &At| {
+            world.replicas[*at].is_cleared() && self.serves(&world.replicas[*at], identity)
+        };
+        let candidate = world
+            .everyone()
+            .filter(may_stand)
+            .max_by_key(|&at| world.replicas[at].store().log.last())?;
+        let term = |at: At| world.replicas[at].store().vote.term.0;
+        let terms = world.everyone().map(term).max()? + 1 - term(candidate);
+        self.consent(world, Stand { candidate, terms })?;
+        Some(candidate)
+    }
+}
+
+/// The certificate in the operator's file.
+fn newest(world: &World) -> Identity {
+    world
+        .identities
+        .iter()
+        .rposition(|reign| reign.published)
+        .expect("the first is published")
+}

@@ -1,0 +1,360 @@
+//! A model of restarts and disaster recovery that drives the product's own [`kedge_node::rules`].
+//!
+//! Each test searches all that can happen within a budget of faults, and finds the promises kept.
+//! It then leaves safeguards out one at a time, and must find a promise broken in the same search.
+//! `docs/internals/model.md` says what the model covers.
+
+mod consensus;
+mod faults;
+mod goals;
+mod healing;
+mod model;
+mod recovery;
+mod safeguard;
+mod world;
+
+use stateright::{Checker, HasDiscoveries, Model};
+
+use crate::goals::*;
+use crate::model::{NO_DEAD_END, NOTHING_LOST, ONE_SERVICE, Protocol, Scenario};
+use crate::safeguard::Safeguard::{self, *};
+use crate::world::Budget;
+
+/// Three replicas with a leader, to which nothing happens.
+fn quiet() -> Scenario {
+    Scenario {
+        protocol: Protocol::default(),
+        replicas: 3,
+        starts_led: true,
+        budget: Budget::default(),
+        term_steps: &[1],
+        seeks_dead_ends: true,
+        goals: &[],
+    }
+}
+
+fn search(scenario: Scenario, until: HasDiscoveries) -> impl Checker<Scenario> {
+    let threads = std::thread::available_parallelism()
+        .map_or(1, usize::from)
+        .min(8);
+    scenario
+        .checker()
+        .threads(threads)
+        .finish_when(until)
+        .spawn_dfs()
+        .join()
+}
+
+/// Checks `scenario`, and that leaving out each of these safeguards breaks the promise beside it.
+fn check(scenario: Scenario, needed: &[(Safeguard, &'static str)]) {
+    let sound = search(scenario.clone(), HasDiscoveries::AnyFailures);
+    for promise in [NOTHING_LOST, ONE_SERVICE, NO_DEAD_END] {
+        if let Some(path) = sound.discovery(promise) {
+            panic!(
+                "it is false that {promise}, after {:#?}",
+                path.into_actions()
+            );
+        }
+    }
+    sound.assert_properties();
+    println!("{} states keep the promises", sound.unique_state_count());
+    for &(safeguard, promise) in needed {
+        let weakened = Scenario {
+            protocol: Protocol {
+                without: Some(safeguard),
+            },
+            seeks_dead_ends: promise == NO_DEAD_END,
+            ..scenario.clone()
+        };
+        let found = search(weakened, HasDiscoveries::AnyOf([promise].into())).discovery(promise);
+        let path =
+            found.unwrap_or_else(|| panic!("without {safeguard:?}, it still holds that {promise}"));
+        println!(
+            "without {safeguard:?} it is false that {promise}, after {:?}",
+            path.into_actions()
+        );
+    }
+}
+
+#[test]
+fn restarts_and_lost_disks_lose_nothing_and_the_service_comes_back() {
+    let budget = Budget {
+        campaigns: 2,
+        entries: 1,
+        restarts: 1,
+        power_cuts: 1,
+        rollbacks: 1,
+        emptyings: 1,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            starts_led: false,
+            term_steps: &[1, 2, 3],
+            goals: &[VOUCHED, ROLL_CALL],
+            ..quiet()
+        },
+        &[
+            (StartsAreSuspect, NOTHING_LOST),
+            (StartsAreSuspect, ONE_SERVICE),
+            (SuspectsDoNotVote, NOTHING_LOST),
+            (SuspectsDoNotAcknowledge, NOTHING_LOST),
+            (BarrierIsCommitted, NOTHING_LOST),
+            (EmptiedDisksDoNotCount, NOTHING_LOST),
+            (RollCallNeedsMargin, NOTHING_LOST),
+            (RollIsCalled, NO_DEAD_END),
+        ],
+    );
+}
+
+#[test]
+fn a_forgotten_vote_cannot_overturn_a_roll_call() {
+    let budget = Budget {
+        campaigns: 2,
+        restarts: 2,
+        rollbacks: 1,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            replicas: 5,
+            starts_led: false,
+            term_steps: &[3],
+            seeks_dead_ends: false,
+            goals: &[ROLL_CALL],
+            ..quiet()
+        },
+        &[(PromiseSuspends, NOTHING_LOST)],
+    );
+}
+
+#[test]
+fn a_rolled_back_minority_that_catches_up_loses_nothing() {
+    let budget = Budget {
+        campaigns: 1,
+        entries: 2,
+        rollbacks: 2,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            replicas: 5,
+            seeks_dead_ends: false,
+            goals: &[VOUCHED, SECOND_LEADER],
+            ..quiet()
+        },
+        &[(SuspectsDoNotVote, NOTHING_LOST)],
+    );
+}
+
+#[test]
+fn a_recovery_beside_a_running_service_keeps_what_it_acknowledged() {
+    let budget = Budget {
+        campaigns: 1,
+        entries: 2,
+        power_cuts: 1,
+        recoveries: 1,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            goals: &[SECOND_LEADER, REOPENED],
+            ..quiet()
+        },
+        &[
+            (FenceStopsService, NOTHING_LOST),
+            (FenceSurvivesRestart, NOTHING_LOST),
+            (HighestEntryIdIsChosen, NOTHING_LOST),
+            (InstallNeedsMargin, NO_DEAD_END),
+        ],
+    );
+}
+
+#[test]
+fn a_recovery_survives_disks_that_are_lost_before_or_during_it() {
+    let budget = Budget {
+        entries: 3,
+        rollbacks: 1,
+        emptyings: 1,
+        recoveries: 1,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            goals: &[VOUCHED, RECOVERED],
+            ..quiet()
+        },
+        &[
+            (RecoveryNeedsMargin, NOTHING_LOST),
+            (RecordNeedsSameStart, NOTHING_LOST),
+            (RecordNeedsMargin, NOTHING_LOST),
+        ],
+    );
+}
+
+#[test]
+fn rival_recoveries_agree_on_one_successor() {
+    let budget = Budget {
+        restarts: 1,
+        rollbacks: 1,
+        recoveries: 2,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            starts_led: false,
+            goals: &[ADOPTED, RECOVERED_TWICE],
+            ..quiet()
+        },
+        &[
+            (LowerBallotsAreRefused, ONE_SERVICE),
+            (RecordsAreAdopted, ONE_SERVICE),
+            (RecordPrecedesPublishing, ONE_SERVICE),
+            (RecordNeedsMargin, ONE_SERVICE),
+        ],
+    );
+}
+
+/// Searches of millions of states each: `cargo test --release -p kedge-node --test model -- --ignored`.
+mod deeper {
+    use super::*;
+
+    fn check_safety(replicas: usize, budget: Budget, scenario: Scenario) {
+        check(
+            Scenario {
+                replicas,
+                budget,
+                seeks_dead_ends: false,
+                ..scenario
+            },
+            &[],
+        );
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn three_campaigns_among_lost_disks() {
+        let budget = Budget {
+            campaigns: 3,
+            entries: 1,
+            restarts: 1,
+            rollbacks: 1,
+            emptyings: 1,
+            ..Budget::default()
+        };
+        check_safety(
+            3,
+            budget,
+            Scenario {
+                term_steps: &[1, 3],
+                goals: &[VOUCHED, ROLL_CALL],
+                ..quiet()
+            },
+        );
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn rivals_with_a_rollback_and_a_successor_that_opens() {
+        let budget = Budget {
+            campaigns: 1,
+            rollbacks: 1,
+            recoveries: 2,
+            ..Budget::default()
+        };
+        check(
+            Scenario {
+                budget,
+                goals: &[REOPENED, ADOPTED, RECOVERED_TWICE],
+                ..quiet()
+            },
+            &[],
+        );
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn three_rivals() {
+        let budget = Budget {
+            rollbacks: 1,
+            recoveries: 3,
+            ..Budget::default()
+        };
+        check_safety(
+            3,
+            budget,
+            Scenario {
+                starts_led: false,
+                goals: &[ADOPTED],
+                ..quiet()
+            },
+        );
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn five_replicas_with_rivals_and_lost_disks() {
+        let budget = Budget {
+            rollbacks: 1,
+            emptyings: 1,
+            recoveries: 2,
+            ..Budget::default()
+        };
+        check_safety(
+            5,
+            budget,
+            Scenario {
+                starts_led: false,
+                goals: &[ADOPTED],
+                ..quiet()
+            },
+        );
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn seven_replicas_with_a_forgotten_vote() {
+        let budget = Budget {
+            campaigns: 2,
+            restarts: 3,
+            rollbacks: 1,
+            ..Budget::default()
+        };
+        check_safety(
+            7,
+            budget,
+            Scenario {
+                starts_led: false,
+                term_steps: &[3],
+                goals: &[ROLL_CALL],
+                ..quiet()
+            },
+        );
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn seven_replicas_recovered_with_lost_disks() {
+        let budget = Budget {
+            entries: 1,
+            rollbacks: 1,
+            emptyings: 1,
+            recoveries: 1,
+            ..Budget::default()
+        };
+        check_safety(
+            7,
+            budget,
+            Scenario {
+                goals: &[RECOVERED],
+                ..quiet()
+            },
+        );
+    }
+}

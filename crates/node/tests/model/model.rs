@@ -1,0 +1,322 @@
+//! The model as stateright sees it: which actions to try in a state, and what must hold.
+
+use stateright::{Model, Property};
+
+use crate::consensus::Step::*;
+use crate::faults::Fault;
+use crate::goals::Goal;
+use crate::recovery::Word;
+use crate::safeguard::Safeguard;
+use crate::world::*;
+use crate::{consensus, recovery};
+
+pub const NOTHING_LOST: &str = "no acknowledgement is lost";
+pub const ONE_SERVICE: &str = "no two services are open";
+pub const NO_DEAD_END: &str = "there is always a way to reopen";
+
+/// The protocols, with at most one safeguard left out.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Protocol {
+    pub without: Option<Safeguard>,
+}
+
+impl Protocol {
+    pub fn keeps(&self, safeguard: Safeguard) -> bool {
+        self.without != Some(safeguard)
+    }
+}
+
+/// A bounded part of all that can happen.
+#[derive(Clone)]
+pub struct Scenario {
+    pub protocol: Protocol,
+    pub replicas: usize,
+    /// Whether it starts with a leader that has committed an entry.
+    pub starts_led: bool,
+    pub budget: Budget,
+    /// How many terms a candidate may skip, unheard.
+    pub term_steps: &'static [u64],
+    /// Looking for dead ends makes each state some ten times dearer.
+    pub seeks_dead_ends: bool,
+    pub goals: &'static [Goal],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Consensus(consensus::Step),
+    Recovery(recovery::Step),
+    Fault(Fault),
+}
+
+impl Action {
+    /// The part of the budget that this action spends, if any.
+    fn cost(self, budget: &mut Budget) -> Option<&mut u8> {
+        Some(match self {
+            Self::Consensus(Stand { .. } | CallRoll { .. }) => &mut budget.campaigns,
+            Self::Consensus(Propose { .. } | AskToVouch { .. }) => &mut budget.entries,
+            Self::Recovery(recovery::Step::Begin { .. }) => &mut budget.recoveries,
+            Self::Fault(Fault::Restart { .. }) => &mut budget.restarts,
+            Self::Fault(Fault::PowerCut) => &mut budget.power_cuts,
+            Self::Fault(Fault::Empty { .. }) => &mut budget.emptyings,
+            Self::Fault(Fault::RollBack { .. }) => &mut budget.rollbacks,
+            _ => return None,
+        })
+    }
+
+    /// The promises allow any minority of disks to be rolled back if they catch up before the next
+    /// roll call or recovery, and otherwise one.
+    fn is_within_the_promises(self, world: &World) -> bool {
+        let rolled_back = |but: Option<At>| {
+            world
+                .everyone()
+                .filter(|&at| Some(at) != but && world.replicas[at].rolled_back)
+                .count()
+        };
+        match self {
+            Self::Consensus(CallRoll { .. }) | Self::Recovery(recovery::Step::Begin { .. }) => {
+                rolled_back(None) <= 1
+            }
+            Self::Fault(Fault::RollBack { replica, .. }) => {
+                let is_calling = world
+                    .replicas
+                    .iter()
+                    .any(|replica| matches!(replica.role, Role::Calling(_)));
+                let most = if is_calling || !world.attempts.is_empty() {
+                    1
+                } else {
+                    (world.replicas.len() - 1) / 2
+                };
+                rolled_back(Some(replica)) < most
+            }
+            _ => true,
+        }
+    }
+}
+
+impl Scenario {
+    fn consensus_steps(&self, world: &World, offer: &mut impl FnMut(consensus::Step)) {
+        for (at, replica) in world.replicas.iter().enumerate() {
+            let others = world.everyone().filter(|&other| other != at);
+            match replica.role {
+                Role::Follower => {}
+                Role::Calling(_) => {
+                    offer(Rise { candidate: at });
+                    others.for_each(|voter| {
+                        [
+                            Promise {
+                                candidate: at,
+                                voter,
+                            },
+                            Permit {
+                                candidate: at,
+                                voter,
+                            },
+                        ]
+                        .into_iter()
+                        .for_each(&mut *offer)
+                    });
+                }
+                Role::Standing(_) => {
+                    offer(Win { candidate: at });
+                    others.for_each(|voter| {
+                        [
+                            Permit {
+                                candidate: at,
+                                voter,
+                            },
+                            Vote {
+                                candidate: at,
+                                voter,
+                            },
+                        ]
+                        .into_iter()
+                        .for_each(&mut *offer)
+                    });
+                }
+                Role::Leading(_) => {
+                    offer(Propose { leader: at });
+                    for other in others {
+                        offer(Permit {
+                            candidate: at,
+                            voter: other,
+                        });
+                        offer(Append {
+                            leader: at,
+                            follower: other,
+                        });
+                        offer(AskToVouch {
+                            leader: at,
+                            suspect: other,
+                        });
+                    }
+                }
+            }
+            if replica.barrier.is_some() {
+                offer(HearVouch { suspect: at });
+            }
+            if world.budget.campaigns > 0 {
+                self.term_steps.iter().for_each(|&terms| {
+                    offer(Stand {
+                        candidate: at,
+                        terms,
+                    })
+                });
+                let rolls = majorities(world).filter(|present| present >> at & 1 == 1);
+                let suspects = world
+                    .replicas
+                    .iter()
+                    .filter(|replica| !replica.is_cleared())
+                    .count();
+                rolls
+                    .filter(|_| suspects > self.replicas / 2)
+                    .for_each(|present| {
+                        offer(CallRoll {
+                            candidate: at,
+                            present,
+                        })
+                    });
+            }
+        }
+    }
+
+    /// A new anchor matters only if a leader can still be elected under it. So do the disks that an
+    /// installation misses, unless dead ends are sought.
+    fn recovery_steps(&self, world: &World, offer: &mut impl FnMut(recovery::Step)) {
+        use recovery::Step::*;
+        let (everyone, may_elect) = (u8::MAX >> (8 - self.replicas), world.budget.campaigns > 0);
+        for identity in
+            (0..world.identities.len()).filter(|&identity| world.identities[identity].published)
+        {
+            offer(Begin { anchor: identity });
+            let behind = world
+                .everyone()
+                .filter(|&at| may_elect && world.replicas[at].anchor < identity);
+            behind.for_each(|replica| offer(Anchor { replica, identity }));
+        }
+        let installs = || {
+            majorities(world).filter(|&set| set == everyone || may_elect || self.seeks_dead_ends)
+        };
+        for (attempt, Attempt { phase, .. }) in world.attempts.iter().enumerate() {
+            match phase {
+                Phase::Fencing => {
+                    world
+                        .everyone()
+                        .for_each(|replica| offer(Fence { attempt, replica }));
+                    for installed in installs() {
+                        offer(Choose {
+                            attempt,
+                            word: Word::Nothing,
+                            missed: everyone ^ installed,
+                        });
+                        offer(Choose {
+                            attempt,
+                            word: Word::DisksIntact,
+                            missed: everyone ^ installed,
+                        });
+                    }
+                }
+                Phase::Recording { .. } => {
+                    world
+                        .everyone()
+                        .for_each(|replica| offer(Record { attempt, replica }));
+                    offer(Publish { attempt });
+                }
+                Phase::Over => {}
+            }
+        }
+    }
+
+    fn faults(world: &World, offer: &mut impl FnMut(Fault)) {
+        offer(Fault::PowerCut);
+        for replica in world.everyone() {
+            offer(Fault::Restart { replica });
+            offer(Fault::Empty { replica });
+            for (identity, store) in world.replicas[replica].disk.iter().enumerate() {
+                let most = store.log.len().max(store.retired.into());
+                (1..=most).for_each(|entries| {
+                    offer(Fault::RollBack {
+                        replica,
+                        identity,
+                        entries,
+                    })
+                });
+            }
+        }
+    }
+
+    fn has_harmed_disks(&self, world: &World) -> bool {
+        world.budget.rollbacks < self.budget.rollbacks
+            || world.budget.emptyings < self.budget.emptyings
+    }
+}
+
+/// Every majority of the replicas, as a bit for each.
+fn majorities(world: &World) -> impl Iterator<Item = u8> {
+    let replicas = world.replicas.len();
+    (0..=u8::MAX >> (8 - replicas)).filter(move |set| set.count_ones() as usize > replicas / 2)
+}
+
+impl Model for Scenario {
+    type State = World;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<World> {
+        let mut world = World::new(self.replicas, self.budget);
+        if self.starts_led {
+            Protocol::default()
+                .reopen(&mut world)
+                .expect("a sound service elects a leader");
+        }
+        vec![world]
+    }
+
+    fn actions(&self, world: &World, actions: &mut Vec<Action>) {
+        let mut budget = world.budget;
+        let mut admit = |action: Action| {
+            if action.cost(&mut budget).is_none_or(|left| *left > 0)
+                && action.is_within_the_promises(world)
+            {
+                actions.push(action);
+            }
+        };
+        self.consensus_steps(world, &mut |step| admit(Action::Consensus(step)));
+        self.recovery_steps(world, &mut |step| admit(Action::Recovery(step)));
+        Self::faults(world, &mut |fault| admit(Action::Fault(fault)));
+    }
+
+    fn next_state(&self, world: &World, action: Action) -> Option<World> {
+        let mut next = world.clone();
+        match action {
+            Action::Consensus(step) => self.protocol.consent(&mut next, step),
+            Action::Recovery(step) => self.protocol.recover(&mut next, step),
+            Action::Fault(fault) => self.protocol.suffer(&mut next, fault),
+        }?;
+        if let Some(left) = action.cost(&mut next.budget) {
+            *left -= 1;
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let mut properties = vec![
+            Property::always(NOTHING_LOST, |_, world: &World| {
+                !world.loses_an_acknowledgement()
+            }),
+            Property::always(ONE_SERVICE, |_, world: &World| !world.has_two_services()),
+        ];
+        if self.seeks_dead_ends {
+            let heals = |scenario: &Self, world: &World| {
+                scenario
+                    .protocol
+                    .heals(world, scenario.has_harmed_disks(world))
+            };
+            properties.push(Property::always(NO_DEAD_END, heals));
+        }
+        properties.extend(
+            self.goals
+                .iter()
+                .map(|&(name, reached)| Property::sometimes(name, reached)),
+        );
+        properties
+    }
+}

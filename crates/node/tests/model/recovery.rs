@@ -1,0 +1,281 @@
+//! The recover command, and the replicas' part in it.
+//!
+//! The model allows more than the product does, so what it proves does not rest on the difference:
+//! an attempt may start from any certificate ever published, nothing compares the operator's file,
+//! and an installation is refused for no ballot, as on new machines.
+
+use std::collections::BTreeSet;
+
+use kedge_node::rules::disks::{self, Attestation, Holding, Holdings};
+use kedge_node::rules::fence::{self, Ballot, Fence};
+use kedge_store::ReplicaId;
+use kedge_trust::Completeness;
+
+use crate::model::Protocol;
+use crate::safeguard::Safeguard::*;
+use crate::world::*;
+
+/// What the operator says. The model's operator attests only what is true.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Word {
+    Nothing,
+    DisksIntact,
+    AcceptLoss,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Begin {
+        anchor: Identity,
+    },
+    Fence {
+        attempt: usize,
+        replica: At,
+    },
+    /// Adopts a recorded successor, or mints one and installs it on all but those in `missed`.
+    Choose {
+        attempt: usize,
+        word: Word,
+        missed: u8,
+    },
+    Record {
+        attempt: usize,
+        replica: At,
+    },
+    Publish {
+        attempt: usize,
+    },
+    /// A replica is given a newer certificate, by a recovery or by the operator.
+    Anchor {
+        replica: At,
+        identity: Identity,
+    },
+}
+
+impl Protocol {
+    /// Takes a step, or gives `None` and changes nothing if the protocol does not allow it.
+    pub fn recover(&self, world: &mut World, step: Step) -> Option<()> {
+        match step {
+            Step::Begin { anchor } => begin(world, anchor),
+            Step::Fence { attempt, replica } => self.fence(world, attempt, replica),
+            Step::Choose {
+                attempt,
+                word,
+                missed,
+            } => self.choose(world, attempt, word, missed),
+            Step::Record { attempt, replica } => self.record(world, attempt, replica),
+            Step::Publish { attempt } => self.publish(world, attempt),
+            Step::Anchor { replica, identity } => anchor(world, replica, identity),
+        }
+    }
+
+    /// The fence that a replica would have after admitting `ballot`, if it does.
+    fn raised(&self, store: &Store, ballot: Ballot) -> Option<Fence<Identity>> {
+        require(!store.retired)?;
+        let mut fence = store.fence.clone().unwrap_or_default();
+        if !self.keeps(LowerBallotsAreRefused) {
+            fence.ballot = Ballot::default();
+        }
+        fence.raise(ballot).ok()?;
+        Some(fence)
+    }
+
+    fn fence(&self, world: &mut World, attempt: usize, at: At) -> Option<()> {
+        let Attempt {
+            anchor,
+            ballot,
+            phase: Phase::Fencing,
+        } = world.attempts[attempt]
+        else {
+            return None;
+        };
+        let replica = &mut world.replicas[at];
+        require(replica.surveys[attempt].is_none())?;
+        let store = &mut replica.disk[anchor];
+        store.fence = Some(self.raised(store, ballot)?);
+        replica.surveys[attempt] = Some(Survey {
+            store: Store {
+                vote: Store::empty().vote,
+                ..store.clone()
+            },
+            cleared: replica.anchor == anchor && replica.is_cleared(),
+            rolled_back: replica.rolled_back,
+            has_restarted: false,
+            recorded: false,
+        });
+        if replica.anchor == anchor && self.keeps(FenceStopsService) {
+            world.depose(at);
+        }
+        Some(())
+    }
+
+    fn choose(&self, world: &mut World, attempt: usize, word: Word, missed: u8) -> Option<()> {
+        let Attempt {
+            anchor,
+            phase: Phase::Fencing,
+            ..
+        } = world.attempts[attempt]
+        else {
+            return None;
+        };
+        let holdings = holdings(world, attempt);
+        let (holder, chosen) = self.best(&holdings)?;
+        require(
+            word != Word::DisksIntact
+                || surveys(world, attempt).all(|(_, survey)| !survey.rolled_back),
+        )?;
+        let attestation = Attestation {
+            disks_intact: word == Word::DisksIntact || !self.keeps(RecoveryNeedsMargin),
+            accept_loss_after: (word == Word::AcceptLoss).then_some(chosen.seqno),
+        };
+        let grounds = disks::completeness(&holdings, chosen, attestation).ok()?;
+        let fences = surveys(world, attempt).filter_map(|(_, survey)| survey.store.fence.as_ref());
+        let successor = match fence::adopted(fences).filter(|_| self.keeps(RecordsAreAdopted)) {
+            Some(&recorded) => recorded,
+            None => {
+                let log = world.replicas[position(holder)].surveys[attempt]
+                    .as_ref()?
+                    .store
+                    .log;
+                self.mint(world, (anchor, log), missed)?
+            }
+        };
+        let loss_accepted = matches!(grounds, Completeness::LossAccepted { .. });
+        world.attempts[attempt].phase = Phase::Recording {
+            successor,
+            loss_accepted,
+        };
+        for survey in world
+            .replicas
+            .iter_mut()
+            .filter_map(|replica| replica.surveys[attempt].as_mut())
+        {
+            // Forgetting what no later step reads makes more states equal.
+            (survey.store.log, survey.store.fence, survey.rolled_back) =
+                (survey.store.log.prefix(1), None, false);
+        }
+        Some(())
+    }
+
+    fn best<'a>(&self, holdings: &'a Holdings) -> Option<(ReplicaId, &'a Holding)> {
+        match self.keeps(HighestEntryIdIsChosen) {
+            true => disks::best(holdings),
+            false => holdings
+                .iter()
+                .map(|(id, held)| (*id, held))
+                .max_by_key(|(_, held)| (held.seqno, held.last)),
+        }
+    }
+
+    fn mint(&self, world: &mut World, endorses: (Identity, Log), missed: u8) -> Option<Identity> {
+        let installs = |at: At| missed >> at & 1 == 0;
+        require(match self.keeps(InstallNeedsMargin) {
+            true => disks::is_beyond_majority(&world.voters(), |id| installs(position(*id))),
+            false => disks::is_majority(&world.voters(), |id| installs(position(*id))),
+        })?;
+        world.identities.push(Reign {
+            endorses: Some(endorses),
+            ..Reign::default()
+        });
+        for (at, replica) in world.replicas.iter_mut().enumerate() {
+            replica.disk.push(if installs(at) {
+                Store::installed()
+            } else {
+                Store::empty()
+            });
+        }
+        Some(world.identities.len() - 1)
+    }
+
+    fn record(&self, world: &mut World, attempt: usize, at: At) -> Option<()> {
+        let Attempt {
+            anchor,
+            ballot,
+            phase: Phase::Recording { successor, .. },
+        } = world.attempts[attempt]
+        else {
+            return None;
+        };
+        let Replica { disk, surveys, .. } = &mut world.replicas[at];
+        let survey = surveys[attempt]
+            .as_mut()
+            .filter(|survey| !survey.recorded)?;
+        require(!survey.has_restarted || !self.keeps(RecordNeedsSameStart))?;
+        let mut fence = self.raised(&disk[anchor], ballot)?;
+        fence.record(ballot, successor).ok()?;
+        (disk[anchor].fence, survey.recorded) = (Some(fence), true);
+        Some(())
+    }
+
+    fn publish(&self, world: &mut World, attempt: usize) -> Option<()> {
+        let Phase::Recording {
+            successor,
+            loss_accepted,
+        } = world.attempts[attempt].phase
+        else {
+            return None;
+        };
+        let holdings = holdings(world, attempt);
+        let (_, chosen) = disks::best(&holdings)?;
+        let recorded: BTreeSet<_> = surveys(world, attempt)
+            .filter(|(_, survey)| survey.recorded)
+            .map(|(id, _)| id)
+            .collect();
+        let is_final = match self.keeps(RecordNeedsMargin) || loss_accepted {
+            true => disks::is_final(&holdings, chosen, &recorded),
+            false => disks::is_majority(&chosen.voters, |id| {
+                recorded.contains(id) && holdings.get(id).is_some_and(|held| held.counts)
+            }),
+        };
+        require(is_final || !self.keeps(RecordPrecedesPublishing))?;
+        world.identities[successor].published = true;
+        world.attempts[attempt].phase = Phase::Over;
+        world
+            .replicas
+            .iter_mut()
+            .for_each(|replica| replica.surveys[attempt] = None);
+        Some(())
+    }
+}
+
+/// Ballots rise in the order in which attempts begin. Beginning has no effect, so every order of
+/// ballots and steps still occurs.
+fn begin(world: &mut World, anchor: Identity) -> Option<()> {
+    require(world.identities[anchor].published)?;
+    let ballot = Ballot::above(world.attempts.iter().map(|attempt| attempt.ballot), 0);
+    world.attempts.push(Attempt {
+        anchor,
+        ballot,
+        phase: Phase::Fencing,
+    });
+    world
+        .replicas
+        .iter_mut()
+        .for_each(|replica| replica.surveys.push(None));
+    Some(())
+}
+
+fn anchor(world: &mut World, at: At, identity: Identity) -> Option<()> {
+    require(
+        world.identities[identity].published
+            && world
+                .ancestors(identity)
+                .any(|older| older == world.replicas[at].anchor),
+    )?;
+    world.depose(at);
+    world.suspect(at);
+    world.replicas[at].anchor = identity;
+    Some(())
+}
+
+fn surveys(world: &World, attempt: usize) -> impl Iterator<Item = (ReplicaId, &Survey)> {
+    world
+        .everyone()
+        .filter_map(move |at| Some((id(at), world.replicas[at].surveys[attempt].as_ref()?)))
+}
+
+fn holdings(world: &World, attempt: usize) -> Holdings {
+    surveys(world, attempt)
+        .filter_map(|(id, survey)| Some((id, world.holding(&survey.store, survey.cleared)?)))
+        .collect()
+}

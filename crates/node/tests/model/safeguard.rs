@@ -1,0 +1,27 @@
+//! The parts of the protocols that the model can leave out, to show that it would notice.
+
+/// Each is named for what holds while it is on. The product has no such switches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Safeguard {
+    StartsAreSuspect,
+    SuspectsDoNotVote,
+    SuspectsDoNotAcknowledge,
+    /// A leader's word counts only once the barrier is committed.
+    BarrierIsCommitted,
+    EmptiedDisksDoNotCount,
+    RollIsCalled,
+    RollCallNeedsMargin,
+    /// A promise takes a replica's clearance away, as a restart does.
+    PromiseSuspends,
+    RecoveryNeedsMargin,
+    HighestEntryIdIsChosen,
+    FenceStopsService,
+    FenceSurvivesRestart,
+    LowerBallotsAreRefused,
+    RecordsAreAdopted,
+    InstallNeedsMargin,
+    RecordPrecedesPublishing,
+    /// A record needs as many disks as the count that justified the recovery.
+    RecordNeedsMargin,
+    RecordNeedsSameStart,
+}

@@ -1,0 +1,377 @@
+//! The state of the model: replicas, recovery attempts, and what an observer knows.
+//!
+//! Nothing in a [`World`] refers to a replica by its position. Whatever a candidate or a recovery
+//! remembers about a replica is kept *with that replica*, so hashing the replicas in any order
+//! gives the same value, and the checker visits only one of each set of symmetric states.
+
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, Hash, Hasher};
+
+use kedge_node::rules::clearance::{Candidacy, Clearance};
+use kedge_node::rules::disks::Holding;
+use kedge_node::rules::fence::{Ballot, Fence};
+use kedge_store::{EntryId, Index, ReplicaId};
+use kedge_trust::{Seqno, Term};
+
+/// A replica's position in [`World::replicas`].
+pub type At = usize;
+/// An identity's position in [`World::identities`]. The first is 0.
+pub type Identity = usize;
+
+pub const MOST_REPLICAS: usize = 7;
+
+/// One identity's log, as the term of each entry. Every entry after the opening is a payment.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct Log {
+    terms: [u8; 23],
+    len: u8,
+}
+
+impl Log {
+    pub fn opening() -> Self {
+        Self::default().with(Term(0))
+    }
+
+    pub fn with(mut self, term: Term) -> Self {
+        self.terms[self.len()] = term.0.try_into().unwrap();
+        self.len += 1;
+        self
+    }
+
+    pub fn len(&self) -> usize {
+        self.len.into()
+    }
+
+    pub fn prefix(mut self, len: usize) -> Self {
+        self.terms[len..].fill(0);
+        self.len = self.len.min(len as u8);
+        self
+    }
+
+    pub fn last(&self) -> Option<EntryId> {
+        let index = self.len().checked_sub(1)?;
+        Some(EntryId {
+            term: Term(self.terms[index].into()),
+            index: Index(index as u64),
+        })
+    }
+
+    pub fn extends(&self, other: &Self) -> bool {
+        self.prefix(other.len()) == *other
+    }
+
+    pub fn holds(&self, entry: EntryId) -> bool {
+        self.prefix(entry.index.0 as usize + 1).last() == Some(entry)
+    }
+}
+
+impl std::fmt::Debug for Log {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.terms[..self.len()].fmt(f)
+    }
+}
+
+/// A vote in `term` for nobody.
+pub fn unvoted(term: Term) -> Candidacy {
+    Candidacy {
+        term,
+        replica: ReplicaId(0),
+    }
+}
+
+/// What one disk holds for one identity.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Store {
+    pub log: Log,
+    pub counts: bool,
+    pub vote: Candidacy,
+    pub fence: Option<Fence<Identity>>,
+    /// A descendant was seen to open, and the fence was dropped.
+    pub retired: bool,
+}
+
+impl Store {
+    pub fn empty() -> Self {
+        Self {
+            log: Log::default(),
+            counts: false,
+            vote: unvoted(Term(0)),
+            fence: None,
+            retired: false,
+        }
+    }
+
+    pub fn installed() -> Self {
+        Self {
+            log: Log::opening(),
+            counts: true,
+            ..Self::empty()
+        }
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.fence.is_some() || self.retired
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Role {
+    Follower,
+    /// Collecting promises for a roll call.
+    Calling(Candidacy),
+    Standing(Candidacy),
+    Leading(Candidacy),
+}
+
+/// What a candidate or leader has heard from one replica.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Heard {
+    /// It answered the roll, and has not restarted since.
+    pub answered: bool,
+    pub promised: bool,
+    pub voted: bool,
+    /// The length of the leader's log that it has acknowledged.
+    pub matched: u8,
+}
+
+/// What a recovery has heard from one replica.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Survey {
+    pub store: Store,
+    pub cleared: bool,
+    /// Known to the operator who attests, and not to the recovery.
+    pub rolled_back: bool,
+    pub has_restarted: bool,
+    pub recorded: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Replica {
+    /// By identity.
+    pub disk: Vec<Store>,
+    /// The anchor file, which lies outside the data directory.
+    pub anchor: Identity,
+    pub clearance: Clearance,
+    pub role: Role,
+    /// The entry that a leader is committing at this replica's request.
+    pub barrier: Option<EntryId>,
+    /// Its disk was rolled back and has not caught up. The replica itself cannot know this.
+    pub rolled_back: bool,
+    /// Its name in candidacies. Names are handed out at first need, which preserves symmetry.
+    pub name: Option<usize>,
+    /// By the name of the candidate or leader.
+    pub heard: [Heard; MOST_REPLICAS],
+    /// By attempt.
+    pub surveys: Vec<Option<Survey>>,
+}
+
+impl Replica {
+    pub fn store(&self) -> &Store {
+        &self.disk[self.anchor]
+    }
+
+    pub fn store_mut(&mut self) -> &mut Store {
+        &mut self.disk[self.anchor]
+    }
+
+    pub fn is_cleared(&self) -> bool {
+        self.clearance == Clearance::Cleared
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Phase {
+    Fencing,
+    Recording {
+        successor: Identity,
+        loss_accepted: bool,
+    },
+    Over,
+}
+
+/// One run of the recover command. It may stop for ever at any point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Attempt {
+    pub anchor: Identity,
+    pub ballot: Ballot,
+    pub phase: Phase,
+}
+
+/// What an observer knows of one identity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Reign {
+    /// Its parent, with the log that it endorsed.
+    pub endorses: Option<(Identity, Log)>,
+    /// Once its certificate is published, replicas may open under it.
+    pub published: bool,
+    pub acknowledged: Log,
+    /// A bit for each term that has had a leader.
+    pub terms_led: u64,
+}
+
+/// How many more of each thing may happen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Budget {
+    /// Elections and roll calls.
+    pub campaigns: u8,
+    /// Payments and barriers, besides each leader's first entry.
+    pub entries: u8,
+    pub restarts: u8,
+    pub power_cuts: u8,
+    pub rollbacks: u8,
+    pub emptyings: u8,
+    pub recoveries: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct World {
+    pub replicas: Vec<Replica>,
+    pub attempts: Vec<Attempt>,
+    pub identities: Vec<Reign>,
+    pub budget: Budget,
+    /// A leader has committed something else in the place of an acknowledged entry.
+    pub overwritten: bool,
+    /// One term has had two leaders.
+    pub led_twice: bool,
+}
+
+impl Hash for World {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let one = |replica| foldhash::quality::FixedState::default().hash_one(replica);
+        self.replicas
+            .iter()
+            .map(one)
+            .fold(0, u64::wrapping_add)
+            .hash(state);
+        (
+            &self.attempts,
+            &self.identities,
+            self.budget,
+            self.overwritten,
+            self.led_twice,
+        )
+            .hash(state);
+    }
+}
+
+pub fn id(at: At) -> ReplicaId {
+    ReplicaId(at as u64 + 1)
+}
+
+pub fn position(id: ReplicaId) -> At {
+    id.0 as At - 1
+}
+
+impl World {
+    /// A new service whose replicas are all cleared, and have yet to elect a leader.
+    pub fn new(replicas: usize, budget: Budget) -> Self {
+        let replica = Replica {
+            disk: vec![Store::installed()],
+            anchor: 0,
+            clearance: Clearance::Cleared,
+            role: Role::Follower,
+            barrier: None,
+            rolled_back: false,
+            name: None,
+            heard: Default::default(),
+            surveys: Vec::new(),
+        };
+        Self {
+            replicas: vec![replica; replicas],
+            attempts: Vec::new(),
+            identities: vec![Reign {
+                published: true,
+                ..Reign::default()
+            }],
+            budget,
+            overwritten: false,
+            led_twice: false,
+        }
+    }
+
+    pub fn everyone(&self) -> std::ops::Range<At> {
+        0..self.replicas.len()
+    }
+
+    pub fn voters(&self) -> Vec<BTreeSet<ReplicaId>> {
+        vec![self.everyone().map(id).collect()]
+    }
+
+    pub fn those(&self, who: impl Fn(&Replica) -> bool) -> BTreeSet<ReplicaId> {
+        self.everyone()
+            .filter(|&at| who(&self.replicas[at]))
+            .map(id)
+            .collect()
+    }
+
+    /// How the product would describe `store`.
+    pub fn holding(&self, store: &Store, cleared: bool) -> Option<Holding> {
+        let last = store.log.last()?;
+        Some(Holding {
+            last: Some(last),
+            seqno: Seqno(last.index.0),
+            voters: self.voters(),
+            counts: store.counts,
+            cleared,
+        })
+    }
+
+    /// `identity`'s parent, grandparent and so on.
+    pub fn ancestors(&self, identity: Identity) -> impl Iterator<Item = Identity> {
+        let parent = |&child: &Identity| self.identities[child].endorses.map(|(parent, _)| parent);
+        std::iter::successors(parent(&identity), parent)
+    }
+
+    /// Ends a replica's candidacy or leadership, and with it all that it had heard.
+    pub fn depose(&mut self, at: At) {
+        if std::mem::replace(&mut self.replicas[at].role, Role::Follower) != Role::Follower {
+            let name = self.name(at);
+            self.replicas
+                .iter_mut()
+                .for_each(|replica| replica.heard[name] = Heard::default());
+        }
+    }
+
+    pub fn name(&mut self, at: At) -> usize {
+        let named = self
+            .replicas
+            .iter()
+            .filter(|replica| replica.name.is_some())
+            .count();
+        *self.replicas[at].name.get_or_insert(named)
+    }
+
+    /// Makes a replica suspect, as any start does.
+    pub fn suspect(&mut self, at: At) {
+        self.replicas[at].clearance = Clearance::Suspect;
+        self.replicas[at].barrier = None;
+    }
+
+    pub fn loses_an_acknowledgement(&self) -> bool {
+        let omits =
+            |(parent, log): (Identity, Log)| !log.extends(&self.identities[parent].acknowledged);
+        self.overwritten || self.successions().any(omits)
+    }
+
+    pub fn has_two_services(&self) -> bool {
+        let children = |parent| {
+            self.successions()
+                .filter(|succession| succession.0 == parent)
+                .count()
+        };
+        self.led_twice || (0..self.identities.len()).any(|parent| children(parent) > 1)
+    }
+
+    /// What each published identity endorses.
+    fn successions(&self) -> impl Iterator<Item = (Identity, Log)> {
+        self.identities
+            .iter()
+            .filter(|reign| reign.published)
+            .filter_map(|reign| reign.endorses)
+    }
+}
+
+/// For guards: `require(condition)?`.
+pub fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
