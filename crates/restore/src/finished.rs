@@ -4,7 +4,7 @@
 //! an identity's log never exists on a disk without the history that it endorses. The old epoch's
 //! open files stay as they are.
 
-use kedge_books::{Change, Executor, Signer};
+use kedge_books::{Block, Change, Executor, Signer};
 use kedge_store::{Cut, Disk, Head, Membership, Sealer, SegmentFile};
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, Chain, Completeness, Evidence};
@@ -20,7 +20,7 @@ pub struct Finished {
     pub report: Report,
     /// The tail, cut into the segments that are still to be sealed.
     pub cuts: Vec<Cut>,
-    /// A head of the epoch that has ended.
+    /// The head of the tail's first segment.
     pub(crate) head: Head,
     pub(crate) unrecorded: Vec<Evidence>,
 }
@@ -87,7 +87,7 @@ impl Finished {
             first_cut: self
                 .cuts
                 .pop()
-                .filter(|cut| self.unrecorded.contains(&cut.evidence)),
+                .filter(|cut| evidence_in(opening).any(|evidence| evidence == cut.evidence)),
             executor: self.executor,
             sealer: self.sealer,
             chain,
@@ -129,10 +129,7 @@ impl Finished {
         if !bodies(Kind::Endorsement).eq([link.bytes()]) {
             return Err("its block does not record its endorsement".into());
         }
-        if !bodies(Kind::Evidence)
-            .map(Evidence::decode)
-            .eq(self.unrecorded.iter().copied().map(Ok))
-        {
+        if !evidence_in(opening).all(|evidence| self.admits(&evidence)) {
             return Err("its evidence is not what this replica computed".into());
         }
         tail::check_last_signature(successor, &opening.tail())
@@ -145,4 +142,16 @@ impl Finished {
             .extend(successor, link.clone())
             .map_err(|error| error.to_string())
     }
+
+    /// Replicas with the same log may have sealed more or less of it, so the minter can have
+    /// computed cuts that lie before this replica's tail, and skipped some within it.
+    fn admits(&self, evidence: &Evidence) -> bool {
+        evidence.seqno <= self.head.start.seqno() || self.unrecorded.contains(evidence)
+    }
+}
+
+fn evidence_in(opening: &Opening) -> impl Iterator<Item = Evidence> {
+    let leaves = opening.block().into_iter().flat_map(Block::leaves);
+    let records = leaves.filter(|leaf| leaf::kind(leaf) == Some(Kind::Evidence));
+    records.filter_map(|leaf| Evidence::decode(leaf::body(leaf)).ok())
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kedge_books::{Change, Directory, Member, Principal, Signer};
 use kedge_restore::Finished;
 use kedge_store::Membership;
-use kedge_trust::{Anchor, Completeness, Epoch, Fingerprint, ServiceKey};
+use kedge_trust::{Anchor, Completeness, Epoch, Fingerprint};
 
 use super::Host;
 use crate::Refusal;
@@ -55,7 +55,7 @@ pub fn mint(
 ) -> Result<(Finished, Minted), Refusal> {
     let (ledger, epoch) = (finished.head().ledger, Epoch(finished.head().epoch.0 + 1));
     let signer = Signer {
-        key: Arc::new(ServiceKey::generate()),
+        key: Arc::new(host.setup.vault.generate()),
         ledger,
         epoch,
     };
