@@ -33,6 +33,9 @@ class Disasters:
             self.all_die_halfway,
             self.all_die_halfway,
             self.two_operators,
+            self.replicas_die_halfway,
+            self.spoilt_halfway,
+            self.old_leader_sleeps_through,
         ]
 
     def everything_dies(self) -> None:
@@ -72,6 +75,31 @@ class Disasters:
 
     def all_die_halfway(self) -> None:
         self._recover("recover, all killed", interruptions=self._interrupt(nodes_too=True))
+
+    def replicas_die_halfway(self) -> None:
+        """The command lives on, and may finish or refuse."""
+        with self._stage.fault("replicas killed in a recovery", []):
+            victims = self._stage.minority()
+            process = self._begin()
+            self._stage.linger(0, self._usual_seconds)
+            self._cluster.kill(victims)
+            finish(process)
+        self._recover("recover after replicas died")
+
+    def spoilt_halfway(self) -> None:
+        """One disk forgets what an interrupted recovery wrote on it."""
+        victim = self._stage.some_replicas(1)[0]
+        self._stage.back_up(victim)
+        killed = self._interrupt(nodes_too=True)
+        episodes.spoil(self._stage, victim)
+        self._recover("recover, disk spoilt halfway", interruptions=killed)
+
+    def old_leader_sleeps_through(self) -> None:
+        """It wakes under the retired identity, with requests waiting in its sockets."""
+        sleeper = [self._cluster.leader()]
+        self._cluster.pause(sleeper)
+        self._recover("recover past a paused leader")
+        self._cluster.resume(sleeper)
 
     def two_operators(self) -> None:
         """Either command may lose and say so; then running it again finishes the job."""

@@ -5,10 +5,11 @@ The caller then waits until all nodes are open, so spoilt disks catch up before 
 """
 
 from collections.abc import Callable
+from itertools import combinations
 
 from kedge_checker.faults import disks, tampering
 from kedge_checker.faults.cluster import ARCHIVE, Node
-from kedge_checker.faults.network import between, one_way
+from kedge_checker.faults.network import Cuts, between, one_way
 from kedge_checker.faults.stage import Skipped, Stage
 
 
@@ -81,12 +82,27 @@ def partition_one_way(stage: Stage) -> None:
 
 def partition_at_random(stage: Stage) -> None:
     """Three partitions in a row, each cutting half of all links, so that majorities overlap."""
-    nodes = stage.cluster.nodes
     for _ in range(3):
-        pairs = [(a, b) for a in nodes for b in nodes if a.name < b.name]
-        cut = stage.rng.sample(pairs, len(pairs) // 2)
-        with stage.partition({*cut, *((b, a) for a, b in cut)}), stage.fault("cut links", []):
+        with stage.partition(_random_cuts(stage, 0.5)), stage.fault("cut links", []):
             stage.linger(1.0, 2.0)
+
+
+def storm(stage: Stage) -> None:
+    """Crashes, pauses and partitions overlap, with no time to heal, and one disk is spoilt."""
+    cluster, rng = stage.cluster, stage.rng
+    unlucky = rng.choice(cluster.replicas)
+    with stage.fault("storm", []):
+        for _ in range(8):
+            with stage.partition(_random_cuts(stage, rng.choice([0, 0.2, 0.4]))):
+                crashed = rng.sample(cluster.nodes, rng.randint(0, 3))
+                paused = rng.sample(stage.others(crashed), rng.randint(0, 2))
+                cluster.pause(paused)
+                cluster.kill(crashed)
+                if unlucky in crashed:
+                    spoil(stage, unlucky)
+                cluster.start(crashed)
+                stage.linger(0.1, 1.5)
+                cluster.resume(paused)
 
 
 def empty_minority(stage: Stage) -> None:
@@ -161,6 +177,12 @@ def spoil(stage: Stage, node: Node) -> None:
         stage.roll_back(node)
 
 
+def _random_cuts(stage: Stage, share: float) -> Cuts:
+    pairs = list(combinations(stage.cluster.nodes, 2))
+    cut = stage.rng.sample(pairs, int(len(pairs) * share))
+    return {*cut, *((b, a) for a, b in cut)}
+
+
 def _a_mirror(stage: Stage) -> Node:
     if not stage.cluster.mirrors:
         raise Skipped("the cluster has no mirrors")
@@ -215,6 +237,7 @@ ALL: list[Callable[[Stage], None]] = [
     pause_some,
     roll_back_minority,
     spoil_mirror,
+    storm,
     strand_leader,
     tamper_with_all,
     tamper_with_archive,
