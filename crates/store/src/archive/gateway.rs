@@ -14,6 +14,7 @@ use futures::StreamExt;
 use object_store::{
     ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder},
+    list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
 use parking_lot::Mutex;
@@ -21,8 +22,10 @@ use parking_lot::Mutex;
 use super::S3Settings;
 
 /// How long a gateway that failed is tried only after the others.
-const SHUNNED_FOR: Duration = Duration::from_secs(30);
-/// An upload or a listing shows no progress until it ends, so it gets this many stalls.
+pub(super) const SHUNNED_FOR: Duration = Duration::from_secs(30);
+/// A page of a listing has 1,000 names, so this is room for 300 TB of usual segments.
+const MOST_PAGES: usize = 5000;
+/// An upload shows no progress until it ends, so it gets this many stalls.
 const STALLS_UNSEEN: u32 = 6;
 /// And an upload gets the time that its bytes take at this rate.
 const SLOWEST_UPLOAD_BYTES_A_SECOND: u64 = 1 << 20;
@@ -81,8 +84,28 @@ impl Gateway {
     }
 
     pub(super) async fn list(&self, folder: &Path) -> io::Result<Vec<ObjectMeta>> {
-        let listing = self.store.list_with_delimiter(Some(folder));
-        Ok(within(self.stall * STALLS_UNSEEN, listing).await?.objects)
+        let prefix = (!folder.is_root()).then(|| format!("{folder}/"));
+        let (mut files, mut page_token) = (Vec::new(), None);
+        for _ in 0..MOST_PAGES {
+            let options = PaginatedListOptions {
+                delimiter: Some("/".into()),
+                page_token,
+                ..Default::default()
+            };
+            let page = within(
+                self.stall,
+                self.store.list_paginated(prefix.as_deref(), options),
+            )
+            .await?;
+            files.extend(page.result.objects);
+            page_token = page.page_token;
+            if page_token.is_none() {
+                return Ok(files);
+            }
+        }
+        Err(io::Error::other(format!(
+            "its listing goes on past {MOST_PAGES} pages"
+        )))
     }
 
     pub(super) async fn put(&self, path: &Path, bytes: Bytes) -> io::Result<()> {

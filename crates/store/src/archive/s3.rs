@@ -4,21 +4,27 @@ use std::{
     io::{self, ErrorKind},
     ops::Range,
     sync::{Arc, LazyLock, mpsc},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
-use super::{S3Settings, bad_location, gateway::Gateway};
+use super::{
+    S3Settings, bad_location,
+    gateway::{Gateway, SHUNNED_FOR},
+};
 use crate::shelf;
 
 /// A long read is made of parts of this size, so that a failure repeats only one.
 const PART: u64 = 8 << 20;
 const PARTS_AT_ONCE: usize = 4;
 const ATTEMPTS: usize = 5;
+/// Every start and recovery lists the archive, needed or not, so a listing gives up sooner.
+const LISTING_SILENCES: usize = 2;
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 
 /// The archive's own threads, so that a caller needs no runtime and may be inside another.
@@ -36,6 +42,9 @@ pub(super) struct Bucket {
     location: String,
     prefix: String,
     gateways: Vec<Gateway>,
+    /// When a request last met nothing but silence. Those that follow it fail at once for a while,
+    /// so that callers move on to other copies without each waiting as long.
+    silent_at: Mutex<Option<Instant>>,
 }
 
 impl Bucket {
@@ -57,6 +66,7 @@ impl Bucket {
             location: location.to_owned(),
             prefix: prefix.trim_matches('/').to_owned(),
             gateways: gateways.collect::<io::Result<_>>()?,
+            silent_at: Mutex::new(None),
         })
     }
 
@@ -66,9 +76,12 @@ impl Bucket {
 
     pub(super) fn list(self: &Arc<Self>, folder: &str) -> io::Result<Vec<(String, u64)>> {
         let (bucket, path) = (self.clone(), self.path(folder)?);
-        let objects =
-            wait(async move { bucket.retry(&path, |gateway| gateway.list(&path)).await })?;
-        let mut files: Vec<_> = objects
+        let objects = wait(async move {
+            bucket
+                .retry(&path, LISTING_SILENCES, |gateway| gateway.list(&path))
+                .await
+        });
+        let mut files: Vec<_> = objects?
             .iter()
             .filter_map(|file| Some((shelf::join(folder, file.location.filename()?), file.size)))
             .collect();
@@ -80,7 +93,7 @@ impl Bucket {
         let (bucket, path) = (self.clone(), self.path(name)?);
         wait(async move {
             let upload = |gateway| Gateway::put(gateway, &path, bytes.clone());
-            bucket.retry(&path, upload).await
+            bucket.retry(&path, ATTEMPTS, upload).await
         })
     }
 
@@ -96,7 +109,9 @@ impl Bucket {
     async fn read_in_parts(&self, path: &Path, range: Range<u64>) -> io::Result<Bytes> {
         let part = |start: u64| {
             let part = start..range.end.min(start.saturating_add(PART));
-            self.retry(path, move |gateway| gateway.read(path, part.clone()))
+            self.retry(path, ATTEMPTS, move |gateway| {
+                gateway.read(path, part.clone())
+            })
         };
         let (first, length) = part(range.start).await?;
         let end = range.end.min(length);
@@ -125,17 +140,26 @@ impl Bucket {
     async fn retry<'a, T, F>(
         &'a self,
         path: &Path,
+        most_silences: usize,
         request: impl Fn(&'a Gateway) -> F,
     ) -> io::Result<T>
     where
         F: Future<Output = io::Result<T>>,
     {
+        if self
+            .silent_at
+            .lock()
+            .is_some_and(|at| at.elapsed() < SHUNNED_FOR)
+        {
+            let message = format!("the archive {} was silent a moment ago", self.location);
+            return Err(io::Error::new(ErrorKind::TimedOut, message));
+        }
         let mut order: Vec<_> = self.gateways.iter().collect();
         let hash = blake3::hash(path.as_ref().as_bytes());
         let [high, low, ..] = *hash.as_bytes();
         order.rotate_left(usize::from(u16::from_be_bytes([high, low])) % self.gateways.len());
         order.sort_by_cached_key(|gateway| gateway.is_shunned());
-        let mut attempt = 0;
+        let (mut attempt, mut silences) = (0, 0);
         loop {
             let gateway = order[attempt % order.len()];
             let error = match request(gateway).await {
@@ -150,9 +174,13 @@ impl Bucket {
                 return Err(error);
             }
             gateway.note_failure();
-            if attempt == ATTEMPTS {
+            silences += usize::from(error.kind() == ErrorKind::TimedOut);
+            if attempt == ATTEMPTS || silences == most_silences {
+                if silences == most_silences {
+                    *self.silent_at.lock() = Some(Instant::now());
+                }
                 let message = format!(
-                    "the archive {} failed {ATTEMPTS} times: {error}",
+                    "the archive {} failed {attempt} times: {error}",
                     self.location
                 );
                 return Err(io::Error::new(error.kind(), message));

@@ -175,6 +175,15 @@ fn a_server_that_never_answers_properly_gives_an_error_that_names_the_archive() 
 }
 
 #[test]
+fn a_silent_server_holds_up_a_restore_for_one_listing_only() {
+    let server = Unruly::start(random_bytes(1), &[Mood::Silent]);
+    let archive = archive_on(&[&server], Duration::from_millis(100));
+    let refusal = |folder| archive.list(folder).unwrap_err().to_string();
+    assert!(refusal("ledger").contains("failed 2 times"));
+    assert!(refusal("snapshots").contains("a moment ago"));
+}
+
+#[test]
 fn a_gateway_that_is_down_is_passed_over() {
     let file = random_bytes(100);
     let (down, up) = (
