@@ -14,9 +14,9 @@ use crate::body::read_whole;
 use crate::candidate::{Candidate, Pieces, Sidecars, Unused};
 use crate::ledger::{Ledger, Segment};
 use crate::opening::first_head;
-use crate::prefetch::prefetch;
+
 use crate::progress::{Phase, Progress};
-use crate::replay::{BODIES, Replayed};
+use crate::replay::{Replayed, read_ahead};
 use crate::restored::{Origin, commit};
 use crate::{Error, Options, Report, Sources};
 
@@ -82,11 +82,8 @@ fn audit_segments(ledger: &Ledger, tail: &Head, progress: &Progress) -> Result<R
         sealer: None,
         closed: false,
     };
-    let weight = |segment: &&Segment| segment.sealed.length();
-    prefetch(
+    read_ahead(
         &segments,
-        BODIES,
-        weight,
         |segment| read_signed(ledger, segment),
         |files| {
             segments.iter().zip(files).try_for_each(|(segment, file)| {

@@ -19,11 +19,35 @@ const DELTAS: Window = Window {
 };
 /// Deltas are applied this many bytes at a time, which passes over the state once for all of them.
 const BATCH_BYTES: u64 = 64 << 20;
-/// Six full segments: enough reads in flight for a fast disk or a dozen S3 gateways.
-pub(crate) const BODIES: Window = Window {
+/// Six full segments keep a fast disk busy.
+const BODIES: Window = Window {
     readers: 16,
     bytes: 400 << 20,
 };
+/// Each file comes from one of a store's servers, so it takes dozens to keep all of them busy.
+const SPREAD_BODIES: Window = Window {
+    readers: 32,
+    bytes: 2 << 30,
+};
+
+/// Runs `read`, which reads a whole segment, ahead of `consume`.
+pub(crate) fn read_ahead<U: Send, R>(
+    segments: &[&Segment],
+    read: impl Fn(&Segment) -> U + Sync,
+    consume: impl FnOnce(&mut dyn Iterator<Item = U>) -> R,
+) -> R {
+    let is_spread = segments
+        .iter()
+        .any(|segment| segment.copy.shelf.is_spread());
+    let window = if is_spread { SPREAD_BODIES } else { BODIES };
+    prefetch(
+        segments,
+        window,
+        |segment| segment.sealed.length(),
+        |segment| read(segment),
+        consume,
+    )
+}
 
 /// Whether derived data may stand in for transactions.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -142,11 +166,8 @@ impl Run<'_> {
                     .sum(),
             );
         }
-        let weight = |segment: &&Segment| segment.sealed.length();
-        prefetch(
+        read_ahead(
             &bare,
-            BODIES,
-            weight,
             |segment| ledger.blocks(segment),
             |bodies| {
                 for run in steps.chunk_by(|a, b| a.1.is_some() && b.1.is_some()) {

@@ -12,9 +12,9 @@ use kedge_trust::{Anchor, Chain, Seqno};
 use crate::candidate::Candidate;
 use crate::catalogue::Catalogue;
 use crate::ledger::{Ledger, Segment};
-use crate::prefetch::prefetch;
+
 use crate::progress::Phase;
-use crate::replay::{BODIES, Replayed};
+use crate::replay::{Replayed, read_ahead};
 use crate::report::{Path, Rejected, SnapshotUsed};
 use crate::sources::Meter;
 use crate::{Error, Finished, Options, Report, Sources, receipts, tail};
@@ -162,11 +162,8 @@ impl Restored {
             Phase::Keeping,
             lacking.iter().map(|segment| segment.sealed.length()).sum(),
         );
-        let weight = |segment: &&Segment| segment.sealed.length();
-        prefetch(
+        read_ahead(
             &lacking,
-            BODIES,
-            weight,
             |segment| ledger.file(segment),
             |files| {
                 lacking.iter().zip(files).try_for_each(|(segment, file)| {

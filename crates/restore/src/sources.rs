@@ -58,6 +58,10 @@ struct Metered {
 }
 
 impl Shelf for Metered {
+    fn is_spread(&self) -> bool {
+        self.shelf.is_spread()
+    }
+
     fn label(&self) -> String {
         self.shelf.label()
     }

@@ -80,6 +80,10 @@ impl Archive {
 }
 
 impl Shelf for Archive {
+    fn is_spread(&self) -> bool {
+        matches!(self.0, Backend::S3(_))
+    }
+
     fn label(&self) -> String {
         match &self.0 {
             Backend::Directory(disk) => disk.label(),

@@ -26,6 +26,11 @@ pub trait Shelf: Send + Sync {
     /// The bytes of `range`, cut short only where the file ends.
     /// A file that does not exist gives [`io::ErrorKind::NotFound`].
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
+
+    /// Whether files come from a store of many servers, which is fast only if many are read at once.
+    fn is_spread(&self) -> bool {
+        false
+    }
 }
 
 /// Splits a relative name into its folder (empty at the top) and its file name.
