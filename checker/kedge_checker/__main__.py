@@ -112,13 +112,14 @@ def _parser() -> argparse.ArgumentParser:
 
     whole = add("run", parents=[program, clients, verdict], help="do it all on a local cluster")
     whole.add_argument("--dir", type=_path, help="keep the record here, even after a pass")
-    whole.add_argument("--recoveries", type=int, default=39)
-    whole.add_argument("--faults", type=int, default=63, help="faults besides the recoveries")
+    whole.add_argument("--recoveries", type=int, default=42)
+    whole.add_argument("--faults", type=int, default=66, help="faults besides the recoveries")
     whole.add_argument("--only", nargs="+", default=[], metavar="NAME", help="kinds to draw from")
     whole.add_argument("--replicas", type=int, default=7, choices=[5, 7, 9])
     whole.add_argument("--mirrors", type=int, default=2)
     whole.add_argument("--snapshot-every", type=int, default=2000)
     whole.add_argument("--archive", action=argparse.BooleanOptionalAction, default=True)
+    whole.add_argument("--disk-budget", metavar="SIZE", help="replicas then rely on the archive")
     whole.set_defaults(act=_run)
 
     recording = add("record", parents=[record, site, clients], help="load a new, running service")
@@ -147,7 +148,7 @@ def _parser() -> argparse.ArgumentParser:
     drilling = add("drill", parents=[record, program], help="tamper with copies of a stopped disk")
     drilling.add_argument("--data", type=_path, required=True)
     drilling.add_argument("--identity", type=_path, required=True)
-    drilling.add_argument("--archive", type=_path, help="for segments that the disk lacks")
+    drilling.add_argument("--archive", metavar="PLACE", help="for segments that the disk lacks")
     drilling.set_defaults(act=_drill)
 
     judging = add("judge", parents=[record, verdict], help="compare a record with the promises")

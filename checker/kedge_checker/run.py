@@ -34,6 +34,7 @@ class Plan:
     mirrors: int
     snapshot_every: int
     archive: bool
+    disk_budget: str | None
 
 
 def run(plan: Plan, no_partitions: str | None) -> None:
@@ -46,6 +47,7 @@ def run(plan: Plan, no_partitions: str | None) -> None:
             *("cluster", "up", "--dir", home, "--banks", 4, "--replicas", plan.replicas),
             *("--mirrors", plan.mirrors, "--snapshot-every", plan.snapshot_every),
             *(["--archive", home / ARCHIVE] if plan.archive else []),
+            *(["--disk-budget", plan.disk_budget] if plan.disk_budget else []),
         )
         cluster = Cluster(program, home)
         stage = Stage(cluster, random.Random(plan.seed), record, plan.directory, no_partitions)
@@ -81,7 +83,9 @@ def _strike_under_load(plan: Plan, stage: Stage) -> None:
 
 def _schedule(plan: Plan, stage: Stage) -> list[Blow]:
     """Deals faults and disasters from shuffled decks, so that each comes up before any repeats."""
-    faults: list[Blow] = [(each.__name__, partial(each, stage)) for each in episodes.ALL]
+    # Under a disk budget the archive holds the only copy, so harming it is outside the promises.
+    spared = [episodes.tamper_with_archive] if plan.disk_budget or not plan.archive else []
+    faults: list[Blow] = [(f.__name__, partial(f, stage)) for f in episodes.ALL if f not in spared]
     disasters: list[Blow] = [(each.__name__, each) for each in Disasters(stage).all()]
     blows = []
     for deck, count in ((faults, plan.faults), (disasters, plan.recoveries)):

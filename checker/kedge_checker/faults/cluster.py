@@ -76,6 +76,10 @@ class Cluster:
         if chosen := names(nodes):
             self.program.must("cluster", "start", "--dir", self.directory, *chosen)
 
+    def change_replicas(self, verb: str, node: Node) -> list[object]:
+        """The command that will `add` or `remove` a replica."""
+        return ["replica", verb, "--dir", self.directory, node.name]
+
     def _listed(self) -> list[dict[str, str]]:
         return list(json.loads((self.directory / "cluster.json").read_text())["nodes"])
 

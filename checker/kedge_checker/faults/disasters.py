@@ -33,6 +33,7 @@ class Disasters:
             self.all_die_halfway,
             self.all_die_halfway,
             self.two_operators,
+            self.disaster_in_a_change,
             self.replicas_die_halfway,
             self.spoilt_halfway,
             self.old_leader_sleeps_through,
@@ -100,6 +101,11 @@ class Disasters:
         self._cluster.pause(sleeper)
         self._recover("recover past a paused leader")
         self._cluster.resume(sleeper)
+
+    def disaster_in_a_change(self) -> None:
+        with self._stage.amid_a_change_of_replicas():
+            self._cluster.kill(self._cluster.nodes)
+            self._recover("recover while replicas change")
 
     def two_operators(self) -> None:
         """Either command may lose and say so; then running it again finishes the job."""

@@ -42,6 +42,12 @@ def kill_all_and_spoil_one(stage: Stage) -> None:
         stage.cluster.start(stage.cluster.replicas)
 
 
+def kill_in_a_change(stage: Stage) -> None:
+    victims = stage.rng.choice([stage.cluster.replicas, [stage.cluster.leader()]])
+    with stage.amid_a_change_of_replicas():
+        _kill(stage, "kill while replicas change", victims)
+
+
 def pause_some(stage: Stage) -> None:
     victims = stage.some_replicas(stage.rng.randint(1, len(stage.cluster.replicas) - 1))
     _pause(stage, "pause replicas", victims)
@@ -229,6 +235,7 @@ ALL: list[Callable[[Stage], None]] = [
     kill_all,
     kill_all_and_spoil_one,
     kill_all_twice,
+    kill_in_a_change,
     kill_majority,
     kill_minority,
     partition_at_random,

@@ -56,6 +56,21 @@ class Stage:
             raise Skipped(self.no_partitions)
         return network.partition(self.cluster, cuts)
 
+    @contextlib.contextmanager
+    def amid_a_change_of_replicas(self) -> Iterator[None]:
+        """Runs the body while a replica is leaving or rejoining, and then has it vote again."""
+        program, node = self.cluster.program, self.some_replicas(1)[0]
+        remove, add = (self.cluster.change_replicas(verb, node) for verb in ("remove", "add"))
+        rejoining = self.rng.random() < 0.5
+        if rejoining:
+            program.must(*remove)
+        with program.start(*(add if rejoining else remove)) as change:
+            self.linger(0, 0.2)
+            change.kill()
+        yield
+        self.cluster.start([node])
+        program.must(*add)
+
     def back_up(self, node: Node) -> None:
         """Copies the disk as a crash at this moment would leave it."""
         self.cluster.pause([node])
