@@ -1,0 +1,73 @@
+# The black-box checker
+
+## The problem
+
+The model and the simulation share their authors' assumptions, and neither has real sockets, signals
+or disks. The checker was written apart from the Rust, against the promises, the interface and the
+format pages, before any node ran. Its author had seen the plan of the crates and their signatures,
+but read no Rust until it was time to plant bugs.
+
+## Judging without a search
+
+A general linearizability checker searches for an order, which is exponential in the worst case.
+Here the service publishes its order: the ledger. So the judge re-executes the final ledger, and each
+read must equal the state at a seqno no lower than any that some client had seen before the read was
+sent. That is one sort and a bisection for each read. The search was not built.
+
+"A 503 is never applied" cannot be seen if the client resends the request, since the resend is then
+applied anyway. If it sends other payments under the same number, a late first attempt is hidden by
+the sequence conflict. So a payer sometimes abandons the whole channel after a 503.
+
+## Partitions on one machine
+
+All nodes of a local cluster share 127.0.0.1, and a packet does not name its process.
+
+| option | why not |
+| --- | --- |
+| a namespace or a group id for each node | `kedge cluster recover` starts nodes itself, and they would inherit the wrong one |
+| a proxy between nodes | the nodes' addresses are in the ledger |
+| find a cut pair's connections in `/proc`, and block those | a reconnection leaks until the next look |
+| **drop all data, and admit connections whose owners may talk** | chosen; a new connection waits for one look and one retransmission |
+
+Wrong guess: dropping every packet in one direction makes a one-way partition. Over TCP it stops the
+other direction too, for want of acknowledgements, as the partition's own test showed. Bare
+acknowledgements now pass.
+
+## What it found
+
+- **Payments lost to a damaged archive.** An emptied replica did not fetch segments that the archive
+  held. Once each of the seven had been emptied, a minority at a time, the replicas held 8 to 68 of
+  99 segments, and one damaged archive file made a full replay refuse with `ledger_damaged`. No
+  single fault showed it: it took 88 in a row. Without a disk budget, every replica now keeps every
+  segment.
+- **A hang after overlapping faults.** A majority restarted while the leader and one follower stayed
+  up. The leader could commit no barrier, and the roll call never finished. Three runs that healed
+  after each fault had passed; the first two runs with the `storm` fault both hung.
+- **`kedge verify` read the sidecar too early.** It refused a receipt that the anchor had signed
+  when a damaged chain was given too. The Python verifier, written from the format page, accepted it.
+
+## Where the checker was wrong
+
+- It flagged a snapshot that was used beside another's sidecar. That snapshot was signed by the
+  anchor itself and needs no chain, so `chains` now looks only at snapshots of earlier epochs. It
+  still catches both planted chain bugs.
+- When a run stalled before the ledger was read, it reported every payment as lost. It now says that
+  those checks did not run, and fails.
+
+## Planted bugs
+
+The results are in [the promises](../docs/promises.md#what-the-checker-measured). Each was a line or
+two in a scratch copy:
+
+| bug | change |
+| --- | --- |
+| early acknowledgement | `Machine::lead` answers its responders at once |
+| stale leader | `Engine::confirm` returns the applied entry |
+| stale follower | `Engine::catch_up` returns without asking for a commit point |
+| stale mirror | `Mirror::barrier` passes if no confirmation comes in 700 ms |
+| order of links | `Chain::walk_until` takes the parent from anywhere in the list |
+| the anchor's link | `anchors_link` skips its signature |
+| no `fsync` | a preloaded library makes `fsync` and `fdatasync` return 0 |
+
+The two chain bugs gave no wrong state, because a snapshot is also checked against the ledger. The
+checker sees them only because the report says where the chain came from.
