@@ -49,13 +49,20 @@ pub fn decide(answers: &BTreeMap<ReplicaId, Presence>) -> Verdict {
         .keys()
         .filter(|id| counts(id))
         .filter_map(|id| Some((id, held(id)?)));
-    let Some((candidate, best)) = disks::best(logs) else {
+    let Some((candidate, best)) = best_able_to_stand(logs.clone()) else {
         return Verdict::WaitFor(answers.keys().copied().collect());
     };
     let healthy = |id: &ReplicaId| {
         !answers.contains_key(id) || held(id).is_some_and(|holding| holding.cleared)
     };
-    if disks::is_majority(&best.voters, healthy) {
+    // Mid-change, the healthy replicas elect by their own membership, which may not be the newest.
+    let can_win = |(_, own): (_, &Holding)| {
+        let would_vote =
+            |id: &ReplicaId| healthy(id) && held(id).is_none_or(|log| log.last <= own.last);
+        disks::is_majority(&own.voters, would_vote)
+    };
+    let favourite = best_able_to_stand(logs.filter(|(id, _)| healthy(id)));
+    if disks::is_majority(&best.voters, healthy) && favourite.is_none_or(can_win) {
         return Verdict::NotNeeded;
     }
     let missing: BTreeSet<_> = best
@@ -82,6 +89,18 @@ pub fn decide(answers: &BTreeMap<ReplicaId, Presence>) -> Verdict {
         candidacy,
         all_present: missing.is_empty(),
     }
+}
+
+/// The best log of a replica that can stand. One that only listens cannot, although it may hold an
+/// entry that the leader sent and never synced. One that is being removed can, until that is
+/// committed, and so while the best of the others still has it among its old voters.
+fn best_able_to_stand<'a>(
+    logs: impl Iterator<Item = (&'a ReplicaId, &'a Holding)> + Clone,
+) -> Option<(ReplicaId, &'a Holding)> {
+    let votes = |id, log: &Holding| log.voters.iter().any(|set| set.contains(id));
+    let (_, voter) = disks::best(logs.clone().filter(|(id, log)| votes(*id, log)))?;
+    let is_leaving = |id| voter.voters.first().is_some_and(|old| old.contains(id));
+    disks::best(logs.filter(|(id, log)| votes(*id, log) || is_leaving(*id)))
 }
 
 /// Whether the candidate may stand. A promise is a durable Raft vote, from a disk that counts,

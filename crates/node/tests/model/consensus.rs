@@ -48,6 +48,9 @@ pub enum Step {
     Propose {
         leader: At,
     },
+    ChangeMembers {
+        leader: At,
+    },
     Append {
         leader: At,
         follower: At,
@@ -73,6 +76,7 @@ impl Protocol {
             Step::Vote { candidate, voter } => self.vote(world, candidate, voter),
             Step::Win { candidate } => win(world, candidate),
             Step::Propose { leader } => propose(world, leader).map(drop),
+            Step::ChangeMembers { leader } => change_members(world, leader),
             Step::Append { leader, follower } => self.append(world, leader, follower),
             Step::AskToVouch { leader, suspect } => self.ask_to_vouch(world, leader, suspect),
             Step::HearVouch { suspect } => self.hear_vouch(world, suspect),
@@ -107,7 +111,9 @@ impl Protocol {
 
     fn stand(&self, world: &mut World, candidate: At, terms: u64) -> Option<()> {
         let replica = &world.replicas[candidate];
-        require(replica.is_cleared() && self.serves(replica, replica.anchor))?;
+        require(
+            replica.is_cleared() && replica.may_stand() && self.serves(replica, replica.anchor),
+        )?;
         let term = Term(replica.store().vote.term.0 + terms);
         let candidacy = candidacy(world, candidate, term);
         cast(world, candidate, candidacy);
@@ -172,8 +178,8 @@ impl Protocol {
         let mut promised = world.those(|replica| replica.heard[name].promised);
         promised.insert(id(candidate));
         match self.keeps(RollCallNeedsMargin) {
-            true => roll_call::may_stand(&world.voters(), &promised),
-            false => disks::is_majority(&world.voters(), |id| promised.contains(id)),
+            true => roll_call::may_stand(&world.voters_at(candidate), &promised),
+            false => disks::is_majority(&world.voters_at(candidate), |id| promised.contains(id)),
         }
     }
 
@@ -200,7 +206,9 @@ impl Protocol {
         let Role::Calling(candidacy) = world.replicas[candidate].role else {
             return None;
         };
-        require(self.has_enough_promises(world, candidate))?;
+        require(
+            self.has_enough_promises(world, candidate) && world.replicas[candidate].may_stand(),
+        )?;
         let replica = &mut world.replicas[candidate];
         replica.clearance = replica.clearance.permit(candidacy);
         replica.store_mut().vote = candidacy;
@@ -283,6 +291,9 @@ impl Protocol {
             .barrier
             .take_if(|barrier| is_committed(barrier) || !self.keeps(BarrierIsCommitted))?;
         replica.clearance = replica.clearance.vouch(barrier);
+        if !self.keeps(LogIsHeldBeforeVoting) {
+            replica.clearance = replica.clearance.hold(barrier);
+        }
         Some(())
     }
 }
@@ -308,7 +319,7 @@ fn win(world: &mut World, candidate: At) -> Option<()> {
     let has_voted = |id: &ReplicaId| {
         position(*id) == candidate || world.replicas[position(*id)].heard[name].voted
     };
-    require(disks::is_majority(&world.voters(), has_voted))?;
+    require(disks::is_majority(&world.voters_at(candidate), has_voted))?;
     world
         .replicas
         .iter_mut()
@@ -329,13 +340,30 @@ fn propose(world: &mut World, leader: At) -> Option<EntryId> {
     store.log.last()
 }
 
+/// Raft's rule: a leader takes the next step once it has committed the last, and an entry of its own.
+fn change_members(world: &mut World, leader: At) -> Option<()> {
+    let Role::Leading(candidacy) = world.replicas[leader].role else {
+        return None;
+    };
+    let stage = world.replicas[leader].store().log.stage();
+    let committed = commit(world, leader, candidacy)?;
+    let committed = world.replicas[leader]
+        .store()
+        .log
+        .prefix(committed.index.0 as usize + 1);
+    require(stage != Stage::New && committed.stage() == stage)?;
+    propose(world, leader)?;
+    world.replicas[leader].store_mut().log.change_members();
+    Some(())
+}
+
 /// Acknowledges what a majority holds, if that ends in the leader's own term.
 fn commit(world: &mut World, leader: At, candidacy: Candidacy) -> Option<EntryId> {
     let (log, name) = (
         world.replicas[leader].store().log,
         world.replicas[leader].name?,
     );
-    let voters = world.voters();
+    let voters = world.voters_at(leader);
     let holds = |at: At, len: usize| {
         at == leader || usize::from(world.replicas[at].heard[name].matched) >= len
     };

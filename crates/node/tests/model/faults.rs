@@ -1,7 +1,5 @@
 //! What can go wrong with a replica.
 
-use kedge_trust::Term;
-
 use crate::model::Protocol;
 use crate::safeguard::Safeguard::*;
 use crate::world::*;
@@ -35,7 +33,7 @@ impl Protocol {
                 let emptied = if self.keeps(EmptiedDisksDoNotCount) {
                     Store::empty()
                 } else {
-                    Store::installed()
+                    Store::of(Log::opening(Stage::Old))
                 };
                 world.replicas[replica].disk.fill(emptied);
                 world.replicas[replica].rolled_back = false;
@@ -81,18 +79,14 @@ fn roll_back(world: &mut World, at: At, identity: Identity, entries: usize) -> O
     let disk = &mut world.replicas[at].disk;
     // A retired identity's log is still on the disk, but the model keeps only its opening.
     let log = if disk[identity].retired {
-        Log::opening()
+        Log::opening(Stage::Old)
     } else {
         disk[identity].log
     };
     require(entries <= log.len())?;
     let log = log.prefix(entries);
     disk[identity..].fill(Store::empty());
-    disk[identity] = Store {
-        log,
-        vote: unvoted(log.last().map_or(Term(0), |last| last.term)),
-        ..Store::installed()
-    };
+    disk[identity] = Store::of(log);
     world.replicas[at].rolled_back = true;
     Some(())
 }

@@ -3,7 +3,7 @@
 use kedge_node::rules::clearance::Clearance;
 
 use crate::model::Scenario;
-use crate::world::{Phase, World};
+use crate::world::{Phase, Stage, World};
 
 pub type Goal = (&'static str, fn(&Scenario, &World) -> bool);
 
@@ -56,4 +56,8 @@ pub const RECOVERED_TWICE: Goal = ("a successor's successor is published", |_, w
     (0..world.identities.len()).any(|identity| {
         world.identities[identity].published && world.ancestors(identity).count() == 2
     })
+});
+
+pub const REPLACED: Goal = ("a change of membership is committed", |_, world| {
+    world.identities[0].acknowledged.stage() == Stage::New
 });

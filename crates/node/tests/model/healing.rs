@@ -1,9 +1,10 @@
 //! The way out of any state, once faults stop and messages arrive. A state without one is a dead
 //! end.
 //!
-//! The service must reopen by itself unless a recovery has begun or disks were harmed. Otherwise
-//! the operator runs the recover command with the newest certificate, and attests something only
-//! if disks were harmed.
+//! The service must reopen by itself unless a recovery has begun, or disks were harmed and the roll
+//! call says that it waits for them; [`a_listener_is_in_the_way`] is the one exception. Otherwise
+//! the operator runs the recover command with the newest certificate, and attests something only if
+//! disks were harmed.
 
 use kedge_node::rules::roll_call::Verdict;
 
@@ -25,7 +26,11 @@ impl Protocol {
         if self.reopen(world).is_some() {
             return true;
         }
-        (is_fenced || disks_were_harmed)
+        let waits = matches!(
+            self.verdict(world, newest, ALL_PRESENT),
+            Verdict::WaitFor(_)
+        );
+        (is_fenced || (disks_were_harmed && (waits || a_listener_is_in_the_way(world))))
             && self
                 .run_command(world, disks_were_harmed)
                 .and_then(|()| self.reopen(world))
@@ -139,7 +144,8 @@ impl Protocol {
 
     fn stand_best_cleared(&self, world: &mut World, identity: Identity) -> Option<At> {
         let may_stand = |at: &At| {
-            world.replicas[*at].is_cleared() && self.serves(&world.replicas[*at], identity)
+            let replica = &world.replicas[*at];
+            replica.is_cleared() && replica.may_stand() && self.serves(replica, identity)
         };
         let candidate = world
             .everyone()
@@ -159,4 +165,20 @@ fn newest(world: &World) -> Identity {
         .iter()
         .rposition(|reign| reign.published)
         .expect("the first is published")
+}
+
+/// A known limit. A change of membership is half done, the next leader knows nothing of it, and
+/// that leader's entry survives only on the joining replica. That one cannot stand, and refuses its
+/// vote to the log that names it. With three voters it cannot be done without, so the operator
+/// must recover.
+fn a_listener_is_in_the_way(world: &World) -> bool {
+    let best = world
+        .replicas
+        .iter()
+        .max_by_key(|replica| (replica.store().log.last(), replica.may_stand()));
+    let is_half_done = world
+        .replicas
+        .iter()
+        .any(|replica| replica.store().log.stage() == Stage::Joint);
+    world.replicas.len() <= 4 && is_half_done && best.is_some_and(|replica| !replica.may_stand())
 }

@@ -5,9 +5,11 @@
 //! `docs/internals/model.md` says what the model covers.
 
 mod consensus;
+mod deeper;
 mod faults;
 mod goals;
 mod healing;
+mod log;
 mod model;
 mod recovery;
 mod safeguard;
@@ -221,140 +223,43 @@ fn rival_recoveries_agree_on_one_successor() {
     );
 }
 
-/// Searches of millions of states each: `cargo test --release -p kedge-node --test model -- --ignored`.
-mod deeper {
-    use super::*;
-
-    fn check_safety(replicas: usize, budget: Budget, scenario: Scenario) {
-        check(
-            Scenario {
-                replicas,
-                budget,
-                seeks_dead_ends: false,
-                ..scenario
-            },
-            &[],
-        );
-    }
-
-    #[test]
-    #[ignore = "takes minutes"]
-    fn three_campaigns_among_lost_disks() {
-        let budget = Budget {
-            campaigns: 3,
-            entries: 1,
-            restarts: 1,
-            rollbacks: 1,
-            emptyings: 1,
-            ..Budget::default()
-        };
-        check_safety(
-            3,
+#[test]
+fn restarts_in_the_middle_of_a_replacement_lose_nothing_and_the_service_comes_back() {
+    let budget = Budget {
+        campaigns: 1,
+        entries: 1,
+        changes: 2,
+        power_cuts: 1,
+        rollbacks: 1,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
             budget,
-            Scenario {
-                term_steps: &[1, 3],
-                goals: &[VOUCHED, ROLL_CALL],
-                ..quiet()
-            },
-        );
-    }
+            replicas: 4,
+            goals: &[REPLACED, ROLL_CALL],
+            ..quiet()
+        },
+        &[(LogIsHeldBeforeVoting, NOTHING_LOST)],
+    );
+}
 
-    #[test]
-    #[ignore = "takes minutes"]
-    fn rivals_with_a_rollback_and_a_successor_that_opens() {
-        let budget = Budget {
-            campaigns: 1,
-            rollbacks: 1,
-            recoveries: 2,
-            ..Budget::default()
-        };
-        check(
-            Scenario {
-                budget,
-                goals: &[REOPENED, ADOPTED, RECOVERED_TWICE],
-                ..quiet()
-            },
-            &[],
-        );
-    }
-
-    #[test]
-    #[ignore = "takes minutes"]
-    fn three_rivals() {
-        let budget = Budget {
-            rollbacks: 1,
-            recoveries: 3,
-            ..Budget::default()
-        };
-        check_safety(
-            3,
+#[test]
+fn a_recovery_in_the_middle_of_a_replacement_loses_nothing() {
+    let budget = Budget {
+        entries: 1,
+        changes: 2,
+        rollbacks: 1,
+        recoveries: 1,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
             budget,
-            Scenario {
-                starts_led: false,
-                goals: &[ADOPTED],
-                ..quiet()
-            },
-        );
-    }
-
-    #[test]
-    #[ignore = "takes minutes"]
-    fn five_replicas_with_rivals_and_lost_disks() {
-        let budget = Budget {
-            rollbacks: 1,
-            emptyings: 1,
-            recoveries: 2,
-            ..Budget::default()
-        };
-        check_safety(
-            5,
-            budget,
-            Scenario {
-                starts_led: false,
-                goals: &[ADOPTED],
-                ..quiet()
-            },
-        );
-    }
-
-    #[test]
-    #[ignore = "takes minutes"]
-    fn seven_replicas_with_a_forgotten_vote() {
-        let budget = Budget {
-            campaigns: 2,
-            restarts: 3,
-            rollbacks: 1,
-            ..Budget::default()
-        };
-        check_safety(
-            7,
-            budget,
-            Scenario {
-                starts_led: false,
-                term_steps: &[3],
-                goals: &[ROLL_CALL],
-                ..quiet()
-            },
-        );
-    }
-
-    #[test]
-    #[ignore = "takes minutes"]
-    fn seven_replicas_recovered_with_lost_disks() {
-        let budget = Budget {
-            entries: 1,
-            rollbacks: 1,
-            emptyings: 1,
-            recoveries: 1,
-            ..Budget::default()
-        };
-        check_safety(
-            7,
-            budget,
-            Scenario {
-                goals: &[RECOVERED],
-                ..quiet()
-            },
-        );
-    }
+            replicas: 4,
+            goals: &[REPLACED, RECOVERED],
+            ..quiet()
+        },
+        &[(BothMembershipsAreCounted, NOTHING_LOST)],
+    );
 }

@@ -30,6 +30,7 @@ impl Protocol {
 #[derive(Clone)]
 pub struct Scenario {
     pub protocol: Protocol,
+    /// A replica that is joining counts too.
     pub replicas: usize,
     /// Whether it starts with a leader that has committed an entry.
     pub starts_led: bool,
@@ -54,6 +55,7 @@ impl Action {
         Some(match self {
             Self::Consensus(Stand { .. } | CallRoll { .. }) => &mut budget.campaigns,
             Self::Consensus(Propose { .. } | AskToVouch { .. }) => &mut budget.entries,
+            Self::Consensus(ChangeMembers { .. }) => &mut budget.changes,
             Self::Recovery(recovery::Step::Begin { .. }) => &mut budget.recoveries,
             Self::Fault(Fault::Restart { .. }) => &mut budget.restarts,
             Self::Fault(Fault::PowerCut) => &mut budget.power_cuts,
@@ -135,6 +137,7 @@ impl Scenario {
                 }
                 Role::Leading(_) => {
                     offer(Propose { leader: at });
+                    offer(ChangeMembers { leader: at });
                     for other in others {
                         offer(Permit {
                             candidate: at,
@@ -162,13 +165,9 @@ impl Scenario {
                     })
                 });
                 let rolls = majorities(world).filter(|present| present >> at & 1 == 1);
-                let suspects = world
-                    .replicas
-                    .iter()
-                    .filter(|replica| !replica.is_cleared())
-                    .count();
+                let suspects = world.those(|replica| !replica.is_cleared()).len();
                 rolls
-                    .filter(|_| suspects > self.replicas / 2)
+                    .filter(|_| suspects >= self.replicas / 2)
                     .for_each(|present| {
                         offer(CallRoll {
                             candidate: at,
@@ -250,10 +249,11 @@ impl Scenario {
     }
 }
 
-/// Every majority of the replicas, as a bit for each.
+/// Every set of replicas that may be a majority of the voters, as a bit for each.
 fn majorities(world: &World) -> impl Iterator<Item = u8> {
     let replicas = world.replicas.len();
-    (0..=u8::MAX >> (8 - replicas)).filter(move |set| set.count_ones() as usize > replicas / 2)
+    (0..=u8::MAX >> (8 - replicas))
+        .filter(move |set| set.count_ones() as usize >= replicas.div_ceil(2))
 }
 
 impl Model for Scenario {

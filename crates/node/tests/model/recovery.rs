@@ -118,7 +118,7 @@ impl Protocol {
         else {
             return None;
         };
-        let holdings = holdings(world, attempt);
+        let holdings = self.holdings(world, attempt);
         let (holder, chosen) = self.best(&holdings)?;
         require(
             word != Word::DisksIntact
@@ -151,10 +151,20 @@ impl Protocol {
             .filter_map(|replica| replica.surveys[attempt].as_mut())
         {
             // Forgetting what no later step reads makes more states equal.
-            (survey.store.log, survey.store.fence, survey.rolled_back) =
-                (survey.store.log.prefix(1), None, false);
+            (survey.store.fence, survey.rolled_back) = (None, false);
         }
         Some(())
+    }
+
+    fn holdings(&self, world: &World, attempt: usize) -> Holdings {
+        let describe = |(id, survey): (ReplicaId, &Survey)| {
+            let mut holding = world.holding(&survey.store, survey.cleared)?;
+            if !self.keeps(BothMembershipsAreCounted) {
+                holding.voters.truncate(1);
+            }
+            Some((id, holding))
+        };
+        surveys(world, attempt).filter_map(describe).collect()
     }
 
     fn best<'a>(&self, holdings: &'a Holdings) -> Option<(ReplicaId, &'a Holding)> {
@@ -168,10 +178,12 @@ impl Protocol {
     }
 
     fn mint(&self, world: &mut World, endorses: (Identity, Log), missed: u8) -> Option<Identity> {
-        let installs = |at: At| missed >> at & 1 == 0;
+        let opening = Log::opening(endorses.1.stage());
+        let voters = world.voters(&opening);
+        let installs = |at: At| missed >> at & 1 == 0 && voters[0].contains(&id(at));
         require(match self.keeps(InstallNeedsMargin) {
-            true => disks::is_beyond_majority(&world.voters(), |id| installs(position(*id))),
-            false => disks::is_majority(&world.voters(), |id| installs(position(*id))),
+            true => disks::is_beyond_majority(&voters, |id| installs(position(*id))),
+            false => disks::is_majority(&voters, |id| installs(position(*id))),
         })?;
         world.identities.push(Reign {
             endorses: Some(endorses),
@@ -179,7 +191,7 @@ impl Protocol {
         });
         for (at, replica) in world.replicas.iter_mut().enumerate() {
             replica.disk.push(if installs(at) {
-                Store::installed()
+                Store::of(opening)
             } else {
                 Store::empty()
             });
@@ -215,7 +227,7 @@ impl Protocol {
         else {
             return None;
         };
-        let holdings = holdings(world, attempt);
+        let holdings = self.holdings(world, attempt);
         let (_, chosen) = disks::best(&holdings)?;
         let recorded: BTreeSet<_> = surveys(world, attempt)
             .filter(|(_, survey)| survey.recorded)
@@ -272,10 +284,4 @@ fn surveys(world: &World, attempt: usize) -> impl Iterator<Item = (ReplicaId, &S
     world
         .everyone()
         .filter_map(move |at| Some((id(at), world.replicas[at].surveys[attempt].as_ref()?)))
-}
-
-fn holdings(world: &World, attempt: usize) -> Holdings {
-    surveys(world, attempt)
-        .filter_map(|(id, survey)| Some((id, world.holding(&survey.store, survey.cleared)?)))
-        .collect()
 }

@@ -8,12 +8,16 @@ pub enum Safeguard {
     SuspectsDoNotAcknowledge,
     /// A leader's word counts only once the barrier is committed.
     BarrierIsCommitted,
+    /// A leader's word clears a replica only once it holds the barrier.
+    LogIsHeldBeforeVoting,
     EmptiedDisksDoNotCount,
     RollIsCalled,
     RollCallNeedsMargin,
     /// A promise takes a replica's clearance away, as a restart does.
     PromiseSuspends,
     RecoveryNeedsMargin,
+    /// In the middle of a change, a recovery counts the disks of both memberships.
+    BothMembershipsAreCounted,
     HighestEntryIdIsChosen,
     FenceStopsService,
     FenceSurvivesRestart,

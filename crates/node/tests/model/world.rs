@@ -10,8 +10,10 @@ use std::hash::{BuildHasher, Hash, Hasher};
 use kedge_node::rules::clearance::{Candidacy, Clearance};
 use kedge_node::rules::disks::Holding;
 use kedge_node::rules::fence::{Ballot, Fence};
-use kedge_store::{EntryId, Index, ReplicaId};
+use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Seqno, Term};
+
+pub use crate::log::{Log, Seat, Stage};
 
 /// A replica's position in [`World::replicas`].
 pub type At = usize;
@@ -19,57 +21,6 @@ pub type At = usize;
 pub type Identity = usize;
 
 pub const MOST_REPLICAS: usize = 7;
-
-/// One identity's log, as the term of each entry. Every entry after the opening is a payment.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub struct Log {
-    terms: [u8; 23],
-    len: u8,
-}
-
-impl Log {
-    pub fn opening() -> Self {
-        Self::default().with(Term(0))
-    }
-
-    pub fn with(mut self, term: Term) -> Self {
-        self.terms[self.len()] = term.0.try_into().unwrap();
-        self.len += 1;
-        self
-    }
-
-    pub fn len(&self) -> usize {
-        self.len.into()
-    }
-
-    pub fn prefix(mut self, len: usize) -> Self {
-        self.terms[len..].fill(0);
-        self.len = self.len.min(len as u8);
-        self
-    }
-
-    pub fn last(&self) -> Option<EntryId> {
-        let index = self.len().checked_sub(1)?;
-        Some(EntryId {
-            term: Term(self.terms[index].into()),
-            index: Index(index as u64),
-        })
-    }
-
-    pub fn extends(&self, other: &Self) -> bool {
-        self.prefix(other.len()) == *other
-    }
-
-    pub fn holds(&self, entry: EntryId) -> bool {
-        self.prefix(entry.index.0 as usize + 1).last() == Some(entry)
-    }
-}
-
-impl std::fmt::Debug for Log {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.terms[..self.len()].fmt(f)
-    }
-}
 
 /// A vote in `term` for nobody.
 pub fn unvoted(term: Term) -> Candidacy {
@@ -101,9 +52,11 @@ impl Store {
         }
     }
 
-    pub fn installed() -> Self {
+    /// A disk that counts, with nothing but `log` on it.
+    pub fn of(log: Log) -> Self {
         Self {
-            log: Log::opening(),
+            log,
+            vote: unvoted(log.last().map_or(Term(0), |last| last.term)),
             counts: true,
             ..Self::empty()
         }
@@ -147,6 +100,7 @@ pub struct Survey {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Replica {
+    pub seat: Seat,
     /// By identity.
     pub disk: Vec<Store>,
     /// The anchor file, which lies outside the data directory.
@@ -172,6 +126,10 @@ impl Replica {
 
     pub fn store_mut(&mut self) -> &mut Store {
         &mut self.disk[self.anchor]
+    }
+
+    pub fn may_stand(&self) -> bool {
+        self.store().log.lets_stand(self.seat)
     }
 
     pub fn is_cleared(&self) -> bool {
@@ -216,6 +174,8 @@ pub struct Budget {
     pub campaigns: u8,
     /// Payments and barriers, besides each leader's first entry.
     pub entries: u8,
+    /// Steps of a change of membership, which takes two. With any, one replica replaces another.
+    pub changes: u8,
     pub restarts: u8,
     pub power_cuts: u8,
     pub rollbacks: u8,
@@ -266,7 +226,8 @@ impl World {
     /// A new service whose replicas are all cleared, and have yet to elect a leader.
     pub fn new(replicas: usize, budget: Budget) -> Self {
         let replica = Replica {
-            disk: vec![Store::installed()],
+            seat: Seat::Staying,
+            disk: vec![Store::of(Log::opening(Stage::Old))],
             anchor: 0,
             clearance: Clearance::Cleared,
             role: Role::Follower,
@@ -276,8 +237,13 @@ impl World {
             heard: Default::default(),
             surveys: Vec::new(),
         };
+        let mut replicas = vec![replica; replicas];
+        if budget.changes > 0 {
+            replicas[0].seat = Seat::Joining;
+            replicas[1].seat = Seat::Leaving;
+        }
         Self {
-            replicas: vec![replica; replicas],
+            replicas,
             attempts: Vec::new(),
             identities: vec![Reign {
                 published: true,
@@ -293,8 +259,15 @@ impl World {
         0..self.replicas.len()
     }
 
-    pub fn voters(&self) -> Vec<BTreeSet<ReplicaId>> {
-        vec![self.everyone().map(id).collect()]
+    /// The voters that `log` names.
+    pub fn voters(&self, log: &Log) -> Vec<BTreeSet<ReplicaId>> {
+        let set = |&outsider| self.those(|replica| replica.seat != outsider);
+        log.stage().outsiders().iter().map(set).collect()
+    }
+
+    /// The voters that a replica's own log names.
+    pub fn voters_at(&self, at: At) -> Vec<BTreeSet<ReplicaId>> {
+        self.voters(&self.replicas[at].store().log)
     }
 
     pub fn those(&self, who: impl Fn(&Replica) -> bool) -> BTreeSet<ReplicaId> {
@@ -310,7 +283,7 @@ impl World {
         Some(Holding {
             last: Some(last),
             seqno: Seqno(last.index.0),
-            voters: self.voters(),
+            voters: self.voters(&store.log),
             counts: store.counts,
             cleared,
         })
