@@ -1,0 +1,226 @@
+//! What follows every story: the operator does what the runbook says, and all is checked.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kedge_books::{Principal, Transaction};
+use kedge_node::Refusal;
+use kedge_node::api::query::{HistoryQuery, Query, StateQuery};
+use kedge_node::recovery::Plan;
+use kedge_node::service::Service;
+use kedge_restore::{Options, Progress, Report, Sources, own_log, restore, write_sidecars};
+use kedge_store::snapshot::{self, SnapshotFile};
+use kedge_store::{MemoryDisk, Shelf};
+use kedge_trust::{Receipt, Seqno, Sidecar};
+use kedge_wire::{Listing, Page};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::tampering;
+use crate::world::{PATIENCE, SECOND, World};
+
+impl World {
+    /// Ends every fault, and starts every machine with the newest certificate.
+    pub fn mend(&mut self) {
+        self.net.heal();
+        let anchor = self.anchor();
+        for machine in &mut self.machines {
+            machine.disk.set_capacity(u64::MAX);
+            machine.disk.fail_after(u64::MAX / 2);
+            machine.certificate.set(anchor.clone());
+            machine.start();
+        }
+    }
+
+    /// Runs the recover command to its end.
+    pub fn recover(&mut self, adjust: impl FnOnce(&mut Plan)) -> Result<Report, Refusal> {
+        let mut plan = self.operator.plan();
+        adjust(&mut plan);
+        let run = self.operator.begin(plan, None);
+        let has_ended = self.run_until(4 * PATIENCE, |world| world.operator.result(run).is_some());
+        assert!(has_ended, "the recover command hangs\n{}", self.describe());
+        self.operator.result(run).cloned().expect("it has ended")
+    }
+
+    /// Mends everything, runs an interrupted recovery again, and checks the outcome.
+    #[track_caller]
+    pub fn finish(&mut self) {
+        self.mend();
+        self.expect("the recover commands end", |world| {
+            !world.operator.is_busy()
+        });
+        if self.operator.is_unfinished() {
+            self.mend();
+            self.run_for(5 * SECOND);
+            let recovered = self.recover(|_| {});
+            assert!(recovered.is_ok(), "{recovered:?}\n{}", self.describe());
+        }
+        self.audit();
+    }
+
+    /// Checks that the service is back, whole, and has kept every promise.
+    #[track_caller]
+    pub fn audit(&mut self) {
+        self.mend();
+        self.banks.targets.clear();
+        self.banks.resume();
+        self.until_acknowledged(5);
+        self.banks.wind_down();
+        self.expect("no request is in doubt", |world| world.banks.is_idle());
+        let replicas = self.until_whole();
+        let mut balances = BTreeMap::new();
+        for place in replicas.iter().copied() {
+            let ledger = self.read_ledger(place);
+            balances = self.banks.record.check(&ledger);
+        }
+        self.check_receipts(&replicas);
+        // A replica applies what others have committed, and may not have written it yet.
+        self.run_for(3 * SECOND);
+        let place = *replicas.choose(&mut self.random).unwrap();
+        self.check_restores(place, &balances);
+        replicas
+            .iter()
+            .for_each(|place| self.check_snapshots(*place));
+    }
+
+    /// Waits until the replicas in the directory all vote, are open and hold all history.
+    fn until_whole(&mut self) -> Vec<usize> {
+        let everyone = Vec::from_iter(0..self.machines.len());
+        let listing = self.ask(&everyone, Query::State(StateQuery::Directory));
+        let Listing {
+            replicas, as_of, ..
+        } = serde_json::from_slice(&listing).unwrap();
+        let is_listed = |place: &usize| replicas.contains(&self.machines[*place].member);
+        let places: Vec<_> = everyone.into_iter().filter(is_listed).collect();
+        self.until_open(places.clone());
+        self.expect(
+            "every replica is current, votes and holds all history",
+            |world| {
+                places.iter().all(|place| {
+                    world.machines[*place].status().is_some_and(|status| {
+                        let is_current = status.history_complete && status.commit >= as_of;
+                        is_current
+                            && status
+                                .voters
+                                .iter()
+                                .eq(replicas.iter().map(|one| &one.name))
+                    })
+                })
+            },
+        );
+        places
+    }
+
+    fn ask(&mut self, places: &[usize], query: Query) -> bytes::Bytes {
+        let answer = self.insist(places.iter().copied(), |replica| {
+            let query = query.clone();
+            async move { replica.query(Principal::Operator, query).await }
+        });
+        answer.0
+    }
+
+    fn read_ledger(&mut self, place: usize) -> Vec<Transaction> {
+        let (mut ledger, mut next) = (Vec::new(), Some(Seqno(1)));
+        while let Some(from) = next {
+            let query = Query::History(HistoryQuery::Page {
+                from,
+                limit: 10_000,
+            });
+            let page: Page = serde_json::from_slice(&self.ask(&[place], query)).unwrap();
+            ledger.extend(page.transactions);
+            next = page.next;
+        }
+        ledger
+    }
+
+    /// Receipts that were saved under any identity verify against today's.
+    fn check_receipts(&mut self, replicas: &[usize]) {
+        let saved = self
+            .banks
+            .record
+            .receipts
+            .choose_multiple(&mut self.random, 4);
+        let saved: Vec<_> = saved
+            .map(|bytes| Receipt::from_bytes(bytes).unwrap())
+            .collect();
+        for receipt in saved {
+            let chain = self.ask(
+                replicas,
+                Query::History(HistoryQuery::Sidecar(receipt.seqno())),
+            );
+            let chain = Sidecar::from_bytes(&chain).unwrap();
+            receipt
+                .verify(&self.anchor(), Some(&chain))
+                .expect("P1: a receipt verifies");
+        }
+    }
+
+    fn sources(&self, disk: &MemoryDisk) -> Sources {
+        let shelves = [disk].into_iter().chain(&self.archive);
+        let shelves = shelves.map(|disk| Arc::new(disk.clone()) as Arc<dyn Shelf>);
+        Sources {
+            shelves: shelves.collect(),
+        }
+    }
+
+    /// A copy of a machine's disk, with a fresh sidecar for every snapshot.
+    fn copy_with_sidecars(&self, place: usize) -> MemoryDisk {
+        let (disk, anchor) = (self.machines[place].disk.backup(), self.anchor());
+        let (tail, sources) = (own_log(&disk, &anchor).unwrap(), self.sources(&disk));
+        write_sidecars(
+            Arc::new(disk.clone()),
+            &sources,
+            &anchor,
+            &tail,
+            &Progress::default(),
+        )
+        .unwrap();
+        disk
+    }
+
+    /// P2 and P3: whatever is done to snapshots and sidecars, the state is that of a full replay.
+    fn check_restores(&mut self, place: usize, balances: &BTreeMap<String, i64>) {
+        let (disk, anchor) = (self.copy_with_sidecars(place), self.anchor());
+        let (tail, sources) = (own_log(&disk, &anchor).unwrap(), self.sources(&disk));
+        let digest = |full_replay| {
+            let options = Options {
+                full_replay,
+                ..Options::default()
+            };
+            let restored = restore(&sources, &anchor, &tail, &options).unwrap();
+            let finished = restored.finish(&tail).unwrap();
+            let found = finished.executor.state().balances();
+            let found: BTreeMap<_, _> = found.map(|(id, sum)| (id.into_owned(), sum)).collect();
+            assert_eq!(found, *balances, "P2: {:?}", finished.report);
+            finished.report.state_digest
+        };
+        // A damaged sealed segment may still be waiting for the scrub.
+        let replayed = digest(!self.machines[place].is_tampered);
+        assert_eq!(digest(false), replayed, "P2: as it is");
+        if !self.machines[place].is_tampered {
+            for _ in 0..self.random.random_range(1..12) {
+                tampering::spoil_snapshots(&disk, &mut self.random);
+            }
+            assert_eq!(digest(false), replayed, "P2 or P3: after tampering");
+        }
+    }
+
+    /// Every snapshot that a replica published verifies, whatever crashed around it.
+    fn check_snapshots(&self, place: usize) {
+        if self.machines[place].is_tampered {
+            return;
+        }
+        let disk = self.copy_with_sidecars(place);
+        for listed in snapshot::list(&disk).unwrap() {
+            let SnapshotFile { receipt, packing } =
+                SnapshotFile::read(&disk, &listed.name).unwrap();
+            let sidecar = disk.read(&snapshot::sidecar_name(&listed.name), 0..u64::MAX);
+            let sidecar = sidecar
+                .ok()
+                .map(|bytes| Sidecar::from_bytes(&bytes).unwrap());
+            let proven = receipt.verify(&self.anchor(), sidecar.as_ref()).unwrap();
+            let loaded = snapshot::load(&[&disk], &packing, &proven.evidence().unwrap());
+            loaded.unwrap_or_else(|error| panic!("r{place}: {error}"));
+        }
+    }
+}

@@ -1,0 +1,281 @@
+//! Clients that pay and read by the documented rules, at whichever replica they happen on.
+//!
+//! They reach every machine whatever the partition, and accept any identity. So a deposed leader or
+//! a replaced service that still answers is found out.
+
+use std::time::Duration;
+
+use kedge_books::{
+    Batch, Change, Detail, NewAccount, Payment, Principal, RecordedPayment, Reply, Request,
+    Transaction,
+};
+use kedge_node::Refusal;
+use kedge_node::api::query::{Answer, HistoryQuery, Query, StateQuery};
+use kedge_node::service::Service;
+use kedge_trust::{Fingerprint, Seqno};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::record::Record;
+use crate::world::{Machine, Outcome, Task};
+
+const BANKS: u8 = 3;
+const ACCOUNTS: u8 = 12;
+/// One more account, which no payment touches.
+pub const DORMANT: &str = "A12";
+/// Low enough that whether a payment settles depends on all that came before it.
+pub const CREDIT_LIMIT: u64 = 1000;
+/// After this long a client gives up on an attempt, which may still be applied later.
+const TIMEOUT: Duration = Duration::from_millis(1500);
+
+fn bank_name(bank: u8) -> String {
+    format!("bank{bank}")
+}
+
+fn bank_key(bank: u8) -> Fingerprint {
+    Fingerprint([bank; 32])
+}
+
+fn account_id(account: u8) -> String {
+    format!("A{account}")
+}
+
+pub fn admissions() -> impl Iterator<Item = Change> {
+    (0..BANKS).map(|bank| Change::AddBank {
+        name: bank_name(bank),
+        key: bank_key(bank),
+    })
+}
+
+pub fn accounts() -> Request {
+    let accounts = (0..=ACCOUNTS).map(|account| NewAccount {
+        id: account_id(account),
+        bank: bank_name(account % BANKS),
+        currency: "EUR".into(),
+        credit_limit: CREDIT_LIMIT,
+    });
+    Request::accounts(accounts.collect()).unwrap()
+}
+
+pub struct Banks {
+    pub record: Record,
+    /// The machines that are asked; all of them if this is empty.
+    pub targets: Vec<usize>,
+    random: StdRng,
+    payers: Vec<Payer>,
+    readers: Vec<Reader>,
+    is_paying: bool,
+}
+
+/// One caller's wait for one answer, and its rest before the next.
+struct Line<T> {
+    task: Option<Task<Result<T, Refusal>>>,
+    /// When it gives up, or else when it may call again.
+    until: Duration,
+}
+
+/// One bank's channel.
+struct Payer {
+    bank: u8,
+    /// The last sequence number that was acknowledged.
+    sequence: u64,
+    payments: Vec<Payment>,
+    /// Whether an attempt at `payments` may have been applied.
+    is_in_doubt: bool,
+    line: Line<Reply>,
+}
+
+struct Reader {
+    /// What it asked, and the last seqno that any client knew to be committed before that.
+    asked: Option<(Query, Seqno)>,
+    line: Line<Answer>,
+}
+
+impl Banks {
+    pub fn new(seed: u64) -> Self {
+        let payer = |bank| Payer {
+            bank,
+            sequence: 0,
+            payments: Vec::new(),
+            is_in_doubt: false,
+            line: Line::new(),
+        };
+        let reader = |_| Reader {
+            asked: None,
+            line: Line::new(),
+        };
+        Self {
+            record: Record::default(),
+            targets: Vec::new(),
+            random: StdRng::seed_from_u64(seed),
+            payers: (0..BANKS).map(payer).collect(),
+            readers: (0..2).map(reader).collect(),
+            is_paying: false,
+        }
+    }
+
+    pub fn resume(&mut self) {
+        self.is_paying = true;
+    }
+
+    /// Begins no new request. Those in doubt are still sent again.
+    pub fn wind_down(&mut self) {
+        self.is_paying = false;
+    }
+
+    pub fn stop_reading(&mut self) {
+        self.readers.clear();
+    }
+
+    pub fn is_idle(&self) -> bool {
+        let is_idle = |payer: &Payer| !payer.is_in_doubt && payer.line.task.is_none();
+        self.payers.iter().all(is_idle)
+    }
+
+    /// How many requests were acknowledged.
+    pub fn acknowledged(&self) -> u64 {
+        self.payers.iter().map(|payer| payer.sequence).sum()
+    }
+
+    pub fn step(&mut self, now: Duration, machines: &[Machine]) {
+        let (random, record) = (&mut self.random, &mut self.record);
+        let pick = |random: &mut StdRng| match self.targets.as_slice() {
+            [] => &machines[random.random_range(0..machines.len())],
+            some => &machines[some[random.random_range(0..some.len())]],
+        };
+        for payer in &mut self.payers {
+            if let Some(reply) = payer.line.poll(now, random) {
+                payer.take(reply, record);
+            } else if payer.line.is_ready(now) && (self.is_paying || payer.is_in_doubt) {
+                payer.send(now, pick(random), random);
+            }
+        }
+        for reader in &mut self.readers {
+            if let Some(Ok(answer)) = reader.line.poll(now, random) {
+                let (query, floor) = reader.asked.take().expect("it asked");
+                record.note_answer(&query, floor, answer);
+            } else if reader.line.is_ready(now) && self.is_paying {
+                reader.send(now, pick(random), random, record.known_committed());
+            }
+        }
+    }
+}
+
+impl<T> Line<T> {
+    fn new() -> Self {
+        Self {
+            task: None,
+            until: Duration::ZERO,
+        }
+    }
+
+    fn is_ready(&self, now: Duration) -> bool {
+        self.task.is_none() && now >= self.until
+    }
+
+    fn begin(&mut self, now: Duration, task: Option<Task<Result<T, Refusal>>>) {
+        self.until = if task.is_some() { now + TIMEOUT } else { now };
+        self.task = task;
+    }
+
+    fn poll(&mut self, now: Duration, random: &mut StdRng) -> Option<Result<T, Refusal>> {
+        let result = match self.task.as_mut()?.outcome() {
+            Outcome::Done(result) => result,
+            Outcome::Pending if now < self.until => return None,
+            Outcome::Pending | Outcome::Lost => Err(Refusal::outcome_unknown()),
+        };
+        self.task = None;
+        self.until = now + Duration::from_millis(random.random_range(0..100));
+        Some(result)
+    }
+}
+
+impl Payer {
+    /// A request that was refused for certain is never sent again, so if it is applied after all,
+    /// the ledger holds a payment that nobody acknowledged.
+    fn send(&mut self, now: Duration, machine: &Machine, random: &mut StdRng) {
+        if !self.is_in_doubt {
+            let payment = |_| Payment {
+                from: account_id(self.bank + BANKS * random.random_range(0..ACCOUNTS / BANKS)),
+                to: account_id(random.random_range(0..ACCOUNTS)),
+                amount: random.random_range(1..CREDIT_LIMIT),
+                currency: "EUR".into(),
+                reference: format!("{now:?}"),
+            };
+            self.payments = (0..=self.sequence % 4).map(payment).collect();
+        }
+        let batch = Batch::new(
+            &bank_name(self.bank),
+            "main",
+            self.sequence + 1,
+            &self.payments,
+        );
+        let (key, request) = (bank_key(self.bank), Request::Payments(batch.unwrap()));
+        let task = machine.request(|replica| async move { replica.submit(key, request).await });
+        self.line.begin(now, task);
+    }
+
+    fn take(&mut self, reply: Result<Reply, Refusal>, record: &mut Record) {
+        const NEVER_APPLIED: [&str; 4] = ["recovering", "no_leader", "catching_up", "overloaded"];
+        let (first, outcomes) = match reply {
+            Ok(Reply::Payments { first, outcomes }) => (first, outcomes),
+            Err(refusal) if refusal.is("outcome_unknown") => return self.is_in_doubt = true,
+            Err(refusal) if NEVER_APPLIED.contains(&&*refusal.code) => return,
+            other => panic!(
+                "P1 or P4: bank {} after request {}: {other:?}",
+                self.bank, self.sequence
+            ),
+        };
+        assert_eq!(outcomes.len(), self.payments.len());
+        (self.sequence, self.is_in_doubt) = (self.sequence + 1, false);
+        for ((seqno, payment), outcome) in (first.0..).zip(self.payments.drain(..)).zip(outcomes) {
+            let Payment {
+                from,
+                to,
+                amount,
+                currency,
+                reference,
+            } = payment;
+            let detail = Detail::Payment(RecordedPayment {
+                bank: bank_name(self.bank),
+                channel: "main".into(),
+                sequence: self.sequence,
+                from,
+                to,
+                amount,
+                currency,
+                reference,
+                outcome,
+            });
+            record.note_acknowledged(Transaction {
+                seqno: Seqno(seqno),
+                detail,
+            });
+        }
+    }
+}
+
+impl Reader {
+    fn send(&mut self, now: Duration, machine: &Machine, random: &mut StdRng, floor: Seqno) {
+        let any = Seqno(random.random_range(1..=floor.0.max(1)));
+        let page = |from| Query::History(HistoryQuery::Page { from, limit: 20 });
+        let query = match random.random_range(0..20) {
+            0 => Query::History(HistoryQuery::Receipt(any)),
+            1 => page(any),
+            2..6 => page(Seqno(floor.0.max(1))),
+            _ => Query::State(StateQuery::Account(account_id(
+                random.random_range(0..ACCOUNTS),
+            ))),
+        };
+        self.asked = Some((query.clone(), floor));
+        let task = machine.request(|replica| async move {
+            let answer = replica.query(Principal::Operator, query).await;
+            let is_denied = answer
+                .as_ref()
+                .is_err_and(|refusal| refusal.is("not_found"));
+            assert!(!is_denied, "P4: {answer:?}");
+            answer
+        });
+        self.line.begin(now, task);
+    }
+}

@@ -1,0 +1,401 @@
+//! Random faults, as many and as mixed as the promises allow.
+//!
+//! Kills, power losses, pauses, partitions, full disks, wrong clocks, rival recoveries and
+//! tampering with snapshots are unlimited. Only what makes a disk forget is rationed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kedge_books::{Change, Request};
+use kedge_node::recovery::Milestone;
+use kedge_node::service::Service;
+use kedge_store::MemoryDisk;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+
+use crate::runner::for_seeds;
+use crate::tampering;
+use crate::world::{OPERATOR, PATIENCE, SECOND, Shape, TICK, World};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    Stop,
+    PowerLoss,
+    PowerLossAll,
+    PowerLossInMidWrite,
+    Pause,
+    Isolate,
+    BlockOneWay,
+    BreakConnections,
+    FillDisk,
+    WrongClock,
+    SpoilSnapshots,
+    SpoilHistory,
+    SpoilLog,
+    EmptyDisk,
+    TakeBackup,
+    RollBack,
+    Recover,
+    KillRecovery,
+    ChangeMembers,
+}
+
+/// Each seed draws from a random subset of these, since some bugs need a fault to be absent.
+const FAULTS: [Fault; 24] = {
+    use Fault::*;
+    [
+        Kill,
+        Stop,
+        PowerLoss,
+        PowerLossAll,
+        PowerLossInMidWrite,
+        PowerLossInMidWrite,
+        Pause,
+        Isolate,
+        Isolate,
+        BlockOneWay,
+        BreakConnections,
+        FillDisk,
+        WrongClock,
+        SpoilSnapshots,
+        SpoilHistory,
+        SpoilLog,
+        EmptyDisk,
+        TakeBackup,
+        RollBack,
+        RollBack,
+        Recover,
+        Recover,
+        KillRecovery,
+        ChangeMembers,
+    ]
+};
+
+const MILESTONES: [Milestone; 5] = {
+    use Milestone::*;
+    [Fence, Choose, Mint, Record, Publish]
+};
+
+/// What a disk has suffered since its replica was last open.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Loss {
+    /// It knows that it is not whole.
+    Evident,
+    /// It cannot tell.
+    RolledBack,
+}
+
+struct Chaos {
+    world: World,
+    shape: Shape,
+    random: StdRng,
+    /// The minority of machines whose disks may forget.
+    fragile: Vec<usize>,
+    losses: BTreeMap<usize, Loss>,
+    backups: BTreeMap<usize, MemoryDisk>,
+}
+
+/// What one seed came to.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    faults: usize,
+    recoveries: usize,
+    payments: usize,
+    seconds: u64,
+    trace: u64,
+}
+
+pub fn run(seed: u64) -> Tally {
+    let mut chaos = Chaos::new(seed);
+    let random = &mut chaos.random;
+    let menu: Vec<_> = FAULTS
+        .into_iter()
+        .filter(|_| random.random_ratio(2, 3))
+        .collect();
+    let (faults, mut struck) = (random.random_range(5..40), 0);
+    for _ in 0..faults {
+        chaos.rest();
+        let fault = *menu.choose(&mut chaos.random).unwrap();
+        struck += usize::from(chaos.strike(fault).is_some());
+        chaos.mend_something();
+    }
+    chaos.finish();
+    let world = chaos.world;
+    Tally {
+        faults: struck,
+        recoveries: world.operator.recoveries(),
+        payments: world.banks.record.payments_acknowledged(),
+        seconds: world.now.as_secs(),
+        trace: world.net.trace(),
+    }
+}
+
+impl Chaos {
+    fn new(seed: u64) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let shape = Shape {
+            replicas: *[3, 5, 5, 7, 7].choose(&mut random).unwrap(),
+            spares: if random.random_ratio(1, 4) { 2 } else { 0 },
+            snapshot_every: *[8, 30, 100, 1000].choose(&mut random).unwrap(),
+            has_archive: random.random_ratio(1, 4),
+            latency: TICK * *[1, 1, 3, 10].choose(&mut random).unwrap(),
+            disk_time: TICK * *[0, 1, 3, 10].choose(&mut random).unwrap(),
+        };
+        // While the members change, no fixed set is sure to be a minority of them.
+        let minority = if shape.spares == 0 {
+            shape.replicas / 2
+        } else {
+            0
+        };
+        Self {
+            world: World::new(random.random(), shape),
+            fragile: (0..shape.replicas).choose_multiple(&mut random, minority),
+            losses: BTreeMap::new(),
+            backups: BTreeMap::new(),
+            shape,
+            random,
+        }
+    }
+
+    /// Lets time pass: often so little that the next fault hits the answer to the last.
+    fn rest(&mut self) {
+        let longest = *[20, 200, 800, 2500].choose(&mut self.random).unwrap();
+        let span = Duration::from_millis(self.random.random_range(0..longest));
+        self.world.run_for(span);
+        self.losses.retain(|place, _| !self.world.is_open(*place));
+    }
+
+    fn mend_something(&mut self) {
+        let (anchor, world) = (self.world.anchor(), &mut self.world);
+        if self.random.random_ratio(1, 3) {
+            tracing::info!("healing");
+            world.net.heal();
+        }
+        for machine in &mut world.machines {
+            if self.random.random() {
+                machine.disk.set_capacity(u64::MAX);
+                machine.start();
+            }
+            if self.random.random() {
+                machine.certificate.set(anchor.clone());
+            }
+        }
+    }
+
+    /// One machine, or a few; often the leader is among them.
+    fn victims(&mut self) -> Vec<usize> {
+        let all = self.world.machines.len();
+        let count = if self.random.random() {
+            1
+        } else {
+            self.random.random_range(1..all)
+        };
+        let mut victims = (0..all).choose_multiple(&mut self.random, count);
+        if let Some(leader) = self
+            .world
+            .leader()
+            .filter(|leader| !victims.contains(leader))
+            && self.random.random()
+        {
+            victims[0] = leader;
+        }
+        victims
+    }
+
+    /// Returns `None` if the fault is not allowed just now.
+    fn strike(&mut self, fault: Fault) -> Option<()> {
+        let victims = self.victims();
+        tracing::info!("{:?}: {fault:?} {victims:?}", self.world.now);
+        match fault {
+            Fault::PowerLossAll => self
+                .world
+                .machines
+                .iter_mut()
+                .for_each(|one| one.lose_power()),
+            Fault::Isolate => self.world.isolate(&victims),
+            Fault::BlockOneWay => {
+                let others = self.victims();
+                self.world
+                    .block(&self.world.keys(&victims), &self.world.keys(&others));
+            }
+            Fault::Recover => self.recover(),
+            Fault::KillRecovery => self
+                .world
+                .operator
+                .is_busy()
+                .then(|| self.world.operator.kill_all())?,
+            Fault::ChangeMembers => self.change_members(victims[0])?,
+            Fault::SpoilHistory
+            | Fault::SpoilLog
+            | Fault::EmptyDisk
+            | Fault::TakeBackup
+            | Fault::RollBack => {
+                let place = *self.fragile.choose(&mut self.random)?;
+                self.strike_disk(fault, place)?;
+            }
+            _ => victims
+                .iter()
+                .for_each(|place| self.strike_machine(fault, *place)),
+        }
+        Some(())
+    }
+
+    fn strike_machine(&mut self, fault: Fault, place: usize) {
+        let (machine, random) = (&mut self.world.machines[place], &mut self.random);
+        match fault {
+            Fault::Kill => machine.kill(),
+            Fault::Stop => machine.stop(),
+            Fault::PowerLoss => machine.lose_power(),
+            Fault::PowerLossInMidWrite => machine.disk.fail_after(random.random_range(0..80)),
+            Fault::Pause => machine.pause(),
+            Fault::BreakConnections => self.world.net.sever(machine.member.key, Duration::ZERO),
+            Fault::FillDisk => {
+                (machine.disk).set_capacity(machine.disk.used() + random.random_range(0..5000))
+            }
+            Fault::WrongClock => machine.clock_rate = TICK * random.random_range(1..5) / 2,
+            Fault::SpoilSnapshots => {
+                machine.is_tampered = true;
+                tampering::spoil_snapshots(&machine.disk, random);
+            }
+            _ => unreachable!("{fault:?} does not strike a machine"),
+        }
+    }
+
+    fn strike_disk(&mut self, fault: Fault, place: usize) -> Option<()> {
+        let may_forget = self.may_forget(place, fault);
+        let machine = &mut self.world.machines[place];
+        let loss = match fault {
+            Fault::SpoilHistory => {
+                machine.is_tampered = true;
+                tampering::spoil_history(&machine.disk, &mut self.random);
+                return Some(());
+            }
+            Fault::RollBack if may_forget && self.backups.contains_key(&place) => {
+                machine.swap_disk(self.backups[&place].backup());
+                Loss::RolledBack
+            }
+            Fault::TakeBackup | Fault::RollBack => {
+                self.backups.insert(place, machine.disk.backup());
+                return None;
+            }
+            Fault::EmptyDisk if may_forget => {
+                machine.empty_disk();
+                Loss::Evident
+            }
+            Fault::SpoilLog if may_forget => {
+                machine.kill();
+                tampering::spoil_log(&machine.disk, &mut self.random);
+                self.losses.get(&place).copied().unwrap_or(Loss::Evident)
+            }
+            _ => return None,
+        };
+        tracing::info!("the disk of r{place} forgets");
+        self.losses.insert(place, loss);
+        Some(())
+    }
+
+    /// One disk may forget at any time. More may only while a majority is known to be whole, and
+    /// never two unknowingly.
+    fn may_forget(&self, place: usize, fault: Fault) -> bool {
+        let others = || self.losses.iter().filter(|(other, _)| **other != place);
+        let whole =
+            (0..self.shape.replicas).filter(|other| *other != place && self.world.is_open(*other));
+        let is_safe =
+            whole.count() > self.shape.replicas / 2 && !self.world.operator.is_unfinished();
+        let is_second_rollback =
+            matches!(fault, Fault::RollBack) && others().any(|(_, loss)| *loss == Loss::RolledBack);
+        (others().count() == 0 || is_safe) && !is_second_rollback
+    }
+
+    fn recover(&mut self) {
+        let (mut plan, random) = (self.world.operator.plan(), &mut self.random);
+        plan.choices.full_replay = random.random_ratio(1, 6);
+        if random.random_ratio(1, 4) {
+            let receipts = self.world.banks.record.receipts.iter().rev().take(3);
+            plan.choices.receipts = receipts
+                .map(|bytes| ("saved".into(), bytes.clone()))
+                .collect();
+        }
+        let dies_after = MILESTONES
+            .choose(random)
+            .copied()
+            .filter(|_| random.random_ratio(1, 3));
+        self.world.operator.begin(plan, dies_after);
+    }
+
+    /// Adds a machine, or removes it unless it is one of the three that always stay.
+    fn change_members(&mut self, place: usize) -> Option<()> {
+        let leader = self.world.leader().filter(|_| self.shape.spares > 0)?;
+        let member = self.world.machines[place].member.clone();
+        let mut changes = Vec::new();
+        if place >= 3 && self.random.random() {
+            changes.push(Change::RemoveReplica { name: member.name });
+        }
+        if changes.is_empty() || self.random.random() {
+            let others = self
+                .world
+                .machines
+                .iter()
+                .enumerate()
+                .filter(|(other, _)| *other != place);
+            changes.push(Change::AddReplica(
+                others.skip(2).choose(&mut self.random)?.1.member.clone(),
+            ));
+        }
+        tracing::info!("{changes:?}");
+        let request = Request::Changes(changes);
+        let submit = |replica: std::sync::Arc<kedge_node::replica::Replica>| async move {
+            replica.submit(OPERATOR, request).await
+        };
+        self.world.machines[leader].request(submit).map(drop)
+    }
+
+    /// With disks still lacking, the service may rightly wait for the operator, who then empties any
+    /// that was restored from a backup and attests to the rest.
+    fn finish(&mut self) {
+        let world = &mut self.world;
+        tracing::info!("{:?}: the faults end", world.now);
+        world.mend();
+        world.run_for(SECOND);
+        world.mend();
+        if !self.losses.is_empty() {
+            world.operator.kill_all();
+            let before = world.banks.acknowledged();
+            let flows = |world: &World| world.banks.acknowledged() > before + 10;
+            if world.operator.is_unfinished() || !world.run_until(PATIENCE / 4, flows) {
+                let restored = self
+                    .losses
+                    .iter()
+                    .filter(|(_, loss)| **loss == Loss::RolledBack);
+                restored.for_each(|(place, _)| world.machines[*place].empty_disk());
+                world.mend();
+                world.run_for(5 * SECOND);
+                let recovered = world.recover(|plan| plan.attestation.disks_intact = true);
+                assert!(recovered.is_ok(), "{recovered:?}\n{}", world.describe());
+            }
+        }
+        world.finish();
+    }
+}
+
+#[test]
+fn the_promises_hold_through_random_faults() {
+    let tallies = for_seeds(0..300, run);
+    let total = |count: fn(&Tally) -> usize| tallies.iter().map(count).sum::<usize>();
+    println!(
+        "{} seeds: {} faults, {} recoveries and {} acknowledged payments in {} simulated seconds",
+        tallies.len(),
+        total(|tally| tally.faults),
+        total(|tally| tally.recoveries),
+        total(|tally| tally.payments),
+        total(|tally| tally.seconds as usize),
+    );
+}
+
+#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs the flag in .cargo/config.toml")]
+fn a_seed_replays_exactly() {
+    for_seeds(0..16, |seed| assert_eq!(run(seed), run(seed)));
+}

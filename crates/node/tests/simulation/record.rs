@@ -1,0 +1,132 @@
+//! Everything that clients were told, which the final ledger must bear out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use kedge_books::{Detail, Outcome, Reason, Transaction};
+use kedge_node::api::query::{Answer, HistoryQuery, Query};
+use kedge_trust::{Receipt, Seqno};
+use kedge_wire::{Account, Page};
+
+use crate::banks::CREDIT_LIMIT;
+
+#[derive(Default)]
+pub struct Record {
+    pub receipts: Vec<Bytes>,
+    /// From acknowledgements, pages and receipts.
+    transactions: BTreeMap<Seqno, Transaction>,
+    acknowledged: BTreeSet<Seqno>,
+    /// The accounts that were read, by the seqno at which they were.
+    balances: BTreeMap<Seqno, Vec<Account>>,
+}
+
+impl Record {
+    /// The last seqno that any answer has shown to be committed.
+    pub fn known_committed(&self) -> Seqno {
+        let transaction = self.transactions.keys().next_back();
+        let balance = self.balances.keys().next_back();
+        transaction.max(balance).copied().unwrap_or_default()
+    }
+
+    pub fn payments_acknowledged(&self) -> usize {
+        self.acknowledged.len()
+    }
+
+    pub fn note_acknowledged(&mut self, transaction: Transaction) {
+        self.acknowledged.insert(transaction.seqno);
+        self.note(transaction);
+    }
+
+    fn note(&mut self, transaction: Transaction) {
+        let earlier = self.transactions.entry(transaction.seqno);
+        let earlier = earlier.or_insert_with(|| transaction.clone());
+        assert_eq!(*earlier, transaction, "P1: one seqno, two transactions");
+    }
+
+    /// Takes the answer to a read that was sent when `floor` was known to be committed.
+    pub fn note_answer(&mut self, query: &Query, floor: Seqno, Answer(body): Answer) {
+        match query {
+            Query::State(_) => {
+                let account: Account = serde_json::from_slice(&body).unwrap();
+                assert!(
+                    account.as_of >= floor,
+                    "P4: {account:?} was read after seqno {floor}"
+                );
+                self.balances
+                    .entry(account.as_of)
+                    .or_default()
+                    .push(account);
+            }
+            Query::History(HistoryQuery::Page { .. }) => {
+                let Page { transactions, next } = serde_json::from_slice(&body).unwrap();
+                let last = transactions.last().map_or(Seqno(0), |last| last.seqno);
+                assert!(
+                    next.is_some() || last >= floor,
+                    "P4: the ledger ends before {floor}"
+                );
+                transactions
+                    .into_iter()
+                    .for_each(|transaction| self.note(transaction));
+            }
+            Query::History(_) => {
+                let receipt = Receipt::from_bytes(&body).unwrap();
+                self.note(Transaction::decode(receipt.leaf()).unwrap());
+                self.receipts.push(body);
+            }
+        }
+    }
+
+    /// Checks the whole ledger against the record, once no request is in doubt.
+    /// Returns the balances that it adds up to.
+    pub fn check(&self, ledger: &[Transaction]) -> BTreeMap<String, i64> {
+        let known = self.known_committed();
+        assert!(
+            ledger.len() as u64 >= known.0,
+            "P1: the ledger ends before seqno {known}"
+        );
+        let mut balances = BTreeMap::new();
+        for (seqno, transaction) in (1..).map(Seqno).zip(ledger) {
+            assert_eq!(transaction.seqno, seqno);
+            if let Some(told) = self.transactions.get(&seqno) {
+                assert_eq!(told, transaction, "P1: the ledger differs from an answer");
+            }
+            let is_payment = matches!(transaction.detail, Detail::Payment(_));
+            let is_acknowledged = self.acknowledged.contains(&seqno);
+            assert_eq!(
+                is_payment, is_acknowledged,
+                "P4: refused or doubled: {transaction:?}"
+            );
+            settle(&mut balances, transaction);
+            for read in self.balances.get(&seqno).into_iter().flatten() {
+                assert_eq!(
+                    read.balance, balances[&read.id],
+                    "a wrong balance: {read:?}"
+                );
+            }
+        }
+        balances
+    }
+}
+
+/// The payment rules again, as simply as they can be put.
+fn settle(balances: &mut BTreeMap<String, i64>, transaction: &Transaction) {
+    let payment = match &transaction.detail {
+        Detail::Account(account) => {
+            balances.insert(account.id.clone(), 0);
+            return;
+        }
+        Detail::Payment(payment) => payment,
+        _ => return,
+    };
+    let amount = payment.amount as i64;
+    let due = if payment.from == payment.to {
+        Outcome::Rejected(Reason::SameAccount)
+    } else if balances[&payment.from] - amount < -(CREDIT_LIMIT as i64) {
+        Outcome::Rejected(Reason::InsufficientFunds)
+    } else {
+        *balances.get_mut(&payment.from).unwrap() -= amount;
+        *balances.get_mut(&payment.to).unwrap() += amount;
+        Outcome::Settled
+    };
+    assert_eq!(payment.outcome, due, "a wrong outcome: {transaction:?}");
+}

@@ -1,0 +1,111 @@
+//! The power fails at the first write of a procedure, then at the second, and so on to its last.
+//!
+//! Here the seed is the number of that write. Each story returns whether the procedure reached it,
+//! and the last seed must lie beyond its end, which shows that no write was left out.
+
+use kedge_node::recovery::Milestone;
+use kedge_trust::Seqno;
+
+use super::{SEEDS, busy};
+use crate::runner::for_seeds;
+use crate::world::{PATIENCE, Shape, World};
+
+/// The one world whose writes are counted.
+const WORLD: u64 = 1;
+
+fn for_every_write(most: u64, story: impl Fn(u64) -> bool + Sync) {
+    let reached = for_seeds(0..most, |writes| (writes, story(writes)));
+    let count = reached
+        .iter()
+        .filter(|(_, was_reached)| *was_reached)
+        .count();
+    println!("the power failed at {count} writes");
+    assert!(!reached.contains(&(0, false)), "it writes nothing");
+    assert!(
+        !reached.contains(&(most - 1, true)),
+        "it has more than {most} writes"
+    );
+}
+
+/// Dooms the disks of `victims`, and runs until each has failed or has a snapshot from `seqno` on.
+/// Says whether any failed.
+fn interrupt(world: &mut World, victims: &[usize], writes: u64, seqno: Seqno) -> bool {
+    victims
+        .iter()
+        .for_each(|place| world.machines[*place].disk.fail_after(writes));
+    let is_over = |world: &World| {
+        let mut statuses = victims
+            .iter()
+            .filter_map(|place| world.machines[*place].status());
+        statuses.all(|status| status.snapshot_seqno >= Some(seqno))
+    };
+    let is_over = world.run_until(PATIENCE / 10, is_over);
+    let has_failed = victims
+        .iter()
+        .any(|place| !world.machines[*place].is_running());
+    assert!(is_over || has_failed, "{}", world.describe());
+    has_failed
+}
+
+/// From the fence to the first snapshot under the new identity. The last replica's disk is empty.
+fn recovery(victims: &[usize], writes: u64) -> bool {
+    let mut world = busy(WORLD, 5);
+    world.come_to_rest();
+    world.machines[4].empty_disk();
+    world.start([4]);
+    let (end, plan) = (world.status(0).commit, world.operator.plan());
+    world.operator.begin(plan, None);
+    let was_reached = interrupt(&mut world, victims, writes, end);
+    world.finish();
+    was_reached
+}
+
+#[test]
+fn a_recovery_survives_a_power_loss_at_every_write_of_a_holder() {
+    for_every_write(100, |writes| recovery(&[0], writes));
+}
+
+#[test]
+fn a_recovery_survives_a_power_loss_at_every_write_of_an_empty_replica() {
+    for_every_write(150, |writes| recovery(&[4], writes));
+}
+
+#[test]
+fn a_recovery_survives_a_power_loss_at_every_write_of_all_replicas() {
+    for_every_write(150, |writes| recovery(&[0, 1, 2, 3, 4], writes));
+}
+
+#[test]
+fn a_recovery_that_dies_at_each_step_in_turn_is_finished_by_the_next() {
+    use Milestone::{Choose, Fence, Mint, Publish, Record};
+    for_seeds(SEEDS, |seed| {
+        let mut world = busy(seed, 7);
+        for milestone in [Fence, Choose, Mint, Mint, Record, Publish] {
+            let plan = world.operator.plan();
+            world.operator.begin(plan, Some(milestone));
+            world.expect("the command dies", |world| !world.operator.is_busy());
+            world.cut_all_power();
+            world.start(0..7);
+        }
+        world.finish();
+    });
+}
+
+/// From the last payments of a segment, through sealing it, to its snapshot and the thinning after.
+#[test]
+fn snapshotting_survives_a_power_loss_at_every_write_of_all_replicas() {
+    for_every_write(150, |writes| {
+        let mut world = World::new(
+            WORLD,
+            Shape {
+                snapshot_every: 10,
+                ..Shape::of(3)
+            },
+        );
+        world.until_acknowledged(70);
+        let next = world.banks.record.known_committed().next();
+        let was_reached = interrupt(&mut world, &[0, 1, 2], writes, next);
+        world.finish();
+        was_reached
+    });
+}

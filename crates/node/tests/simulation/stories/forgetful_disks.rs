@@ -1,0 +1,99 @@
+//! Disks that hold less than they did, or more than their snapshots show.
+
+use kedge_store::{Disk, snapshot};
+
+use super::{SEEDS, busy};
+use crate::runner::for_seeds;
+use crate::world::{SECOND, World};
+
+/// Leaves the newest payments on exactly four of seven replicas. Returns those and the others.
+fn four_hold_more(world: &mut World) -> (Vec<usize>, Vec<usize>) {
+    let mut holders = world.by_rank();
+    let lagging = holders.split_off(4);
+    world.isolate(&lagging);
+    world.run_for(SECOND / 10);
+    world.until_acknowledged(10);
+    (holders, lagging)
+}
+
+/// One holder forgets, and then meets only the three that lag, which for even seeds restart too.
+fn the_forgetful_side_elects_nobody(seed: u64, rolls_back: bool) {
+    let mut world = busy(seed, 7);
+    let backups: Vec<_> = world.machines.iter().map(|one| one.disk.backup()).collect();
+    let (holders, mut side) = four_hold_more(&mut world);
+    let (forgetful, machine) = (holders[1], &mut world.machines[holders[1]]);
+    match rolls_back {
+        true => machine.swap_disk(backups[forgetful].clone()),
+        false => machine.empty_disk(),
+    }
+    side.push(forgetful);
+    if seed.is_multiple_of(2) {
+        side.iter().for_each(|place| world.machines[*place].kill());
+    }
+    world.net.heal();
+    world.isolate(&side);
+    world.start(side.clone());
+    world.assert_elects_nobody(&side);
+    world.assert_closed();
+    world.finish();
+}
+
+#[test]
+fn an_emptied_holder_and_the_three_that_lag_elect_nobody() {
+    for_seeds(SEEDS, |seed| the_forgetful_side_elects_nobody(seed, false));
+}
+
+#[test]
+fn a_rolled_back_holder_and_the_three_that_lag_elect_nobody() {
+    for_seeds(SEEDS, |seed| the_forgetful_side_elects_nobody(seed, true));
+}
+
+#[test]
+fn a_recovery_finds_the_payments_although_one_holder_was_rolled_back() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = busy(seed, 7);
+        let backups: Vec<_> = world.machines.iter().map(|one| one.disk.backup()).collect();
+        let (holders, lagging) = four_hold_more(&mut world);
+        world.cut_all_power();
+        world.machines[holders[0]].swap_disk(backups[holders[0]].clone());
+        world.net.heal();
+        world.start(lagging.into_iter().chain([holders[0]]));
+        assert_eq!(world.recover(|_| {}).unwrap_err().code, "too_few_ledgers");
+
+        world.start([holders[1]]);
+        world.recover(|_| {}).unwrap();
+        world.finish();
+    });
+}
+
+/// A disk with the newest payments starts from an old snapshot while cut off, loses power at some
+/// write, and is then the only one with them that a recovery finds.
+#[test]
+fn newer_entries_survive_a_restart_from_an_old_snapshot() {
+    for_seeds(0..24, |seed| {
+        let mut world = busy(seed, 7);
+        world.until_acknowledged(60);
+        let (holders, lagging) = four_hold_more(&mut world);
+        world.come_to_rest();
+        world.cut_all_power();
+
+        let (witness, machine) = (holders[1], &mut world.machines[holders[1]]);
+        for newer in &snapshot::list(&machine.disk).unwrap()[1..] {
+            machine.disk.remove(&newer.name).unwrap();
+        }
+        machine.disk.fail_after(seed);
+        world.isolate(&[witness]);
+        world.start([witness]);
+        world.run_for(2 * SECOND);
+        world.machines[witness].lose_power();
+
+        world.net.heal();
+        world.machines[holders[0]].empty_disk();
+        world.start(lagging.into_iter().chain([witness, holders[0]]));
+        let report = world
+            .recover(|plan| plan.attestation.disks_intact = true)
+            .unwrap();
+        assert!(report.seqno >= world.banks.record.known_committed());
+        world.finish();
+    });
+}

@@ -1,0 +1,90 @@
+//! Damage to the files on a disk.
+
+use kedge_store::snapshot::{self, sidecar_name};
+use kedge_store::{Disk, LEDGER, MemoryDisk, PIECES, SNAPSHOTS, SegmentName, Shelf};
+use kedge_trust::{Link, ServiceKey, Sidecar};
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+
+/// Removes, damages or forges one snapshot, sidecar or piece, most often a recent one.
+pub fn spoil_snapshots(disk: &MemoryDisk, random: &mut StdRng) {
+    let mut snapshots = snapshot::list(disk).unwrap();
+    match (random.random_range(0..5), snapshots.pop()) {
+        (_, None) => {}
+        (0, Some(_)) => spoil(disk, &files(disk, PIECES), random),
+        (1, Some(_)) => spoil(disk, &files(disk, SNAPSHOTS), random),
+        (2, Some(newest)) => forge(disk, &sidecar_name(&newest.name), random),
+        (3, Some(newest)) => spoil(disk, &[newest.name], random),
+        // Only the oldest is left, as in the worst disaster.
+        (_, Some(newest)) => {
+            let later = snapshots.iter().skip(1).chain([&newest]);
+            later.for_each(|snapshot| drop(disk.remove(&snapshot.name)));
+        }
+    }
+}
+
+/// Removes or damages one sealed segment.
+pub fn spoil_history(disk: &MemoryDisk, random: &mut StdRng) {
+    let mut names = files(disk, LEDGER);
+    names.retain(|name| matches!(SegmentName::parse(name), Some(SegmentName::Sealed { .. })));
+    spoil(disk, &names, random);
+}
+
+/// Flips a bit in, or punches a hole into, an open segment or one of the node's notes.
+pub fn spoil_log(disk: &MemoryDisk, random: &mut StdRng) {
+    let mut names = open_segments(disk);
+    if random.random_ratio(1, 4) {
+        names = files(disk, "");
+    }
+    if let Some(name) = names.choose(random) {
+        let has_hole = random.random();
+        let rot = |bytes: &mut Vec<u8>| {
+            let (at, middle) = (random.random_range(0..bytes.len()), bytes.len() / 2);
+            match has_hole && bytes.len() > 4096 {
+                true => bytes[at / 2..middle.min(at / 2 + 512)].fill(0),
+                false => bytes[at] ^= 1 << (at % 8),
+            }
+        };
+        disk.tamper(name, rot).unwrap();
+    }
+}
+
+pub fn open_segments(disk: &MemoryDisk) -> Vec<String> {
+    let mut names = files(disk, LEDGER);
+    names.retain(|name| matches!(SegmentName::parse(name), Some(SegmentName::Open { .. })));
+    names
+}
+
+fn files(disk: &MemoryDisk, folder: &str) -> Vec<String> {
+    let listed = disk.list(folder).unwrap().into_iter();
+    let whole = listed.filter(|(name, length)| *length > 0 && !name.ends_with(".partial"));
+    whole.map(|(name, _)| name).collect()
+}
+
+fn spoil(disk: &MemoryDisk, names: &[String], random: &mut StdRng) {
+    let Some(name) = names.choose(random) else {
+        return;
+    };
+    tracing::info!("spoiling {name}");
+    let at = random.random_range(0..disk.length(name).unwrap().max(1));
+    // A disk that is doomed or full may refuse, which leaves the file as it was.
+    let _ = match random.random_range(0..3) {
+        0 if at > 0 => disk.flip_bit(name, at * 8),
+        1 => disk.tamper(name, |bytes| bytes.truncate(at as usize)),
+        _ => disk.remove(name),
+    };
+}
+
+/// Leaves a sidecar well-formed, but with one link signed by a stranger.
+fn forge(disk: &MemoryDisk, name: &str, random: &mut StdRng) {
+    let forge = |bytes: &mut Vec<u8>| {
+        if let Ok(mut sidecar) = Sidecar::from_bytes(bytes)
+            && let Some(link) = sidecar.links.first_mut()
+        {
+            *link = Link::sign(link.claims(), &ServiceKey::from_seed(random.random()));
+            *bytes = sidecar.to_bytes();
+        }
+    };
+    let _ = disk.tamper(name, forge);
+}

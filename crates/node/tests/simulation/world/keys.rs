@@ -1,0 +1,78 @@
+//! The files that lie outside a data directory, and so survive whatever happens to it.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use kedge_node::Refusal;
+use kedge_node::recovery::AnchorFile;
+use kedge_node::replica::Vault;
+use kedge_trust::{Anchor, Fingerprint, ServiceKey};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+pub struct MemoryVault {
+    random: Mutex<StdRng>,
+    keys: Mutex<BTreeMap<Fingerprint, String>>,
+}
+
+impl MemoryVault {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            random: StdRng::seed_from_u64(seed).into(),
+            keys: Mutex::default(),
+        }
+    }
+}
+
+impl Vault for MemoryVault {
+    fn generate(&self) -> ServiceKey {
+        ServiceKey::from_seed(self.random.lock().random())
+    }
+
+    fn get(&self, identity: &Fingerprint) -> Option<ServiceKey> {
+        ServiceKey::from_pem(self.keys.lock().get(identity)?).ok()
+    }
+
+    fn put(&self, key: &ServiceKey) -> io::Result<()> {
+        let identity = key.public().fingerprint();
+        self.keys.lock().insert(identity, key.to_pem());
+        Ok(())
+    }
+
+    fn keep_only(&self, identity: &Fingerprint) -> io::Result<()> {
+        self.keys.lock().retain(|other, _| other == identity);
+        Ok(())
+    }
+}
+
+pub struct Certificate(Mutex<Anchor>);
+
+impl Certificate {
+    pub fn new(anchor: Anchor) -> Self {
+        Self(anchor.into())
+    }
+
+    pub fn get(&self) -> Anchor {
+        self.0.lock().clone()
+    }
+
+    pub fn set(&self, anchor: Anchor) {
+        *self.0.lock() = anchor;
+    }
+}
+
+impl AnchorFile for Certificate {
+    fn read(&self) -> Result<Anchor, Refusal> {
+        Ok(self.get())
+    }
+
+    fn replace(&self, parents: &[Fingerprint], successor: &Anchor) -> Result<(), Refusal> {
+        let mut held = self.0.lock();
+        if *held != *successor && !parents.contains(&held.fingerprint()) {
+            return Err(Refusal::new("recovery_superseded", "the file has moved on"));
+        }
+        *held = successor.clone();
+        Ok(())
+    }
+}

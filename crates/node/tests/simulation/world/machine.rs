@@ -1,0 +1,225 @@
+//! One machine with one disk, and the real replica that runs on it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::Member;
+use kedge_node::Refusal;
+use kedge_node::replica::{Replica, Setup};
+use kedge_node::service::{Readiness, Service, Status};
+use kedge_store::{Archive, MemoryDisk};
+use kedge_trust::Anchor;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::mpsc;
+
+use super::keys::{Certificate, MemoryVault};
+use super::network::{Listener, Net};
+use super::process::{Outcome, Process, Task};
+use super::{OPERATOR, TICK};
+
+pub struct Machine {
+    pub member: Member,
+    pub disk: MemoryDisk,
+    pub vault: Arc<MemoryVault>,
+    pub certificate: Arc<Certificate>,
+    /// How far its clock moves in one tick of the world's.
+    pub clock_rate: Duration,
+    /// Whether the test has damaged or removed any of its snapshots or their files.
+    pub is_tampered: bool,
+    surroundings: Surroundings,
+    random: StdRng,
+    running: Option<Running>,
+}
+
+/// What all machines share.
+#[derive(Clone)]
+pub struct Surroundings {
+    pub net: Net,
+    pub members: Vec<Member>,
+    pub archive: Option<Arc<Archive>>,
+}
+
+struct Running {
+    replica: Arc<Replica>,
+    /// Ends when the process would exit by itself, with the reason if it failed.
+    exit: Task<Option<Refusal>>,
+    /// For how long it has been paused, if it is.
+    paused: Option<Duration>,
+    process: Process,
+}
+
+impl Machine {
+    pub fn new(member: Member, anchor: Anchor, surroundings: Surroundings, seed: u64) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        Self {
+            member,
+            disk: MemoryDisk::new(random.random()),
+            vault: Arc::new(MemoryVault::new(random.random())),
+            certificate: Arc::new(Certificate::new(anchor)),
+            clock_rate: TICK,
+            is_tampered: false,
+            surroundings,
+            random,
+            running: None,
+        }
+    }
+
+    /// Starts the replica, or lets it go on if it is paused.
+    pub fn start(&mut self) {
+        let _span = self.span();
+        if let Some(running) = &mut self.running {
+            return running
+                .paused
+                .take()
+                .into_iter()
+                .for_each(|span| running.process.jump(span));
+        }
+        let (process, setup) = (Process::new(self.random.random()), self.setup());
+        let replica = process.call(|| Replica::start(setup)).expect("it starts");
+        let (accept, mut callers) = mpsc::unbounded_channel();
+        let files = Arc::new(self.disk.clone());
+        (self.surroundings.net).listen(self.member.key, Some(Listener { accept, files }));
+        let (serving, failing) = (replica.clone(), replica.clone());
+        process.spawn(async move {
+            while let Some((key, stream)) = callers.recv().await {
+                let replica = serving.clone();
+                tokio::spawn(async move { replica.serve_peer(key, stream).await });
+            }
+        });
+        self.running = Some(Running {
+            replica,
+            exit: process.spawn(async move { Some(failing.failed().await) }),
+            paused: None,
+            process,
+        });
+    }
+
+    fn setup(&mut self) -> Setup {
+        let Surroundings {
+            net,
+            members,
+            archive,
+        } = self.surroundings.clone();
+        Setup {
+            name: self.member.name.clone(),
+            key: self.member.key,
+            spki: kedge_trust::ServiceKey::from_seed(self.member.key.0)
+                .public()
+                .spki()
+                .to_vec(),
+            host: self.member.name.clone(),
+            operator: OPERATOR,
+            peers: members
+                .into_iter()
+                .filter(|peer| *peer != self.member)
+                .collect(),
+            disk: Arc::new(self.disk.clone()),
+            archive,
+            disk_budget: None,
+            import: None,
+            hold: false,
+            anchor: self.certificate.clone(),
+            vault: self.vault.clone(),
+            network: net.port(self.member.key),
+            start: self.random.random(),
+        }
+    }
+
+    /// Asks the replica to stop, which takes it a moment.
+    pub fn stop(&mut self) {
+        if let Some(running) = &mut self.running {
+            let replica = running.replica.clone();
+            running.exit = running.process.spawn(async move {
+                replica.shutdown().await;
+                None
+            });
+        }
+    }
+
+    pub fn kill(&mut self) {
+        self.surroundings.net.listen(self.member.key, None);
+        self.running = None;
+        self.disk = self.disk.restart();
+    }
+
+    pub fn lose_power(&mut self) {
+        self.kill();
+        self.disk = self.disk.power_loss();
+        let silence = Duration::from_millis(self.random.random_range(0..4000));
+        self.surroundings.net.sever(self.member.key, silence);
+    }
+
+    pub fn pause(&mut self) {
+        if let Some(running) = &mut self.running {
+            running.paused.get_or_insert_default();
+        }
+    }
+
+    /// Kills the replica, and puts another disk in the machine.
+    pub fn swap_disk(&mut self, disk: MemoryDisk) {
+        self.kill();
+        self.disk = disk;
+    }
+
+    pub fn empty_disk(&mut self) {
+        let empty = MemoryDisk::new(self.random.random());
+        self.swap_disk(empty);
+    }
+
+    /// Runs for one tick. A disk that was doomed to fail takes the power with it.
+    pub fn step(&mut self) {
+        let _span = self.span();
+        let Some(running) = &mut self.running else {
+            return;
+        };
+        if let Some(paused) = &mut running.paused {
+            return *paused += self.clock_rate;
+        }
+        running.process.run_for(self.clock_rate);
+        if self.disk.has_failed() {
+            tracing::info!("the power fails in mid-write");
+            self.lose_power();
+        } else if let Outcome::Done(failure) = running.exit.outcome() {
+            let is_disk_fault = |failure: &Refusal| failure.is("io_error");
+            assert!(
+                failure.as_ref().is_none_or(is_disk_fault),
+                "{}: {failure:?}",
+                self.member.name
+            );
+            tracing::info!("exits: {failure:?}");
+            self.kill();
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    pub fn status(&self) -> Option<Status> {
+        let running = self
+            .running
+            .as_ref()
+            .filter(|running| running.paused.is_none())?;
+        Some(running.process.call(|| running.replica.status()))
+    }
+
+    pub fn is_open_under(&self, anchor: &Anchor) -> bool {
+        self.status().is_some_and(|status| {
+            status.state == Readiness::Open && status.fingerprint == anchor.fingerprint()
+        })
+    }
+
+    /// Hands the replica a caller's request, unless no process is there to take it.
+    pub fn request<F>(&self, work: impl FnOnce(Arc<Replica>) -> F) -> Option<Task<F::Output>>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let running = self.running.as_ref()?;
+        Some(running.process.spawn(work(running.replica.clone())))
+    }
+
+    fn span(&self) -> impl Drop + use<> {
+        tracing::info_span!("", "{}", self.member.name).entered()
+    }
+}

@@ -1,0 +1,317 @@
+//! A whole cluster on one thread, under a clock that moves in ticks.
+//!
+//! In each tick the network delivers what is due, every process runs, and the banks act. Nothing
+//! else happens, and every choice comes from the seed.
+
+mod keys;
+mod machine;
+mod network;
+mod operator;
+mod process;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::{Change, Member, Signer};
+use kedge_node::replica;
+use kedge_node::service::{Role, Service};
+use kedge_restore::Opening;
+use kedge_store::{Archive, Membership, MemoryDisk};
+use kedge_trust::{Anchor, Epoch, Fingerprint, LedgerId, ServiceKey};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+pub use machine::Machine;
+pub use network::Net;
+pub use operator::Operator;
+pub use process::{Outcome, Task};
+
+use crate::banks::{self, Banks};
+use crate::runner;
+
+pub const TICK: Duration = Duration::from_millis(2);
+pub const SECOND: Duration = Duration::from_secs(1);
+/// How long the service may take over anything that it must do by itself.
+pub const PATIENCE: Duration = Duration::from_secs(40);
+pub const OPERATOR: Fingerprint = Fingerprint([0xAA; 32]);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    pub replicas: usize,
+    /// Further machines, which run empty until the operator adds them.
+    pub spares: usize,
+    pub snapshot_every: u64,
+    pub has_archive: bool,
+    /// The longest that a message is usually under way.
+    pub latency: Duration,
+    /// The longest that a piece of blocking work, such as a sync, usually takes.
+    pub disk_time: Duration,
+}
+
+impl Shape {
+    pub fn of(replicas: usize) -> Self {
+        Self {
+            replicas,
+            spares: 0,
+            snapshot_every: 60,
+            has_archive: false,
+            latency: 2 * TICK,
+            disk_time: 2 * TICK,
+        }
+    }
+}
+
+pub struct World {
+    pub now: Duration,
+    pub random: StdRng,
+    pub net: Net,
+    pub machines: Vec<Machine>,
+    pub archive: Option<MemoryDisk>,
+    pub operator: Operator,
+    pub banks: Banks,
+}
+
+impl World {
+    /// Founds a cluster, and returns once all its replicas are open and the banks are paying.
+    pub fn new(seed: u64, shape: Shape) -> Self {
+        tracing::info!("{shape:?}");
+        let mut random = StdRng::seed_from_u64(seed);
+        slow_down_blocking_work(random.random(), shape.disk_time);
+        let members = (0..shape.replicas + shape.spares).map(|place| Member {
+            name: format!("r{place}"),
+            url: format!("https://r{place}"),
+            key: Fingerprint(random.random()),
+        });
+        let members: Vec<_> = members.collect();
+        let signer = Signer {
+            key: Arc::new(ServiceKey::from_seed(random.random())),
+            ledger: LedgerId(random.random()),
+            epoch: Epoch(0),
+        };
+        let anchor = signer.key.anchor(signer.ledger, signer.epoch);
+        let net = Net::new(random.random(), shape.latency);
+        let archive = shape.has_archive.then(|| MemoryDisk::new(random.random()));
+        let surroundings = machine::Surroundings {
+            net: net.clone(),
+            members: members.clone(),
+            archive: (archive.clone()).map(|disk| Arc::new(Archive::on_disk(Arc::new(disk)))),
+        };
+        let build = |member| {
+            Machine::new(
+                member,
+                anchor.clone(),
+                surroundings.clone(),
+                random.random(),
+            )
+        };
+        let mut world = Self {
+            now: Duration::ZERO,
+            machines: members.iter().cloned().map(build).collect(),
+            operator: Operator::new(anchor, members, net.clone(), random.random()),
+            banks: Banks::new(random.random()),
+            archive,
+            net,
+            random,
+        };
+        world.found(&signer, shape);
+        world
+    }
+
+    fn found(&mut self, signer: &Signer, shape: Shape) {
+        let founders = &self.machines[..shape.replicas];
+        let members = founders.iter().map(|machine| machine.member.clone());
+        let mut changes = vec![
+            Change::AddOperator { key: OPERATOR },
+            Change::SnapshotEvery(shape.snapshot_every),
+        ];
+        changes.extend(banks::admissions().chain(members.clone().map(Change::AddReplica)));
+        let genesis = Opening::genesis(signer, Membership::of(members), changes).unwrap();
+        for Machine {
+            disk,
+            vault,
+            member,
+            ..
+        } in founders
+        {
+            replica::found(
+                Arc::new(disk.clone()),
+                &**vault,
+                member.key,
+                &signer.key,
+                &genesis,
+            )
+            .unwrap();
+        }
+        self.start(0..self.machines.len());
+        self.until_open(0..shape.replicas);
+        self.insist(0..shape.replicas, |replica| async move {
+            replica.submit(OPERATOR, banks::accounts()).await
+        });
+        self.banks.resume();
+    }
+
+    pub fn step(&mut self) {
+        self.now += TICK;
+        let _span = tracing::info_span!("", "{:.3}", self.now.as_secs_f64()).entered();
+        self.net.deliver(self.now);
+        self.machines.iter_mut().for_each(Machine::step);
+        self.operator.step();
+        self.banks.step(self.now, &self.machines);
+        runner::assert_no_task_panicked();
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.now < end {
+            self.step();
+        }
+    }
+
+    /// Runs until `is_done`, for at most `patience`, and says which it was.
+    pub fn run_until(&mut self, patience: Duration, is_done: impl Fn(&Self) -> bool) -> bool {
+        let end = self.now + patience;
+        while !is_done(self) {
+            if self.now >= end {
+                return false;
+            }
+            self.run_for(5 * TICK);
+        }
+        true
+    }
+
+    /// Runs until `is_done`, which the service has promised.
+    #[track_caller]
+    pub fn expect(&mut self, what: &str, is_done: impl Fn(&Self) -> bool) {
+        let is_done = self.run_until(PATIENCE, is_done);
+        assert!(is_done, "never so: {what}\n{}", self.describe());
+    }
+
+    #[track_caller]
+    pub fn until_open(&mut self, places: impl IntoIterator<Item = usize> + Clone) {
+        self.expect("the replicas are open", |world| {
+            places.clone().into_iter().all(|place| world.is_open(place))
+        });
+    }
+
+    #[track_caller]
+    pub fn until_acknowledged(&mut self, requests: u64) {
+        let wanted = self.banks.acknowledged() + requests;
+        self.expect("payments flow", |world| {
+            world.banks.acknowledged() >= wanted
+        });
+    }
+
+    /// Sends a request to each of `places` in turn, again and again, until one answers it.
+    #[track_caller]
+    pub fn insist<T: Send + 'static, F>(
+        &mut self,
+        places: impl IntoIterator<Item = usize, IntoIter: Clone>,
+        request: impl Fn(Arc<replica::Replica>) -> F,
+    ) -> T
+    where
+        F: Future<Output = Result<T, kedge_node::Refusal>> + Send + 'static,
+    {
+        let (end, mut refusal) = (self.now + PATIENCE, None);
+        for place in places.into_iter().cycle() {
+            if let Some(mut task) = self.machines[place].request(&request) {
+                self.run_until(PATIENCE, |_| task.is_finished());
+                match task.outcome() {
+                    Outcome::Done(Ok(answer)) => return answer,
+                    Outcome::Done(Err(last)) => refusal = Some(last),
+                    Outcome::Pending | Outcome::Lost => {}
+                }
+            }
+            assert!(
+                self.now < end,
+                "never answered: {refusal:?}\n{}",
+                self.describe()
+            );
+            self.run_for(SECOND / 20);
+        }
+        unreachable!("there is a replica to ask")
+    }
+
+    pub fn start(&mut self, places: impl IntoIterator<Item = usize>) {
+        places
+            .into_iter()
+            .for_each(|place| self.machines[place].start());
+    }
+
+    /// The newest certificate.
+    pub fn anchor(&self) -> Anchor {
+        self.operator.certificate.get()
+    }
+
+    pub fn is_open(&self, place: usize) -> bool {
+        self.machines[place].is_open_under(&self.anchor())
+    }
+
+    /// The replica that leads the highest term.
+    pub fn leader(&self) -> Option<usize> {
+        let statuses = self.machines.iter().map(Machine::status).enumerate();
+        let leaders = statuses.filter_map(|(place, status)| {
+            let status = status.filter(|status| status.role == Role::Leader)?;
+            Some((status.epoch, status.term, place))
+        });
+        leaders.max().map(|(.., place)| place)
+    }
+
+    pub fn keys(&self, places: &[usize]) -> Vec<Fingerprint> {
+        let keys = places.iter().map(|place| self.machines[*place].member.key);
+        keys.collect()
+    }
+
+    /// Loses what `from` sends to `to`, until the network heals.
+    pub fn block(&self, from: &[Fingerprint], to: &[Fingerprint]) {
+        for from in from {
+            self.net.block(to.iter().map(|to| (*from, *to)));
+        }
+    }
+
+    /// Cuts `side` off from the other machines and from the operator.
+    pub fn isolate(&self, side: &[usize]) {
+        let side = self.keys(side);
+        let everyone = self.machines.iter().map(|machine| machine.member.key);
+        let rest: Vec<_> = everyone
+            .chain([OPERATOR])
+            .filter(|key| !side.contains(key))
+            .collect();
+        self.block(&side, &rest);
+        self.block(&rest, &side);
+    }
+
+    /// What each replica says of itself.
+    pub fn describe(&self) -> String {
+        let line = |machine: &Machine| match machine.status() {
+            None => format!("{} is not running\n", machine.member.name),
+            Some(s) => format!(
+                "{} {:?} {:?} under {:.8}, term {}, commit {}, {} voters, history {}: {:?} {:?}\n",
+                s.name,
+                s.role,
+                s.state,
+                s.fingerprint,
+                s.term,
+                s.commit,
+                s.voters.len(),
+                s.history_complete,
+                s.message,
+                s.alarms.last()
+            ),
+        };
+        let lines: String = self.machines.iter().map(line).collect();
+        format!(
+            "at {:?}, anchor {:.8}\n{lines}",
+            self.now,
+            self.anchor().fingerprint()
+        )
+    }
+}
+
+fn slow_down_blocking_work(seed: u64, usual: Duration) {
+    let mut random = StdRng::seed_from_u64(seed);
+    kedge_node::tasks::delays::set(move || match random.random_range(0..500) {
+        0 => random.random_range(Duration::ZERO..=usual * 50),
+        1..150 => Duration::ZERO,
+        _ => random.random_range(Duration::ZERO..=usual),
+    });
+}

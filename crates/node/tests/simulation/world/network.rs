@@ -1,0 +1,323 @@
+//! Connections in memory that behave as TCP does at its worst.
+//!
+//! Bytes arrive in order or not at all. A partition holds them back, so that after it heals they
+//! arrive long out of date; and any connection may break with bytes still on their way.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io;
+use std::ops::Range;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use kedge_books::Member;
+use kedge_node::peer::{Network, Stream};
+use kedge_store::Shelf;
+use kedge_trust::Fingerprint;
+use parking_lot::Mutex;
+use rand::rngs::{SmallRng, StdRng};
+use rand::{Rng, SeedableRng};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::mpsc;
+
+/// From one key to another.
+pub type Route = (Fingerprint, Fingerprint);
+
+/// A running node, as the network sees it.
+pub struct Listener {
+    pub accept: mpsc::UnboundedSender<(Fingerprint, Stream)>,
+    pub files: Arc<dyn Shelf>,
+}
+
+#[derive(Clone)]
+pub struct Net(Arc<Mutex<Wires>>);
+
+struct Wires {
+    now: Duration,
+    random: StdRng,
+    /// The longest that bytes are usually under way.
+    latency: Duration,
+    blocked: BTreeSet<Route>,
+    listeners: BTreeMap<Fingerprint, Listener>,
+    /// Pipes `2n` and `2n + 1` are the two directions of one connection.
+    pipes: BTreeMap<u64, Pipe>,
+    connections: u64,
+    /// The pipes with something under way.
+    busy: BTreeSet<u64>,
+    trace: DefaultHasher,
+}
+
+struct Pipe {
+    route: Route,
+    /// Its own, because a killed runtime drops its connections in no fixed order.
+    random: SmallRng,
+    /// What is under way and when it is due. Nothing stands for the end of the stream.
+    flying: VecDeque<(Duration, Option<Vec<u8>>)>,
+    arrived: VecDeque<u8>,
+    has_ended: bool,
+    reader: Option<Waker>,
+}
+
+impl Net {
+    pub fn new(seed: u64, latency: Duration) -> Self {
+        let (now, blocked, listeners, pipes, busy, trace) = Default::default();
+        Self(Arc::new(Mutex::new(Wires {
+            now,
+            random: StdRng::seed_from_u64(seed),
+            latency,
+            blocked,
+            listeners,
+            pipes,
+            connections: 0,
+            busy,
+            trace,
+        })))
+    }
+
+    /// The network as the holder of `key` uses it.
+    pub fn port(&self, key: Fingerprint) -> Arc<dyn Network> {
+        let net = self.clone();
+        Arc::new(Port { net, key })
+    }
+
+    pub fn listen(&self, key: Fingerprint, listener: Option<Listener>) {
+        let listeners = &mut self.0.lock().listeners;
+        match listener {
+            Some(listener) => listeners.insert(key, listener),
+            None => listeners.remove(&key),
+        };
+    }
+
+    pub fn block(&self, routes: impl IntoIterator<Item = Route>) {
+        self.0.lock().blocked.extend(routes);
+    }
+
+    pub fn heal(&self) {
+        self.0.lock().blocked.clear();
+    }
+
+    /// Breaks the connections of `key`. Some of what is under way is lost, and the other ends find
+    /// out only after `silence`.
+    pub fn sever(&self, key: Fingerprint, silence: Duration) {
+        let wires = &mut *self.0.lock();
+        for (number, pipe) in &mut wires.pipes {
+            if pipe.route.0 == key || pipe.route.1 == key {
+                let kept = wires.random.random_range(0..=pipe.flying.len());
+                pipe.flying.truncate(kept);
+                pipe.flying.push_back((wires.now + silence, None));
+                wires.busy.insert(*number);
+            }
+        }
+    }
+
+    /// Delivers what is due by `now`.
+    pub fn deliver(&self, now: Duration) {
+        let wires = &mut *self.0.lock();
+        wires.now = now;
+        wires.busy.retain(|number| {
+            let Some(pipe) = wires.pipes.get_mut(number) else {
+                return false;
+            };
+            if !wires.blocked.contains(&pipe.route) && pipe.deliver(now) {
+                (now, number).hash(&mut wires.trace);
+            }
+            !pipe.flying.is_empty()
+        });
+    }
+
+    /// A digest of when anything arrived where, which two runs share only if they are the same run.
+    pub fn trace(&self) -> u64 {
+        self.0.lock().trace.finish()
+    }
+}
+
+impl Pipe {
+    /// Returns whether anything arrived.
+    fn deliver(&mut self, now: Duration) -> bool {
+        let before = self.flying.len();
+        while let Some((_, bytes)) = self.flying.pop_front_if(|(due, _)| *due <= now) {
+            match bytes {
+                Some(bytes) if !self.has_ended => self.arrived.extend(bytes),
+                _ => self.has_ended = true,
+            }
+        }
+        let has_news = self.flying.len() < before;
+        if has_news && let Some(reader) = self.reader.take() {
+            reader.wake();
+        }
+        has_news
+    }
+}
+
+impl Wires {
+    fn is_open(&self, (from, to): Route) -> bool {
+        !self.blocked.contains(&(from, to)) && !self.blocked.contains(&(to, from))
+    }
+
+    fn send(&mut self, number: u64, bytes: Option<Vec<u8>>) {
+        if let Some(pipe) = self.pipes.get_mut(&number) {
+            let is_lost_and_resent = pipe.random.random_ratio(1, 1000);
+            let longest = self.latency * if is_lost_and_resent { 50 } else { 1 };
+            let due = self.now + pipe.random.random_range(Duration::ZERO..=longest);
+            pipe.flying.push_back((due, bytes));
+            self.busy.insert(number);
+        }
+    }
+
+    /// Returns the number of the pipe that runs along `route`.
+    fn lay(&mut self, (from, to): Route) -> u64 {
+        self.connections += 1;
+        let number = 2 * self.connections;
+        for (number, route) in [(number, (from, to)), (number + 1, (to, from))] {
+            let (flying, arrived, has_ended, reader) = Default::default();
+            let pipe = Pipe {
+                route,
+                random: SmallRng::from_rng(&mut self.random),
+                flying,
+                arrived,
+                has_ended,
+                reader,
+            };
+            self.pipes.insert(number, pipe);
+        }
+        number
+    }
+}
+
+struct Port {
+    net: Net,
+    key: Fingerprint,
+}
+
+#[async_trait]
+impl Network for Port {
+    async fn connect(&self, peer: &Member) -> io::Result<Stream> {
+        let (route, mut wait) = ((self.key, peer.key), self.net.0.lock().latency);
+        tokio::time::sleep(wait).await;
+        while !self.net.0.lock().is_open(route) {
+            wait = Duration::from_millis(500).min(wait * 2);
+            tokio::time::sleep(wait).await;
+        }
+        let (accept, number) = {
+            let mut wires = self.net.0.lock();
+            let listener = wires.listeners.get(&peer.key);
+            let accept = listener
+                .ok_or(io::ErrorKind::ConnectionRefused)?
+                .accept
+                .clone();
+            (accept, wires.lay(route))
+        };
+        let end = |writes| {
+            let net = self.net.clone();
+            Box::new(End { net, writes })
+        };
+        let _ = accept.send((self.key, end(number + 1)));
+        Ok(end(number))
+    }
+
+    fn shelf(&self, peer: &Member) -> Option<Arc<dyn Shelf>> {
+        Some(Arc::new(PeerFiles {
+            net: self.net.clone(),
+            route: (self.key, peer.key),
+            name: peer.name.clone(),
+        }))
+    }
+}
+
+/// One end of a connection.
+struct End {
+    net: Net,
+    writes: u64,
+}
+
+impl End {
+    fn reads(&self) -> u64 {
+        self.writes ^ 1
+    }
+}
+
+impl AsyncRead for End {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let mut wires = self.net.0.lock();
+        let pipe = wires
+            .pipes
+            .get_mut(&self.reads())
+            .expect("its reader lives");
+        if pipe.arrived.is_empty() && !pipe.has_ended {
+            pipe.reader = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        let count = into.remaining().min(pipe.arrived.len());
+        into.put_slice(&pipe.arrived.make_contiguous()[..count]);
+        pipe.arrived.drain(..count);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for End {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.net.0.lock().send(self.writes, Some(bytes.to_vec()));
+        Poll::Ready(Ok(bytes.len()))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Drop for End {
+    fn drop(&mut self) {
+        let mut wires = self.net.0.lock();
+        wires.pipes.remove(&self.reads());
+        wires.send(self.writes, None);
+    }
+}
+
+/// A peer's files, readable for as long as the peer runs and can be reached.
+struct PeerFiles {
+    net: Net,
+    route: Route,
+    name: String,
+}
+
+impl PeerFiles {
+    fn reach(&self) -> io::Result<Arc<dyn Shelf>> {
+        let wires = self.net.0.lock();
+        let listener = wires.listeners.get(&self.route.1);
+        let listener = listener.filter(|_| wires.is_open(self.route));
+        Ok(listener
+            .ok_or(io::ErrorKind::HostUnreachable)?
+            .files
+            .clone())
+    }
+}
+
+impl Shelf for PeerFiles {
+    fn label(&self) -> String {
+        self.name.clone()
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        self.reach()?.list(folder)
+    }
+
+    fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        self.reach()?.read(name, range)
+    }
+}

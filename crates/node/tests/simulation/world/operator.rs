@@ -1,0 +1,157 @@
+//! The operator's machine: the newest certificate, and any number of recover commands.
+
+use std::sync::Arc;
+
+use kedge_books::Member;
+use kedge_node::Refusal;
+use kedge_node::recovery::{self, Attestation, Choices, Milestone, Plan};
+use kedge_restore::Report;
+use kedge_trust::Anchor;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::keys::Certificate;
+use super::network::Net;
+use super::process::{Outcome, Process, Task};
+use super::{OPERATOR, TICK};
+
+pub struct Operator {
+    pub certificate: Arc<Certificate>,
+    contacts: Vec<Member>,
+    net: Net,
+    random: StdRng,
+    commands: Vec<Command>,
+    /// Whether a command may have fenced an identity that no command has replaced since.
+    is_unfinished: bool,
+}
+
+/// Names one run of the recover command.
+#[derive(Clone, Copy)]
+pub struct Run(usize);
+
+struct Command {
+    running: Option<(Task<Result<Report, Refusal>>, Process)>,
+    passed: Arc<Mutex<Vec<Milestone>>>,
+    dies_after: Option<Milestone>,
+    result: Option<Result<Report, Refusal>>,
+    /// Whether another command ran at the same time.
+    has_rival: bool,
+}
+
+impl Operator {
+    pub fn new(anchor: Anchor, contacts: Vec<Member>, net: Net, seed: u64) -> Self {
+        Self {
+            certificate: Arc::new(Certificate::new(anchor)),
+            contacts,
+            net,
+            random: StdRng::seed_from_u64(seed),
+            commands: Vec::new(),
+            is_unfinished: false,
+        }
+    }
+
+    /// The plain recover command, with the newest certificate.
+    pub fn plan(&mut self) -> Plan {
+        Plan {
+            anchor: self.certificate.get(),
+            contacts: self.contacts.clone(),
+            replicas: None,
+            choices: Choices::default(),
+            attestation: Attestation::default(),
+            import: None,
+            attempt: self.random.random(),
+            passed: Arc::new(drop),
+        }
+    }
+
+    /// Starts a recover command, to be killed once it has passed `dies_after`.
+    pub fn begin(&mut self, mut plan: Plan, dies_after: Option<Milestone>) -> Run {
+        let passed = Arc::new(Mutex::new(Vec::new()));
+        let log = passed.clone();
+        plan.passed = Arc::new(move |milestone| log.lock().push(milestone));
+        let (network, certificate) = (self.net.port(OPERATOR), self.certificate.clone());
+        let process = Process::new(self.random.random());
+        let task =
+            process.spawn(async move { recovery::recover(plan, network, &*certificate).await });
+        let has_rival = self.is_busy();
+        for rival in self
+            .commands
+            .iter_mut()
+            .filter(|other| other.running.is_some())
+        {
+            rival.has_rival = true;
+        }
+        self.is_unfinished = true;
+        self.commands.push(Command {
+            running: Some((task, process)),
+            passed,
+            dies_after,
+            result: None,
+            has_rival,
+        });
+        Run(self.commands.len() - 1)
+    }
+
+    pub fn kill_all(&mut self) {
+        self.commands
+            .iter_mut()
+            .for_each(|command| command.running = None);
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.commands
+            .iter()
+            .any(|command| command.running.is_some())
+    }
+
+    pub fn is_unfinished(&self) -> bool {
+        self.is_unfinished
+    }
+
+    /// How the command ended, unless it is running or was killed.
+    pub fn result(&self, run: Run) -> Option<&Result<Report, Refusal>> {
+        self.commands[run.0].result.as_ref()
+    }
+
+    /// How many commands ran to their end and opened a service.
+    pub fn recoveries(&self) -> usize {
+        let opened = |command: &&Command| matches!(command.result, Some(Ok(_)));
+        self.commands.iter().filter(opened).count()
+    }
+
+    pub fn step(&mut self) {
+        for (number, command) in self.commands.iter_mut().enumerate() {
+            let _span = tracing::info_span!("", "recover{number}").entered();
+            if command.step() {
+                self.is_unfinished = false;
+            }
+        }
+    }
+}
+
+impl Command {
+    /// Returns whether the command has just opened a service that no rival can have fenced.
+    fn step(&mut self) -> bool {
+        let Some((task, process)) = &mut self.running else {
+            return false;
+        };
+        process.run_for(TICK);
+        if let Outcome::Done(result) = task.outcome() {
+            tracing::info!("ends: {:?}", result.as_ref().map(|report| report.seqno));
+            let is_denied = |refusal: &Refusal| refusal.code.starts_with("receipt_");
+            assert!(!result.as_ref().is_err_and(is_denied), "P1: {result:?}");
+            let is_settled = result.is_ok() && !self.has_rival;
+            (self.running, self.result) = (None, Some(result));
+            return is_settled;
+        }
+        if self
+            .dies_after
+            .is_some_and(|last| self.passed.lock().contains(&last))
+        {
+            tracing::info!("is killed");
+            self.running = None;
+        }
+        false
+    }
+}
