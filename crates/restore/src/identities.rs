@@ -53,15 +53,23 @@ impl Identity {
     /// Whether a leader was ever elected under it, as far as `shelf` shows. This may read its whole
     /// open log. A log that cannot be read to its end may have opened, and so counts as opened.
     pub fn has_opened(&self, shelf: &dyn Shelf) -> bool {
+        self.opening(shelf).unwrap_or(true)
+    }
+
+    /// Whether it has opened, or `None` if damage hides the answer.
+    fn opening(&self, shelf: &dyn Shelf) -> Option<bool> {
         match self.witness.name {
-            SegmentName::Open { .. } => match Tail::read(shelf, &self.fingerprint()) {
-                Ok(tail) => tail.is_some_and(|tail| tail.has_opened() || tail.damage.is_some()),
-                Err(_) => true,
+            SegmentName::Open { .. } => match Tail::read(shelf, &self.fingerprint()).ok()? {
+                Some(tail) if tail.has_opened() => Some(true),
+                Some(Tail {
+                    damage: Some(_), ..
+                }) => None,
+                _ => Some(false),
             },
             SegmentName::Sealed { .. } => {
                 let sealed =
                     Sealed::open(shelf, &self.witness.name.to_string(), self.witness.length);
-                sealed.map_or(true, |sealed| sealed.summary().last_id.term.0 >= 1)
+                Some(sealed.ok()?.summary().last_id.term.0 >= 1)
             }
         }
     }
@@ -110,20 +118,7 @@ pub fn own_log(shelf: &dyn Shelf, anchor: &Anchor) -> Result<Tail, Error> {
     let Some(tail) = tail else {
         return Err(without_a_log(shelf, supplied)?);
     };
-    let (head, opened) = (tail.head(), tail.has_opened());
-    let supersedes = |other: &Identity| {
-        let rival = other.epoch == head.epoch && other.key != head.key && !opened;
-        other.ledger == head.ledger
-            && (other.epoch > head.epoch || rival)
-            && other.has_opened(shelf)
-    };
-    if let Some(later) = tips(shelf, &list(shelf)?)
-        .into_iter()
-        .rev()
-        .find(supersedes)
-    {
-        return Err(stale(supplied, &later));
-    }
+    check_not_superseded(shelf, &tail)?;
     if let Some(damage) = &tail.damage {
         let file = crate::sources::place(shelf, &damage.file);
         return Err(Error::damaged(
@@ -134,6 +129,34 @@ pub fn own_log(shelf: &dyn Shelf, anchor: &Anchor) -> Result<Tail, Error> {
     }
     check_reach(shelf, supplied, tail.last_seqno())?;
     Ok(tail)
+}
+
+/// A later identity's damaged log may be no more than a crashed recovery's. It is passed over if the
+/// directory's note shows that `tail` is the log that its node ran last. Otherwise it puts this one
+/// disk in doubt, and does not speak for the others as a stale identity would.
+fn check_not_superseded(shelf: &dyn Shelf, tail: &Tail) -> Result<(), Error> {
+    let (head, supplied) = (tail.head(), tail.head().key.fingerprint());
+    let is_later = |other: &&Identity| {
+        let rival = other.epoch == head.epoch && other.key != head.key && !tail.has_opened();
+        other.ledger == head.ledger && (other.epoch > head.epoch || rival)
+    };
+    let mut unreadable = None;
+    for later in tips(shelf, &list(shelf)?).iter().rev().filter(is_later) {
+        match later.opening(shelf) {
+            Some(true) => return Err(stale(supplied, later)),
+            Some(false) => {}
+            None => unreadable = Some(later.witness.name),
+        }
+    }
+    let ran_last = || matches!(Reach::read(shelf), Ok(Some(reach)) if reach.identity == supplied);
+    match unreadable.filter(|_| !ran_last()) {
+        None => Ok(()),
+        Some(name) => Err(Error::damaged(
+            crate::sources::place(shelf, name),
+            name.first(),
+            "it belongs to a later identity, which may have opened",
+        )),
+    }
 }
 
 /// The identities with an open segment, and that of the newest sealed one, oldest first.
@@ -153,28 +176,27 @@ fn tips(shelf: &dyn Shelf, files: &[SegmentFile]) -> Vec<Identity> {
 /// Says why the shelf holds no open segment of `supplied`.
 fn without_a_log(shelf: &dyn Shelf, supplied: Fingerprint) -> Result<Error, Error> {
     let known = identities(shelf)?;
-    let newest = known
+    let opened = known
         .iter()
         .rev()
-        .find(|identity| identity.has_opened(shelf))
-        .or(known.last());
+        .find(|other| other.opening(shelf) == Some(true));
     let reach = Reach::read(shelf)
         .ok()
         .flatten()
         .filter(|reach| reach.identity == supplied);
-    let is_parent = |identity: &Identity| {
-        identity
-            .parent()
-            .is_some_and(|key| key.fingerprint() == supplied)
+    let epoch = known.iter().find_map(|other| match other.parent() {
+        _ if other.fingerprint() == supplied => Some(other.epoch.0),
+        Some(parent) if parent.fingerprint() == supplied => other.epoch.0.checked_sub(1),
+        _ => None,
+    });
+    // A disk that was catching up may hold an ancestor's segments and none of this identity's.
+    let supersedes = |other: &&Identity| {
+        other.fingerprint() != supplied && epoch.is_some_and(|epoch| other.epoch.0 >= epoch)
     };
-    let is_known = known
-        .iter()
-        .any(|identity| identity.fingerprint() == supplied || is_parent(identity));
-    Ok(match newest {
-        Some(newest) if is_known && reach.is_none() && newest.fingerprint() != supplied => {
-            stale(supplied, newest)
-        }
-        _ if is_known || reach.is_some() => Error::NoLog {
+    let newest = opened.or(known.last());
+    Ok(match opened.filter(supersedes) {
+        Some(later) if reach.is_none() => stale(supplied, later),
+        _ if epoch.is_some() || reach.is_some() => Error::NoLog {
             identity: supplied,
             place: shelf.label(),
             last: sealed_end(shelf)?,

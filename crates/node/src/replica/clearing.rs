@@ -144,13 +144,14 @@ impl Clearing<'_> {
     /// Whenever no leader is at work here, finds one or helps to make one.
     async fn seek(&self, mut first: bool) {
         let (mut seen, mut since) = (self.clearance(), Instant::now());
-        let mut could_call_since = None;
+        let (mut could_call_since, mut leader_checked) = (None, Instant::now());
         loop {
             let clearance = self.clearance();
             if clearance != seen {
                 (seen, since) = (clearance, Instant::now());
             }
-            let is_abandoned = since.elapsed() > SILENCE && !self.engine.is_led(SILENCE);
+            let is_abandoned = since.elapsed() > SILENCE
+                && (!self.engine.is_led(SILENCE) || self.is_misled(&mut leader_checked).await);
             if is_abandoned || matches!(clearance, Clearance::Suspect | Clearance::Promised) {
                 self.lapse(clearance);
                 let waited = first
@@ -165,6 +166,22 @@ impl Clearing<'_> {
             let is_opening = self.engine.term() <= Term(2) && since.elapsed() < SILENCE;
             sleep(if is_opening { INTERVAL / 10 } else { INTERVAL }).await;
         }
+    }
+
+    /// Whether the leader says that it has lost its majority. Its heartbeats still arrive then, yet
+    /// this replica may be the one that has to call the roll. A good answer is trusted for a while.
+    async fn is_misled(&self, checked: &mut Instant) -> bool {
+        let leader = self.engine.leader().filter(|_| !self.engine.is_leading());
+        let Some(leader) = leader.filter(|_| checked.elapsed() > SILENCE) else {
+            return false;
+        };
+        let (link, call) = (self.replica.host.link(&leader), Call::Roll(self.identity));
+        let roll = link.ask::<Roll>(&call, ROLL_PATIENCE).await;
+        let is_misled = roll.is_ok_and(|roll| !roll.leading);
+        if !is_misled {
+            *checked = Instant::now();
+        }
+        is_misled
     }
 
     /// Gives up a `stale` promise, permit or leader's word, so that another can be asked for. A
