@@ -15,7 +15,7 @@ use crate::cache::fetch;
 use crate::state::accounts::{AccountNumber, Accounts, Terms};
 
 const TABLES: usize = 512;
-/// Accounts that one task of a bulk build hashes.
+/// The fewest accounts that one task of a bulk build hashes.
 const BUILD_TASK: usize = 1 << 16;
 
 #[derive(Clone)]
@@ -42,11 +42,15 @@ impl Index {
                 .map(AccountNumber::new)
                 .for_each(|account| self.insert(accounts.terms(account).id, account));
         }
+        let share = numbers
+            .len()
+            .div_ceil(rayon::current_num_threads())
+            .max(BUILD_TASK);
         let sort_by_table = |start: usize| {
             let mut sorted: Vec<_> = (0..TABLES)
-                .map(|_| Vec::with_capacity(BUILD_TASK / TABLES * 5 / 4))
+                .map(|_| Vec::with_capacity(share / TABLES * 9 / 8 + 16))
                 .collect();
-            for account in (start..numbers.end.min(start + BUILD_TASK)).map(AccountNumber::new) {
+            for account in (start..numbers.end.min(start + share)).map(AccountNumber::new) {
                 let (table, tag) = self.locate(accounts.terms(account).id);
                 sorted[table].push(Entry { tag, account });
             }
@@ -55,18 +59,26 @@ impl Index {
         let tasks: Vec<_> = numbers
             .clone()
             .into_par_iter()
-            .step_by(BUILD_TASK)
+            .step_by(share)
             .map(sort_by_table)
             .collect();
+        // Each table frees its entries when it is built, so later tables reuse that memory.
+        let mut entries = vec![Vec::new(); TABLES];
+        for sorted in tasks {
+            entries
+                .iter_mut()
+                .zip(sorted)
+                .for_each(|(parts, part)| parts.push(part));
+        }
         self.tables
             .par_iter_mut()
-            .enumerate()
-            .for_each(|(number, table)| {
-                table.reserve(tasks.iter().map(|task| task[number].len()).sum());
-                tasks
-                    .iter()
-                    .flat_map(|task| &task[number])
-                    .for_each(|&entry| table.insert(entry));
+            .zip(entries)
+            .for_each(|(table, parts)| {
+                table.reserve(parts.iter().map(Vec::len).sum());
+                parts
+                    .into_iter()
+                    .flatten()
+                    .for_each(|entry| table.insert(entry));
             });
     }
 
