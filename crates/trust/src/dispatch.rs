@@ -22,8 +22,10 @@ pub struct Dispatch {
     /// The last one.
     pub last: Seqno,
     /// The length of the encoded blocks.
+    pub unpacked: u64,
+    /// Their length when compressed, as they are sent.
     pub bytes: u64,
-    /// Their BLAKE3 hash.
+    /// The BLAKE3 hash of what is sent.
     pub hash: Hash,
 }
 
@@ -45,6 +47,7 @@ impl Dispatch {
                 epoch: Epoch(fields.number()?),
                 first: Seqno(fields.number()?),
                 last: Seqno(fields.number()?),
+                unpacked: fields.number()?,
                 bytes: fields.number()?,
                 hash: Hash(fields.fixed()?),
             };
@@ -66,6 +69,7 @@ impl Dispatch {
             self.epoch.0.into(),
             self.first.0.into(),
             self.last.0.into(),
+            self.unpacked.into(),
             self.bytes.into(),
             envelope::bytes(&self.hash.0),
         ];

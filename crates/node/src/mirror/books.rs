@@ -97,7 +97,7 @@ impl Mirror {
             let (runs, end, published) = {
                 let relayed = relay.borrow_and_update();
                 (
-                    relayed.read(seqno, 4 * RUN_BYTES)?,
+                    relayed.read(seqno, RUN_BYTES)?,
                     relayed.end(),
                     relayed.published.clone(),
                 )
@@ -161,8 +161,8 @@ fn execute(
     stock: Option<&Stock>,
 ) -> Result<Vec<State>, Setback> {
     let mut cuts = Vec::new();
-    for block in runs.iter().flat_map(Run::blocks) {
-        let block = block.map_err(Setback::diverged)?;
+    let blocks: Result<Vec<_>, _> = runs.iter().map(Run::blocks).collect();
+    for block in blocks.map_err(Setback::diverged)?.into_iter().flatten() {
         // Replicas divide the ledger into different runs, so those of a new parent can overlap.
         if block.first <= executor.read().tip() {
             continue;

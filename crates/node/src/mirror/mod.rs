@@ -14,6 +14,7 @@
 mod backoff;
 mod books;
 mod host;
+mod packing;
 mod pieces;
 mod position;
 mod reads;

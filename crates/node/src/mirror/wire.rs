@@ -90,10 +90,8 @@ pub enum Give {
     Offer(Offer),
     /// Pieces that it has newly got; none, as a heartbeat.
     Have(Vec<PieceNumber>),
-    Piece {
-        number: PieceNumber,
-        size: u64,
-    },
+    /// Followed by `size` bytes, which are the piece when unpacked.
+    Piece { number: PieceNumber, size: usize },
 }
 
 /// A snapshot, as a peer describes it.

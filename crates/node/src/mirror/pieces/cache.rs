@@ -15,7 +15,7 @@ use kedge_store::{Disk, PIECES};
 use kedge_trust::{Anchor, Receipt};
 use tokio::sync::mpsc;
 
-use super::holding::Checked;
+use super::holding::{Checked, Form};
 use super::{Holding, PieceNumber, proven_evidence};
 use crate::tasks::offload;
 
@@ -30,7 +30,7 @@ const BATCH: usize = 16;
 const ON_THEIR_WAY: usize = 24;
 
 enum Job {
-    Write(Arc<Holding>, PieceNumber),
+    Write(PieceFile, Bytes),
     Save(Arc<Holding>),
 }
 
@@ -62,8 +62,9 @@ impl Cache {
     }
 
     /// Stores a piece that has just arrived.
-    pub fn write(&self, holding: &Arc<Holding>, number: PieceNumber) {
-        let _ = self.jobs.send(Job::Write(holding.clone(), number));
+    pub fn write(&self, piece: &Checked) {
+        let (file, bytes) = piece.file();
+        let _ = self.jobs.send(Job::Write(file, bytes));
     }
 
     /// Makes a whole snapshot the only one on the disk.
@@ -102,7 +103,10 @@ async fn read_all(
         let read = move |(number, file): (PieceNumber, PieceFile)| {
             let bytes = disk.read(&file.name(), 0..file.length.into()).ok();
             disk.uncache(&file.name());
-            (number, bytes.and_then(|bytes| holding.check(number, bytes)))
+            (
+                number,
+                bytes.and_then(|bytes| holding.check(number, Form::Plain(bytes))),
+            )
         };
         for stored in offload(move || batch.into_iter().map(read).collect::<Vec<_>>()).await {
             if results.send(stored).await.is_err() {
@@ -143,7 +147,7 @@ struct Writer {
 impl Writer {
     fn run(&mut self, job: Job) {
         let done = match job {
-            Job::Write(holding, number) => self.write_piece(&holding, number),
+            Job::Write(file, bytes) => self.write(file, &bytes),
             Job::Save(holding) => self.save(&holding),
         };
         if let (Err(error), false) = (&done, self.failing) {
@@ -152,12 +156,6 @@ impl Writer {
             );
         }
         self.failing = done.is_err();
-    }
-
-    fn write_piece(&mut self, holding: &Holding, number: PieceNumber) -> Outcome {
-        let file = PieceFile::all_in(holding.outline()).nth(number);
-        let (file, bytes) = file.zip(holding.piece(number)).ok_or("no such piece")?;
-        self.write(file, &bytes)
     }
 
     /// Reuses a little of the page cache rather than filling it with a second copy of the state.
@@ -179,7 +177,10 @@ impl Writer {
         let present = present(&*disk)?;
         for (number, file) in PieceFile::all_in(holding.outline()).enumerate() {
             if !present.contains(&(file.name(), file.length.into())) {
-                self.write_piece(holding, number)?;
+                self.write(
+                    file,
+                    &holding.piece(number).ok_or("the snapshot is not whole")?,
+                )?;
             }
         }
         let offer = holding.offer();

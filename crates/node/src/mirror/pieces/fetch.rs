@@ -206,11 +206,11 @@ impl Fetch<'_> {
             Some(SourceId::Replica(_)) => &mut tally.replicas,
         } += holding.size(number).unwrap_or(0);
         if new {
+            if from.is_some() {
+                self.swarm.cache.write(&piece);
+            }
             self.fetched.pieces.push(holding.insert(piece));
             self.fed.send_replace(Instant::now());
-            if from.is_some() {
-                self.swarm.cache.write(holding, number);
-            }
         }
     }
 

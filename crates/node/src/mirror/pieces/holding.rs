@@ -4,12 +4,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_books::{Outline, Piece, PieceEntry, State, StateError, Unverified};
+use kedge_store::snapshot::PieceFile;
 use kedge_trust::{Anchor, Hash, ProvenEvidence, Receipt, Seqno};
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
 use super::PieceNumber;
+use crate::mirror::packing::{largest, pack, unpack};
 use crate::mirror::wire::Offer;
+use crate::tasks::offload;
 
 /// Why an offered snapshot is not to be believed.
 #[derive(Debug, thiserror::Error)]
@@ -31,8 +34,15 @@ pub fn proven_evidence(receipt: &[u8], anchor: &Anchor) -> Result<ProvenEvidence
 }
 
 enum Content {
-    Fetched(RwLock<Vec<Option<Bytes>>>),
+    Fetched(RwLock<Vec<Option<Form>>>),
     State(State),
+}
+
+/// A piece is kept in the form in which it came.
+#[derive(Clone)]
+pub enum Form {
+    Plain(Bytes),
+    Packed(Bytes),
 }
 
 pub struct Holding {
@@ -136,6 +146,11 @@ impl Holding {
         pieces.len() <= self.len() && pieces.iter().all(|&number| number < self.len())
     }
 
+    pub fn could_pack_into(&self, number: PieceNumber, size: usize) -> bool {
+        self.entry(number)
+            .is_some_and(|entry| size <= largest(entry.size as usize))
+    }
+
     pub fn size(&self, number: PieceNumber) -> Option<u64> {
         self.entry(number).map(|entry| entry.size.into())
     }
@@ -148,21 +163,42 @@ impl Holding {
         self.arrivals.subscribe()
     }
 
-    pub fn piece(&self, number: PieceNumber) -> Option<Bytes> {
+    fn form(&self, number: PieceNumber) -> Option<Form> {
         match &self.content {
             Content::Fetched(pieces) => pieces.read().get(number)?.clone(),
-            Content::State(state) => state.piece(self.entry(number)?.id),
+            Content::State(state) => state.piece(self.entry(number)?.id).map(Form::Plain),
         }
     }
 
-    /// `None` unless `bytes` are that piece of this snapshot.
-    pub fn check(&self, number: PieceNumber, bytes: Bytes) -> Option<Checked> {
-        let entry = self.entry(number)?;
+    fn plain(&self, number: PieceNumber, form: Form) -> Option<Bytes> {
+        match form {
+            Form::Plain(bytes) => Some(bytes),
+            Form::Packed(packed) => unpack(&packed, self.entry(number)?.size as usize).ok(),
+        }
+    }
+
+    /// A piece's canonical bytes, for the disk.
+    pub fn piece(&self, number: PieceNumber) -> Option<Bytes> {
+        self.plain(number, self.form(number)?)
+    }
+
+    /// A piece as it travels.
+    pub async fn packed(&self, number: PieceNumber) -> Option<Bytes> {
+        Some(match self.form(number)? {
+            Form::Packed(packed) => packed,
+            Form::Plain(bytes) => offload(move || pack(&bytes)).await,
+        })
+    }
+
+    /// `None` unless `form` holds that piece of this snapshot.
+    pub fn check(&self, number: PieceNumber, form: Form) -> Option<Checked> {
+        let (entry, bytes) = (self.entry(number)?, self.plain(number, form.clone())?);
         let piece = Piece::decode(entry.id, bytes.clone())
             .ok()
             .filter(|piece| piece.entry() == entry)?;
         Some(Checked {
             number,
+            form,
             bytes,
             piece,
         })
@@ -173,12 +209,13 @@ impl Holding {
         &self,
         Checked {
             number,
-            bytes,
+            form,
             piece,
+            ..
         }: Checked,
     ) -> Piece {
         if let Content::Fetched(pieces) = &self.content
-            && pieces.write()[number].replace(bytes).is_none()
+            && pieces.write()[number].replace(form).is_none()
         {
             self.arrivals.send_modify(|held| held.push(number));
         }
@@ -189,6 +226,7 @@ impl Holding {
 /// A piece that matches its snapshot's outline.
 pub struct Checked {
     number: PieceNumber,
+    form: Form,
     bytes: Bytes,
     piece: Piece,
 }
@@ -196,5 +234,11 @@ pub struct Checked {
 impl Checked {
     pub fn number(&self) -> PieceNumber {
         self.number
+    }
+
+    /// The file that keeps the piece, and its content.
+    pub fn file(&self) -> (PieceFile, Bytes) {
+        let PieceEntry { hash, size, .. } = *self.piece.entry();
+        (PieceFile { hash, length: size }, self.bytes.clone())
     }
 }

@@ -8,7 +8,7 @@ use kedge_books::Member;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
-use super::holding::Checked;
+use super::holding::{Checked, Form};
 use super::picker::SourceId;
 use super::{Holding, PieceNumber};
 use crate::mirror::wire::{self, Ask, Give, HEARTBEAT, Offer, Opening, Reader, Writer, lie};
@@ -74,8 +74,8 @@ impl Links {
         loop {
             let event = match reader.message().await? {
                 Give::Have(pieces) if holding.could_have(&pieces) => Event::Has(pieces),
-                Give::Piece { number, size } if holding.size(number) == Some(size) => {
-                    let checked = holding.check(number, reader.body(size as usize).await?);
+                Give::Piece { number, size } if holding.could_pack_into(number, size) => {
+                    let checked = holding.check(number, Form::Packed(reader.body(size).await?));
                     Event::Piece(checked.ok_or_else(|| {
                         lie(format!(
                             "piece {number} does not match the snapshot's outline"

@@ -105,15 +105,17 @@ async fn give_piece(
         writer.send(&Give::Have(Vec::new())).await?;
     }
     let bytes = holding
-        .piece(number)
+        .packed(number)
+        .await
         .ok_or_else(|| lie(format!("piece {number} was not offered")))?;
     if !news.is_empty() {
         writer.put(&Give::Have(news), &[]).await?;
     }
+    let size = bytes.len();
     writer
         .meter()
         .snapshot_bytes
-        .fetch_add(size, Ordering::Relaxed);
+        .fetch_add(size as u64, Ordering::Relaxed);
     writer.put(&Give::Piece { number, size }, &bytes).await?;
     writer.flush().await
 }

@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 
 use kedge_trust::Seqno;
 
-/// About 28 seconds at 30,000 payments of 300 bytes a second.
+/// At 30,000 payments of 300 bytes a second, about 28 seconds of a replica's blocks, and four times
+/// that of a mirror's packed runs.
 const MOST_BYTES: usize = 256 << 20;
 
 /// A stretch of the ledger.

@@ -3,11 +3,12 @@
 use std::io;
 
 use bytes::{Buf, Bytes};
-use kedge_books::{Block, Malformed, Signer};
+use kedge_books::{Block, Signer};
 use kedge_trust::{Anchor, Dispatch, Epoch, Hash, Seqno};
 
 use super::Span;
 use super::backlog::up_to;
+use crate::mirror::packing::{pack, unpack};
 use crate::mirror::wire::{Feed, Reader, Writer, lie};
 
 /// A run ends with the block that takes it to this size.
@@ -18,7 +19,7 @@ pub const RUN_BYTES: usize = 1 << 20;
 pub struct Run {
     dispatch: Dispatch,
     signed: Bytes,
-    /// Each block after its length in four bytes.
+    /// The blocks, each after its length in four bytes, packed.
     body: Bytes,
 }
 
@@ -40,18 +41,20 @@ impl Run {
             body.extend_from_slice(&(block.encoded_len() as u32).to_be_bytes());
             block.encode(&mut body);
         }
+        let (unpacked, body) = (body.len() as u64, pack(&body));
         let dispatch = Dispatch {
             ledger: signer.ledger,
             epoch: signer.epoch,
             first: blocks[0].first,
             last: blocks[blocks.len() - 1].last(),
+            unpacked,
             bytes: body.len() as u64,
             hash: Hash(blake3::hash(&body).into()),
         };
         Self {
             signed: dispatch.sign(&signer.key),
             dispatch,
-            body: body.into(),
+            body,
         }
     }
 
@@ -83,12 +86,13 @@ impl Run {
         self.dispatch.epoch
     }
 
-    pub fn blocks(&self) -> impl Iterator<Item = Result<Block, Malformed>> {
-        let mut rest = self.body.clone();
-        std::iter::from_fn(move || {
+    pub fn blocks(&self) -> io::Result<Vec<Block>> {
+        let mut rest = unpack(&self.body, self.dispatch.unpacked as usize)?;
+        let next = || {
             let length = rest.try_get_u32().ok()? as usize;
-            Some(Block::decode(rest.split_to(length.min(rest.len()))))
-        })
+            Some(Block::decode(rest.split_to(length.min(rest.len()))).map_err(lie))
+        };
+        std::iter::from_fn(next).collect()
     }
 }
 

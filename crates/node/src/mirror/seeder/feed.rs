@@ -46,7 +46,10 @@ impl Supply for Visit {
             tokio::time::sleep(GATHER).await;
             blocks = self.blocks_after(seqno).await?;
         }
+        if blocks.is_empty() {
+            return Ok(Vec::new());
+        }
         let standing = self.source.standing().ok_or(Gone)?;
-        Ok(runs_of(&blocks, &standing.signer))
+        Ok(offload(move || runs_of(&blocks, &standing.signer)).await)
     }
 }

@@ -15,15 +15,16 @@ use parking_lot::Mutex;
 
 use crate::Refusal;
 use crate::api::query::{Answer, Query};
+use crate::mirror::packing::pack;
 use crate::mirror::{Seeder, Snapshot, Source, Standing};
 
-/// Enough for 16 chunks, so 34 pieces and about 7 MB.
+/// Enough for 16 chunks, so 34 pieces.
 pub const ACCOUNTS: u64 = 256_000;
 pub const SNAPSHOT_EVERY: u64 = 100;
 pub const BANK: &str = "bank";
 
 pub fn account(number: u64) -> String {
-    format!("DE{number:010}")
+    format!("{:016x}", number.wrapping_mul(0x9e37_79b9_7f4a_7c15))
 }
 
 struct Books {
@@ -159,8 +160,14 @@ impl Ledger {
         self.books.lock().digests.clone()
     }
 
+    /// As the pieces travel.
     pub fn snapshot_bytes(&self) -> u64 {
-        self.books.lock().snapshot().unwrap().state.outline().size()
+        let mut state = self.books.lock().snapshot().unwrap().state;
+        let pieces = state.outline().pieces;
+        pieces
+            .iter()
+            .map(|piece| pack(&state.piece(piece.id).unwrap()).len() as u64)
+            .sum()
     }
 }
 

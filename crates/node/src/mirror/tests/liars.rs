@@ -17,6 +17,7 @@ use tokio::time::sleep;
 use super::fleet::{Fleet, Running};
 use super::seconds;
 use crate::mirror::Mirror;
+use crate::mirror::packing::pack;
 use crate::mirror::pieces::{self, Ungated};
 use crate::mirror::position::Position;
 use crate::mirror::relay::runs_of;
@@ -88,10 +89,11 @@ async fn deceive(
         let mut bytes = holding.piece(number).unwrap_or_default().to_vec();
         bytes.resize(holding.size(number).unwrap() as usize, 0);
         *bytes.last_mut().unwrap() ^= 1;
+        let bytes = pack(&bytes);
         let size = if let Lie::AbsurdPiece = lie {
             1 << 50
         } else {
-            bytes.len() as u64
+            bytes.len()
         };
         writer.put(&Give::Piece { number, size }, &bytes).await?;
         writer.flush().await?;

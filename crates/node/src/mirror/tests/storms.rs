@@ -77,7 +77,7 @@ async fn a_silent_joiners_hold_expires() {
     let host = [fleet.start(0)];
     fleet.all_current(&host, seconds(20)).await;
     let joiner = fleet.start(1);
-    joiner.port.down.limit(200_000);
+    joiner.port.down.limit(fleet.ledger.snapshot_bytes() / 40);
     sleep(seconds(20)).await;
     let (held, oldest) = (joiner.mirror.swarm.stock.oldest(), || {
         host[0].mirror.swarm.stock.oldest()
