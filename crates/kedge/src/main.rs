@@ -19,6 +19,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 use clap_complete::Shell;
 use serde_json::json;
+use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::output::{Output, Refusal};
@@ -111,7 +112,10 @@ fn completions(shell: Shell, out: Output) -> anyhow::Result<()> {
 
 /// Runs the asynchronous part of a command to its end.
 fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    run_on(Runtime::new()?, work)
+}
+
+fn run_on<T>(runtime: Runtime, work: impl Future<Output = T>) -> T {
     let result = runtime.block_on(work);
     // Dropping a runtime waits for its blocking tasks, which may never end.
     runtime.shutdown_background();

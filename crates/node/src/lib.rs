@@ -2,6 +2,7 @@
 
 pub mod api;
 pub mod config;
+mod crew;
 mod engine;
 pub mod mirror;
 pub mod peer;

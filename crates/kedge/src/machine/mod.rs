@@ -27,3 +27,9 @@ impl Command {
         }
     }
 }
+
+/// Says whether this process's new memory may come in huge pages, where the system has them.
+pub fn allow_huge_pages(_allowed: bool) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(!_allowed);
+}

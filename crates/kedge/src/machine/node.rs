@@ -4,6 +4,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,7 +15,7 @@ use kedge_node::config::{NodeConfig, NodeRole};
 use kedge_node::mirror::{self, Mirror};
 use kedge_node::recovery::AnchorPath;
 use kedge_node::replica::{self, KeyFolder, Replica};
-use kedge_node::service::Service;
+use kedge_node::service::{Readiness, Service};
 use kedge_node::tls::{NodeKey, TlsNetwork, host_and_port};
 use kedge_store::{Archive, LocalDisk};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
@@ -31,6 +32,8 @@ use crate::output::{Output, Refusal};
 const HANDOVER: Duration = Duration::from_secs(3);
 /// Room for every mirror and bank to reconnect at once.
 const BACKLOG: u32 = 4096;
+/// Threads for sockets and consensus. More spend their time waking each other.
+const MOST_WORKERS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -56,7 +59,12 @@ impl Arguments {
         }
         allow_many_connections();
         let config = NodeConfig::load(&self.config)?;
-        crate::block_on(self.serve(&config))?;
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        if std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
+            runtime.worker_threads(cores.min(MOST_WORKERS));
+        }
+        crate::run_on(runtime.enable_all().build()?, self.serve(&config))?;
         out.print(
             &json!({"stopped": config.name}),
             format_args!("{} stopped.", config.name),
@@ -78,6 +86,7 @@ impl Arguments {
         let failure = tokio::select! {
             _ = api::serve(listener, key, node.service()) => None,
             () = stop => None,
+            () = huge_pages_while_closed(node.service()) => None,
             () = node.released(), if self.hold => None,
             failure = node.failed() => Some(failure),
         };
@@ -177,6 +186,15 @@ impl Node {
             Self::Mirror(mirror) => mirror.stop(),
         }
         Ok(())
+    }
+}
+
+/// Huge pages speed up a restore. But a thread that faults on one stalls while 2 MiB is zeroed,
+/// which an open node's callers would wait for; so it keeps those that it has, and takes no more.
+async fn huge_pages_while_closed(service: Arc<dyn Service>) {
+    loop {
+        super::allow_huge_pages(service.status().state != Readiness::Open);
+        tokio::time::sleep(Duration::from_millis(50)).await;
     }
 }
 

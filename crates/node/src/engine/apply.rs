@@ -12,6 +12,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 
 use super::keeper::Feed;
+use super::machine::Machine;
 use super::types::{self, LogId, Types};
 use super::{Applied, Core, Ending, machine};
 
@@ -38,7 +39,14 @@ impl Applier {
 
     async fn commit(&mut self, entry: Entry) -> io::Result<()> {
         let core = self.core.clone();
-        let bytes = entry.encoded_len();
+        let next = entry.clone();
+        let bytes = move |machine: &Machine| {
+            if machine.has_executed(&next) {
+                0
+            } else {
+                next.encoded_len()
+            }
+        };
         let (entry, committed) = machine::with(&self.core.machine, bytes, move |machine| {
             let committed = machine.commit(&entry);
             if committed.is_ok() {

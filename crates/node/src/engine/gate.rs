@@ -79,11 +79,9 @@ impl Engine {
         let first = append.entries.first()?.id;
         let (core, previous, entries) =
             (self.core.clone(), append.previous, append.entries.clone());
-        let is_in_step = self.core.machine.read().await.has_passed(previous);
-        let bytes = if is_in_step {
-            entries.iter().map(Entry::encoded_len).sum()
-        } else {
-            usize::MAX
+        let bytes = |machine: &Machine| match machine.has_passed(previous) {
+            true => append.entries.iter().map(Entry::encoded_len).sum(),
+            false => usize::MAX,
         };
         if first.index != next_index(previous) {
             return Some(first);

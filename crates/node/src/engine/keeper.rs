@@ -14,8 +14,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use super::writer::Write;
 use super::{Core, Ending};
 use crate::Refusal;
+use crate::crew::Crew;
 use crate::mirror::Snapshot;
-use crate::tasks::offload;
 
 /// Applying waits once the keeper is this many bytes behind.
 const BACKLOG_BYTES: u32 = 256 << 20;
@@ -145,11 +145,12 @@ impl Keeper {
         mut self,
         work: impl FnOnce(&mut Self) -> T + Send + 'static,
     ) -> (Self, T) {
-        offload(move || {
-            let result = work(&mut self);
-            (self, result)
-        })
-        .await
+        Crew::Snapshots
+            .run(move || {
+                let result = work(&mut self);
+                (self, result)
+            })
+            .await
     }
 
     fn follow(&mut self, batch: Vec<Fed>) -> Result<(), Refusal> {

@@ -13,7 +13,7 @@ use kedge_trust::Seqno;
 use tokio::sync::{RwLock, oneshot};
 
 use crate::Refusal;
-use crate::tasks::offload;
+use crate::crew::Crew;
 
 /// Below this many bytes, executing takes less time than handing the work to another thread.
 const INLINE_BYTES: usize = 32 << 10;
@@ -33,17 +33,17 @@ pub struct Machine {
     executed: VecDeque<Executed>,
 }
 
-/// Runs `work`, which handles about `bytes` of transactions, with the machine to itself.
+/// Runs `work`, which executes about `bytes` of transactions, with the machine to itself.
 pub async fn with<T: Send + 'static>(
     machine: &Arc<RwLock<Machine>>,
-    bytes: usize,
+    bytes: impl FnOnce(&Machine) -> usize,
     work: impl FnOnce(&mut Machine) -> T + Send + 'static,
 ) -> T {
     let mut machine = machine.clone().write_owned().await;
-    if bytes < INLINE_BYTES {
+    if bytes(&machine) < INLINE_BYTES {
         work(&mut machine)
     } else {
-        offload(move || work(&mut machine)).await
+        Crew::Blocks.run(move || work(&mut machine)).await
     }
 }
 
@@ -89,16 +89,20 @@ impl Machine {
         }
     }
 
+    /// Whether this very entry is executed, and waits to be committed.
+    pub fn has_executed(&self, entry: &Entry) -> bool {
+        let found = self
+            .offset(entry.id.index)
+            .and_then(|offset| self.executed.get(offset));
+        found.is_some_and(|found| is_same(&found.entry, entry))
+    }
+
     /// Executes a leader's entry, unless that is done. The entry before it must have been passed.
     pub fn follow(&mut self, entry: &Entry) -> Result<(), Divergence> {
         let Some(offset) = self.offset(entry.id.index) else {
             return Ok(());
         };
-        if self
-            .executed
-            .get(offset)
-            .is_some_and(|found| is_same(&found.entry, entry))
-        {
+        if self.has_executed(entry) {
             return Ok(());
         }
         assert!(

@@ -17,7 +17,7 @@ use kedge_trust::{Fingerprint, Seqno};
 use openraft::impls::ProgressResponder;
 use openraft::raft::WriteOption;
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Engine;
 use super::machine::{self, Machine, Responder, next_index};
@@ -25,8 +25,11 @@ use super::members::Edit;
 use super::types::{self, RaftBlock};
 use crate::Refusal;
 
-/// Blocks in flight. More would only make each smaller: what waits meanwhile shares the next.
-const PIPELINE: usize = 3;
+/// A block that is not full waits until the one before it is committed or is this old. Each costs
+/// every replica a signature, a message and a sync, however little it holds.
+const SPACING: Duration = Duration::from_micros(1000);
+/// Blocks in flight.
+const PIPELINE: usize = 6;
 /// A block takes no further request once it holds this many bytes.
 const BLOCK_BYTES: usize = 1 << 20;
 /// A leader that is idle this long signs an empty block, to carry the commit point.
@@ -60,12 +63,17 @@ struct Batch {
 }
 
 impl Batch {
+    fn is_full(&self) -> bool {
+        self.bytes >= BLOCK_BYTES
+    }
+
+    /// Takes `first` and whatever else is waiting, until the batch is full.
     fn gather(
+        &mut self,
         first: Option<Proposal>,
         proposals: &mut mpsc::Receiver<Proposal>,
         directory: &Directory,
-    ) -> Self {
-        let mut batch = Self::default();
+    ) {
         let waiting = std::iter::from_fn(|| proposals.try_recv().ok());
         for proposal in first.into_iter().chain(waiting) {
             match proposal {
@@ -78,18 +86,23 @@ impl Batch {
                     let _ = responder.send(Err(refusal));
                 }
                 Proposal::Request(_, request, responder) => {
-                    batch.bytes += request.weight();
-                    batch.requests.push(request);
-                    batch.responders.push(responder);
+                    self.bytes += request.weight();
+                    self.requests.push(request);
+                    self.responders.push(responder);
                 }
-                Proposal::Barrier(responder) => batch.barriers.push(responder),
-                Proposal::Members(edit) => batch.edit = Some(edit),
+                Proposal::Barrier(responder) => self.barriers.push(responder),
+                Proposal::Members(edit) => self.edit = Some(edit),
             }
-            if batch.bytes >= BLOCK_BYTES {
+            if self.is_full() {
                 break;
             }
         }
-        batch
+    }
+
+    fn refuse(self) {
+        for responder in self.responders.into_iter().chain(self.barriers) {
+            Proposal::Barrier(responder).refuse();
+        }
     }
 }
 
@@ -152,6 +165,7 @@ async fn lead(
 ) -> Option<Edit> {
     let mut in_flight = FuturesUnordered::new();
     let mut signed_commit = Seqno(0);
+    let mut last_made = Instant::now();
     loop {
         let is_unsigned =
             in_flight.is_empty() && engine.core.applied.borrow().seqno > signed_commit;
@@ -168,7 +182,18 @@ async fn lead(
                 false => return None,
             },
         };
-        let mut batch = Batch::gather(first, proposals, &engine.core.directory.load());
+        let mut batch = Batch::default();
+        batch.gather(first, proposals, &engine.core.directory.load());
+        if !batch.is_full() && !in_flight.is_empty() {
+            if let Ok(Some(Err(_) | Ok(Err(_)))) =
+                timeout_at(last_made + SPACING, in_flight.next()).await
+            {
+                batch.refuse();
+                return None;
+            }
+            batch.gather(None, proposals, &engine.core.directory.load());
+        }
+        last_made = Instant::now();
         let (edit, batch_bytes) = (batch.edit.take(), batch.bytes);
         let id = EntryId {
             term: tip.term,
@@ -176,6 +201,11 @@ async fn lead(
         };
         let signer = engine.core.signer.clone();
         let execute = move |machine: &mut Machine| {
+            // A new leader's entries may have arrived meanwhile.
+            if machine.tip() != Some(tip) {
+                batch.refuse();
+                return None;
+            }
             let Batch {
                 requests,
                 mut responders,
@@ -183,20 +213,12 @@ async fn lead(
                 ..
             } = batch;
             responders.extend(barriers);
-            // A new leader's entries may have arrived meanwhile.
-            if machine.tip() != Some(tip) {
-                responders
-                    .into_iter()
-                    .map(Proposal::Barrier)
-                    .for_each(Proposal::refuse);
-                return None;
-            }
             Some((
                 machine.lead(id, &requests, responders, &signer),
                 machine.committed_seqno(),
             ))
         };
-        let (entry, commit) = machine::with(&engine.core.machine, batch_bytes, execute).await?;
+        let (entry, commit) = machine::with(&engine.core.machine, |_| batch_bytes, execute).await?;
         let Payload::Block(block) = entry.payload else {
             unreachable!("a leader makes blocks")
         };

@@ -80,21 +80,27 @@ async fn run(mut files: Files, mut queue: mpsc::UnboundedReceiver<(Write, Waiter
         let (writes, waiters): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
         let result;
         (files, result) = offload(move || {
-            let result = files.write(writes);
+            // Confirming from this thread saves waking one more on the way to a commit.
+            let result = files
+                .write(writes)
+                .map(|()| waiters.into_iter().for_each(Waiter::confirm));
             (files, result)
         })
         .await;
         if let Err(error) = result {
             return files.host.fail(error);
         }
-        for waiter in waiters {
-            match waiter {
-                Waiter::Raft(callback) => callback.io_completed(Ok(())),
-                Waiter::Task(done) => drop(done.send(())),
-            }
-        }
         if closes.is_some() {
             return;
+        }
+    }
+}
+
+impl Waiter {
+    fn confirm(self) {
+        match self {
+            Self::Raft(callback) => callback.io_completed(Ok(())),
+            Self::Task(done) => drop(done.send(())),
         }
     }
 }

@@ -72,6 +72,8 @@ struct Report {
 impl Command {
     pub fn run(self, out: Output) -> anyhow::Result<()> {
         let Self::Payments(arguments) = self;
+        // The banks' own stalls on huge pages would count as the service's latency.
+        crate::machine::allow_huge_pages(false);
         let report = crate::block_on(async {
             if let Some(dir) = &arguments.dir {
                 return arguments.measure(&Cluster::at(dir)?, out).await;

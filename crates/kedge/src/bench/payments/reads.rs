@@ -12,7 +12,7 @@ use super::Service;
 use super::tally::{histogram, quantile_ms};
 use crate::synth::workload::account_id;
 
-const SAMPLES: usize = 200;
+const SAMPLES: usize = 100;
 const PAGE: usize = 100;
 
 #[derive(Serialize)]

@@ -1,0 +1,62 @@
+//! The threads on which a running replica does parallel work.
+//!
+//! A restore wants every core, and uses the global pool. A running replica does not: waking dozens
+//! of threads for each block costs more than it saves, and a snapshot that took every core, or
+//! that shared a queue with blocks, would show in every payment's latency.
+
+use std::num::NonZero;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::LazyLock;
+
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::sync::oneshot;
+
+use crate::tasks::offload;
+
+#[derive(Clone, Copy)]
+pub enum Crew {
+    /// Executes blocks, which callers wait for.
+    Blocks,
+    /// Seals segments and makes snapshots, at a low priority.
+    Snapshots,
+}
+
+static BLOCKS: LazyLock<ThreadPool> = LazyLock::new(|| pool("blocks", 4, 0));
+static SNAPSHOTS: LazyLock<ThreadPool> = LazyLock::new(|| pool("snapshots", 2, 5));
+
+impl Crew {
+    /// Like [`offload`], with any parallel part of `work` kept to this crew.
+    pub async fn run<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+            return offload(work).await;
+        }
+        let pool = match self {
+            Self::Blocks => &BLOCKS,
+            Self::Snapshots => &SNAPSHOTS,
+        };
+        let (done, result) = oneshot::channel();
+        let runtime = Handle::current();
+        pool.spawn(move || {
+            let _context = runtime.enter();
+            drop(done.send(catch_unwind(AssertUnwindSafe(work))));
+        });
+        let result = result.await.expect("the pool runs every job");
+        result.unwrap_or_else(|panic| resume_unwind(panic))
+    }
+}
+
+fn pool(name: &'static str, most: usize, niceness: i32) -> ThreadPool {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    ThreadPoolBuilder::new()
+        .num_threads(most.min(cores))
+        .thread_name(move |_| name.into())
+        .start_handler(move |_| {
+            // Only on Linux does this affect one thread rather than the process.
+            if cfg!(target_os = "linux") {
+                let _ = rustix::process::nice(niceness);
+            }
+        })
+        .build()
+        .expect("the system can start a few threads")
+}
