@@ -63,6 +63,12 @@ impl History {
         self.library.set_peers(peers);
     }
 
+    /// Returns once no custodian can change the disk any more. It waits for a write that is under
+    /// way, but never for the archive or a peer, so a step in flight may simply be abandoned.
+    pub fn release_disk(&self) {
+        self.library.release_disk();
+    }
+
     /// A later view. `unsealed` is each cut that is not yet a sealed file, then the open part.
     ///
     /// # Panics

@@ -46,7 +46,7 @@ impl Custody {
             report,
             stopping: stopping.clone(),
         };
-        task.spawn(upkeep.run());
+        task.spawn(stopping.clone().run_until_cancelled_owned(upkeep.run()));
         task.close();
         Self {
             history,
@@ -74,10 +74,13 @@ impl Custody {
         self.status.borrow().clone()
     }
 
-    /// Returns once upkeep no longer touches the disk.
+    /// Returns once upkeep no longer touches the ledger's files. A step in flight is abandoned, so
+    /// that a fence never waits for the archive.
     pub async fn stop(&self) {
         self.stopping.cancel();
         self.task.wait().await;
+        let history = self.history.clone();
+        offload(move || history.release_disk()).await;
     }
 }
 
@@ -97,13 +100,8 @@ impl Upkeep {
         let (mut company, mut share) = (Default::default(), Share::ALL);
         let (mut pause, mut scrub_began) = (Duration::ZERO, Instant::now());
         let mut has_sidecars = false;
-        while self
-            .stopping
-            .run_until_cancelled(sleep(pause))
-            .await
-            .is_some()
-            && !self.stopping.is_cancelled()
-        {
+        loop {
+            sleep(pause).await;
             let now = (
                 self.engine.membership().members,
                 self.report.borrow().history_complete,

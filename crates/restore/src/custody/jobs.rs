@@ -40,8 +40,7 @@ impl<'a> Work<'a> {
                 self.check(holding, self.read(&*holding.copy.shelf)?)
             },
         )?;
-        write_atomic(&*library.disk, &name.to_string(), &bytes)
-            .map_err(|error| Error::storage(&*library.disk, error))?;
+        library.change_disk(|disk| write_atomic(disk, &name.to_string(), &bytes))?;
         library.note(Origin::Disk, name, Some(bytes.len() as u64));
         if std::mem::take(&mut self.segment.local_damaged) {
             tracing::info!(%name, "repaired a segment on this disk");
@@ -94,11 +93,12 @@ impl<'a> Work<'a> {
             }
         }
         self.bytes += own.len() as u64;
-        let (disk, file) = (&*library.disk, name.to_string());
-        disk.remove(&file)
-            .and_then(|()| disk.sync_folder(LEDGER))
-            .in_file(&file)
-            .map_err(|error| Error::storage(disk, error))?;
+        let file = name.to_string();
+        library.change_disk(|disk| {
+            disk.remove(&file)
+                .and_then(|()| disk.sync_folder(LEDGER))
+                .in_file(&file)
+        })?;
         library.note(Origin::Disk, name, None);
         (self.segment.local, self.segment.scrubbed) = (false, true);
         Ok(())

@@ -45,6 +45,8 @@ impl Holding {
 pub(crate) struct Library {
     pub disk: Arc<dyn Disk>,
     pub archive: Option<Arc<Archive>>,
+    /// Whether the disk may still be changed. Held while it is.
+    writable: Mutex<bool>,
     /// The disk, then any archive, then the peers.
     racks: RwLock<Vec<Arc<Rack>>>,
     summaries: Recent<Sealed>,
@@ -67,11 +69,28 @@ impl Library {
             racks: RwLock::new(racks.collect()),
             disk,
             archive,
+            writable: Mutex::new(true),
             summaries: Recent::new(SUMMARIES_KEPT),
             indexes: Recent::new(INDEXES_KEPT),
             suspects: Mutex::default(),
             vetted: Mutex::default(),
         }
+    }
+
+    /// The one way in which the custodian changes the disk.
+    pub fn change_disk(
+        &self,
+        change: impl FnOnce(&dyn Disk) -> kedge_store::Result<()>,
+    ) -> Result<(), Error> {
+        let writable = self.writable.lock();
+        if !*writable {
+            return Err(Error::Cancelled);
+        }
+        change(&*self.disk).map_err(|error| Error::storage(&*self.disk, error))
+    }
+
+    pub fn release_disk(&self) {
+        *self.writable.lock() = false;
     }
 
     pub fn set_peers(&self, peers: Vec<Arc<dyn Shelf>>) {

@@ -147,6 +147,20 @@ fn a_budget_drops_only_what_the_archive_gives_back_and_no_snapshot_needs() {
 }
 
 #[test]
+fn once_the_disk_is_released_nothing_on_it_changes() {
+    let (disk, archive) = (
+        LEDGER.disk(|number| number != 3),
+        LEDGER.disk(|number| number != 3),
+    );
+    has_snapshot_at(&disk, 30);
+    let (history, before) = (LEDGER.history(&disk, Some(&archive)), disk.files());
+    history.set_peers(vec![LEDGER.disk(|_| true)]);
+    history.release_disk();
+    settle(&mut Custodian::new(Some(1)), &history);
+    assert!(disk.files() == before);
+}
+
+#[test]
 fn power_loss_at_any_write_to_the_archive_leaves_every_segment_somewhere() {
     for writes in 0..40 {
         let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|number| number > 5));
