@@ -12,7 +12,7 @@ use hyper::{Request, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use kedge_trust::{Anchor, certificate_from_pem};
+use kedge_trust::{Anchor, certificate_from_pem, read_pem};
 use kedge_wire::{Problem, ProblemBody, without_byte_order_mark};
 use parking_lot::RwLock;
 use rustls::crypto::aws_lc_rs;
@@ -190,7 +190,9 @@ fn read_anchor(path: &Path) -> Result<Vec<u8>, Error> {
 }
 
 fn read(path: &Path) -> Result<Vec<u8>, Error> {
-    std::fs::read(path).map_err(unusable(path))
+    std::fs::File::open(path)
+        .and_then(read_pem)
+        .map_err(unusable(path))
 }
 
 fn unusable<E: Display>(path: &Path) -> impl FnOnce(E) -> Error {

@@ -3,6 +3,7 @@
 //! Kedge reads nothing from a certificate but its public key. Names and dates are there for TLS
 //! clients, so an expired or reissued certificate anchors a recovery as well as the original.
 
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use rcgen::{
@@ -63,6 +64,13 @@ impl PublicKey {
     pub fn from_certificate_pem(pem: &[u8]) -> Result<Self> {
         Self::from_spki(certificate_spki(&certificate_from_pem(pem)?)?)
     }
+}
+
+/// Reads PEM text, but of a wrong file that is huge only enough to refuse it as too large.
+pub fn read_pem(source: impl Read) -> io::Result<Vec<u8>> {
+    let mut pem = Vec::new();
+    source.take(MAX_PEM_LEN as u64 + 1).read_to_end(&mut pem)?;
+    Ok(pem)
 }
 
 /// The first certificate in `pem`, as DER. Text around it, CRLF and a byte-order mark are fine.

@@ -7,13 +7,15 @@
 //! ```
 
 use std::fs::{self, Permissions};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use bytes::Bytes;
 use kedge_trust::{
-    Anchor, Fingerprint, certificate_fingerprint, certificate_from_pem, generate_credentials,
+    Anchor, Fingerprint, Receipt, certificate_fingerprint, certificate_from_pem,
+    generate_credentials,
 };
 use tempfile::NamedTempFile;
 
@@ -23,6 +25,7 @@ pub const OPERATOR_KEY: &str = "operator.key";
 pub const NODE_CERTIFICATE: &str = "node.pem";
 pub const NODE_KEY: &str = "node.key";
 pub const DATA: &str = "data";
+const SMALL: usize = 4 << 20;
 
 /// The operator's folder.
 #[derive(Clone)]
@@ -127,8 +130,29 @@ pub fn anchor_in(path: &Path) -> anyhow::Result<Anchor> {
     Anchor::from_pem(&read(path)?).with_context(|| format!("cannot use {}", path.display()))
 }
 
+/// Reads a small file, such as a certificate.
 pub fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
-    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+    read_at_most(path, SMALL)
+}
+
+/// Reads one byte more than `limit` at most, so that a parser sees an oversized file as one.
+pub fn read_at_most(path: &Path, limit: usize) -> anyhow::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    fs::File::open(path)
+        .and_then(|file| file.take(limit as u64 + 1).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(bytes)
+}
+
+/// Each receipt, with its name for messages.
+pub fn read_receipts(paths: &[PathBuf]) -> anyhow::Result<Vec<(String, Bytes)>> {
+    let receipt = |path: &PathBuf| {
+        Ok((
+            path.display().to_string(),
+            read_at_most(path, Receipt::MAX_LEN)?.into(),
+        ))
+    };
+    paths.iter().map(receipt).collect()
 }
 
 /// Writes a file that anyone may read, atomically and durably.

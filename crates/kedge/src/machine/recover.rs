@@ -92,7 +92,6 @@ impl Arguments {
 
 impl Recovery {
     pub fn new(operator: &OperatorConfig, flags: &Flags) -> anyhow::Result<Self> {
-        let receipt = |path: &PathBuf| Ok((path.display().to_string(), folder::read(path)?.into()));
         let fatal = flags.die_after.map(Milestone::from);
         let file = AnchorPath(operator.identity.clone());
         let published = Published {
@@ -110,11 +109,7 @@ impl Recovery {
                     .map(std::path::absolute)
                     .transpose()?,
                 full_replay: flags.full_replay,
-                receipts: flags
-                    .receipts
-                    .iter()
-                    .map(receipt)
-                    .collect::<anyhow::Result<_>>()?,
+                receipts: folder::read_receipts(&flags.receipts)?,
             },
             attestation: Attestation {
                 disks_intact: flags.disks_intact,

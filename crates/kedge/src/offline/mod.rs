@@ -5,9 +5,7 @@ mod rehearse;
 mod verify;
 
 use std::fmt::Write;
-use std::fs::File;
-use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -16,10 +14,8 @@ use kedge_restore::{Options, Sources, own_log};
 use kedge_store::{Archive, LocalDisk, Tail};
 use kedge_trust::Anchor;
 
+use crate::machine::folder::anchor_in;
 use crate::output::{Output, Refusal};
-
-/// Far above any certificate file, with whatever text people leave around it.
-const LONGEST_CERTIFICATE: usize = 1 << 20;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -69,7 +65,7 @@ impl Command {
 impl Ledger {
     /// The data directory, all the sources with it first, and the anchor.
     pub fn locate(&self) -> anyhow::Result<(Arc<LocalDisk>, Sources, Anchor)> {
-        let anchor = read_anchor(&self.identity)?;
+        let anchor = anchor_in(&self.identity)?;
         ensure!(
             self.data.is_dir(),
             "{} is not a directory; give --data a node's data directory",
@@ -160,18 +156,4 @@ fn audit(ledger: &Ledger, out: Output) -> anyhow::Result<()> {
             audit.snapshots_verified
         ),
     )
-}
-
-fn read_anchor(path: &Path) -> anyhow::Result<Anchor> {
-    let pem = read_at_most(path, LONGEST_CERTIFICATE)?;
-    Anchor::from_pem(&pem).with_context(|| format!("cannot use {}", path.display()))
-}
-
-/// Reads one byte more than `limit` at most, so that a parser sees an oversized file as one.
-fn read_at_most(path: &Path, limit: usize) -> anyhow::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    File::open(path)
-        .and_then(|file| file.take(limit as u64 + 1).read_to_end(&mut bytes))
-        .with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(bytes)
 }

@@ -6,9 +6,9 @@ use std::time::Instant;
 use anyhow::Context;
 use kedge_books::State;
 use kedge_restore::{Options, restore};
-use kedge_trust::Receipt;
 
-use super::{Ledger, Opened, gauge, read_at_most};
+use super::{Ledger, Opened, gauge};
+use crate::machine::folder::read_receipts;
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -32,20 +32,10 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self, out: Output) -> anyhow::Result<()> {
         let started = Instant::now();
-        let receipt = |path: &PathBuf| {
-            Ok((
-                path.display().to_string(),
-                read_at_most(path, Receipt::MAX_LEN)?.into(),
-            ))
-        };
         let options = Options {
             snapshot: self.snapshot,
             full_replay: self.full_replay,
-            receipts: self
-                .receipts
-                .iter()
-                .map(receipt)
-                .collect::<anyhow::Result<_>>()?,
+            receipts: read_receipts(&self.receipts)?,
             ..Options::default()
         };
         let Opened {

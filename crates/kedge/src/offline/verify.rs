@@ -9,7 +9,7 @@ use kedge_store::snapshot::SnapshotFile;
 use kedge_trust::{Anchor, Receipt, Sidecar};
 use serde_json::json;
 
-use super::{read_anchor, read_at_most};
+use crate::machine::folder::{anchor_in, read_at_most};
 use crate::output::{Output, Refusal};
 
 #[derive(clap::Args)]
@@ -26,7 +26,7 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self, out: Output) -> anyhow::Result<()> {
-        let anchor = read_anchor(&self.identity)?;
+        let anchor = anchor_in(&self.identity)?;
         let read_chain =
             |path| read_at_most(path, Sidecar::MAX_LEN).map(|bytes| Sidecar::from_bytes(&bytes));
         let chain = self.chain.as_deref().map(read_chain).transpose()?;

@@ -193,3 +193,55 @@ fn the_reopening_benchmark_takes_each_path_that_it_names() {
     assert!(used(2).is_null() && figures["results"][2]["from"] == "full_replay");
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
 }
+
+#[test]
+fn keys_and_certificates_saved_on_windows_with_a_note_on_top_still_work() {
+    let cluster = Cluster::up("--replicas 1 --banks 1");
+    cluster.command("down").ok();
+    for file in files_under(cluster.dir()) {
+        let is_own = file
+            .file_name()
+            .unwrap()
+            .to_str()
+            .unwrap()
+            .starts_with("service-");
+        let note = match file.extension().and_then(|ending| ending.to_str()) {
+            Some("pem") => "Subject: r\u{e9}seau\n",
+            Some("key" | "toml") if !is_own => "",
+            _ => continue,
+        };
+        let text = format!("\u{feff}{note}{}", fs::read_to_string(&file).unwrap());
+        fs::write(file, text.replace('\n', "\r\n")).unwrap();
+    }
+    cluster.command("up").ok();
+    let open = kedge("open-accounts --bank bank01 --currency EUR --credit-limit 5 A B");
+    open.with("--dir", cluster.dir()).ok();
+    cluster.command("recover").ok();
+    let pay = kedge("pay --as bank01 --from A --to B --amount 5 --currency EUR");
+    assert_eq!(
+        pay.with("--dir", cluster.dir()).ok()["results"][0]["status"],
+        "settled"
+    );
+}
+
+#[test]
+fn an_endless_file_is_refused_wherever_it_is_given() {
+    let cluster = Cluster::up("--replicas 1 --banks 1");
+    let status = |flags| kedge("status").words(flags).with("--dir", cluster.dir());
+    for (command, code) in [
+        (
+            cluster.command("recover --identity /dev/zero"),
+            "certificate_invalid",
+        ),
+        (
+            cluster.command("recover --receipts /dev/zero"),
+            "receipt_invalid",
+        ),
+        (kedge("node --config /dev/zero"), "bad_settings"),
+        (status("--identity /dev/zero"), "bad_settings"),
+        (status("--cert /dev/zero --key /dev/zero"), "bad_settings"),
+    ] {
+        assert_eq!(command.refused().code, code);
+    }
+    assert_eq!(cluster.wait_open(&cluster.leader())["epoch"], 0);
+}

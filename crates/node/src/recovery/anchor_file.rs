@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use kedge_trust::{Anchor, Fingerprint};
+use kedge_trust::{Anchor, Fingerprint, read_pem};
 
 use crate::Refusal;
 
@@ -39,7 +39,8 @@ impl AnchorPath {
 
 impl AnchorFile for AnchorPath {
     fn read(&self) -> Result<Anchor, Refusal> {
-        let pem = fs::read(&self.0)
+        let pem = File::open(&self.0)
+            .and_then(read_pem)
             .map_err(|error| Refusal::new("io_error", self.failed("read", &error)))?;
         Anchor::from_pem(&pem)
             .map_err(|error| Refusal::new(error.code(), self.failed("use", &error)))

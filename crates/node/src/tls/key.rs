@@ -1,9 +1,10 @@
 //! A node's own private key, with the self-signed certificate that it shows to other nodes.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kedge_trust::{Fingerprint, certificate_fingerprint, certificate_from_pem};
+use kedge_trust::{Fingerprint, certificate_fingerprint, certificate_from_pem, read_pem};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -42,10 +43,12 @@ impl NodeKey {
     /// Reads a PEM certificate and its PEM private key.
     pub fn load(certificate: &Path, key: &Path) -> Result<Self, KeyError> {
         let read = |path: &Path| {
-            std::fs::read(path).map_err(|cause| KeyError::Unreadable {
-                path: path.into(),
-                cause,
-            })
+            File::open(path)
+                .and_then(read_pem)
+                .map_err(|cause| KeyError::Unreadable {
+                    path: path.into(),
+                    cause,
+                })
         };
         Self::from_pem(&read(certificate)?, &read(key)?).map_err(|cause| KeyError::Files {
             certificate: certificate.into(),
