@@ -13,7 +13,6 @@ mod sealing;
 mod service;
 mod snapshots;
 mod target;
-#[allow(dead_code, unused_imports)]
 pub mod workload;
 
 use std::path::PathBuf;

@@ -3,7 +3,7 @@
 mod damage;
 mod fallback;
 mod forger;
-mod history;
+pub mod history;
 mod identity;
 mod paths;
 mod receipts;

@@ -8,7 +8,7 @@ mod traffic;
 
 use kedge_books::NewAccount;
 
-pub use self::traffic::{Payments, References, Skew, Traffic};
+pub use self::traffic::{References, Skew, Traffic};
 
 /// How many banks there are. Account `n` belongs to bank `n % BANKS`.
 pub const BANKS: usize = 14;
