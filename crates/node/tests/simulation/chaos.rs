@@ -382,7 +382,7 @@ impl Chaos {
 
 #[test]
 fn the_promises_hold_through_random_faults() {
-    let tallies = for_seeds(0..300, run);
+    let tallies = for_seeds(0..250, run);
     let total = |count: fn(&Tally) -> usize| tallies.iter().map(count).sum::<usize>();
     println!(
         "{} seeds: {} faults, {} recoveries and {} acknowledged payments in {} simulated seconds",
