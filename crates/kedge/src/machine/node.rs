@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use kedge_node::api;
 use kedge_node::config::{NodeConfig, NodeRole};
-use kedge_node::mirror::{self, Mirror};
+use kedge_node::mirror::{self, MirrorNode};
 use kedge_node::recovery::AnchorPath;
 use kedge_node::replica::{self, KeyFolder, Replica};
 use kedge_node::service::{Readiness, Service};
@@ -100,7 +100,7 @@ impl Arguments {
 
 enum Node {
     Replica(Arc<Replica>),
-    Mirror(Arc<Mirror>),
+    Mirror(Arc<MirrorNode>),
 }
 
 impl Node {
@@ -108,6 +108,7 @@ impl Node {
         let (name, peers) = (config.name.clone(), config.peers.clone());
         let network = Arc::new(TlsNetwork::new(key));
         let disk = Arc::new(LocalDisk::new(&config.data));
+        let anchor = Arc::new(AnchorPath(config.identity.clone()));
         if config.role == NodeRole::Mirror {
             if arguments.hold {
                 bail!(Refusal::new(
@@ -115,16 +116,14 @@ impl Node {
                     "a mirror takes no part in a recovery; drop --hold"
                 ));
             }
-            let anchor = folder::anchor_in(&config.identity)?;
             let setup = mirror::Setup {
                 name,
                 spki: key.spki(),
                 network,
-                anchor,
                 disk,
                 peers,
             };
-            return Ok(Self::Mirror(Mirror::start(setup)));
+            return Ok(Self::Mirror(MirrorNode::start(setup, anchor)?));
         }
         let import = arguments
             .from
@@ -151,7 +150,7 @@ impl Node {
             disk_budget: config.disk_budget.map(|size| size.as_u64()),
             import,
             hold: arguments.hold,
-            anchor: Arc::new(AnchorPath(config.identity.clone())),
+            anchor,
             vault: Arc::new(KeyFolder(keys.into())),
             network,
             start: rand::random(),

@@ -119,6 +119,28 @@ fn mirrors_come_back_from_emptied_disks_and_from_recoveries() {
 }
 
 #[test]
+fn a_running_mirror_rejoins_when_it_is_given_the_new_certificate() {
+    let cluster = Cluster::up(SHAPE);
+    let witness = Witness::of(&cluster);
+    let (mirror, old_caller) = (cluster.node("mirror5"), cluster.bank("bank01"));
+    kedge("recover")
+        .with("--config", cluster.dir().join("operator.toml"))
+        .ok();
+    witness.pay(1);
+    assert_eq!(
+        old_caller.get(&mirror.url, "/v1/channels").unwrap().status,
+        503
+    );
+
+    std::fs::copy(
+        cluster.identity(),
+        mirror.data.with_file_name("service.pem"),
+    )
+    .unwrap();
+    assert_current(&cluster, &witness, &[mirror]);
+}
+
+#[test]
 fn a_mirror_refuses_reads_that_no_replica_vouches_for() {
     let cluster = Cluster::up(SHAPE);
     let witness = Witness::of(&cluster);

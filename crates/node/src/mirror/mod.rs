@@ -2,8 +2,8 @@
 //!
 //! A mirror lives in [`rounds`]: it is introduced to the fleet, fetches a snapshot from the swarm
 //! ([`pieces`]), and follows the ledger from there through the relay tree ([`relay`]). Meanwhile it
-//! serves both to its peers ([`host`]) and answers reads ([`reads`]). The replicas' side is the
-//! [`Seeder`].
+//! serves both to its peers ([`host`]) and answers reads ([`reads`]). [`MirrorNode`] starts it again
+//! under each new identity. The replicas' side is the [`Seeder`].
 //!
 //! Invariants:
 //! - State comes only from pieces under evidence that the anchor signed, and from blocks that the
@@ -18,6 +18,7 @@ mod packing;
 mod pieces;
 mod position;
 mod reads;
+mod rejoin;
 mod relay;
 mod rounds;
 mod seats;
@@ -38,6 +39,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+pub use rejoin::MirrorNode;
 pub use seeder::{Seeder, Served, Snapshot, Source, Standing};
 
 use self::books::Books;
@@ -52,20 +54,20 @@ use crate::peer::Network;
 use crate::tasks::Batched;
 
 /// What a mirror starts from.
+#[derive(Clone)]
 pub struct Setup {
     pub name: String,
     /// The DER SubjectPublicKeyInfo of the key that `network` proves.
     pub spki: Vec<u8>,
     pub network: Arc<dyn Network>,
-    pub anchor: Anchor,
     /// The data directory.
     pub disk: Arc<dyn Disk>,
     /// Whom to ask for an introduction: replicas, and perhaps some mirrors.
     pub peers: Vec<Member>,
 }
 
-/// A running mirror.
-pub struct Mirror {
+/// A running mirror, under one identity.
+struct Mirror {
     name: String,
     spki: Vec<u8>,
     key: Fingerprint,
@@ -118,12 +120,11 @@ impl Condition {
 
 impl Mirror {
     /// Starts the mirror's tasks on the current runtime, and returns at once.
-    pub fn start(setup: Setup) -> Arc<Self> {
+    fn start(setup: Setup, anchor: Anchor) -> Arc<Self> {
         let Setup {
             name,
             spki,
             network,
-            anchor,
             disk,
             peers,
         } = setup;
@@ -167,8 +168,7 @@ impl Mirror {
         mirror
     }
 
-    /// Ends the mirror's tasks and streams. Its disk needs no clean stop.
-    pub fn stop(&self) {
+    fn stop(&self) {
         self.stopped.cancel();
     }
 }

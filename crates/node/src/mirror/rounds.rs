@@ -56,8 +56,8 @@ impl Mirror {
 
     async fn go_round(self: &Arc<Self>) {
         let mut backoff = Backoff::up_to(Duration::from_secs(3));
-        loop {
-            let Err(setback) = self.round().await;
+        for round in 0_u64.. {
+            let Err(setback) = self.round(round == 0).await;
             self.books.close();
             self.follower
                 .relay
@@ -84,10 +84,11 @@ impl Mirror {
         condition.message = Some(message);
     }
 
-    async fn round(self: &Arc<Self>) -> Result<std::convert::Infallible, Setback> {
+    async fn round(self: &Arc<Self>, first: bool) -> Result<std::convert::Infallible, Setback> {
         let (state, following) = match self.introduce(&self.introducers()).await {
             Ok(introduction) => self.join(introduction).await?,
-            Err(refusal) => self.resume_alone().await.ok_or(refusal)?,
+            Err(refusal) if first => self.resume_alone().await.ok_or(refusal)?,
+            Err(refusal) => return Err(refusal.into()),
         };
         let receipt = self
             .swarm
@@ -146,11 +147,8 @@ impl Mirror {
     }
 
     /// With nobody to introduce it, a mirror starts from its own disk, so that it can serve others.
-    /// It does so once: if that snapshot proves too old, it would be again.
+    /// It tries only in its first round: a snapshot that would not do then will not later.
     async fn resume_alone(self: &Arc<Self>) -> Option<(State, AbortOnDropHandle<Gone>)> {
-        if self.fleet.borrow().is_some() {
-            return None;
-        }
         let (receipt, state) = self.swarm.cache.load(&self.swarm.anchor).await?;
         self.fleet
             .send_replace(Some(Fleet::listed(&self.key, state.directory().clone())?));

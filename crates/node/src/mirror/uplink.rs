@@ -141,7 +141,7 @@ impl Uplink {
                 }
                 Ok(Ok((identity, _))) => Refusal::recovering(format!(
                     "{name} serves identity {identity}, and this mirror was given {}; after a \
-                     recovery, restart it with the new certificate",
+                     recovery, give it the new certificate",
                     self.identity
                 )),
                 Ok(Err(refusal)) if !self.is_worth_moving(&refusal) => return Err(refusal),

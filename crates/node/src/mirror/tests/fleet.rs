@@ -93,14 +93,16 @@ impl Fleet {
 
     pub fn start_with(&self, number: usize, disk: Arc<MemoryDisk>, peers: Vec<Member>) -> Running {
         let port = self.wires.plug(self.mirrors[number].key);
-        let mirror = Mirror::start(Setup {
-            name: self.mirrors[number].name.clone(),
-            spki: spki("mirror", number),
-            network: Arc::new(port.clone()),
-            anchor: self.ledger.anchor(),
-            disk: disk.clone(),
-            peers,
-        });
+        let mirror = Mirror::start(
+            Setup {
+                name: self.mirrors[number].name.clone(),
+                spki: spki("mirror", number),
+                network: Arc::new(port.clone()),
+                disk: disk.clone(),
+                peers,
+            },
+            self.ledger.anchor(),
+        );
         let serving = mirror.clone();
         port.listen(move |key, stream| {
             let mirror = serving.clone();
