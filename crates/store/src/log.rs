@@ -16,7 +16,7 @@ use crate::{
     error::{Error, InFile, Result},
     segment::{Head, Position, SegmentFile},
     shelf::{self, LEDGER, SET_ASIDE},
-    tail::{OpenSegment, Tail},
+    tail::{self, OpenSegment, REPLACEMENT, Tail},
 };
 
 /// Frames are written once this many bytes wait, which keeps the buffer in the processor's cache.
@@ -66,6 +66,7 @@ impl Log {
         let mut closed: VecDeque<_> = tail.segments.iter().map(Layout::of).collect();
         let current = closed.pop_back().expect("a tail has a segment");
         let identity = current.head.key.fingerprint();
+        finish_replacing(&*disk, &identity)?;
         set_aside(&*disk, &identity, Some(current.head.first()))?;
         if tail.damage.is_some() {
             keep_copy(&*disk, &current.name)?;
@@ -79,9 +80,23 @@ impl Log {
         Ok(log)
     }
 
-    /// Moves the open files of `identity` to `set-aside/`. A crash leaves a prefix of the log.
-    pub fn discard(disk: &dyn Disk, identity: &Fingerprint) -> Result<()> {
-        set_aside(disk, identity, None)
+    /// Puts `tail` in the place of this disk's log of the same identity, whose files go to
+    /// `set-aside/`. A crash leaves the whole old log, or at least the first segment of the new.
+    pub fn replace(disk: Arc<dyn Disk>, tail: &Tail) -> Result<Self> {
+        let (first, later) = tail.segments.split_first().expect("a tail has a segment");
+        finish_replacing(&*disk, &first.head.key.fingerprint())?;
+        let mut bytes = first.head.encode();
+        first
+            .entries
+            .iter()
+            .for_each(|entry| entry.encode(&mut bytes));
+        let name = format!("{}{REPLACEMENT}", first.head.open_name());
+        disk::write_atomic(&*disk, &name, &bytes)?;
+        let mut log = Self::open(disk, &Tail::new(first.head.clone(), first.entries.clone()))?;
+        later
+            .iter()
+            .try_for_each(|segment| log.append(&segment.entries))?;
+        log.sync().map(|()| log)
     }
 
     fn assemble(
@@ -292,6 +307,20 @@ fn start_file(disk: &dyn Disk, head: Head) -> Result<(Layout, Box<dyn DiskFile>)
     disk::write_atomic(disk, &layout.name, &layout.head.encode())?;
     let file = disk.open(&layout.name).in_file(&layout.name)?;
     Ok((layout, file))
+}
+
+/// If a replacement is waiting, makes it the only open file of `identity`.
+fn finish_replacing(disk: &dyn Disk, identity: &Fingerprint) -> Result<()> {
+    for waiting in tail::files_of(disk, identity)? {
+        if let Some(name) = waiting.strip_suffix(REPLACEMENT) {
+            // A killed process may have left its name unsynced.
+            disk::sync_folder(disk, LEDGER)?;
+            set_aside(disk, identity, None)?;
+            disk.rename(&waiting, name).in_file(name)?;
+            disk::sync_folder(disk, LEDGER)?;
+        }
+    }
+    Ok(())
 }
 
 /// Moves away the open files of `identity` that begin after `keep`, newest first.

@@ -14,10 +14,12 @@ use crate::{
     entry::{Entry, EntryId, Membership},
     error::{Error, InFile, Result},
     frame::{self, FrameError},
-    segment::{Head, Position, SegmentFile},
-    shelf::Shelf,
+    segment::{Head, Position, SegmentName},
+    shelf::{LEDGER, Shelf},
 };
 
+/// Ends the name of a file that is about to take the place of its identity's whole log.
+pub(crate) const REPLACEMENT: &str = ".replacement";
 /// The unit in which a disk writes, and so in which an unfinished write leaves zeros.
 const SECTOR: usize = 512;
 /// How often reading starts over because a running node sealed a file in the meantime.
@@ -81,18 +83,16 @@ impl Tail {
     }
 
     fn read_once(shelf: &dyn Shelf, identity: &Fingerprint) -> Result<Option<Self>> {
-        let mut files = SegmentFile::list(shelf)?;
-        files.retain(|file| file.name.is_open_under(identity));
+        let files = files_of(shelf, identity)?;
         let mut tail = Self {
             segments: Vec::new(),
             damage: None,
         };
-        for (place, file) in files.iter().enumerate() {
-            let name = file.name.to_string();
+        for (place, name) in files.iter().enumerate() {
             // To its end rather than its listed length: a running node may have appended since.
-            let bytes = shelf.read(&name, 0..u64::MAX).in_file(&name)?;
+            let bytes = shelf.read(name, 0..u64::MAX).in_file(name)?;
             let is_last = place + 1 == files.len();
-            tail.damage = tail.add_file(&name, bytes, is_last)?;
+            tail.damage = tail.add_file(name, bytes, is_last)?;
             if tail.damage.is_some() {
                 break;
             }
@@ -125,7 +125,7 @@ impl Tail {
 
     fn take_head(&self, name: &str, bytes: &mut Bytes) -> Result<Head> {
         let head = Head::take(bytes).in_file(name)?;
-        if head.open_name().to_string() != name {
+        if head.open_name().to_string() != name.trim_end_matches(REPLACEMENT) {
             return Err(Error::damaged(name, "its head belongs to another file"));
         }
         match self.segments.last() {
@@ -225,6 +225,22 @@ impl OpenSegment {
         }
         None
     }
+}
+
+/// The files of an identity's log, in order: its open segments, unless a replacement outranks them.
+pub(crate) fn files_of(shelf: &dyn Shelf, identity: &Fingerprint) -> Result<Vec<String>> {
+    let is_own = |name: &String| {
+        let parsed = SegmentName::parse(name.trim_end_matches(REPLACEMENT));
+        parsed.is_some_and(|name| name.is_open_under(identity))
+    };
+    let listed = shelf.list(LEDGER).in_file(LEDGER)?.into_iter();
+    let files: Vec<_> = listed.map(|(name, _)| name).filter(is_own).collect();
+    Ok(
+        match files.iter().rfind(|name| name.ends_with(REPLACEMENT)) {
+            Some(replacement) => vec![replacement.clone()],
+            None => files,
+        },
+    )
 }
 
 /// Whether an unfinished write explains the unreadable frame at `offset`.

@@ -183,7 +183,7 @@ impl Replica {
                 ..
             } = restored;
             if donor.is_some() {
-                replace_log(&host, &tail)?;
+                Log::replace(host.setup.disk.clone(), &tail)?;
             }
             Ok(Loaded {
                 executor,
@@ -258,18 +258,4 @@ fn copy_of_log(peer: &dyn Shelf, anchor: &Anchor, own: Option<&Tail>) -> Result<
         damage: None,
         ..tail
     })
-}
-
-/// A crash in here leaves part of either log, so the disk counts again only when all is written.
-fn replace_log(host: &Host, tail: &Tail) -> Result<(), Refusal> {
-    let (disk, identity) = (&host.setup.disk, tail.head().key.fingerprint());
-    let counted = host
-        .standing
-        .update(|standing| standing.counts_for.remove(&identity))?;
-    Log::discard(&**disk, &identity)?;
-    let mut log = Log::create(disk.clone(), tail.head().clone())?;
-    log.append(&tail.entries().cloned().collect::<Vec<_>>())?;
-    log.sync()?;
-    host.standing
-        .update(|standing| standing.counts_for.extend(counted.then_some(identity)))
 }

@@ -200,19 +200,26 @@ fn a_damaged_log_is_set_aside_before_it_is_cut() {
 }
 
 #[test]
-fn a_crash_while_discarding_loses_no_file() {
-    let entries = ledger().entries();
-    for writes in 0..10 {
-        let disk = written(writes, &entries);
+fn a_crash_while_replacing_leaves_the_old_log_or_the_new() {
+    let mut ledger = ledger();
+    let old = ledger.entries();
+    (0..3).for_each(|_| ledger.fill_segment(6));
+    let mut new = tail(&written(0, &ledger.entries()));
+    new.segments.drain(..4);
+    for (seed, writes) in (0..10).flat_map(|seed| (0..35).map(move |writes| (seed, writes))) {
+        let disk = written(seed, &old);
         disk.fail_after(writes);
-        let done = Log::discard(&disk, &identity()).is_ok();
-        let disk = disk.power_loss();
-        let left = Tail::read(&disk, &identity()).unwrap();
-        assert!(
-            left.as_ref()
-                .is_none_or(|tail| tail.damage.is_none() && !done)
-        );
-        assert_eq!(files(&disk).len() + disk.list(SET_ASIDE).unwrap().len(), 3);
+        let done = Log::replace(Arc::new(disk.clone()), &new).is_ok();
+        assert!(done || writes < 34);
+        let (disk, story) = (disk.power_loss(), format!("seed {seed}, {writes} writes"));
+        let found = tail(&disk);
+        assert_eq!(found.damage, None, "{story}");
+        reopen(&disk);
+        assert_eq!(tail(&disk).segments[0], found.segments[0], "{story}");
+        if done || entries_on(&disk) != old {
+            assert_eq!(found.segments[0], new.segments[0], "{story}");
+            assert_eq!(disk.list(SET_ASIDE).unwrap().len(), 3, "{story}");
+        }
     }
 }
 
