@@ -27,9 +27,9 @@ def record(site: Site, directory: Path, rate: float, seed: int, seconds: float |
     session.trust_current_identity()
     accounts = workload.first_accounts(site.banks())
     with site.operator(site.replicas) as operator:
-        operator.open_accounts(accounts)
-    for account in accounts:
-        _note_opened(session, account)
+        for account in accounts:
+            operator.open_accounts([account, *workload.idle_accounts(account)])
+            _note_opened(session, account)
 
     threads = [_start(session, job) for job in _jobs(session, rate, seed)]
     deadline = time.monotonic() + (seconds or float("inf"))

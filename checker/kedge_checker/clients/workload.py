@@ -8,7 +8,9 @@ from kedge.model import Json
 LARGEST = 2**63 - 1
 TEXTS = ["", "invoice", 'a "quote", a \\ and a\nnew line', "Zürich 東京 🙂", "\x00", "x" * 600]
 SIZES = [1, 1, 1, 2, 3, 5, 8, 20]
-MEAN_SIZE = sum(SIZES) / len(SIZES)
+HUGE_SHARE, HUGEST = 0.0002, 8192
+MEAN_SIZE = sum(SIZES) / len(SIZES) + HUGE_SHARE * HUGEST / 2
+IDLE_BETWEEN = 2_000
 
 
 def first_accounts(banks: list[str]) -> list[NewAccount]:
@@ -21,11 +23,17 @@ def first_accounts(banks: list[str]) -> list[NewAccount]:
     ]
 
 
+def idle_accounts(after: NewAccount) -> list[NewAccount]:
+    """Opened between the busy ones, to spread those over the pieces of a snapshot."""
+    return [NewAccount(f"{after.id} idle {n}", after.bank, "EUR") for n in range(IDLE_BETWEEN)]
+
+
 def payments(rng: random.Random, request: str, bank: str, accounts: list[NewAccount]) -> list[Json]:
     own = [account for account in accounts if account.bank == bank]
+    size = rng.randint(1, HUGEST) if rng.random() < HUGE_SHARE else rng.choice(SIZES)
     return [
         _payment(rng, f"{request}/{index} {rng.choice(TEXTS)}", own, accounts).to_json()
-        for index in range(rng.choice(SIZES))
+        for index in range(size)
     ]
 
 
