@@ -7,6 +7,7 @@ use bytes::Bytes;
 use kedge_trust::Hash;
 use serde::{Deserialize, Serialize};
 
+use crate::cache;
 use crate::limits::{self, Invalid, MAX_AMOUNT, MAX_ITEMS};
 use crate::payment::{Payment, PaymentRef};
 use crate::wire::{self, Malformed, Put, Reader};
@@ -104,6 +105,7 @@ impl Batch {
     }
 
     pub(crate) fn orders(&self) -> impl Iterator<Item = Order<'_>> {
+        cache::stream(&self.bytes);
         let mut orders = self.split().1;
         (0..self.count)
             .map(move |_| Order::read(&mut orders).expect("checked when the batch was made"))

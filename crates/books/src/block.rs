@@ -6,6 +6,7 @@ use kedge_trust::{Hash, Seqno, leaf};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use crate::cache;
 use crate::wire::{self, Malformed, Put, Reader};
 
 /// Leaves that are worth waking another thread for.
@@ -50,6 +51,7 @@ impl Block {
 
     /// Adds the leaves to `tree`, and returns their hashes. Works in parallel if there are enough.
     pub(crate) fn grow(&self, tree: &mut Frontier) -> Vec<Hash> {
+        cache::stream(&self.leaves);
         let leaves: Vec<_> = self.leaves().collect();
         let mut hashes = vec![Hash([0; 32]); leaves.len()];
         let size = tree.size();

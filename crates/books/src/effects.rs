@@ -28,6 +28,8 @@ pub struct Effects {
     pub(crate) channels: Vec<ChannelChange>,
     /// The banks that sent a payment or received a settled one.
     pub(crate) parties: Bits<{ MAX_BANKS / 64 }>,
+    /// Whether any of the service's own records was among the leaves.
+    pub(crate) has_records: bool,
 }
 
 /// The parts of a state that are cheap to remember whole.
@@ -67,6 +69,7 @@ impl Effects {
             balances: Vec::with_capacity(2 * payments),
             channels: Vec::new(),
             parties: Bits::default(),
+            has_records: false,
         }
     }
 

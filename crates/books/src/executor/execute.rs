@@ -170,6 +170,7 @@ impl Draft<'_> {
     }
 
     fn record(&mut self, kind: Kind, body: &[u8]) -> Reply {
+        self.effects.has_records = true;
         self.leaves.push(kind, |out| out.extend_from_slice(body));
         Reply::Recorded
     }

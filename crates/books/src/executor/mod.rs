@@ -13,6 +13,7 @@ mod view;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use kedge_trust::leaf::{self, Kind};
 use kedge_trust::merkle::Frontier;
 use kedge_trust::{BlockHeader, Epoch, Hash, LedgerId, Seqno, ServiceKey, Term};
 
@@ -45,6 +46,15 @@ impl Committed {
     /// The names of the banks that may read some payment in the block.
     pub fn banks(&self) -> impl Iterator<Item = &str> {
         self.effects.banks()
+    }
+
+    /// The block's leaves of evidence. Most blocks are known to have none, and are not read.
+    pub fn evidence(&self) -> impl Iterator<Item = &[u8]> {
+        let leaves = self.effects.has_records.then(|| self.block.leaves());
+        leaves
+            .into_iter()
+            .flatten()
+            .filter(|leaf| leaf::kind(leaf) == Some(Kind::Evidence))
     }
 
     /// The tree after the block.

@@ -245,7 +245,10 @@ impl<'a> Prepared<'a> {
                     }
                     Err(refusal) => return Err(Divergence::at(seqno, refusal)),
                 },
-                Step::Record => 1,
+                Step::Record => {
+                    effects.has_records = true;
+                    1
+                }
             };
         }
         Ok(())

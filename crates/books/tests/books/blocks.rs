@@ -65,6 +65,17 @@ fn neither_evidence_alone_nor_an_opening_block_closes_a_segment() {
 }
 
 #[test]
+fn leader_and_follower_both_find_the_evidence_among_payments() {
+    let mut leader = Leader::small();
+    let (mut follower, (_, evidence)) = (leader.follower(), leader.shadow.cut());
+    let (block, _) = leader.execute(&[payments(1, 2), Request::Evidence(evidence), payments(2, 1)]);
+    follower.replay(&block).unwrap();
+    for committed in [leader.executor.commit(), follower.commit()] {
+        assert!(committed.evidence().eq(block.leaf(Seqno(8))));
+    }
+}
+
+#[test]
 fn a_block_is_signed_with_its_tree_and_the_commit_point_before_it() {
     let mut leader = Leader::small();
     leader.execute(&[payments(1, 2)]);

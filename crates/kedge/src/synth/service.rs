@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kedge_books::{Change, Committed, Executor, Member, Request, Signer, State};
 use kedge_restore::{Opening, Succession};
 use kedge_store::{Entry, EntryId, Head, Index, Membership, Payload};
-use kedge_trust::leaf::{self, Kind};
+use kedge_trust::leaf;
 use kedge_trust::merkle::{Frontier, Nodes};
 use kedge_trust::{
     Anchor, Completeness, Epoch, Evidence, Hash, LedgerId, Receipt, Seqno, ServiceKey, Term,
@@ -211,34 +211,24 @@ impl<'a> Service<'a> {
         receipt.map_or(Ok(()), |receipt| self.sealing.feed(Feed::Receipt(receipt)))
     }
 
-    /// The receipt for the evidence with which a block ends, if it does.
+    /// The receipt for a block's evidence, of which there is at most one here.
     fn evidence_receipt(&self, before: &Frontier, committed: &Committed) -> Option<Receipt> {
-        let Committed {
-            block,
-            leaf_hashes,
-            effects,
-        } = committed;
-        let has_payments = effects.banks().next().is_some();
-        let leaf = (!has_payments).then(|| block.leaves().last())??;
-        (leaf::kind(leaf)? == Kind::Evidence).then(|| {
-            let mut nodes = Nodes::new();
-            nodes.add_frontier(before);
-            nodes.add_leaves(before.size(), leaf_hashes);
-            let size = block.last();
-            let path = nodes
-                .inclusion_proof(size.index(), size.0)
-                .expect("the nodes cover the tree");
-            let Signer { key, ledger, epoch } = &self.signer;
-            Receipt::sign(
-                key,
-                *ledger,
-                *epoch,
-                size,
-                committed.frontier().root(),
-                leaf,
-                path,
-            )
-        })
+        let leaf = committed.evidence().next()?;
+        let (mut nodes, after) = (Nodes::new(), committed.frontier());
+        nodes.add_frontier(before);
+        nodes.add_leaves(before.size(), &committed.leaf_hashes);
+        let path = nodes.inclusion_proof(leaf::seqno(leaf)?.index(), after.size());
+        let path = path.expect("the nodes cover the tree");
+        let Signer { key, ledger, epoch } = &self.signer;
+        Some(Receipt::sign(
+            key,
+            *ledger,
+            *epoch,
+            after.seqno(),
+            after.root(),
+            leaf,
+            path,
+        ))
     }
 }
 

@@ -33,7 +33,7 @@ impl Target {
     pub fn prepare(settings: &Settings) -> anyhow::Result<Self> {
         let taken = |place: String| {
             Refusal::new(
-                "already_exists",
+                "already_initialised",
                 format!("{place}; choose another place, or remove what is there"),
             )
         };

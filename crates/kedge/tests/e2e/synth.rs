@@ -216,7 +216,7 @@ fn an_existing_history_is_never_overwritten() {
             .with("--dir", elsewhere.path())
             .with("--archive", history.path("data")),
     ] {
-        assert_eq!(command.refused().code, "already_exists");
+        assert_eq!(command.refused().code, "already_initialised");
     }
     assert!(history.contents() == before);
 }

@@ -162,8 +162,7 @@ impl Keeper {
                 break;
             }
             let cut = self.sealer.feed(entry, committed.as_ref());
-            let leaves = entry.block().into_iter().flat_map(|block| block.leaves());
-            for leaf in leaves.filter(|leaf| leaf::kind(leaf) == Some(leaf::Kind::Evidence)) {
+            for leaf in committed.iter().flat_map(Committed::evidence) {
                 let segment = cut.as_ref().map_or(self.sealer.open_part(), Cut::segment);
                 let receipt = self.receipt(segment, leaf);
                 self.compare(&receipt)?;

@@ -5,8 +5,7 @@ use std::{ops::Range, slice};
 use bytes::Bytes;
 use kedge_books::{Block, Committed};
 use kedge_trust::{
-    Hash, Seqno,
-    leaf::{self, Kind},
+    Hash, Seqno, leaf,
     merkle::{CompactRange, Frontier, Nodes},
 };
 
@@ -79,16 +78,14 @@ impl SegmentBuilder {
         self.stripes.push(stripe, banks);
         self.entries.extend(slice::from_ref(entry));
         if let Some(block) = entry.block() {
+            let evidence = committed.into_iter().flat_map(Committed::evidence);
+            self.evidence.extend(evidence.map(Bytes::copy_from_slice));
             self.push_block(block, committed.map_or(&[], |done| &done.leaf_hashes));
         }
     }
 
     fn push_block(&mut self, block: &Block, leaf_hashes: &[Hash]) {
         self.signature = block.signature.clone();
-        let evidence = block
-            .leaves()
-            .filter(|leaf| leaf::kind(leaf) == Some(Kind::Evidence));
-        self.evidence.extend(evidence.map(Bytes::copy_from_slice));
         self.leaf_hashes.extend(leaf_hashes);
         for hash in leaf_hashes {
             self.last_tile.push(*hash);
