@@ -40,7 +40,17 @@ pub enum Launch {
 pub struct Started {
     pub name: String,
     child: Child,
+    is_listening: bool,
     _hold: Option<ChildStdin>,
+}
+
+impl Drop for Started {
+    /// Until a node listens nobody else can find it, so an interrupted start must end it.
+    fn drop(&mut self) {
+        if !self.is_listening {
+            let _ = self.child.start_kill();
+        }
+    }
 }
 
 impl Cluster {
@@ -150,6 +160,7 @@ impl Cluster {
             .with_context(|| format!("cannot start {name}"))?;
         Ok(Started {
             name: name.into(),
+            is_listening: false,
             _hold: child.stdin.take(),
             child,
         })
@@ -167,6 +178,7 @@ impl Cluster {
             }
             sleep(POLL).await;
         }
+        node.is_listening = true;
         Ok(())
     }
 

@@ -44,8 +44,13 @@ impl Cluster {
                 return Err(refusal.into());
             }
             if replicas.iter().all(|name| self.is_running(name)) || retries.next().is_none() {
-                self.stop(&held.into_iter().map(|node| node.name).collect::<Vec<_>>())
-                    .await?;
+                self.stop(
+                    &held
+                        .iter()
+                        .map(|node| node.name.clone())
+                        .collect::<Vec<_>>(),
+                )
+                .await?;
                 return Err(refusal.into());
             }
         };

@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 use parking_lot::{Condvar, Mutex};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{FlockType, Pid, Signal, fcntl_getlk, kill_process};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -122,8 +122,7 @@ impl Cluster {
 
     /// Kills every node at once.
     pub fn crash(&self) {
-        let mut nodes = self.nodes();
-        nodes.retain(Node::is_running);
+        let nodes = self.nodes();
         nodes.iter().for_each(|node| node.signal(Signal::KILL));
         nodes.iter().for_each(Node::wait_gone);
     }
@@ -158,10 +157,12 @@ impl Drop for Cluster {
 }
 
 impl Node {
+    /// A node that has ended is not signalled, since its pid may be another process's by now.
     pub fn signal(&self, signal: Signal) {
-        let sent = kill_process(Pid::from_raw(self.pid).unwrap(), signal);
+        let pid = Pid::from_raw(self.pid).unwrap();
+        let sent = self.is_running() && kill_process(pid, signal).is_ok();
         assert!(
-            sent.is_ok() || signal == Signal::KILL,
+            sent || signal == Signal::KILL,
             "{} is not running",
             self.name
         );
@@ -174,13 +175,20 @@ impl Node {
     }
 
     pub fn wait_gone(&self) {
-        eventually("the node is gone", || (!self.is_running()).then_some(()));
+        let presence = std::fs::File::open(self.data.with_file_name("running.lock")).unwrap();
+        eventually("the node is gone", || {
+            let holder = fcntl_getlk(&presence, &FlockType::WriteLock.into()).unwrap();
+            (holder.is_none() && !self.is_running()).then_some(())
+        });
     }
 
-    /// A process that has ended but was not reaped has one thread, in state Z.
+    /// Whether the pid is that of a process which runs from this node's folder.
     pub fn is_running(&self) -> bool {
-        std::fs::read_to_string(format!("/proc/{}/status", self.pid))
-            .is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
+        let config = self.data.with_file_name("node.toml");
+        std::fs::read(format!("/proc/{}/cmdline", self.pid)).is_ok_and(|arguments| {
+            let mut arguments = arguments.split(|&byte| byte == 0);
+            arguments.any(|argument| argument == config.as_os_str().as_encoded_bytes())
+        })
     }
 }
 

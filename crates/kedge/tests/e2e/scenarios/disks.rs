@@ -28,6 +28,7 @@ fn empty_and_restart(cluster: &Cluster, node: &Node) {
 
 /// From now on the node can write nothing past the first `bytes` of any file.
 fn fill_disk(node: &Node, bytes: u64) {
+    assert!(node.is_running());
     let limit = Rlimit {
         current: Some(bytes),
         maximum: Some(bytes),
