@@ -118,6 +118,7 @@ impl Mirror {
 
     async fn serve(&self, peer: &Member, mut stream: Stream) -> io::Result<()> {
         match wire::opening(&mut stream).await? {
+            opening if !opening.suits(&self.swarm.anchor.fingerprint()) => Ok(()),
             Opening::Calls => {
                 let answer =
                     |call| std::future::ready(std::future::ready(self.answer(peer, &call)));

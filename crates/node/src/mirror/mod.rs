@@ -102,8 +102,8 @@ struct Condition {
     /// Why it is not current.
     message: Option<String>,
     alarms: Vec<String>,
-    /// When it last asked for a commit point.
-    confirmed_at: Option<Instant>,
+    /// When it may next ask for a commit point.
+    next_confirmation: Option<Instant>,
 }
 
 impl Condition {

@@ -30,17 +30,27 @@ const CHECK_EVERY: Duration = Duration::from_secs(10);
 /// answer at most 50,000 a second however many mirrors are busy.
 const CONFIRMATION_GAP: Duration = Duration::from_micros(20);
 
+/// A failed confirmation may have cost the replicas several handshakes.
+const AFTER_REFUSAL: Duration = Duration::from_millis(250);
+
 /// One confirmation, for every read that was waiting when it began.
 pub(super) async fn confirm(mirror: Option<Arc<Mirror>>) -> Result<Seqno, Refusal> {
     let known = mirror.and_then(|mirror| Some((mirror.books.applied()?, mirror)));
     let (applied, mirror) = known.ok_or_else(not_ready)?;
     let gap = CONFIRMATION_GAP * applied.directory.mirrors().len() as u32;
-    let due = mirror.condition.lock().confirmed_at.map(|last| last + gap);
+    let due = mirror.condition.lock().next_confirmation;
     if let Some(due) = due.filter(|due| *due > Instant::now()) {
         tokio::time::sleep_until(due).await;
     }
-    mirror.condition.lock().confirmed_at = Some(Instant::now());
-    mirror.uplink.confirm(&applied.replicas()).await
+    let asked = Instant::now();
+    let confirmed = mirror.uplink.confirm(&applied.replicas()).await;
+    let pause = if confirmed.is_ok() {
+        gap
+    } else {
+        AFTER_REFUSAL
+    };
+    mirror.condition.lock().next_confirmation = Some(asked + pause);
+    confirmed
 }
 
 fn not_ready() -> Refusal {
@@ -53,7 +63,7 @@ impl Mirror {
     /// Checks now and then that the mirror is current, which also exposes a parent that withholds
     /// the feed.
     pub(super) async fn keep_checking(&self) {
-        let mut backoff = Backoff::up_to(Duration::from_secs(2));
+        let mut backoff = Backoff::up_to(CHECK_EVERY / 2);
         loop {
             self.books.opened().await;
             let verdict = self.check().await;
@@ -62,7 +72,7 @@ impl Mirror {
                 backoff.wait().await;
                 continue;
             }
-            backoff = Backoff::up_to(Duration::from_secs(2));
+            backoff = Backoff::up_to(CHECK_EVERY / 2);
             tokio::select! {
                 () = sleep(jittered(CHECK_EVERY)) => {}
                 () = self.doubt.notified() => {}

@@ -135,7 +135,9 @@ impl Uplink {
         for _ in 0..attempts.min(nodes.len()) {
             let caller = self.caller(nodes);
             let name = &caller.peer().name;
-            refusal = match caller.call(call, patience).await {
+            let replied = caller.call(call, patience).await;
+            let answered = replied.is_ok();
+            refusal = match replied {
                 Ok(Ok((identity, reply))) if identity == self.identity => {
                     return Ok((caller.peer().key, reply));
                 }
@@ -144,12 +146,14 @@ impl Uplink {
                      recovery, give it the new certificate",
                     self.identity
                 )),
-                Ok(Err(refusal)) if !self.is_worth_moving(&refusal) => return Err(refusal),
                 Ok(Err(refusal)) => refusal,
                 Err(error) => Refusal::catching_up(format!(
                     "{name} does not answer this mirror ({error}); check that it runs, and that the mirror is admitted"
                 )),
             };
+            if answered && !self.is_worth_moving(call, &refusal) {
+                break;
+            }
             self.give_up_on(&caller);
         }
         Err(refusal)
@@ -179,17 +183,15 @@ impl Uplink {
         }
     }
 
-    /// Whether another node might answer where this one refused. In an election none would, and
-    /// a fleet that went round them all would bury them in handshakes.
-    fn is_worth_moving(&self, refusal: &Refusal) -> bool {
-        let settled = self
-            .current
-            .lock()
-            .last_failure
-            .is_none_or(|at| at.elapsed() > CONFIRM_WITHIN);
-        refusal.is("recovering")
-            || refusal.is("catching_up")
-            || (refusal.is("no_leader") && settled)
+    /// Whether to try another node after this refusal. In an election or a recovery none would
+    /// answer, and a fleet that kept going round them would bury them in handshakes.
+    fn is_worth_moving(&self, call: &Call, refusal: &Refusal) -> bool {
+        let about_the_node = ["recovering", "catching_up", "no_leader"]
+            .iter()
+            .any(|code| refusal.is(code));
+        let moved = self.current.lock().last_failure;
+        let settled = moved.is_none_or(|at| at.elapsed() > CONFIRM_WITHIN);
+        about_the_node && (settled || matches!(call, Call::Introduce { .. }))
     }
 }
 

@@ -37,9 +37,24 @@ pub enum Opening {
     /// [`Call`]s follow, in the framing of [`crate::peer`].
     Calls,
     /// [`Ask`]s follow, answered by [`Give`]s.
-    Pieces { insist: bool },
+    Pieces { identity: Fingerprint, insist: bool },
     /// Asks for [`Feed`] messages.
-    Feed { after: Seqno, insist: bool },
+    Feed {
+        identity: Fingerprint,
+        after: Seqno,
+        insist: bool,
+    },
+}
+
+impl Opening {
+    /// After a recovery, nodes under different identities have nothing to give each other. Calls
+    /// go ahead, so that the reply can say so.
+    pub fn suits(&self, own: &Fingerprint) -> bool {
+        match self {
+            Self::Calls => true,
+            Self::Pieces { identity, .. } | Self::Feed { identity, .. } => identity == own,
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -92,6 +92,7 @@ impl Swarm {
             swarm: self,
             position,
             links: Links {
+                identity: self.anchor.fingerprint(),
                 network: self.network.clone(),
                 events,
                 chosen: chosen.subscribe(),

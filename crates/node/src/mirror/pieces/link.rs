@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use kedge_books::Member;
+use kedge_trust::Fingerprint;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
@@ -29,6 +30,7 @@ pub enum Event {
 #[derive(Clone)]
 pub struct Links {
     pub network: Arc<dyn Network>,
+    pub identity: Fingerprint,
     pub events: mpsc::Sender<(SourceId, Event)>,
     pub chosen: watch::Receiver<Option<Arc<Holding>>>,
 }
@@ -42,7 +44,15 @@ impl Links {
     }
 
     async fn converse(&self, id: SourceId, peer: &Member, insist: bool) -> io::Result<Infallible> {
-        let stream = wire::open(&*self.network, peer, Opening::Pieces { insist }).await?;
+        let stream = wire::open(
+            &*self.network,
+            peer,
+            Opening::Pieces {
+                identity: self.identity,
+                insist,
+            },
+        )
+        .await?;
         let (mut reader, mut writer) = wire::split(stream, Arc::default());
         let Give::Offer(offer) = reader.message().await? else {
             return Err(lie("the stream did not begin with an offer"));

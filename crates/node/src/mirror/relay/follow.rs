@@ -93,6 +93,7 @@ impl Follower {
 
     async fn ask(&self, candidate: &Candidate) -> io::Result<Answer> {
         let opening = Opening::Feed {
+            identity: self.anchor.fingerprint(),
             after: self.end(),
             insist: candidate.insist,
         };

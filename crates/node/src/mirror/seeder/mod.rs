@@ -193,8 +193,11 @@ impl Visit {
         let spared = standing.leading && replicas > 1;
         let meter = self.seeder.meter.clone();
         match opening {
+            opening if !opening.suits(&standing.signer.key.public().fingerprint()) => Ok(()),
             Opening::Calls => self.answer_calls(stream).await,
-            Opening::Pieces { insist: false } | Opening::Feed { insist: false, .. } if spared => {
+            Opening::Pieces { insist: false, .. } | Opening::Feed { insist: false, .. }
+                if spared =>
+            {
                 Ok(())
             }
             Opening::Pieces { .. } => self.seed(wire::split(stream, meter)).await,

@@ -196,6 +196,7 @@ async fn no_bytes_from_an_admitted_mirror_harm_a_node() {
     let honest = [fleet.start(0)];
     fleet.all_current(&honest, seconds(20)).await;
     let cut = honest[0].mirror.status().snapshot_seqno.unwrap();
+    let identity = fleet.ledger.anchor().fingerprint();
     let port = fleet.wires.plug(fleet.mirrors[1].key);
     for seed in 0..400 {
         let mut random = StdRng::seed_from_u64(seed);
@@ -205,8 +206,9 @@ async fn no_bytes_from_an_admitted_mirror_harm_a_node() {
         );
         let opening = match seed % 3 {
             0 => Opening::Calls,
-            1 => Opening::Pieces { insist },
+            1 => Opening::Pieces { identity, insist },
             _ => Opening::Feed {
+                identity,
                 after: if seed % 5 == 0 {
                     Seqno(u64::MAX)
                 } else {

@@ -54,10 +54,15 @@ async fn a_revoked_mirror_gets_nothing_more_from_anyone() {
     until(seconds(30), "it closes", || !revoked.is_open()).await;
     assert!(revoked.balance(&account(0)).await.is_err());
     assert_eq!(revoked.mirror.status().commit, seen);
+    let identity = fleet.ledger.anchor().fingerprint();
     for node in fleet.replicas.iter().chain(&fleet.mirrors[..4]) {
         for opening in [
-            Opening::Pieces { insist: true },
+            Opening::Pieces {
+                identity,
+                insist: true,
+            },
             Opening::Feed {
+                identity,
                 after: seen,
                 insist: true,
             },
