@@ -10,7 +10,7 @@ use kedge_books::Member;
 use kedge_restore::{Options, Restored, Sources, own_log, restore};
 use kedge_store::snapshot::SnapshotFile;
 use kedge_store::{Log, Shelf, Tail, snapshot};
-use kedge_trust::{Anchor, Evidence, Fingerprint, ServiceKey, leaf};
+use kedge_trust::{Anchor, Chain, Epoch, Evidence, Fingerprint, ServiceKey, leaf};
 
 use super::clearing::Rolls;
 use super::standing::stale;
@@ -52,31 +52,39 @@ impl Supply {
         let first = usize::from(self.needs_peer || !has_snapshot).min(self.peers.len());
         let attempt = |peers: &[Arc<dyn Shelf>]| {
             let shelves = self.near.iter().chain(peers).cloned().collect();
-            restore(&Sources { shelves }, anchor, tail, options)
+            let restored = restore(&Sources { shelves }, anchor, tail, options)?;
+            check_descent(&restored.chain, host.standing.get().opened).map(|()| restored)
         };
         let restored = match attempt(&self.peers[..first]) {
-            Err(error) if error.code() == "ledger_damaged" && first < self.peers.len() => {
+            Err(error) if error.is("ledger_damaged") && first < self.peers.len() => {
                 tracing::warn!("{error}; asking the other replicas");
                 attempt(&self.peers)?
             }
             restored => restored?,
         };
-        let is_in_chain = |seen: &Fingerprint| {
-            let ancestors = restored
-                .chain
-                .links()
-                .iter()
-                .map(|link| link.claims().previous);
-            ancestors
-                .chain([anchor.key()])
-                .any(|key| key.fingerprint() == *seen)
-        };
-        if let Some(seen) = host.standing.get().opened.filter(|seen| !is_in_chain(seen)) {
-            return Err(stale(&anchor.fingerprint(), &seen));
-        }
         restored.keep(&*host.setup.disk, host.archive_shelf().as_slice())?;
         Ok(restored)
     }
+}
+
+/// Refuses a chain that omits the newest identity that this replica saw open.
+fn check_descent(chain: &Chain, opened: Option<Fingerprint>) -> Result<(), Refusal> {
+    let ancestors = chain.links().iter().map(|link| link.claims().previous);
+    let mut identities = ancestors
+        .chain([chain.anchor()])
+        .map(|key| key.fingerprint());
+    let Some(opened) = opened.filter(|opened| identities.all(|key| key != *opened)) else {
+        return Ok(());
+    };
+    let anchor = chain.anchor().fingerprint();
+    if chain.key_of(Epoch(0)).is_some() {
+        return Err(stale(&anchor, &opened));
+    }
+    let message = format!(
+        "the segments that would show whether identity {anchor} descends from identity {opened} \
+         are missing; start the replicas that hold them"
+    );
+    Err(Refusal::new("ledger_damaged", message))
 }
 
 impl Replica {
