@@ -32,6 +32,7 @@ enum Fault {
     FillDisk,
     WrongClock,
     SpoilSnapshots,
+    SpoilArchive,
     SpoilHistory,
     SpoilLog,
     EmptyDisk,
@@ -43,7 +44,7 @@ enum Fault {
 }
 
 /// Each seed draws from a random subset of these, since some bugs need a fault to be absent.
-const FAULTS: [Fault; 24] = {
+const FAULTS: [Fault; 25] = {
     use Fault::*;
     [
         Kill,
@@ -60,6 +61,7 @@ const FAULTS: [Fault; 24] = {
         FillDisk,
         WrongClock,
         SpoilSnapshots,
+        SpoilArchive,
         SpoilHistory,
         SpoilLog,
         EmptyDisk,
@@ -77,6 +79,9 @@ const MILESTONES: [Milestone; 5] = {
     use Milestone::*;
     [Fence, Choose, Mint, Record, Publish]
 };
+
+/// While the members change, this many machines are never removed.
+const STAYING: usize = 3;
 
 /// What a disk has suffered since its replica was last open.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -220,6 +225,9 @@ impl Chaos {
                 self.world
                     .block(&self.world.keys(&victims), &self.world.keys(&others));
             }
+            Fault::SpoilArchive => {
+                tampering::spoil_history(self.world.archive.as_ref()?, &mut self.random)
+            }
             Fault::Recover => self.recover(),
             Fault::KillRecovery => self
                 .world
@@ -318,6 +326,18 @@ impl Chaos {
                 .map(|bytes| ("saved".into(), bytes.clone()))
                 .collect();
         }
+        if self.shape.spares > 0 && random.random() {
+            let members = self
+                .world
+                .machines
+                .iter()
+                .map(|machine| machine.member.clone());
+            let mut members: Vec<_> = members.collect();
+            let spares = members.split_off(STAYING);
+            members.extend(spares.into_iter().filter(|_| random.random()));
+            tracing::info!("onto {} replicas", members.len());
+            plan.replicas = Some(members);
+        }
         let dies_after = MILESTONES
             .choose(random)
             .copied()
@@ -325,12 +345,12 @@ impl Chaos {
         self.world.operator.begin(plan, dies_after);
     }
 
-    /// Adds a machine, or removes it unless it is one of the three that always stay.
+    /// Adds a machine, or removes it unless it is one of those that always stay.
     fn change_members(&mut self, place: usize) -> Option<()> {
         let leader = self.world.leader().filter(|_| self.shape.spares > 0)?;
         let member = self.world.machines[place].member.clone();
         let mut changes = Vec::new();
-        if place >= 3 && self.random.random() {
+        if place >= STAYING && self.random.random() {
             changes.push(Change::RemoveReplica { name: member.name });
         }
         if changes.is_empty() || self.random.random() {
