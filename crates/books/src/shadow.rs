@@ -7,7 +7,7 @@
 use kedge_trust::{Evidence, Seqno};
 
 use crate::cache::GROUP;
-use crate::effects::Effects;
+
 use crate::executor::Committed;
 use crate::state::delta::Changed;
 use crate::state::{Delta, State};
@@ -30,15 +30,11 @@ impl Shadow {
     }
 
     /// Follows the next committed block.
-    pub fn apply(&mut self, committed: &Committed) {
-        self.apply_effects(&committed.effects);
-    }
-
-    /// Follows the next block or run of blocks, as from [`crate::Executor::replay_hashed`].
     ///
     /// # Panics
-    /// If `effects` do not start where the shadow stands.
-    pub fn apply_effects(&mut self, effects: &Effects) {
+    /// If it does not start where the shadow stands.
+    pub fn apply(&mut self, committed: &Committed) {
+        let effects = &committed.effects;
         let Self { state, changed } = self;
         assert_eq!(
             effects.before.frontier.size(),

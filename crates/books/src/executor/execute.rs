@@ -86,7 +86,8 @@ impl Draft<'_> {
             let bank = self.books.state.directory.bank_number(batch.origin().bank);
             let start = payments.len();
             if let Some(bank) = bank {
-                payments.extend(batch.orders().map(|order| Sent { bank, order }));
+                let open = self.books.state.account_count();
+                payments.extend(batch.orders().map(|order| Sent { bank, order, open }));
             }
             batches.push((batch, bank, start..payments.len()));
         }

@@ -37,7 +37,7 @@ impl Index {
     /// Adds the accounts from number `first` on.
     pub fn extend(&mut self, accounts: &Accounts, first: usize) {
         let numbers = first..accounts.len();
-        if numbers.len() < BUILD_TASK {
+        if numbers.len() < TABLES {
             return numbers
                 .map(AccountNumber::new)
                 .for_each(|account| self.insert(accounts.terms(account).id, account));
@@ -48,7 +48,7 @@ impl Index {
             .max(BUILD_TASK);
         let sort_by_table = |start: usize| {
             let mut sorted: Vec<_> = (0..TABLES)
-                .map(|_| Vec::with_capacity(share / TABLES * 9 / 8 + 16))
+                .map(|_| Vec::with_capacity(share.min(numbers.len()) / TABLES * 9 / 8 + 16))
                 .collect();
             for account in (start..numbers.end.min(start + share)).map(AccountNumber::new) {
                 let (table, tag) = self.locate(accounts.terms(account).id);

@@ -3,6 +3,7 @@
 //! Blocks are executed ahead of their commit and kept in a queue with their journals: the newest
 //! can be rolled back, the oldest committed, and a [`View`] sees none of them.
 
+mod bulk;
 mod execute;
 mod index;
 mod replay;
@@ -152,21 +153,21 @@ impl Executor {
     /// Executes another node's block, as uncommitted. Checks every outcome, the root in its header
     /// and where it closes a segment, but not who signed it. An error changes nothing.
     pub fn replay(&mut self, block: &Block) -> Result<(), Divergence> {
+        replay::expect_first(block, self.tip().next())?;
         let diverges = |detail: &str| Divergence::at(block.first, detail);
         let header = BlockHeader::peek(&block.signature)
             .map_err(|_| diverges("the block's header is unreadable"))?;
         let mut effects = self.journal(block.leaves().count());
         let leaf_hashes = block.grow(&mut effects.frontier);
-        let checked = replay::replay(&mut self.books, std::slice::from_ref(block), &mut effects)
-            .and_then(|()| {
-                if header.size != block.last() || header.root != effects.frontier.root() {
-                    return Err(diverges("the block's header signs another tree"));
-                }
-                if block.closes.as_ref() != self.closes(header.term, &effects) {
-                    return Err(diverges("the block is wrong about where its segment ends"));
-                }
-                Ok(())
-            });
+        let checked = replay::replay(&mut self.books, block, &mut effects).and_then(|()| {
+            if header.size != block.last() || header.root != effects.frontier.root() {
+                return Err(diverges("the block's header signs another tree"));
+            }
+            if block.closes.as_ref() != self.closes(header.term, &effects) {
+                return Err(diverges("the block is wrong about where its segment ends"));
+            }
+            Ok(())
+        });
         match checked {
             Ok(()) => self.push(Committed {
                 block: block.clone(),
@@ -179,15 +180,12 @@ impl Executor {
     }
 
     /// Executes a whole sealed segment, as committed, and stands at the cut that ends it. The
-    /// caller has hashed the leaves and found that they lead to `end`. An error changes nothing.
+    /// caller has hashed the leaves and found that they lead to `end`. After an error the
+    /// executor is spoilt and must be dropped.
     ///
     /// # Panics
     /// If any block is uncommitted.
-    pub fn replay_hashed(
-        &mut self,
-        blocks: &[Block],
-        end: Frontier,
-    ) -> Result<Effects, Divergence> {
+    pub fn replay_hashed(&mut self, blocks: &[Block], end: Frontier) -> Result<(), Divergence> {
         self.assert_all_committed();
         let last = blocks.last().map_or(self.tip(), Block::last);
         if last.0 != end.size() {
@@ -196,20 +194,10 @@ impl Executor {
                 format!("the segment should end at seqno {}", end.size()),
             ));
         }
-        let mut effects = self.journal(
-            blocks
-                .iter()
-                .map(|block| block.leaves.len().min(block.count as usize))
-                .sum(),
-        );
-        if let Err(divergence) = replay::replay(&mut self.books, blocks, &mut effects) {
-            self.books.undo(effects);
-            return Err(divergence);
-        }
-        effects.frontier.clone_from(&end);
+        bulk::replay(&mut self.books, blocks)?;
         self.books.state.frontier = end;
         self.cut = last;
-        Ok(effects)
+        Ok(())
     }
 
     /// [`State::apply_all`], keeping the index: for a restore that executes some segments and

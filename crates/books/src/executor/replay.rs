@@ -1,11 +1,10 @@
 //! Everyone else's side: executing leaves again, and checking that each says what happened.
 //!
-//! A block is first *prepared*: parsed, and its payments planned. That only reads the books, so
-//! all of a segment's blocks are prepared at once. The steps are then taken in order.
+//! A block is first *prepared*: parsed, and its payments planned. That only reads the books.
+//! The steps are then taken in order here, or for a whole segment at once in [`super::bulk`].
 
 use kedge_trust::leaf::Kind;
 use kedge_trust::{Hash, Seqno};
-use rayon::prelude::*;
 
 use super::rules::{Books, Plan, Sent, Standing};
 use crate::account::AccountOutcome;
@@ -38,37 +37,28 @@ impl Divergence {
     }
 }
 
-/// Executes consecutive blocks, leaving the frontier to the caller. After an error, `effects`
-/// hold what must be undone.
+/// Executes the next block, leaving the tree to the caller. After an error, `effects` hold what
+/// must be undone.
 pub(super) fn replay(
     books: &mut Books,
-    blocks: &[Block],
+    block: &Block,
     effects: &mut Effects,
 ) -> Result<(), Divergence> {
-    let mut next = books.state.seqno().0 + 1;
-    for block in blocks {
-        if block.first.0 != next {
-            return Err(Divergence::at(
-                Seqno(next),
-                format!("the next block starts at seqno {}", block.first),
-            ));
-        }
-        next = next.saturating_add(block.count.into());
+    Prepared::new(books, block, books.state.account_count())?.take_steps(books, effects)
+}
+
+pub(super) fn expect_first(block: &Block, next: Seqno) -> Result<(), Divergence> {
+    if block.first == next {
+        return Ok(());
     }
-    let prepared: Vec<_> = match blocks {
-        [block] => vec![Prepared::new(books, block)],
-        _ => blocks
-            .par_iter()
-            .map(|block| Prepared::new(books, block))
-            .collect(),
-    };
-    prepared
-        .into_iter()
-        .try_for_each(|block| block?.take_steps(books, effects))
+    Err(Divergence::at(
+        next,
+        format!("the next block starts at seqno {}", block.first),
+    ))
 }
 
 /// One or more leaves that take effect together.
-enum Step<'a> {
+pub(super) enum Step<'a> {
     Request {
         origin: Origin<'a>,
         digest: Hash,
@@ -85,21 +75,13 @@ enum Step<'a> {
 struct Claim<'a> {
     outcome: Outcome,
     payee_bank: &'a [u8],
-    /// Whether `payee_bank` is right, if the outcome is. Judged along with the plan, because the
-    /// leaf has left the cache by the time that the payment is settled.
-    names_payee: bool,
 }
 
-impl Claim<'_> {
-    #[inline]
-    fn judge_payee(&mut self, books: &Books, plan: Plan) {
-        self.names_payee = self.payee_bank == books.payee_bank(plan, self.outcome);
-    }
-}
-
-struct Prepared<'a> {
+pub(super) struct Prepared<'a> {
     first: Seqno,
-    steps: Vec<Step<'a>>,
+    pub steps: Vec<Step<'a>>,
+    /// How many accounts are open after the leaves read so far.
+    open: usize,
     /// These three have an item for each payment.
     payments: Vec<Sent<'a>>,
     claims: Vec<Claim<'a>>,
@@ -112,7 +94,8 @@ struct Prepared<'a> {
 const LATER_BANK: BankNumber = BankNumber(u16::MAX);
 
 impl<'a> Prepared<'a> {
-    fn new(books: &Books, block: &'a Block) -> Result<Self, Divergence> {
+    /// `open` accounts were opened before the block.
+    pub fn new(books: &Books, block: &'a Block, open: usize) -> Result<Self, Divergence> {
         stream(&block.leaves);
         block
             .check_framing()
@@ -120,6 +103,7 @@ impl<'a> Prepared<'a> {
         let mut prepared = Self {
             first: block.first,
             steps: Vec::new(),
+            open,
             payments: Vec::with_capacity(block.count as usize),
             claims: Vec::with_capacity(block.count as usize),
             plans: Vec::new(),
@@ -137,10 +121,19 @@ impl<'a> Prepared<'a> {
             ));
         }
         prepared.plans = books.plan_all(&prepared.payments);
-        for (claim, plan) in prepared.claims.iter_mut().zip(&prepared.plans) {
-            claim.judge_payee(books, *plan);
-        }
         Ok(prepared)
+    }
+
+    /// Each payment's plan and claimed outcome, and whether its leaf names the payee's bank as
+    /// those two require.
+    pub fn judged(&self, books: &Books) -> impl Iterator<Item = (Plan, Outcome, bool)> {
+        self.plans.iter().zip(&self.claims).map(|(&plan, claim)| {
+            (
+                plan,
+                claim.outcome,
+                claim.payee_bank == books.payee_bank(plan, claim.outcome),
+            )
+        })
     }
 
     #[inline]
@@ -148,7 +141,10 @@ impl<'a> Prepared<'a> {
         match record::open(leaf)? {
             (Kind::Payment, body) => return self.read_payment(books, PaymentRecord::read(body)?),
             _ if self.request.is_some() => return Err(Malformed("a request is interrupted")),
-            (Kind::Account, body) => self.steps.push(Step::Account(AccountRecord::read(body)?)),
+            (Kind::Account, body) => {
+                self.steps.push(Step::Account(AccountRecord::read(body)?));
+                self.open += 1;
+            }
             (Kind::Change, body) => {
                 let change = wire::unpack(body, "a change is unreadable")?;
                 match self.steps.last_mut() {
@@ -180,11 +176,11 @@ impl<'a> Prepared<'a> {
         self.payments.push(Sent {
             bank,
             order: record.order,
+            open: self.open,
         });
         self.claims.push(Claim {
             outcome: record.outcome,
             payee_bank: record.payee_bank,
-            names_payee: false,
         });
         if let Some(digest) = record.request_digest() {
             self.steps.push(Step::Request {
@@ -272,7 +268,6 @@ impl<'a> Prepared<'a> {
                     bank,
                     ..self.payments[payment]
                 });
-                self.claims[payment].judge_payee(books, self.plans[payment]);
             }
             let (claim, outcome) = (
                 self.claims[payment],
@@ -285,7 +280,7 @@ impl<'a> Prepared<'a> {
                 );
                 return Err(Divergence::at(Seqno(seqno), detail));
             }
-            if !claim.names_payee {
+            if claim.payee_bank != books.payee_bank(self.plans[payment], outcome) {
                 return Err(Divergence::at(
                     Seqno(seqno),
                     "the payment names the wrong bank as its payee",
@@ -298,7 +293,7 @@ impl<'a> Prepared<'a> {
 }
 
 /// The bank of a request that is next on its channel.
-fn admit(books: &Books, origin: &Origin<'_>) -> Result<BankNumber, &'static str> {
+pub(super) fn admit(books: &Books, origin: &Origin<'_>) -> Result<BankNumber, &'static str> {
     let bank = books
         .state
         .directory

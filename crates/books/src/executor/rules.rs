@@ -28,12 +28,12 @@ const PLANS_PER_TASK: usize = 1024;
 /// A payment that passed every check but those on balances.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Transfer {
-    from: AccountNumber,
-    to: AccountNumber,
+    pub from: AccountNumber,
+    pub to: AccountNumber,
     payee_bank: BankNumber,
-    amount: i64,
+    pub amount: i64,
     /// The lowest balance that the payer may be left with.
-    floor: i64,
+    pub floor: i64,
 }
 
 /// What a payment comes to if the balances allow it.
@@ -46,6 +46,8 @@ pub(super) type Plan = Result<Transfer, Reason>;
 pub(super) struct Sent<'a> {
     pub bank: BankNumber,
     pub order: Order<'a>,
+    /// How many accounts were open when it was made. It cannot see later ones.
+    pub open: usize,
 }
 
 /// Where a request stands on its channel.
@@ -149,11 +151,8 @@ impl Books {
         } = transfer;
         let accounts = &mut self.state.accounts;
         let (payer, payee) = (accounts.balance(from), accounts.balance(to));
-        let debited = payer
-            .checked_sub(amount)
-            .filter(|&left| left >= floor)
-            .ok_or(Reason::InsufficientFunds)?;
-        let credited = payee.checked_add(amount).ok_or(Reason::Overflow)?;
+        let debited = debited(payer, amount, floor).ok_or(Reason::InsufficientFunds)?;
+        let credited = credited(payee, amount).ok_or(Reason::Overflow)?;
         accounts.set_balance(from, debited);
         accounts.set_balance(to, credited);
         effects.parties.insert(payee_bank.0.into());
@@ -213,15 +212,19 @@ impl Books {
         std::hint::black_box(self.index.guess_all(ids.map(str::as_bytes)));
     }
 
-    pub fn open(&mut self, account: &AccountRecord<'_>, effects: &mut Effects) -> AccountOutcome {
-        let Some(bank) = self.state.directory.bank_number(account.bank.as_bytes()) else {
-            return AccountOutcome::UnknownBank;
-        };
-        let terms = Terms {
+    /// The terms that an account would have; `None` if its bank is unknown.
+    pub fn terms_of<'a>(&self, account: &AccountRecord<'a>) -> Option<Terms<'a>> {
+        Some(Terms {
             id: account.id.as_bytes(),
             currency: account.currency.as_bytes(),
-            bank,
+            bank: self.state.directory.bank_number(account.bank.as_bytes())?,
             credit_limit: account.credit_limit,
+        })
+    }
+
+    pub fn open(&mut self, account: &AccountRecord<'_>, effects: &mut Effects) -> AccountOutcome {
+        let Some(terms) = self.terms_of(account) else {
+            return AccountOutcome::UnknownBank;
         };
         match self.find(terms.id) {
             Some((_, known)) if known == terms => return AccountOutcome::Exists,
@@ -263,11 +266,29 @@ impl Books {
     }
 }
 
+/// The payer's balance afterwards, if it may go that low.
+#[inline]
+pub(super) fn debited(balance: i64, amount: i64, floor: i64) -> Option<i64> {
+    balance.checked_sub(amount).filter(|&left| left >= floor)
+}
+
+/// The payee's balance afterwards, if it can go that high.
+#[inline]
+pub(super) fn credited(balance: i64, amount: i64) -> Option<i64> {
+    balance.checked_add(amount)
+}
+
 type Found<'a> = Option<(AccountNumber, Terms<'a>)>;
 
 #[inline]
 fn judge(sent: &Sent<'_>, payer: Found<'_>, payee: Found<'_>) -> Plan {
-    let ((from, payer), (to, payee)) = payer.zip(payee).ok_or(Reason::UnknownAccount)?;
+    let were_open = |((from, _), (to, _)): &((AccountNumber, _), (AccountNumber, _))| {
+        from.max(to).get() < sent.open
+    };
+    let ((from, payer), (to, payee)) = payer
+        .zip(payee)
+        .filter(were_open)
+        .ok_or(Reason::UnknownAccount)?;
     if payer.bank != sent.bank {
         return Err(Reason::NotOwner);
     }

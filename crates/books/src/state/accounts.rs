@@ -308,6 +308,29 @@ impl Accounts {
         account
     }
 
+    /// Opens accounts with these encoded terms.
+    pub fn open_all<'a>(&mut self, terms: impl Iterator<Item = &'a [u8]>) {
+        let mut terms = terms.peekable();
+        while terms.peek().is_some() {
+            let (chunk, slot) = AccountNumber::new(self.len()).place();
+            let mut encoded = Vec::new();
+            terms
+                .by_ref()
+                .take(CHUNK - slot)
+                .for_each(|one| encoded.extend_from_slice(one));
+            self.chunks.resize_with(chunk + 1, Chunk::default);
+            self.chunks[chunk].open(&encoded).expect("we encoded it");
+        }
+    }
+
+    /// Each chunk's balances, all of which count as changed.
+    pub fn balances_mut(&mut self) -> impl Iterator<Item = &mut [[u8; 8]]> {
+        self.chunks.iter_mut().map(|chunk| {
+            chunk.balances.hash = None;
+            chunk.balances.values.as_mut_slice()
+        })
+    }
+
     /// Forgets the newest accounts, so that `len` remain.
     pub fn truncate(&mut self, len: usize) {
         if len >= self.len() {

@@ -114,12 +114,12 @@ fn a_block_from_other_books_is_refused_and_changes_nothing() {
     let refusals = [
         follower.replay(&block),
         follower
-            .replay_hashed(&[block], richer.executor.state().frontier().clone())
-            .map(drop),
+            .clone()
+            .replay_hashed(&[block], richer.executor.state().frontier().clone()),
     ];
     for refusal in refusals.map(Result::unwrap_err) {
         assert_eq!(refusal.seqno, Seqno(8));
-        assert!(refusal.detail.contains("insufficient_funds"), "{refusal}");
+        assert!(refusal.detail.contains("recorded as settled"), "{refusal}");
     }
     assert_eq!(
         (follower.digest(), follower.committed().account("s2")),

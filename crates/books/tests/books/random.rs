@@ -4,6 +4,7 @@ use std::collections::{HashSet, VecDeque};
 
 use kedge_books::limits::MAX_AMOUNT;
 use kedge_books::*;
+use kedge_trust::{BlockHeader, ServiceKey, leaf, merkle};
 use rand::prelude::*;
 
 use crate::harness::*;
@@ -203,24 +204,14 @@ impl Run {
     fn check_paths(&mut self) {
         let (last, seed) = (self.segments.last().unwrap(), self.seed);
         let (mut bulk, mut mixed) = (Executor::new(State::empty()), Executor::new(State::empty()));
-        let mut auditor = Shadow::new(State::empty());
         for (number, segment) in self.segments.iter().enumerate() {
-            auditor.apply_effects(
-                &bulk
+            bulk.replay_hashed(&segment.blocks, segment.end.clone())
+                .unwrap();
+            assert_eq!(bulk.digest(), segment.evidence.state, "seed {seed}");
+            match number % 2 {
+                0 => mixed
                     .replay_hashed(&segment.blocks, segment.end.clone())
                     .unwrap(),
-            );
-            assert_eq!(
-                auditor.cut(),
-                (segment.delta.clone(), segment.evidence),
-                "seed {seed}"
-            );
-            match number % 2 {
-                0 => drop(
-                    mixed
-                        .replay_hashed(&segment.blocks, segment.end.clone())
-                        .unwrap(),
-                ),
                 _ => mixed
                     .apply_all(std::slice::from_ref(&segment.delta), segment.end.clone())
                     .unwrap(),
@@ -285,4 +276,77 @@ fn histories_with_large_blocks_and_many_chunks_agree_too() {
         run.check_paths();
         assert!(run.follower.state().account_count() > 16_384, "seed {seed}");
     }
+}
+
+/// Changes one leaf a little: mostly its outcome, or a digit, which makes one account's id another's.
+fn falsify(blocks: &mut [Block], rng: &mut StdRng) -> Option<()> {
+    let block = blocks.choose_mut(rng)?;
+    let leaf = block.leaves().choose(rng)?;
+    let start = leaf.as_ptr().addr() - block.leaves.as_ptr().addr();
+    let body = start + leaf::HEADER_LEN..start + leaf.len();
+    let mut bytes = block.leaves.to_vec();
+    let digit = body
+        .clone()
+        .filter(|&at| bytes[at].is_ascii_digit())
+        .choose(rng);
+    match rng.random_range(0..4) {
+        0 => bytes[rng.random_range(body)] ^= 1 << rng.random_range(0..8),
+        1 => bytes[body.start] = rng.random_range(0..=Reason::ALL.len() as u8),
+        _ => bytes[digit?] = rng.random_range(b'0'..=b'9'),
+    }
+    block.leaves = bytes.into();
+    Some(())
+}
+
+/// Signs the blocks as they now are, and executes them in order.
+fn replay_in_order(executor: &mut Executor, blocks: &[Block]) -> Result<(), Divergence> {
+    let key = ServiceKey::from_seed([7; 32]);
+    for block in blocks {
+        let mut tree = executor.state().frontier().clone();
+        block
+            .leaves()
+            .for_each(|leaf| tree.push(merkle::leaf_hash(leaf)));
+        let header = BlockHeader {
+            root: tree.root(),
+            ..BlockHeader::peek(&block.signature).unwrap()
+        };
+        executor.replay(&Block {
+            signature: header.sign(&key),
+            ..block.clone()
+        })?;
+        executor.commit();
+    }
+    Ok(())
+}
+
+#[test]
+fn a_falsified_segment_gets_the_same_verdict_in_bulk_as_in_order() {
+    let mut verdicts = [0, 0];
+    for seed in 2000..2040 {
+        let (run, mut rng) = (Run::new(seed, 24, 6, 120), StdRng::seed_from_u64(seed));
+        let mut before = Executor::new(State::empty());
+        for segment in &run.segments {
+            for _ in 0..40 {
+                let mut blocks = segment.blocks.clone();
+                falsify(&mut blocks, &mut rng);
+                let (mut ordered, mut bulk) = (before.clone(), before.clone());
+                let due = replay_in_order(&mut ordered, &blocks)
+                    .ok()
+                    .map(|()| ordered.digest());
+                let end = due
+                    .map_or(&segment.end, |_| ordered.state().frontier())
+                    .clone();
+                let found = bulk
+                    .replay_hashed(&blocks, end)
+                    .ok()
+                    .map(|()| bulk.digest());
+                assert_eq!(found, due, "seed {seed}");
+                verdicts[usize::from(due.is_some())] += 1;
+            }
+            before
+                .replay_hashed(&segment.blocks, segment.end.clone())
+                .unwrap();
+        }
+    }
+    assert!(verdicts.iter().all(|&count| count > 1000), "{verdicts:?}");
 }
