@@ -16,7 +16,7 @@ use kedge_trust::{Anchor, Chain, Evidence, Hash, ProvenEvidence, Seqno, Sidecar,
 
 use crate::catalogue::{Catalogue, End, Shelved};
 use crate::collect::collect_chain;
-use crate::prefetch::{Window, prefetch};
+use crate::prefetch::{Windows, prefetch};
 use crate::progress::{Phase, Progress};
 use crate::{Error, tail};
 
@@ -81,10 +81,11 @@ impl Ledger {
             .map(|(end, copies)| (end, copies[0].clone()))
             .collect();
         progress.begin(Phase::ProvingSegments, likely.len() as u64);
+        let window = Windows::of(likely.iter().map(|(_, copy)| copy)).summaries;
         let open = |(_, copy): &(End, Shelved)| copy.open();
         prefetch(
             &likely,
-            Window::SMALL_READS,
+            window,
             |_| 0,
             open,
             |summaries| {

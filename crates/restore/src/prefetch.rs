@@ -9,6 +9,8 @@ use std::thread;
 
 use parking_lot::{Condvar, Mutex};
 
+use crate::catalogue::Shelved;
+
 /// How far reading may run ahead of its consumer.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Window {
@@ -18,19 +20,49 @@ pub(crate) struct Window {
     pub bytes: u64,
 }
 
+/// How far to read ahead in each part of a segment.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Windows {
+    pub summaries: Window,
+    pub deltas: Window,
+    pub bodies: Window,
+}
+
 impl Window {
-    /// For many reads of a few kilobytes, where only latency matters.
-    pub const SMALL_READS: Window = Window {
-        readers: 48,
-        bytes: u64::MAX,
+    pub const fn new(readers: usize, bytes: u64) -> Self {
+        Window { readers, bytes }
+    }
+}
+
+impl Windows {
+    /// Enough to keep one fast disk or peer busy. Every further thread costs megabytes of heap.
+    const NEAR: Windows = Windows {
+        summaries: Window::new(16, u64::MAX),
+        deltas: Window::new(8, 48 << 20),
+        bodies: Window::new(6, 320 << 20),
     };
+    /// Each file comes from one of a store's servers, so it takes dozens to keep all of them busy.
+    const SPREAD: Windows = Windows {
+        summaries: Window::new(48, u64::MAX),
+        deltas: Window::new(48, 256 << 20),
+        bodies: Window::new(32, 2 << 30),
+    };
+
+    /// The windows for reading `copies`.
+    pub fn of<'a>(mut copies: impl Iterator<Item = &'a Shelved>) -> Self {
+        if copies.any(|copy| copy.shelf.is_spread()) {
+            Self::SPREAD
+        } else {
+            Self::NEAR
+        }
+    }
 }
 
 /// Runs `read` on every item concurrently and returns the results in the items' order.
 pub(crate) fn read_all<T: Sync, U: Send>(items: &[T], read: impl Fn(&T) -> U + Sync) -> Vec<U> {
     prefetch(
         items,
-        Window::SMALL_READS,
+        Windows::NEAR.summaries,
         |_| 0,
         read,
         |results| results.collect(),

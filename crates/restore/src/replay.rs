@@ -9,26 +9,15 @@ use kedge_trust::{ProvenEvidence, Seqno};
 
 use crate::Error;
 use crate::ledger::{Ledger, Segment};
-use crate::prefetch::{Window, prefetch};
+use crate::prefetch::{Windows, prefetch};
 use crate::progress::{Phase, Progress};
 
-/// Deltas are about a megabyte, so it takes many reads in flight to hide a shelf's latency.
-const DELTAS: Window = Window {
-    readers: 32,
-    bytes: 128 << 20,
-};
 /// Deltas are applied this many bytes at a time, which passes over the state once for all of them.
-const BATCH_BYTES: u64 = 64 << 20;
-/// Six full segments keep a fast disk busy.
-const BODIES: Window = Window {
-    readers: 16,
-    bytes: 400 << 20,
-};
-/// Each file comes from one of a store's servers, so it takes dozens to keep all of them busy.
-const SPREAD_BODIES: Window = Window {
-    readers: 32,
-    bytes: 2 << 30,
-};
+const BATCH_BYTES: u64 = 48 << 20;
+
+fn windows(segments: &[&Segment]) -> Windows {
+    Windows::of(segments.iter().map(|segment| &segment.copy))
+}
 
 /// Runs `read`, which reads a whole segment, ahead of `consume`.
 pub(crate) fn read_ahead<U: Send, R>(
@@ -36,13 +25,9 @@ pub(crate) fn read_ahead<U: Send, R>(
     read: impl Fn(&Segment) -> U + Sync,
     consume: impl FnOnce(&mut dyn Iterator<Item = U>) -> R,
 ) -> R {
-    let is_spread = segments
-        .iter()
-        .any(|segment| segment.copy.shelf.is_spread());
-    let window = if is_spread { SPREAD_BODIES } else { BODIES };
     prefetch(
         segments,
-        window,
+        windows(segments).bodies,
         |segment| segment.sealed.length(),
         |segment| read(segment),
         consume,
@@ -132,7 +117,7 @@ impl Run<'_> {
         let weight = |segment: &&Segment| delta_bytes(segment);
         prefetch(
             segments,
-            DELTAS,
+            windows(segments).deltas,
             weight,
             |segment| ledger.delta(segment),
             |deltas| {

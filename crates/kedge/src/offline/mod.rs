@@ -100,6 +100,9 @@ impl Ledger {
 }
 
 fn sidecars(ledger: &Ledger, out: Output) -> anyhow::Result<()> {
+    // Huge pages speed up a large state. With none to hold, they only cost each thread megabytes.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
     let Opened {
         disk,
         sources,
