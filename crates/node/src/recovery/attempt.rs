@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kedge_restore::Report;
+use kedge_store::ReplicaId;
 use kedge_trust::Anchor;
 use tracing::info;
 
@@ -13,7 +14,7 @@ use super::heirs::Heirs;
 use super::roster::{Roster, id_of};
 use super::{AnchorFile, Milestone};
 use crate::Refusal;
-use crate::protocol::{Call, Step, Successor, Survey};
+use crate::protocol::{Call, Roll, Step, Successor, Survey};
 use crate::rules::disks;
 use crate::rules::fence::{self, Ballot};
 
@@ -104,6 +105,7 @@ async fn fence(roster: &mut Roster<'_>, ballot: Ballot) -> Result<Fenced, Refusa
         return Err(Refusal::superseded());
     }
     let choice = census::choose(roster.plan, &fenced.answers, &fenced.refusals)?;
+    confirm_fences(roster, &fenced.answers, &choice).await?;
     info!(
         "fenced {} replicas; {} has the best log, up to seqno {}",
         fenced.answers.len(),
@@ -115,6 +117,42 @@ async fn fence(roster: &mut Roster<'_>, ballot: Ballot) -> Result<Fenced, Refusa
         surveys: fenced.answers,
         choice,
     })
+}
+
+/// Asks the fenced replicas once more, to learn that their fences all stood at the same time.
+async fn confirm_fences(
+    roster: &Roster<'_>,
+    fenced: &Surveys,
+    choice: &Choice,
+) -> Result<(), Refusal> {
+    let (holdings, call) = (
+        census::holdings(fenced),
+        Call::Roll(roster.plan.anchor.fingerprint()),
+    );
+    let confirm = async |(&id, survey): (&ReplicaId, &Survey)| {
+        let answer = roster.call::<Roll>(id, &call).await.1.and_then(|roll| {
+            let restarted = || {
+                Refusal::new(
+                    "no_reply",
+                    format!("{} has restarted", roster.member(id).name),
+                )
+            };
+            (roll.start == survey.start)
+                .then_some(())
+                .ok_or_else(restarted)
+        });
+        (id, answer)
+    };
+    let stand = |confirmed: BTreeSet<_>| disks::fences_stand(&holdings, &choice.log, &confirmed);
+    let confirmed = gather(
+        fenced.iter().map(confirm),
+        |done| stand(done.keys().copied().collect()),
+        Duration::ZERO,
+    )
+    .await;
+    stand(confirmed.ids())
+        .then_some(())
+        .ok_or_else(|| confirmed.shortfall("confirm their fences"))
 }
 
 /// The successor that an earlier attempt recorded, unless the operator has written off every disk

@@ -5,7 +5,8 @@
 //! The order of the steps is the safety argument:
 //!
 //! 1. Look, and refuse where possible, before anything changes.
-//! 2. Fence, so that the old service can commit nothing more. Only then count and read the disks.
+//! 2. Fence, so that the old service can commit nothing more. Only then count and read the disks,
+//!    and confirm that they have not restarted since.
 //! 3. Restore the best log, mint a key, and install its epoch on the new replicas, still closed.
 //! 4. Record the new certificate on the fenced disks. It is final once as many hold it as were
 //!    needed to go ahead.

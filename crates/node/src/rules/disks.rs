@@ -107,6 +107,19 @@ pub fn completeness(
     }
 }
 
+/// Whether the old service is surely over, given the replicas that have not restarted between their
+/// own fence and the last answer of all. Until then the chosen log may not be the last.
+///
+/// One that lost its disk and rejoined in between has forgotten its fence. Even a record that never
+/// becomes final must wait for this, since a later attempt would adopt it.
+pub fn fences_stand(
+    fenced: &Holdings,
+    chosen: &Holding,
+    unrestarted: &BTreeSet<ReplicaId>,
+) -> bool {
+    is_final(fenced, chosen, unrestarted)
+}
+
 /// Whether a successor that `recorded` hold is final: every later recovery will find it.
 ///
 /// It takes as many disks as the count rested on. A bare majority of five would let a rolled-back

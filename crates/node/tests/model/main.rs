@@ -191,11 +191,26 @@ fn a_recovery_survives_disks_that_are_lost_before_or_during_it() {
             goals: &[VOUCHED, RECOVERED],
             ..quiet()
         },
-        &[
-            (RecoveryNeedsMargin, NOTHING_LOST),
-            (RecordNeedsSameStart, NOTHING_LOST),
-            (RecordNeedsMargin, NOTHING_LOST),
-        ],
+        &[(RecoveryNeedsMargin, NOTHING_LOST)],
+    );
+}
+
+#[test]
+fn no_recovery_adopts_a_successor_that_rests_on_a_forgotten_fence() {
+    let budget = Budget {
+        entries: 2,
+        emptyings: 1,
+        recoveries: 2,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            seeks_dead_ends: false,
+            goals: &[ADOPTED],
+            ..quiet()
+        },
+        &[(FencesAreConfirmed, NOTHING_LOST)],
     );
 }
 
@@ -219,6 +234,7 @@ fn rival_recoveries_agree_on_one_successor() {
             (RecordsAreAdopted, ONE_SERVICE),
             (RecordPrecedesPublishing, ONE_SERVICE),
             (RecordNeedsMargin, ONE_SERVICE),
+            (RecordNeedsSameStart, ONE_SERVICE),
         ],
     );
 }

@@ -129,6 +129,13 @@ impl Protocol {
             accept_loss_after: (word == Word::AcceptLoss).then_some(chosen.seqno),
         };
         let grounds = disks::completeness(&holdings, chosen, attestation).ok()?;
+        let unrestarted = surveys(world, attempt)
+            .filter(|(_, survey)| !survey.has_restarted)
+            .map(|(id, _)| id)
+            .collect();
+        require(
+            disks::fences_stand(&holdings, chosen, &unrestarted) || !self.keeps(FencesAreConfirmed),
+        )?;
         let fences = surveys(world, attempt).filter_map(|(_, survey)| survey.store.fence.as_ref());
         let successor = match fence::adopted(fences).filter(|_| self.keeps(RecordsAreAdopted)) {
             Some(&recorded) => recorded,

@@ -21,6 +21,8 @@ pub enum Safeguard {
     HighestEntryIdIsChosen,
     FenceStopsService,
     FenceSurvivesRestart,
+    /// Before anything is recorded, the fenced replicas confirm that they have not restarted.
+    FencesAreConfirmed,
     LowerBallotsAreRefused,
     RecordsAreAdopted,
     InstallNeedsMargin,
