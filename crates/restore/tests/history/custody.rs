@@ -214,3 +214,31 @@ fn a_banks_page_skips_stripes_only_on_the_word_of_a_checked_index() {
     assert!(checked < unchecked / 3, "{checked} of {unchecked} bytes");
     assert!(all_pages(&history, 61, Some("steady")).unwrap() == LEDGER.readable_by(Some("steady")));
 }
+
+/// Segment `number` with the rare bank's name misspelt in its index, under right checksums.
+fn with_index_hiding_rare(number: usize) -> Option<Vec<u8>> {
+    let at = LEDGER.sealed(number).summary().offsets;
+    let mut frame = LEDGER.files[number].1[at.index as usize..at.delta as usize].to_vec();
+    let (header, body) = frame.split_at_mut(16);
+    body[body.windows(5).position(|bytes| bytes == b"\x04rare")? + 4] = b'a';
+    header[8..12].copy_from_slice(&crc32fast::hash(body).to_be_bytes());
+    let check = crc32fast::hash(&header[..12]);
+    header[12..].copy_from_slice(&check.to_be_bytes());
+    Some(LEDGER.spliced(number, at.index..at.delta, &frame))
+}
+
+#[test]
+fn a_false_index_in_the_archive_hides_no_payment_from_its_bank() {
+    let (disk, archive) = (LEDGER.disk(|_| false), LEDGER.disk(|_| true));
+    let forged = |number: usize| Some((&LEDGER.files[number].0, with_index_hiding_rare(number)?));
+    let (name, bytes) = (0..).find_map(forged).unwrap();
+    write_atomic(&*archive, name, &bytes).unwrap();
+    let (history, rare) = (
+        LEDGER.history(&disk, Some(&archive)),
+        LEDGER.readable_by(Some("rare")),
+    );
+    assert!(all_pages(&history, 10_000, Some("rare")).unwrap() == rare);
+    let custody = settle(&mut Custodian::new(Some(u64::MAX)), &history);
+    assert!(!custody.history_complete);
+    assert!(all_pages(&history, 10_000, Some("rare")).unwrap() == rare);
+}
