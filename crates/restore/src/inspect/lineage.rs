@@ -63,7 +63,13 @@ pub(super) fn reigns(
         .unwrap_or_else(|| Chain::genesis(anchor));
 
     let mut reigns = BTreeMap::new();
-    for identity in &found {
+    // The chain says all that there is to say of the anchor's ancestors, with no log read.
+    let is_ancestor = |identity: &Identity| {
+        chain
+            .endorsement_of(identity.epoch)
+            .is_some_and(|claims| claims.previous == identity.key)
+    };
+    for identity in found.iter().filter(|identity| !is_ancestor(identity)) {
         reigns.insert(identity.key, claimed(own, identity, &links));
     }
     for link in chain.links() {
