@@ -14,7 +14,7 @@ mod output;
 mod subcommand;
 mod synth;
 
-use std::process::ExitCode;
+use std::io::Write;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use clap_complete::Shell;
@@ -69,14 +69,19 @@ enum Command {
     },
 }
 
-fn main() -> ExitCode {
-    let arguments = match Arguments::try_parse() {
-        Ok(arguments) => arguments,
-        Err(error) => return output::usage(&error),
+fn main() {
+    let status = match Arguments::try_parse() {
+        Ok(arguments) => {
+            let out = Output::new(arguments.json);
+            output::log_to_stderr(arguments.command.logs());
+            out.finish(arguments.command.run(out))
+        }
+        Err(error) => output::usage(&error),
     };
-    let out = Output::new(arguments.json);
-    output::log_to_stderr(arguments.command.logs());
-    out.finish(arguments.command.run(out))
+    let _ = std::io::stdout().flush();
+    // An ordinary exit runs the TLS library's destructors, and a thread that is still in a
+    // handshake then aborts the process.
+    signal_hook::low_level::exit(status as i32)
 }
 
 impl Command {

@@ -5,7 +5,6 @@
 
 use std::fmt::{self, Display};
 use std::io::{self, IsTerminal, Write};
-use std::process::ExitCode;
 
 use kedge_node::config::ConfigError;
 use kedge_node::tls::KeyError;
@@ -13,7 +12,12 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
 
-const WRONG_USAGE: u8 = 2;
+/// A command's exit status.
+pub enum Exit {
+    Done = 0,
+    Refused = 1,
+    WrongUsage = 2,
+}
 
 /// Where a command's result goes, and in which form.
 #[derive(Clone, Copy)]
@@ -52,12 +56,12 @@ impl Output {
     }
 
     /// Reports a command's error, if it had one, and gives the exit status.
-    pub fn finish(self, result: anyhow::Result<()>) -> ExitCode {
+    pub fn finish(self, result: anyhow::Result<()>) -> Exit {
         let Err(error) = result else {
-            return ExitCode::SUCCESS;
+            return Exit::Done;
         };
         self.refuse(&Refusal::of(&error));
-        ExitCode::FAILURE
+        Exit::Refused
     }
 
     fn refuse(self, refusal: &Refusal) {
@@ -113,7 +117,7 @@ impl Display for Refusal {
 impl std::error::Error for Refusal {}
 
 /// Reports arguments that did not parse, or the help that they asked for.
-pub fn usage(error: &clap::Error) -> ExitCode {
+pub fn usage(error: &clap::Error) -> Exit {
     let json = std::env::args_os()
         .take_while(|argument| argument != "--")
         .any(|argument| argument == "--json");
@@ -124,9 +128,9 @@ pub fn usage(error: &clap::Error) -> ExitCode {
         (false, _) => drop(error.print()),
     }
     if error.use_stderr() {
-        ExitCode::from(WRONG_USAGE)
+        Exit::WrongUsage
     } else {
-        ExitCode::SUCCESS
+        Exit::Done
     }
 }
 

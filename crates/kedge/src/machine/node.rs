@@ -57,6 +57,7 @@ impl Arguments {
         if self.detach.is_some() {
             rustix::process::setsid()?;
         }
+        end_at_any_panic();
         allow_many_connections();
         let config = NodeConfig::load(&self.config)?;
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
@@ -195,6 +196,16 @@ async fn huge_pages_while_closed(service: Arc<dyn Service>) {
         super::allow_huge_pages(service.status().state != Readiness::Open);
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
+}
+
+/// A node with a dead task may look alive. The release profile aborts too, but a build from a
+/// package does not carry the workspace's profiles.
+fn end_at_any_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
 }
 
 fn allow_many_connections() {
