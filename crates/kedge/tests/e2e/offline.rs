@@ -8,3 +8,4 @@ mod identity;
 mod paths;
 mod receipts;
 mod retired_keys;
+mod succession;
