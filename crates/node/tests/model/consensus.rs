@@ -340,7 +340,8 @@ fn propose(world: &mut World, leader: At) -> Option<EntryId> {
     store.log.last()
 }
 
-/// Raft's rule: a leader takes the next step once it has committed the last, and an entry of its own.
+/// A leader takes the next step once it has committed the last, and an entry of its own. It makes a
+/// voter only of a replica that is cleared.
 fn change_members(world: &mut World, leader: At) -> Option<()> {
     let Role::Leading(candidacy) = world.replicas[leader].role else {
         return None;
@@ -352,6 +353,12 @@ fn change_members(world: &mut World, leader: At) -> Option<()> {
         .log
         .prefix(committed.index.0 as usize + 1);
     require(stage != Stage::New && committed.stage() == stage)?;
+    let identity = world.replicas[leader].anchor;
+    let joiner = world
+        .replicas
+        .iter()
+        .find(|replica| replica.seat == Seat::Joining)?;
+    require(stage == Stage::Joint || (joiner.anchor == identity && joiner.is_cleared()))?;
     propose(world, leader)?;
     world.replicas[leader].store_mut().log.change_members();
     Some(())

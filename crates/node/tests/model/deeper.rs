@@ -89,7 +89,7 @@ fn two_campaigns_in_the_middle_of_a_replacement() {
             budget,
             replicas: 4,
             seeks_dead_ends: false,
-            goals: &[REPLACED, ROLL_CALL],
+            goals: &[REPLACED, VOUCHED],
             ..quiet()
         },
         &[],
@@ -199,6 +199,115 @@ fn seven_replicas_recovered_with_lost_disks() {
             replicas: 7,
             seeks_dead_ends: false,
             goals: &[RECOVERED],
+            ..quiet()
+        },
+        &[],
+    );
+}
+
+#[test]
+#[ignore = "a deeper search"]
+fn rivals_beside_a_service_whose_disks_are_lost() {
+    let budget = Budget {
+        entries: 2,
+        rollbacks: 1,
+        emptyings: 1,
+        recoveries: 2,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            replicas: 3,
+            seeks_dead_ends: false,
+            goals: &[VOUCHED, ADOPTED],
+            ..quiet()
+        },
+        &[],
+    );
+}
+
+#[test]
+#[ignore = "a deeper search"]
+fn a_recovery_beside_a_roll_call_among_lost_disks() {
+    let budget = Budget {
+        campaigns: 1,
+        entries: 1,
+        power_cuts: 1,
+        rollbacks: 1,
+        emptyings: 1,
+        recoveries: 1,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            replicas: 3,
+            goals: &[ROLL_CALL, REOPENED],
+            ..quiet()
+        },
+        &[],
+    );
+}
+
+#[test]
+#[ignore = "a deeper search"]
+fn rivals_in_the_middle_of_a_replacement() {
+    let budget = Budget {
+        changes: 2,
+        rollbacks: 1,
+        recoveries: 2,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            replicas: 4,
+            seeks_dead_ends: false,
+            goals: &[REPLACED, ADOPTED],
+            ..quiet()
+        },
+        &[],
+    );
+}
+
+#[test]
+#[ignore = "a deeper search"]
+fn a_recovery_beside_an_election_in_the_middle_of_a_replacement() {
+    let budget = Budget {
+        campaigns: 1,
+        changes: 2,
+        emptyings: 1,
+        recoveries: 1,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            replicas: 4,
+            goals: &[REPLACED, REOPENED],
+            ..quiet()
+        },
+        &[],
+    );
+}
+
+#[test]
+#[ignore = "a deeper search"]
+fn three_rivals_and_a_successor_that_opens() {
+    let budget = Budget {
+        campaigns: 1,
+        rollbacks: 1,
+        recoveries: 3,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            replicas: 3,
+            seeks_dead_ends: false,
+            starts_led: false,
+            goals: &[REOPENED, RECOVERED_TWICE],
             ..quiet()
         },
         &[],
