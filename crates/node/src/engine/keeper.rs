@@ -17,8 +17,9 @@ use crate::Refusal;
 use crate::crew::Crew;
 use crate::mirror::Snapshot;
 
-/// Applying waits once the keeper is this many bytes behind.
-const BACKLOG_BYTES: u32 = 256 << 20;
+/// Applying waits once the keeper is this many bytes behind: enough to ride out the writing of a
+/// whole new snapshot at a million payments a second.
+const BACKLOG_BYTES: u32 = 512 << 20;
 /// Cuts that wait for their evidence. An older one goes without a snapshot.
 const WAITING_CUTS: usize = 16;
 

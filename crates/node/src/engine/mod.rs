@@ -188,8 +188,15 @@ impl Engine {
         let is_recent = |acked: &openraft::type_config::alias::SerdeInstantOf<types::Types>| {
             openraft::Instant::elapsed(&**acked) < MAJORITY_SILENCE
         };
+        // A replica that is a majority by itself hears no answers while it is idle.
+        let is_alone = || {
+            metrics
+                .membership_config
+                .voter_ids()
+                .eq([self.core.host.id.0])
+        };
         metrics.state == ServerState::Leader
-            && metrics.last_quorum_acked.as_ref().is_some_and(is_recent)
+            && (metrics.last_quorum_acked.as_ref().is_some_and(is_recent) || is_alone())
     }
 
     /// Whether a leader has been at work within `span`.

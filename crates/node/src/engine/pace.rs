@@ -2,7 +2,7 @@
 //!
 //! Every payment passes through the same blocks and the same disks, so no order of service can
 //! shield a small bank from a large one: only less traffic does. While other banks are paying, a
-//! bank is therefore held to twice their combined rate, but never to less than [`FLOOR`]. Alone,
+//! bank is therefore held to a quarter above their combined rate, but never to less than [`FLOOR`]. Alone,
 //! or among equals, it is not held at all. Only speed depends on the clock here.
 
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 /// Payments a second that a bank may always make.
 const FLOOR: f64 = 30_000.0;
-const TIMES_THE_OTHERS: f64 = 2.0;
+const TIMES_THE_OTHERS: f64 = 1.25;
 /// Below this many payments a second the other banks count as idle.
 const IDLE: f64 = 0.5;
 /// How far a bank may run ahead of its rate without waiting: more than the largest request.
@@ -94,9 +94,9 @@ mod tests {
     }
 
     #[test]
-    fn a_flood_is_held_to_twice_the_rest_and_the_rest_never_wait() {
+    fn a_flood_is_held_near_the_rest_and_the_rest_never_wait() {
         let [(flood, waited), rest] = run([8000, 300]);
-        assert!((55_000..70_000).contains(&flood), "{flood}");
+        assert!((35_000..45_000).contains(&flood), "{flood}");
         assert!(waited <= LONGEST_WAIT);
         assert_eq!(rest, (30_000, Duration::ZERO));
     }

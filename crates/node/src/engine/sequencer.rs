@@ -17,7 +17,7 @@ use kedge_trust::{Fingerprint, Seqno};
 use openraft::impls::ProgressResponder;
 use openraft::raft::WriteOption;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Engine;
 use super::machine::{self, Machine, Responder, next_index};
@@ -25,9 +25,10 @@ use super::members::Edit;
 use super::types::{self, RaftBlock};
 use crate::Refusal;
 
-/// A block that is not full waits until the one before it is committed or is this old. Each costs
+/// A small block waits until those before it are committed, or the last is this old. Each costs
 /// every replica a signature, a message and a sync, however little it holds.
-const SPACING: Duration = Duration::from_micros(1000);
+const SPACING: Duration = Duration::from_millis(1);
+const SMALL_BYTES: usize = 16 << 10;
 /// Blocks in flight.
 const PIPELINE: usize = 6;
 /// A block takes no further request once it holds this many bytes.
@@ -63,10 +64,6 @@ struct Batch {
 }
 
 impl Batch {
-    fn is_full(&self) -> bool {
-        self.bytes >= BLOCK_BYTES
-    }
-
     /// Takes `first` and whatever else is waiting, until the batch is full.
     fn gather(
         &mut self,
@@ -93,7 +90,7 @@ impl Batch {
                 Proposal::Barrier(responder) => self.barriers.push(responder),
                 Proposal::Members(edit) => self.edit = Some(edit),
             }
-            if self.is_full() {
+            if self.bytes >= BLOCK_BYTES {
                 break;
             }
         }
@@ -184,14 +181,16 @@ async fn lead(
         };
         let mut batch = Batch::default();
         batch.gather(first, proposals, &engine.core.directory.load());
-        if !batch.is_full() && !in_flight.is_empty() {
-            if let Ok(Some(Err(_) | Ok(Err(_)))) =
-                timeout_at(last_made + SPACING, in_flight.next()).await
-            {
-                batch.refuse();
-                return None;
+        while batch.bytes < SMALL_BYTES && !in_flight.is_empty() {
+            tokio::select! {
+                biased;
+                Some(result) = in_flight.next() => if !matches!(result, Ok(Ok(_))) {
+                    batch.refuse();
+                    return None;
+                },
+                () = sleep_until(last_made + SPACING) => break,
+                Some(next) = proposals.recv() => batch.gather(Some(next), proposals, &engine.core.directory.load()),
             }
-            batch.gather(None, proposals, &engine.core.directory.load());
         }
         last_made = Instant::now();
         let (edit, batch_bytes) = (batch.edit.take(), batch.bytes);

@@ -1,11 +1,11 @@
 //! Sends payments through the banks' client, and checks each answer.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use kedge_client::{Channel, Client};
+use kedge_client::{Channel, Client, Payment};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -18,6 +18,8 @@ use super::audit::Checksum;
 use super::batch::Batch;
 use super::tally::Tally;
 use crate::synth::workload::{Traffic, bank_name};
+
+const ORDERS_AHEAD: usize = 256;
 
 /// When requests fall due. Rates are payments a second, of all senders together.
 #[derive(Clone, Copy)]
@@ -92,8 +94,7 @@ impl Drop for Running {
 /// A request that is due.
 struct Order {
     sender: usize,
-    payments: usize,
-    seed: u64,
+    payments: Vec<Payment>,
     due: Instant,
 }
 
@@ -124,23 +125,37 @@ impl Load {
         Running { load, driver }
     }
 
-    fn open_loop(self: Arc<Self>, rate: f64, mut random: SmallRng) -> anyhow::Result<()> {
+    fn open_loop(self: Arc<Self>, rate: f64, random: SmallRng) -> anyhow::Result<()> {
+        // Making payments up takes time that is no part of the service's latency.
+        let (made, orders) = mpsc::sync_channel(ORDERS_AHEAD);
+        let maker = self.clone();
+        std::thread::spawn(move || maker.make_orders(rate, random, &made));
         let mut requests = JoinSet::new();
-        let mut due = self.start;
-        while !self.stopped.load(Ordering::Relaxed) {
-            std::thread::sleep(due.saturating_duration_since(Instant::now()));
-            let order = self.order(random.random_range(0..self.senders.len()), due, &mut random);
+        for order in orders
+            .iter()
+            .take_while(|_| !self.stopped.load(Ordering::Relaxed))
+        {
+            std::thread::sleep(order.due.saturating_duration_since(Instant::now()));
             requests.spawn(self.clone().send(order));
             while let Some(finished) = requests.try_join_next() {
                 finished??;
             }
-            due +=
-                Duration::from_secs_f64(random.sample::<f64, _>(Exp1) * self.batch.mean() / rate);
         }
         Handle::current()
             .block_on(requests.join_all())
             .into_iter()
             .collect()
+    }
+
+    fn make_orders(&self, rate: f64, mut random: SmallRng, made: &mpsc::SyncSender<Order>) {
+        let mut due = self.start;
+        while made
+            .send(self.order(random.random_range(0..self.senders.len()), due, &mut random))
+            .is_ok()
+        {
+            due +=
+                Duration::from_secs_f64(random.sample::<f64, _>(Exp1) * self.batch.mean() / rate);
+        }
     }
 
     async fn closed_loop(self: Arc<Self>, rate: f64, mut random: SmallRng) -> anyhow::Result<()> {
@@ -178,10 +193,14 @@ impl Load {
     }
 
     fn order(&self, sender: usize, due: Instant, random: &mut SmallRng) -> Order {
+        let count = self.batch.draw(random);
+        let payments = self
+            .traffic
+            .draw(random, self.senders[sender].bank, count)
+            .to_vec();
         Order {
             sender,
-            payments: self.batch.draw(random),
-            seed: random.random(),
+            payments,
             due,
         }
     }
@@ -200,15 +219,8 @@ impl Load {
     }
 
     async fn pay(&self, channel: &mut Channel, bank: usize, order: &Order) -> anyhow::Result<()> {
-        let payments = self
-            .traffic
-            .draw(
-                &mut SmallRng::seed_from_u64(order.seed),
-                bank,
-                order.payments,
-            )
-            .to_vec();
-        let results = channel.pay(&payments).await?;
+        let payments = &order.payments;
+        let results = channel.pay(payments).await?;
         let answered = Instant::now();
         let in_order = results.windows(2).all(|pair| pair[0].seqno < pair[1].seqno);
         ensure!(

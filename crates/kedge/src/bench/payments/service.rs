@@ -68,21 +68,21 @@ impl Service {
                 Some(&bank_name(bank)),
             )?)?)
         };
-        let banks = (0..BANKS).map(client).collect::<anyhow::Result<_>>();
+        let banks = (0..BANKS).map(client).collect::<anyhow::Result<Vec<_>>>();
         let banks = banks.with_context(|| format!("the benchmark needs {BANKS} banks' keys"))?;
         out.say(format_args!("Opening {} accounts.", traffic.accounts));
-        let are_new = operator
-            .account(&workload::account_id(0))
-            .await
-            .is_err_and(|error| error.code() == "not_found");
         open_accounts(&operator, traffic.accounts).await?;
         let before = operator.directory().await?.as_of;
+        let mut audit_from = before.next();
+        for bank in &banks {
+            audit_from = audit_from.min(first_payment(bank).await?.unwrap_or(audit_from));
+        }
         Ok(Self {
             operator,
             banks,
             traffic: traffic.clone(),
             before,
-            audit_from: Seqno(if are_new { before.0 + 1 } else { 1 }),
+            audit_from,
         })
     }
 
@@ -134,6 +134,18 @@ impl Service {
         )
         .await
     }
+}
+
+async fn first_payment(bank: &Client) -> anyhow::Result<Option<Seqno>> {
+    let mut next = Some(Seqno(1));
+    while let Some(from) = next {
+        let page = bank.transactions(from, 1).await?;
+        if let Some(first) = page.transactions.first() {
+            return Ok(Some(first.seqno));
+        }
+        next = page.next;
+    }
+    Ok(None)
 }
 
 /// The last account opens after all the others, so that it shows whether they are open.

@@ -87,6 +87,15 @@ fn a_new_bank_joins_pays_and_proves_it_from_the_command_line() {
         .ok();
     assert_eq!(pay().refused().code, "unknown_key");
     assert_eq!(service.command("directory").ok()["banks"]["Été"], json!([]));
+
+    // The nodes' settings still name the operator's first key, which the ledger overrules.
+    kedge("key new").arg(file("second")).ok();
+    service
+        .command("key rotate")
+        .arg(file("operator.pem"))
+        .arg(file("second.pem"))
+        .ok();
+    assert_eq!(service.command("directory").refused().code, "unknown_key");
 }
 
 #[test]

@@ -209,3 +209,12 @@ fn every_described_path_is_served_and_the_metrics_count_payments() {
         "{metrics}"
     );
 }
+
+#[test]
+fn a_lone_replica_takes_writes_after_it_was_idle() {
+    let cluster = crate::harness::Cluster::up("--replicas 1 --banks 1");
+    // Longer than a leader goes on without hearing from a majority.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let open = kedge("open-accounts a --bank bank01 --currency EUR").with("--dir", cluster.dir());
+    assert_eq!(open.ok()["results"][0]["status"], "opened");
+}
