@@ -22,6 +22,7 @@ use crate::tasks::offload;
 
 /// How often the disk is brought up to the newest snapshot.
 const SAVE_EVERY: Duration = Duration::from_secs(60);
+const LONGEST_GRACE: Duration = Duration::from_secs(8);
 const ALARMS_KEPT: usize = 16;
 
 /// Why a round ended.
@@ -85,8 +86,9 @@ impl Mirror {
     }
 
     async fn round(self: &Arc<Self>, first: bool) -> Result<std::convert::Infallible, Setback> {
+        let asked = Instant::now();
         let (state, following) = match self.introduce(&self.introducers()).await {
-            Ok(introduction) => self.join(introduction).await?,
+            Ok(introduction) => self.join(introduction, asked.elapsed()).await?,
             Err(refusal) if first => self.resume_alone().await.ok_or(refusal)?,
             Err(refusal) => return Err(refusal.into()),
         };
@@ -121,6 +123,7 @@ impl Mirror {
     async fn join(
         self: &Arc<Self>,
         introduction: Introduction,
+        took: Duration,
     ) -> Result<(State, AbortOnDropHandle<Gone>), Setback> {
         let position = Arc::new(introduction.position);
         self.fleet.send_replace(Some(Fleet::introduced(
@@ -132,7 +135,8 @@ impl Mirror {
         };
         self.condition.lock().message = Some("fetching a snapshot".into());
         let began = Instant::now();
-        let mut fetch = self.swarm.fetch(&position);
+        // If connections are slow to start just now, opening more of them would make that worse.
+        let mut fetch = self.swarm.fetch(&position, LONGEST_GRACE.min(took * 2));
         let verified = fetch.choose(floor).await?;
         let (seqno, chosen) = (verified.holding.seqno(), began.elapsed());
         let following = self.follow_from(seqno);

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::wire::{self, Call, Introduction, Opening, Replied, Reply};
 use crate::Refusal;
 use crate::api::query::{Answer, Query};
-use crate::peer::{Caller, Network, Stream};
+use crate::peer::{CallError, Caller, Network, Stream};
 
 /// A replica may first have to load a snapshot, and a first packet to it can take seconds.
 const INTRODUCE_WITHIN: Duration = Duration::from_secs(6);
@@ -135,7 +135,12 @@ impl Uplink {
         for _ in 0..attempts.min(nodes.len()) {
             let caller = self.caller(nodes);
             let name = &caller.peer().name;
-            let replied = caller.call(call, patience).await;
+            let mut replied = caller.call(call, patience).await;
+            // When a whole fleet starts, a path to the next node would be as slow to open.
+            if matches!((call, &replied), (Call::Introduce { .. }, Err(CallError::NotSent(error))) if error.kind() == io::ErrorKind::TimedOut)
+            {
+                replied = caller.call(call, patience).await;
+            }
             let answered = replied.is_ok();
             refusal = match replied {
                 Ok(Ok((identity, reply))) if identity == self.identity => {

@@ -76,7 +76,7 @@ pub struct Fetch<'a> {
     tasks: JoinSet<()>,
     /// Permits to be connected to a neighbour.
     active: Arc<Semaphore>,
-    /// When the last piece arrived, or the fetch began.
+    /// When the last piece arrived, or the grace at the start ends.
     fed: watch::Sender<Instant>,
     fetched: Fetched,
     calls_neighbours: bool,
@@ -84,7 +84,8 @@ pub struct Fetch<'a> {
 }
 
 impl Swarm {
-    pub fn fetch<'a>(&'a self, position: &'a Position) -> Fetch<'a> {
+    /// Begins to connect to the neighbours. For the length of `grace` it turns to nobody else.
+    pub fn fetch<'a>(&'a self, position: &'a Position, grace: Duration) -> Fetch<'a> {
         let (events, received) = mpsc::channel(32);
         let chosen = watch::Sender::new(None);
         let spread = Spread::of(position);
@@ -102,7 +103,7 @@ impl Swarm {
             tasks: JoinSet::new(),
             active: Arc::new(Semaphore::new(spread.active)),
             spread,
-            fed: watch::Sender::new(Instant::now()),
+            fed: watch::Sender::new(Instant::now() + grace),
             fetched: Fetched::default(),
             calls_neighbours: false,
             calls_replicas: false,
