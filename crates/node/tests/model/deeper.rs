@@ -1,315 +1,55 @@
-//! Searches of millions of states each, for when the rules change:
-//! `cargo test -p kedge-node --test model -- --ignored --nocapture --test-threads 1`.
+//! Searches that mix more faults, for when the rules change:
+//! `cargo test -p kedge-node --test model -- --ignored --nocapture`.
 
 use crate::goals::*;
 use crate::model::Scenario;
 use crate::world::Budget;
 use crate::{check, quiet};
 
-#[test]
-#[ignore = "a deeper search"]
-fn three_campaigns_among_lost_disks() {
-    let budget = Budget {
-        campaigns: 3,
-        entries: 1,
-        restarts: 1,
-        rollbacks: 1,
-        emptyings: 1,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            replicas: 3,
-            seeks_dead_ends: false,
-            term_steps: &[1, 3],
-            goals: &[VOUCHED, ROLL_CALL],
-            ..quiet()
-        },
-        &[],
-    );
+#[rustfmt::skip]
+fn searches() -> Vec<(&'static str, Scenario)> {
+    let none = Budget::default();
+    let live = |replicas, budget, goals| Scenario { replicas, budget, goals, ..quiet() };
+    let safe = |replicas, budget, goals| Scenario { seeks_dead_ends: false, ..live(replicas, budget, goals) };
+    let unled = |scenario| Scenario { starts_led: false, ..scenario };
+    let skipping = |term_steps, scenario| Scenario { term_steps, ..scenario };
+    vec![
+        ("rivals beside a service whose disks are lost",
+            safe(3, Budget { entries: 2, rollbacks: 1, emptyings: 1, recoveries: 2, ..none }, &[VOUCHED, ADOPTED])),
+        ("a recovery beside a roll call, among lost disks",
+            live(3, Budget { campaigns: 1, entries: 1, power_cuts: 1, rollbacks: 1, emptyings: 1, recoveries: 1, ..none }, &[ROLL_CALL, REOPENED])),
+        ("rivals, and a successor that opens",
+            live(3, Budget { campaigns: 1, entries: 1, rollbacks: 1, recoveries: 2, ..none }, &[REOPENED, ADOPTED, RECOVERED_TWICE])),
+        ("three campaigns among lost disks",
+            skipping(&[1, 3], safe(3, Budget { campaigns: 3, entries: 1, restarts: 1, rollbacks: 1, emptyings: 1, ..none }, &[VOUCHED, ROLL_CALL]))),
+        ("three rivals among lost disks",
+            unled(safe(3, Budget { restarts: 1, rollbacks: 1, emptyings: 1, recoveries: 3, ..none }, &[ADOPTED]))),
+        ("three rivals, and a successor that opens",
+            unled(safe(3, Budget { campaigns: 1, rollbacks: 1, recoveries: 3, ..none }, &[REOPENED, RECOVERED_TWICE]))),
+        ("a recovery beside an election, during a replacement",
+            live(4, Budget { campaigns: 1, changes: 2, emptyings: 1, recoveries: 1, ..none }, &[REPLACED, REOPENED])),
+        ("rivals during a replacement",
+            safe(4, Budget { changes: 2, rollbacks: 1, recoveries: 2, ..none }, &[REPLACED, ADOPTED])),
+        ("two campaigns during a replacement",
+            safe(4, Budget { campaigns: 2, entries: 1, changes: 2, rollbacks: 1, ..none }, &[REPLACED, VOUCHED])),
+        ("seven replicas with rivals and a rollback",
+            unled(safe(7, Budget { rollbacks: 1, recoveries: 2, ..none }, &[ADOPTED]))),
+        ("seven replicas recovered with lost disks",
+            safe(7, Budget { entries: 1, rollbacks: 1, emptyings: 1, recoveries: 1, ..none }, &[RECOVERED])),
+        ("seven replicas with a forgotten vote",
+            unled(skipping(&[3], safe(7, Budget { campaigns: 2, restarts: 3, rollbacks: 1, ..none }, &[ROLL_CALL])))),
+        ("five replicas restart during a replacement",
+            live(6, Budget { campaigns: 1, changes: 2, restarts: 2, rollbacks: 1, ..none }, &[REPLACED, ROLL_CALL])),
+        ("five replicas with rivals and lost disks",
+            safe(5, Budget { entries: 1, rollbacks: 1, emptyings: 1, recoveries: 2, ..none }, &[ADOPTED])),
+    ]
 }
 
 #[test]
-#[ignore = "a deeper search"]
-fn rivals_and_a_successor_that_opens() {
-    let budget = Budget {
-        campaigns: 1,
-        entries: 1,
-        rollbacks: 1,
-        recoveries: 2,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            replicas: 3,
-            goals: &[REOPENED, ADOPTED, RECOVERED_TWICE],
-            ..quiet()
-        },
-        &[],
-    );
-}
-
-#[test]
-#[ignore = "a deeper search"]
-fn three_rivals_among_lost_disks() {
-    let budget = Budget {
-        restarts: 1,
-        rollbacks: 1,
-        emptyings: 1,
-        recoveries: 3,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            replicas: 3,
-            seeks_dead_ends: false,
-            starts_led: false,
-            goals: &[ADOPTED],
-            ..quiet()
-        },
-        &[],
-    );
-}
-
-#[test]
-#[ignore = "a deeper search"]
-fn two_campaigns_in_the_middle_of_a_replacement() {
-    let budget = Budget {
-        campaigns: 2,
-        entries: 1,
-        changes: 2,
-        rollbacks: 1,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            replicas: 4,
-            seeks_dead_ends: false,
-            goals: &[REPLACED, VOUCHED],
-            ..quiet()
-        },
-        &[],
-    );
-}
-
-#[test]
-#[ignore = "a deeper search"]
-fn five_replicas_with_rivals_and_lost_disks() {
-    let budget = Budget {
-        entries: 1,
-        rollbacks: 1,
-        emptyings: 1,
-        recoveries: 2,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            replicas: 5,
-            seeks_dead_ends: false,
-            goals: &[ADOPTED],
-            ..quiet()
-        },
-        &[],
-    );
-}
-
-#[test]
-#[ignore = "a deeper search"]
-fn five_replicas_restart_in_the_middle_of_a_replacement() {
-    let budget = Budget {
-        campaigns: 1,
-        changes: 2,
-        restarts: 2,
-        rollbacks: 1,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            replicas: 6,
-            goals: &[REPLACED, ROLL_CALL],
-            ..quiet()
-        },
-        &[],
-    );
-}
-
-#[test]
-#[ignore = "a deeper search"]
-fn seven_replicas_with_a_forgotten_vote() {
-    let budget = Budget {
-        campaigns: 2,
-        restarts: 3,
-        rollbacks: 1,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            replicas: 7,
-            seeks_dead_ends: false,
-            starts_led: false,
-            term_steps: &[3],
-            goals: &[ROLL_CALL],
-            ..quiet()
-        },
-        &[],
-    );
-}
-
-#[test]
-#[ignore = "a deeper search"]
-fn seven_replicas_with_rivals_and_a_rollback() {
-    let budget = Budget {
-        rollbacks: 1,
-        recoveries: 2,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            replicas: 7,
-            seeks_dead_ends: false,
-            starts_led: false,
-            goals: &[ADOPTED],
-            ..quiet()
-        },
-        &[],
-    );
-}
-
-#[test]
-#[ignore = "a deeper search"]
-fn seven_replicas_recovered_with_lost_disks() {
-    let budget = Budget {
-        entries: 1,
-        rollbacks: 1,
-        emptyings: 1,
-        recoveries: 1,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            replicas: 7,
-            seeks_dead_ends: false,
-            goals: &[RECOVERED],
-            ..quiet()
-        },
-        &[],
-    );
-}
-
-#[test]
-#[ignore = "a deeper search"]
-fn rivals_beside_a_service_whose_disks_are_lost() {
-    let budget = Budget {
-        entries: 2,
-        rollbacks: 1,
-        emptyings: 1,
-        recoveries: 2,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            replicas: 3,
-            seeks_dead_ends: false,
-            goals: &[VOUCHED, ADOPTED],
-            ..quiet()
-        },
-        &[],
-    );
-}
-
-#[test]
-#[ignore = "a deeper search"]
-fn a_recovery_beside_a_roll_call_among_lost_disks() {
-    let budget = Budget {
-        campaigns: 1,
-        entries: 1,
-        power_cuts: 1,
-        rollbacks: 1,
-        emptyings: 1,
-        recoveries: 1,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            replicas: 3,
-            goals: &[ROLL_CALL, REOPENED],
-            ..quiet()
-        },
-        &[],
-    );
-}
-
-#[test]
-#[ignore = "a deeper search"]
-fn rivals_in_the_middle_of_a_replacement() {
-    let budget = Budget {
-        changes: 2,
-        rollbacks: 1,
-        recoveries: 2,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            replicas: 4,
-            seeks_dead_ends: false,
-            goals: &[REPLACED, ADOPTED],
-            ..quiet()
-        },
-        &[],
-    );
-}
-
-#[test]
-#[ignore = "a deeper search"]
-fn a_recovery_beside_an_election_in_the_middle_of_a_replacement() {
-    let budget = Budget {
-        campaigns: 1,
-        changes: 2,
-        emptyings: 1,
-        recoveries: 1,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            replicas: 4,
-            goals: &[REPLACED, REOPENED],
-            ..quiet()
-        },
-        &[],
-    );
-}
-
-#[test]
-#[ignore = "a deeper search"]
-fn three_rivals_and_a_successor_that_opens() {
-    let budget = Budget {
-        campaigns: 1,
-        rollbacks: 1,
-        recoveries: 3,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            replicas: 3,
-            seeks_dead_ends: false,
-            starts_led: false,
-            goals: &[REOPENED, RECOVERED_TWICE],
-            ..quiet()
-        },
-        &[],
-    );
+#[ignore = "takes about 20 minutes"]
+fn mixed_faults_break_no_promise() {
+    for (name, scenario) in searches() {
+        print!("{name}: ");
+        check(scenario, &[]);
+    }
 }
