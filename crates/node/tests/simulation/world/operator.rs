@@ -37,6 +37,8 @@ struct Command {
     result: Option<Result<Report, Refusal>>,
     /// Whether another command ran at the same time.
     has_rival: bool,
+    /// Whether a disk forgot while it ran, perhaps the very one on which it then looked for a receipt.
+    may_miss_a_receipt: bool,
 }
 
 impl Operator {
@@ -89,6 +91,7 @@ impl Operator {
             dies_after,
             result: None,
             has_rival,
+            may_miss_a_receipt: false,
         });
         Run(self.commands.len() - 1)
     }
@@ -97,6 +100,12 @@ impl Operator {
         self.commands
             .iter_mut()
             .for_each(|command| command.running = None);
+    }
+
+    pub fn note_that_a_disk_forgot(&mut self) {
+        self.commands
+            .iter_mut()
+            .for_each(|command| command.may_miss_a_receipt = true);
     }
 
     pub fn is_busy(&self) -> bool {
@@ -140,7 +149,10 @@ impl Command {
         if let Outcome::Done(result) = task.outcome() {
             tracing::info!("ends: {:?}", result.as_ref().map(|report| report.seqno));
             let is_denied = |refusal: &Refusal| refusal.code.starts_with("receipt_");
-            assert!(!result.as_ref().is_err_and(is_denied), "P1: {result:?}");
+            assert!(
+                self.may_miss_a_receipt || !result.as_ref().is_err_and(is_denied),
+                "P1: {result:?}"
+            );
             let is_settled = result.is_ok() && !self.has_rival;
             (self.running, self.result) = (None, Some(result));
             return is_settled;
