@@ -38,13 +38,15 @@ enum Fault {
     EmptyDisk,
     TakeBackup,
     RollBack,
+    /// A disk forgets what only a bare majority holds, and its replica joins those that lag.
+    Defect,
     Recover,
     KillRecovery,
     ChangeMembers,
 }
 
 /// Each seed draws from a random subset of these, since some bugs need a fault to be absent.
-const FAULTS: [Fault; 25] = {
+const FAULTS: [Fault; 26] = {
     use Fault::*;
     [
         Kill,
@@ -68,6 +70,7 @@ const FAULTS: [Fault; 25] = {
         TakeBackup,
         RollBack,
         RollBack,
+        Defect,
         Recover,
         Recover,
         KillRecovery,
@@ -148,15 +151,14 @@ impl Chaos {
             latency: TICK * *[1, 1, 3, 10].choose(&mut random).unwrap(),
             disk_time: TICK * *[0, 1, 3, 10].choose(&mut random).unwrap(),
         };
-        // While the members change, no fixed set is sure to be a minority of them.
-        let minority = if shape.spares == 0 {
-            shape.replicas / 2
-        } else {
-            0
+        let fragile = match shape.spares {
+            0 => (0..shape.replicas).choose_multiple(&mut random, shape.replicas / 2),
+            // One machine is a minority of whatever the members become.
+            _ => vec![random.random_range(0..STAYING)],
         };
         Self {
             world: World::new(random.random(), shape),
-            fragile: (0..shape.replicas).choose_multiple(&mut random, minority),
+            fragile,
             losses: BTreeMap::new(),
             backups: BTreeMap::new(),
             shape,
@@ -228,6 +230,7 @@ impl Chaos {
             Fault::SpoilArchive => {
                 tampering::spoil_history(self.world.archive.as_ref()?, &mut self.random)
             }
+            Fault::Defect => self.defect()?,
             Fault::Recover => self.recover(),
             Fault::KillRecovery => self
                 .world
@@ -302,6 +305,31 @@ impl Chaos {
         tracing::info!("the disk of r{place} forgets");
         self.world.operator.note_that_a_disk_forgot();
         self.losses.insert(place, loss);
+        Some(())
+    }
+
+    fn defect(&mut self) -> Option<()> {
+        let place = *self.fragile.choose(&mut self.random)?;
+        let others = (0..self.shape.replicas).filter(|other| *other != place);
+        let mut side = others.choose_multiple(&mut self.random, self.shape.replicas / 2);
+        self.world.mend();
+        self.rest();
+        self.strike_disk(Fault::TakeBackup, place);
+        self.world.isolate(&side);
+        self.rest();
+        let ways = [
+            Fault::RollBack,
+            Fault::RollBack,
+            Fault::SpoilLog,
+            Fault::EmptyDisk,
+        ];
+        let way = *ways.choose(&mut self.random)?;
+        self.strike_disk(way, place)?;
+        side.push(place);
+        self.world.net.heal();
+        self.world.isolate(&side);
+        self.world.start([place]);
+        self.rest();
         Some(())
     }
 
