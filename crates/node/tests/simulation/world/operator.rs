@@ -149,8 +149,10 @@ impl Command {
         if let Outcome::Done(result) = task.outcome() {
             tracing::info!("ends: {:?}", result.as_ref().map(|report| report.seqno));
             let is_denied = |refusal: &Refusal| refusal.code.starts_with("receipt_");
+            // After the fence, a missing receipt would mean that the wrong log was chosen.
+            let is_excused = self.may_miss_a_receipt && self.passed.lock().is_empty();
             assert!(
-                self.may_miss_a_receipt || !result.as_ref().is_err_and(is_denied),
+                is_excused || !result.as_ref().is_err_and(is_denied),
                 "P1: {result:?}"
             );
             let is_settled = result.is_ok() && !self.has_rival;
