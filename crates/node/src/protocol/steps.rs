@@ -20,7 +20,12 @@ pub enum Step {
     /// [`Survey`]. Changes nothing.
     Look { anchor: String },
     /// `Report`: restores the replica's own log beside whatever it is doing. Changes nothing.
-    Rehearse { anchor: String, choices: Choices },
+    Rehearse {
+        anchor: String,
+        choices: Choices,
+        /// The log's last entry when it was looked at.
+        last: Option<EntryId>,
+    },
     /// [`Survey`], taken once the fence is durable and the replica has stopped.
     Fence {
         anchor: String,

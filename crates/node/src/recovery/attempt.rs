@@ -75,6 +75,7 @@ async fn look(roster: &mut Roster<'_>) -> Result<Ballot, Refusal> {
         let step = Step::Rehearse {
             anchor,
             choices: plan.choices.clone(),
+            last: choice.log.last,
         };
         // Any other failure may be this one disk's, which the others can make up for.
         match roster.ask_long::<Report>(choice.holder, step).await.1 {

@@ -73,12 +73,16 @@ impl Replica {
                 offload(move || reply(Ok(replica.survey(&parse(anchor)?)))).boxed()
             }
             Step::Watch => done(reply(Ok(self.restore_progress()))),
-            Step::Rehearse { anchor, choices } => async move {
+            Step::Rehearse {
+                anchor,
+                choices,
+                last,
+            } => async move {
                 // The look reported entries that a running engine may not have written yet.
                 if let Some(engine) = replica.engine(&identity) {
                     engine.flush().await?;
                 }
-                offload(move || reply(replica.rehearse(&parse(anchor)?, choices))).await
+                offload(move || reply(replica.rehearse(&parse(anchor)?, choices, last))).await
             }
             .boxed(),
             Step::Record {

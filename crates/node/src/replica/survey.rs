@@ -1,7 +1,7 @@
 //! What a replica tells a recovery about its disk. Nothing here changes anything.
 
 use kedge_restore::{Options, Report, Sources, own_log, restore};
-use kedge_store::{Membership, Tail};
+use kedge_store::{EntryId, Membership, Tail};
 use kedge_trust::Anchor;
 
 use super::Replica;
@@ -73,9 +73,20 @@ impl Replica {
     }
 
     /// Restores this replica's own log as a recovery would. Blocks.
-    pub(super) fn rehearse(&self, anchor: &Anchor, choices: Choices) -> Result<Report, Refusal> {
+    pub(super) fn rehearse(
+        &self,
+        anchor: &Anchor,
+        choices: Choices,
+        last: Option<EntryId>,
+    ) -> Result<Report, Refusal> {
         let own = self.offered();
         let tail = own_log(&*own, anchor)?;
+        // A receipt that this log lacks would then say nothing about the ledger.
+        if tail.last_id() < last {
+            return Err(Refusal::catching_up(
+                "this disk holds less than was looked at",
+            ));
+        }
         let shelves = [own].into_iter().chain(self.host.archive_shelf()).collect();
         Ok(
             restore(&Sources { shelves }, anchor, &tail, &choices.into_options())?

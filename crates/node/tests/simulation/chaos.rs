@@ -303,7 +303,6 @@ impl Chaos {
             _ => return None,
         };
         tracing::info!("the disk of r{place} forgets");
-        self.world.operator.note_that_a_disk_forgot();
         self.losses.insert(place, loss);
         Some(())
     }

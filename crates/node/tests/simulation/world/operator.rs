@@ -37,8 +37,6 @@ struct Command {
     result: Option<Result<Report, Refusal>>,
     /// Whether another command ran at the same time.
     has_rival: bool,
-    /// Whether a disk forgot while it ran, perhaps the very one on which it then looked for a receipt.
-    may_miss_a_receipt: bool,
 }
 
 impl Operator {
@@ -91,7 +89,6 @@ impl Operator {
             dies_after,
             result: None,
             has_rival,
-            may_miss_a_receipt: false,
         });
         Run(self.commands.len() - 1)
     }
@@ -100,12 +97,6 @@ impl Operator {
         self.commands
             .iter_mut()
             .for_each(|command| command.running = None);
-    }
-
-    pub fn note_that_a_disk_forgot(&mut self) {
-        self.commands
-            .iter_mut()
-            .for_each(|command| command.may_miss_a_receipt = true);
     }
 
     pub fn is_busy(&self) -> bool {
@@ -149,12 +140,7 @@ impl Command {
         if let Outcome::Done(result) = task.outcome() {
             tracing::info!("ends: {:?}", result.as_ref().map(|report| report.seqno));
             let is_denied = |refusal: &Refusal| refusal.code.starts_with("receipt_");
-            // After the fence, a missing receipt would mean that the wrong log was chosen.
-            let is_excused = self.may_miss_a_receipt && self.passed.lock().is_empty();
-            assert!(
-                is_excused || !result.as_ref().is_err_and(is_denied),
-                "P1: {result:?}"
-            );
+            assert!(!result.as_ref().is_err_and(is_denied), "P1: {result:?}");
             let is_settled = result.is_ok() && !self.has_rival;
             (self.running, self.result) = (None, Some(result));
             return is_settled;
