@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 /// How many mirrors fetch pieces from the replicas, a share each.
 pub const GATEWAYS: usize = 8;
 /// How many mirrors follow a replica directly while the tree is whole.
-pub const ROOTS: usize = 4;
+const ROOTS: usize = 4;
 /// A mirror's children while the tree is whole. Each costs it one copy of the live feed.
 pub const FAN_OUT: usize = 2;
 const RINGS: usize = 3;
@@ -47,8 +47,6 @@ pub struct Position {
     pub neighbours: Vec<Member>,
     /// Whom to follow: the parent, then its stand-ins. Empty for a root.
     pub parents: Vec<Member>,
-    /// For a root, the other roots.
-    pub fellow_roots: Vec<Member>,
     pub children: Vec<Member>,
     /// Those that come here when their own parent is dead.
     pub wards: Vec<Member>,
@@ -78,7 +76,6 @@ impl Position {
             fleet: fleet.len(),
             neighbours: neighbours(&fleet, key),
             parents: members(&mut stand_ins(place).into_iter()),
-            fellow_roots: members(&mut (0..ROOTS).filter(|&root| place < ROOTS && root != place)),
             children: members(&mut children(place)),
             wards: members(
                 &mut children(place)
@@ -106,8 +103,7 @@ impl Position {
             .neighbours
             .iter()
             .chain(&self.children)
-            .chain(&self.wards)
-            .chain(&self.fellow_roots);
+            .chain(&self.wards);
         dependants.find(|member| member.key == *key)
     }
 }

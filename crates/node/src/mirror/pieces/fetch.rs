@@ -18,10 +18,9 @@ use tokio::time::{Instant, timeout};
 use super::holding::Checked;
 use super::link::{Event, Links};
 use super::picker::{Picker, Share, SourceId};
-use super::spread::Spread;
 use super::{Cache, Holding, Stock, Verified};
 use crate::mirror::backoff::Backoff;
-use crate::mirror::position::Position;
+use crate::mirror::position::{ACTIVE_NEIGHBOURS, GATEWAYS, Position};
 use crate::mirror::wire::{Offer, is_lie};
 use crate::peer::Network;
 
@@ -69,7 +68,6 @@ pub struct Fetched {
 pub struct Fetch<'a> {
     swarm: &'a Swarm,
     position: &'a Position,
-    spread: Spread,
     links: Links,
     chosen: watch::Sender<Option<Arc<Holding>>>,
     events: mpsc::Receiver<(SourceId, Event)>,
@@ -88,7 +86,6 @@ impl Swarm {
     pub fn fetch<'a>(&'a self, position: &'a Position, grace: Duration) -> Fetch<'a> {
         let (events, received) = mpsc::channel(32);
         let chosen = watch::Sender::new(None);
-        let spread = Spread::of(position);
         let mut fetch = Fetch {
             swarm: self,
             position,
@@ -101,14 +98,13 @@ impl Swarm {
             chosen,
             events: received,
             tasks: JoinSet::new(),
-            active: Arc::new(Semaphore::new(spread.active)),
-            spread,
+            active: Arc::new(Semaphore::new(ACTIVE_NEIGHBOURS)),
             fed: watch::Sender::new(Instant::now() + grace),
             fetched: Fetched::default(),
             calls_neighbours: false,
             calls_replicas: false,
         };
-        for (index, neighbour) in fetch.spread.sources.clone().iter().enumerate() {
+        for (index, neighbour) in position.neighbours.iter().enumerate() {
             fetch.keep_linked(SourceId::Mirror(index), neighbour);
         }
         fetch
@@ -147,10 +143,7 @@ impl Fetch<'_> {
     pub async fn complete(mut self, holding: &Arc<Holding>) -> Result<Fetched, Unavailable> {
         self.swarm.stock.add(holding.clone());
         self.chosen.send_replace(Some(holding.clone()));
-        let share = Share::new(
-            self.position.place,
-            self.position.fleet.min(self.spread.gateways),
-        );
+        let share = Share::new(self.position.place, self.position.fleet.min(GATEWAYS));
         let mut picker = Picker::new(
             holding
                 .outline()
@@ -161,7 +154,6 @@ impl Fetch<'_> {
             rand::random(),
             Instant::now(),
         );
-        picker.window = self.spread.window;
         let (stored, mut from_disk) = self.swarm.cache.read(holding).await;
         stored.into_iter().for_each(|number| picker.reserve(number));
         let mut requests = BTreeMap::new();
@@ -247,7 +239,7 @@ impl Fetch<'_> {
     /// How long this mirror goes hungry before it troubles the replicas. Each doubling of the
     /// fleet waits a second longer, so a few mirrors end a famine before the rest join in.
     fn deference(&self) -> Duration {
-        match (self.position.place / self.spread.gateways).checked_ilog2() {
+        match (self.position.place / GATEWAYS).checked_ilog2() {
             None => Duration::ZERO,
             Some(doublings) => HUNGRY + Duration::from_secs(1 + u64::from(doublings)),
         }

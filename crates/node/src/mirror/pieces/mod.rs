@@ -9,7 +9,6 @@ mod holding;
 mod link;
 mod picker;
 mod serve;
-mod spread;
 mod stock;
 
 pub use cache::Cache;

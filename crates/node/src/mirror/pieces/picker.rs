@@ -81,7 +81,6 @@ struct Source {
 }
 
 pub struct Picker {
-    pub window: u64,
     pieces: Vec<Piece>,
     missing: usize,
     sources: BTreeMap<SourceId, Source>,
@@ -104,7 +103,6 @@ impl Picker {
         };
         let pieces: Vec<Piece> = sizes.map(wanted).collect();
         Self {
-            window: WINDOW,
             missing: pieces.len(),
             seedable: (0..pieces.len()).collect(),
             pieces,
@@ -220,7 +218,7 @@ impl Picker {
             .iter()
             .map(|request| self.pieces[request.piece].size)
             .sum();
-        if bytes >= self.window || owed.iter().any(|request| request.overdue) {
+        if bytes >= WINDOW || owed.iter().any(|request| request.overdue) {
             return None;
         }
         let piece = match id {
