@@ -1,5 +1,7 @@
 //! Reads what a proved segment holds, from the first copy that bears the proof out.
 
+use std::sync::LazyLock;
+
 use bytes::Bytes;
 use kedge_books::{Block, Delta};
 use kedge_store::{Entry, InFile, Payload, Sealed};
@@ -7,10 +9,24 @@ use kedge_trust::ProvenEvidence;
 use kedge_trust::merkle::{self, CompactRange};
 
 use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::Error;
 use crate::catalogue::{End, Shelved};
 use crate::ledger::{Ledger, Segment};
+
+/// Twelve threads hash about twice as fast as a fast disk reads.
+const MOST_HASHERS: usize = 12;
+
+/// Hashing ahead has threads of its own. In the shared pool, a thread that waited for the rest of
+/// the segment being executed would take up a later one's hashing, and hold the execution up.
+static HASHERS: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let threads = rayon::current_num_threads().min(MOST_HASHERS);
+    ThreadPoolBuilder::new()
+        .num_threads(threads)
+        .build()
+        .expect("the system can start threads")
+});
 
 impl Ledger {
     /// The segment's blocks, whose leaves hash to its proved range. Their signatures, which
@@ -108,7 +124,8 @@ impl Segment {
     fn check_leaves(&self, copy: &Shelved, entries: &[Entry]) -> Result<(), Error> {
         let proved = &self.sealed.summary().range;
         let blocks: Vec<&Block> = entries.iter().filter_map(Entry::block).collect();
-        let ranges: Vec<CompactRange> = blocks.par_iter().map(|block| range_of(block)).collect();
+        let ranges: Vec<CompactRange> =
+            HASHERS.install(|| blocks.par_iter().map(|block| range_of(block)).collect());
         let mut found = CompactRange::new(proved.start());
         for (block, range) in blocks.iter().zip(&ranges) {
             let merged = found.merge(range);

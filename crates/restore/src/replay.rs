@@ -170,10 +170,10 @@ impl Run<'_> {
     }
 
     fn execute(&mut self, segment: &Segment, blocks: &[Block]) -> Result<(), Error> {
-        let executed = self
-            .books
-            .executor()
-            .replay_hashed(blocks, segment.sealed.end().clone());
+        // On a thread of the pool, so that each parallel step need not wake one from outside.
+        let executor = self.books.executor();
+        let executed =
+            rayon::scope(|_| executor.replay_hashed(blocks, segment.sealed.end().clone()));
         executed.map_err(|divergence| Error::diverged(divergence.seqno, divergence.detail))?;
         self.segments_executed += 1;
         self.progress.advance(segment.sealed.length())

@@ -86,7 +86,9 @@ impl<'a> Scanned<'a> {
 
 fn replay_plain(books: &mut Books, run: &[Scanned<'_>]) -> Result<(), Divergence> {
     let placed = open_all(books, run)?;
-    let tasks = placed.par_chunks(placed.len().div_ceil(TASKS));
+    let tasks = placed
+        .par_chunks(placed.len().div_ceil(TASKS))
+        .with_max_len(1);
     let tasks: Vec<_> = tasks.map(|blocks| Claims::of(books, blocks)).collect();
     let mut tasks = tasks.into_iter().collect::<Result<Vec<_>, _>>()?;
     for (origin, channel) in tasks.iter_mut().flat_map(|task| task.requests.drain(..)) {
@@ -287,6 +289,7 @@ fn settle(books: &mut Books, tasks: &[Claims<'_>]) -> Result<(), Divergence> {
     }
     let failures = lanes
         .par_iter_mut()
+        .with_max_len(1)
         .enumerate()
         .filter_map(|(lane, chunks)| {
             let mut legs = tasks.iter().flat_map(|task| &task.lanes[lane]);

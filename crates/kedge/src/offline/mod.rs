@@ -17,6 +17,9 @@ use kedge_trust::Anchor;
 use crate::machine::folder::anchor_in;
 use crate::output::{Output, Refusal};
 
+/// A restore waits for memory more than it computes. Further threads only add their heaps.
+const MOST_THREADS: usize = 16;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Drill a recovery on one data directory, changing nothing there
@@ -53,6 +56,14 @@ struct Opened {
 
 impl Command {
     pub fn run(self, out: Output) -> anyhow::Result<()> {
+        if std::env::var_os("RAYON_NUM_THREADS").is_none() {
+            let threads = std::thread::available_parallelism()?
+                .get()
+                .min(MOST_THREADS);
+            rayon::ThreadPoolBuilder::new()
+                .num_threads(threads)
+                .build_global()?;
+        }
         match self {
             Self::Rehearse(arguments) => arguments.run(out),
             Self::Sidecars(ledger) => sidecars(&ledger, out),
