@@ -131,10 +131,11 @@ impl Engine {
         patience: Duration,
     ) -> Result<T, Refusal> {
         let leader = self.leader().ok_or_else(Refusal::no_leader)?;
-        let (link, call) = (
-            self.core.host.link(&leader),
-            Call::Service(self.core.identity, call),
-        );
+        let link = match call {
+            ServiceCall::Submit(..) => self.core.host.forwarding_link(&leader),
+            _ => self.core.host.link(&leader),
+        };
+        let call = Call::Service(self.core.identity, call);
         tokio::select! {
             biased;
             reply = link.ask(&call, patience) => reply,

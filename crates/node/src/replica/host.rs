@@ -24,6 +24,9 @@ pub struct Host {
     pub start: Start,
     pub standing: StandingFile,
     pub links: Links,
+    /// Forwarded requests travel apart, so that a brief call neither waits behind them nor, by
+    /// running out of patience, ends their connection.
+    forwarding: Links,
     /// Replicas that the operator or a known replica has named, and this one's ledger may not.
     introduced: Mutex<BTreeMap<Fingerprint, Member>>,
     /// The clearance under the one identity that has any.
@@ -39,6 +42,7 @@ impl Host {
             start: Start(setup.start),
             standing: StandingFile::read(setup.disk.clone(), setup.key)?,
             links: Links::new(setup.network.clone()),
+            forwarding: Links::new(setup.network.clone()),
             introduced: Mutex::default(),
             clearance: Mutex::default(),
             alarms: Mutex::default(),
@@ -105,6 +109,10 @@ impl Host {
 
     pub fn link(&self, member: &Member) -> Arc<Link> {
         self.links.to(&self.address_of(member))
+    }
+
+    pub fn forwarding_link(&self, leader: &Member) -> Arc<Link> {
+        self.forwarding.to(&self.address_of(leader))
     }
 
     pub fn introduce(&self, members: impl IntoIterator<Item = Member>) {
