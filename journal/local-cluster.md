@@ -44,3 +44,10 @@ so the kill could land anywhere. `--die-after STEP` has the command kill itself.
   service key and is turned away as a stranger; its one request for the new key then went down that
   dying connection. The loopback tests had passed by timing. The request now has a connection of its
   own.
+- A client command sometimes aborted after printing its result: 7 runs in 1,500 on a busy machine.
+  The TLS library frees its random generator at exit, while the client's background probes may still
+  be in a handshake. The program now leaves without running those destructors: 0 in 3,000.
+- Interrupting the demo while its nodes were starting left them running, since they had no lock yet.
+  A start that is dropped now ends them.
+- The tests' own harness signalled pids from `cluster.json` with no check that the process was still
+  the node, which is the mistake that the first table rules out. It now checks the command line.
