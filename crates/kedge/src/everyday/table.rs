@@ -5,10 +5,19 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use serde::de::DeserializeOwned;
 
+use crate::machine::folder;
+
+/// Room for a few million rows.
+const LARGEST: usize = 256 << 20;
+
 /// Reads a JSON array if the file's name ends in `.json`, and otherwise CSV with a header.
 pub fn read<T: DeserializeOwned>(path: &Path) -> anyhow::Result<Vec<T>> {
     let file = path.display();
-    let bytes = std::fs::read(path).with_context(|| format!("cannot read {file}"))?;
+    let bytes = folder::read_at_most(path, LARGEST)?;
+    ensure!(
+        bytes.len() <= LARGEST,
+        "{file} is larger than 256 MiB; split it into smaller files"
+    );
     let rows: Vec<T> = if path
         .extension()
         .is_some_and(|end| end.eq_ignore_ascii_case("json"))

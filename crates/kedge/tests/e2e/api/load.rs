@@ -21,7 +21,7 @@ fn nothing_is_lost_or_doubled_when_every_bank_resends_after_a_recovery() {
     audited_under("recovery");
 }
 
-/// Scenario 23. That the other banks keep their latency is the benchmark's to show.
+/// That the other banks keep their latency is the benchmark's to show.
 #[test]
 fn every_bank_is_served_beside_one_at_a_hundred_times_its_share() {
     audited_under("greedy-bank");

@@ -116,7 +116,7 @@ fn forged_run(after: Seqno) -> crate::mirror::relay::Run {
     runs_of(&[block], &signer).remove(0)
 }
 
-/// Scenario 20. Two of the liars are parents that keep their streams alive and pass nothing down.
+/// Two of the liars are parents that keep their streams alive and pass nothing down.
 #[tokio::test(start_paused = true)]
 async fn peers_that_lie_cost_only_the_pieces_that_they_spoilt() {
     let fleet = Fleet::new(7, 40);

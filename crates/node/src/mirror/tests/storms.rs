@@ -45,7 +45,6 @@ async fn a_storm_ends_although_the_gateways_the_roots_and_a_replica_die_in_it() 
     fleet.all_current(&running, seconds(40)).await;
 }
 
-/// Scenario 19.
 #[tokio::test(start_paused = true)]
 async fn a_slow_joiner_finishes_the_snapshot_that_it_began() {
     let fleet = Fleet::new(3, 4);
@@ -69,7 +68,6 @@ async fn a_slow_joiner_finishes_the_snapshot_that_it_began() {
     fleet.all_current(&[slow], seconds(20)).await;
 }
 
-/// Scenario 19.
 #[tokio::test(start_paused = true)]
 async fn a_silent_joiners_hold_expires() {
     let fleet = Fleet::new(1, 2);
@@ -90,7 +88,6 @@ async fn a_silent_joiners_hold_expires() {
     until(seconds(15), "the hold expires", || oldest() > held).await;
 }
 
-/// Scenario 21.
 #[tokio::test(start_paused = true)]
 async fn fetches_switch_away_from_sources_that_crawl_or_stall() {
     let fleet = Fleet::new(3, 30);
@@ -112,7 +109,6 @@ async fn fetches_switch_away_from_sources_that_crawl_or_stall() {
     fleet.all_current(&running, seconds(30)).await;
 }
 
-/// Scenario 21.
 #[tokio::test(start_paused = true)]
 async fn a_fetch_that_was_killed_resumes() {
     let fleet = Fleet::new(3, 1);
@@ -152,7 +148,6 @@ async fn a_snapshot_twenty_identities_old_spares_the_pieces_that_still_serve() {
     assert!(new[0].port.down.carried() < fleet.ledger.snapshot_bytes() / 2);
 }
 
-/// Scenario 22.
 #[tokio::test(start_paused = true)]
 async fn a_lone_replica_with_no_leader_serves_its_snapshot() {
     let fleet = Fleet::new(3, 10);
@@ -170,7 +165,6 @@ async fn a_lone_replica_with_no_leader_serves_its_snapshot() {
     fleet.all_current(&running, seconds(20)).await;
 }
 
-/// Scenario 22.
 #[tokio::test(start_paused = true)]
 async fn with_no_replica_at_all_one_mirror_serves_the_snapshot_on_its_disk() {
     let fleet = Fleet::new(3, 10);
