@@ -1,0 +1,91 @@
+# Spreading a snapshot: a swarm or a tree
+
+## The problem
+
+500 mirrors that each fetch 449 MB from seven replicas would need 225 GB from machines that are also
+running consensus. So mirrors must fetch from each other, on one-core machines whose network costs
+that same core: while sending and receiving at once they got 103 MB/s on average (84 in a later test).
+
+## Options
+
+Both were built on one protocol and one picker, so they differ only in who fetches from whom.
+Commit 1f3d4de has both, and `KEDGE_SPREAD=tree` selects the second in every commit up to the one
+that removed it.
+
+- **Swarm.** Six neighbours from three hashed rings, rarest piece first. Eight gateways take an eighth
+  each from the replicas.
+- **Pipelined tree.** Each mirror fetches from its parent in the relay tree, a binary heap, piece by
+  piece as the parent gets them. Four roots take a quarter each and swap them. An orphan goes to its
+  grandparent.
+
+On 40 one-core mirrors, with 10 million accounts and 30,000 payments a second; seconds until a mirror
+was verified and current, median and slowest. Runs in one row alternated. Churn kills the leader and
+about a fifth of the mirrors 2.5 s in, and restarts the mirrors a second later.
+
+| | swarm | tree |
+| --- | --- | --- |
+| empty, before compression | 12.9, 22.6 | 18.5, 25.1 |
+| empty | 7.4, 10.0 | 10.0, 13.6 |
+| churn | 8.1, 13.5; 8.0, 11.3 | 9.6, 15.2; 10.4, 13.6 |
+| empty, later, on busier hosts | 9.4, 14.5; 9.7, 15.5 | 14.0, 16.1; 14.1, 17.8 |
+| churn, likewise | 11.3, 15.8 | 14.4, 18.3 |
+
+The swarm won every pair. In the tree an inner mirror sends two copies and a leaf none, and a slow
+machine holds up everything under it, so its median is close to the swarm's slowest. In the swarm a
+slow machine is simply asked less. Several trees with disjoint inner nodes would even out the sending,
+but would give every mirror more slow ancestors; we did not build that.
+
+## What mattered more than the shape
+
+The swarm's first run took three times size ÷ bandwidth at the median. We expected the network or the
+picker to be the reason. A profile of the whole machine said otherwise:
+
+| change | median | slowest |
+| --- | --- | --- |
+| first version | 12.9 s | 22.6 s |
+| touch less memory | 11.3, 11.0 | 18.5, 19.2 |
+| compress pieces and blocks, and sort the index in place | 7.1, 7.3 | 9.7, 14.1 |
+| also put off writing pieces until the mirror is open (not kept) | 6.9, 6.5 | 11.5, 11.8 |
+
+**New memory is the largest cost.** These virtual machines hand free pages back to their host, and
+the kernel's page clearing was 35 to 42% of all samples, about 3 ms for each megabyte first touched.
+Writing pieces filled the page cache with a second copy of the state, and catching up copied the
+balances at every cut on the way. Pieces now pass through a small part of the cache, and cuts wait
+until the mirror is current. A plain TCP copy of 449 MB into new memory, with no checks at all, took
+6.2 s at the median and 8.5 s at worst on the same machines.
+
+**Compression was not in the design,** which spoke of size ÷ bandwidth. On our synthetic data
+(IBANs with random digits, references made of words), one core:
+
+| | a piece of accounts | 45 KB of blocks |
+| --- | --- | --- |
+| Zstandard level 1 | 3.8 times; packs 393 MB/s, unpacks 1,712 | 3.8 times; 460, 991 |
+| LZ4 | 1.5 times; 914, 4,649 | 2.0 times; 1,112, 3,020 |
+
+A mirror relays the frame that it received, so packing is paid once and its speed hardly matters.
+Zstandard it is. A snapshot travels as about 100 MB. Real references may shrink less, and a ledger in
+which every account has moved will have larger balances. Compressing one bank's text beside
+another's lets an observer of the encrypted link learn something from lengths; a run mixes about 4 ms
+of all banks' traffic, and we judged that acceptable.
+
+**Putting off the disk writes** gained at most half a second, within the spread between runs, and
+would lose a killed mirror's progress. Pieces are written as they arrive.
+
+## Agreeing on one snapshot
+
+A new one appears every 6.7 s, so two replicas asked a moment apart may offer different ones. We
+considered letting mirrors switch to the newest that they hear of, but then a slow mirror never
+finishes; or to the oldest, but then one slow mirror drags every newcomer back. Instead only the
+gateways ask replicas, all in the same order, and every other mirror takes a neighbour's choice.
+Nobody switches.
+
+## Who is in the fleet
+
+An empty mirror does not have the list of mirrors. Sending it from the replicas would cost about
+70 KB times 1,000 mirrors, which grows with the square of the fleet. So the replica computes the
+mirror's position and sends only the few dozen peers that it will meet.
+
+That opened a hole, found by reading the code. An introduction may come from another mirror, and the
+first version took its list of replicas from it. A lying introducer could name itself a replica and
+confirm stale commit points. Commit points now come only from replicas in the mirror's own verified
+directory.
