@@ -3,20 +3,21 @@
 //! Kills, power losses, pauses, partitions, full disks, wrong clocks, rival recoveries and
 //! tampering with snapshots are unlimited. Only what makes a disk forget is rationed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kedge_books::{Change, Request};
 use kedge_node::recovery::Milestone;
-use kedge_node::service::Service;
+use kedge_node::service::{Readiness, Service};
 use kedge_store::MemoryDisk;
+use kedge_trust::{Epoch, Fingerprint};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::runner::for_seeds;
 use crate::tampering;
-use crate::world::{OPERATOR, PATIENCE, SECOND, Shape, TICK, World};
+use crate::world::{Machine, OPERATOR, PATIENCE, SECOND, Shape, TICK, World};
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -103,6 +104,8 @@ struct Chaos {
     fragile: Vec<usize>,
     losses: BTreeMap<usize, Loss>,
     backups: BTreeMap<usize, MemoryDisk>,
+    /// The identities under which each replica was seen to be open.
+    opened: BTreeSet<(String, Fingerprint)>,
 }
 
 /// What one seed came to.
@@ -161,6 +164,7 @@ impl Chaos {
             fragile,
             losses: BTreeMap::new(),
             backups: BTreeMap::new(),
+            opened: BTreeSet::new(),
             shape,
             random,
         }
@@ -172,6 +176,10 @@ impl Chaos {
         let span = Duration::from_millis(self.random.random_range(0..longest));
         self.world.run_for(span);
         self.losses.retain(|place, _| !self.world.is_open(*place));
+        let statuses = self.world.machines.iter().filter_map(Machine::status);
+        let open = statuses.filter(|status| status.state == Readiness::Open);
+        self.opened
+            .extend(open.map(|status| (status.name, status.fingerprint)));
     }
 
     fn mend_something(&mut self) {
@@ -400,15 +408,27 @@ impl Chaos {
         self.world.machines[leader].request(submit).map(drop)
     }
 
+    /// Whether a voter may have missed the last recovery, after which the members changed. Its disk
+    /// does not count yet, and those that do may have been removed.
+    fn may_lack_a_latecomer(&self) -> bool {
+        let identity = self.world.anchor().fingerprint();
+        let statuses = self.world.machines.iter().filter_map(Machine::status);
+        let recovered = statuses
+            .filter(|status| status.fingerprint == identity && status.epoch > Some(Epoch(0)));
+        let mut voters = recovered.flat_map(|status| status.voters);
+        self.shape.spares > 0 && voters.any(|name| !self.opened.contains(&(name, identity)))
+    }
+
     /// With disks still lacking, the service may rightly wait for the operator, who then empties any
     /// that was restored from a backup and attests to the rest.
     fn finish(&mut self) {
+        tracing::info!("{:?}: the faults end", self.world.now);
+        self.world.mend();
+        self.world.run_for(SECOND);
+        self.world.mend();
+        let lacks_disks = !self.losses.is_empty() || self.may_lack_a_latecomer();
         let world = &mut self.world;
-        tracing::info!("{:?}: the faults end", world.now);
-        world.mend();
-        world.run_for(SECOND);
-        world.mend();
-        if !self.losses.is_empty() {
+        if lacks_disks {
             world.operator.kill_all();
             let before = world.banks.acknowledged();
             let flows = |world: &World| world.banks.acknowledged() > before + 10;

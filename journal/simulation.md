@@ -1,0 +1,76 @@
+# Simulating whole replicas
+
+## The problem
+
+The model checks the protocol's decisions, and the black-box checker runs real processes. Between
+them lies the code that carries the decisions out: what is written in which order, what a task does
+when another overtakes it, what a disk holds after a crash in mid-step. The model does not contain
+it, and the checker meets a millisecond-wide window too rarely and cannot repeat it.
+
+## The design
+
+**One Tokio runtime for each process**, all on one thread, each run for 2 ms of its paused clock in
+turn. A kill is then dropping the runtime, which ends every task that the replica or the Raft
+library spawned, wherever it stands. With one shared runtime, each of those tasks would have had to
+be found and aborted. A pause, a fast clock and a clock that jumps come free.
+
+**turmoil** works the same way, and was not tried. The product already reaches the network through
+one trait with authenticated streams, so what turmoil adds, fake TCP sockets, would have been an extra
+layer. The stand-in network is 320 lines.
+
+**Blocking work waits a random time** before it runs, as a task of its own. Run in place, a sync
+takes no time, so a majority never commits what the leader has not yet written. One of the bugs
+below needs exactly that.
+
+## Getting a seed to replay
+
+| source of chance | remedy |
+| --- | --- |
+| election timeouts | The Raft library's seeded runtime, used in production too, with the replica's random start number. |
+| minted keys, which order file names | They come from the vault, which the simulation replaces. |
+| a one-second cache on the system's clock | It uses Tokio's clock. |
+| Tokio's `watch` wakes its waiters in a random order | `Builder::rng_seed`, which needs `--cfg tokio_unstable` for the whole workspace. |
+| a dropped runtime drops its tasks in an order that depends on global task ids | Each connection has its own generator, so the order in which they close draws nothing from a shared one. |
+
+The last was not foreseen. With all the others in place, 12 of 16 seeds still gave two different
+runs, and the first failing seed passed when replayed. That is why replay is itself a test.
+
+## What it found
+
+None lost an acknowledged payment. Each stopped the service or a recovery that should have gone on.
+
+| bug | seen in | fix |
+| --- | --- | --- |
+| Replicas with the same log had sealed different amounts of it, so they disagreed on the evidence due in the opening block, and the recovery refused for good. | 3 of the first 40 seeds | A replica checks the evidence for the cuts that it computed, and accepts earlier ones. |
+| A majority restarted while the leader and one follower ran on. The follower had the best log, but still heard heartbeats, so it never called the roll. | 1 of 300 | A follower asks its leader every 2 s whether it has a majority. |
+| `stale_identity` named an *ancestor*, because an emptied disk held only that one's segments; or it named a crashed recovery's branch whose file was damaged. One disk then blocked every recovery. | 4 of 300 | Only a later identity that is seen to have opened makes an anchor stale. Damage puts just that disk in doubt. |
+| A lagging replica stopped counting while it swapped its log for a peer's. A power loss in that moment left a sound disk that did not count, and the restart needed the operator. | 1 of about 1,000 | The swap is atomic. |
+| A replica that had missed two recoveries lacked the segment with one link, and took the short chain for a foreign one. | 1 of about 1,000 | It asks its peers, and says that history is missing. |
+| A recovery said that a bank's receipt was not in the ledger. It had picked a replica by the log in its memory, then read that replica's disk, which lagged or had just been rolled back. | 3 of about 11,000 | The check counts only on a log as long as the one that was picked. |
+
+The last was first put down to the test being too strict, and the test was given an excuse for the
+rolled-back case. A later seed failed with no rollback at all. The excuse is gone.
+
+One failure was the test's. Five replicas recovered while one was down, and the operator then removed
+another. The late one had not yet been cleared when a third restarted. Four voters need all four disks
+for a roll call, so the service waited and said for whom, as it should; the test had expected it to
+open by itself unless a disk was lost. Making a removal wait for such a margin would stop an operator
+from replacing dead replicas, so the test now lets the operator recover in that case.
+
+## Does it catch bugs?
+
+Bugs planted one at a time, each against the first 50 seeds:
+
+| planted bug | seeds that failed |
+| --- | --- |
+| reads do not wait for a commit point | 49 |
+| a snapshot is published before its pieces' folder is synced | 30 |
+| a fence does not stop the old service | 26 |
+| recovery ignores how long each log is | 22 |
+| a restarted replica trusts its disk | 9, and the story of the rolled-back holder |
+| the log is not synced | 5 |
+| damage in mid-log passes for a torn end | 0; the story of damage in mid-log fails |
+
+The zero is fair: one log that is cut short unnoticed is one rolled-back disk, which the protocol
+survives. The random faults were afterwards given one that aims a forgetful disk at a bare majority;
+the row for the restarted replica was measured with it, and the others without.
