@@ -127,6 +127,10 @@ impl Banks {
         self.readers.clear();
     }
 
+    pub fn is_reading(&self) -> bool {
+        !self.readers.is_empty()
+    }
+
     pub fn is_idle(&self) -> bool {
         let is_idle = |payer: &Payer| !payer.is_in_doubt && payer.line.task.is_none();
         self.payers.iter().all(is_idle)

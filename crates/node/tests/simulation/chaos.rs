@@ -4,10 +4,12 @@
 //! tampering with snapshots are unlimited. Only what makes a disk forget is rationed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::{Change, Request};
 use kedge_node::recovery::Milestone;
+use kedge_node::replica::Replica;
 use kedge_node::service::{Readiness, Service};
 use kedge_store::MemoryDisk;
 use kedge_trust::{Epoch, Fingerprint};
@@ -15,6 +17,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
+use crate::banks::DORMANT;
 use crate::runner::for_seeds;
 use crate::tampering;
 use crate::world::{Machine, OPERATOR, PATIENCE, SECOND, Shape, TICK, World};
@@ -41,13 +44,14 @@ enum Fault {
     RollBack,
     /// A disk forgets what only a bare majority holds, and its replica joins those that lag.
     Defect,
+    CorruptMemory,
     Recover,
     KillRecovery,
     ChangeMembers,
 }
 
 /// Each seed draws from a random subset of these, since some bugs need a fault to be absent.
-const FAULTS: [Fault; 26] = {
+const FAULTS: [Fault; 27] = {
     use Fault::*;
     [
         Kill,
@@ -72,6 +76,7 @@ const FAULTS: [Fault; 26] = {
         RollBack,
         RollBack,
         Defect,
+        CorruptMemory,
         Recover,
         Recover,
         KillRecovery,
@@ -151,6 +156,9 @@ impl Chaos {
             spares: if random.random_ratio(1, 4) { 2 } else { 0 },
             snapshot_every: *[8, 30, 100, 1000].choose(&mut random).unwrap(),
             has_archive: random.random_ratio(1, 4),
+            disk_budget: random
+                .random_bool(0.5)
+                .then(|| random.random_range(0..20_000)),
             latency: TICK * *[1, 1, 3, 10].choose(&mut random).unwrap(),
             disk_time: TICK * *[0, 1, 3, 10].choose(&mut random).unwrap(),
         };
@@ -159,8 +167,12 @@ impl Chaos {
             // One machine is a minority of whatever the members become.
             _ => vec![random.random_range(0..STAYING)],
         };
+        let mut world = World::new(random.random(), shape);
+        if random.random_ratio(1, 5) {
+            world.banks.stop_reading();
+        }
         Self {
-            world: World::new(random.random(), shape),
+            world,
             fragile,
             losses: BTreeMap::new(),
             backups: BTreeMap::new(),
@@ -236,8 +248,15 @@ impl Chaos {
                     .block(&self.world.keys(&victims), &self.world.keys(&others));
             }
             Fault::SpoilArchive => {
-                tampering::spoil_history(self.world.archive.as_ref()?, &mut self.random)
+                // Under a budget, the archive may hold the only copy.
+                let archive = self
+                    .world
+                    .archive
+                    .as_ref()
+                    .filter(|_| self.shape.disk_budget.is_none());
+                tampering::spoil_history(archive?, &mut self.random);
             }
+            Fault::CorruptMemory => self.corrupt_memory()?,
             Fault::Defect => self.defect()?,
             Fault::Recover => self.recover(),
             Fault::KillRecovery => self
@@ -313,6 +332,16 @@ impl Chaos {
         tracing::info!("the disk of r{place} forgets");
         self.losses.insert(place, loss);
         Some(())
+    }
+
+    /// A replica answers reads from its own memory, so only seeds without readers have this.
+    fn corrupt_memory(&mut self) -> Option<()> {
+        let account = *["A0", DORMANT].choose(&mut self.random)?;
+        let machine =
+            Some(&self.world.machines[self.fragile[0]]).filter(|_| !self.world.banks.is_reading());
+        let corrupt =
+            |replica: Arc<Replica>| async move { replica.corrupt(account, -1 << 40).await };
+        machine?.request(corrupt).map(drop)
     }
 
     fn defect(&mut self) -> Option<()> {
@@ -402,9 +431,7 @@ impl Chaos {
         }
         tracing::info!("{changes:?}");
         let request = Request::Changes(changes);
-        let submit = |replica: std::sync::Arc<kedge_node::replica::Replica>| async move {
-            replica.submit(OPERATOR, request).await
-        };
+        let submit = |replica: Arc<Replica>| async move { replica.submit(OPERATOR, request).await };
         self.world.machines[leader].request(submit).map(drop)
     }
 

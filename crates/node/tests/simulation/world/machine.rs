@@ -38,6 +38,7 @@ pub struct Surroundings {
     pub net: Net,
     pub members: Vec<Member>,
     pub archive: Option<Arc<Archive>>,
+    pub disk_budget: Option<u64>,
 }
 
 struct Running {
@@ -100,6 +101,7 @@ impl Machine {
             net,
             members,
             archive,
+            disk_budget,
         } = self.surroundings.clone();
         Setup {
             name: self.member.name.clone(),
@@ -116,7 +118,7 @@ impl Machine {
                 .collect(),
             disk: Arc::new(self.disk.clone()),
             archive,
-            disk_budget: None,
+            disk_budget,
             import: None,
             hold: false,
             anchor: self.certificate.clone(),

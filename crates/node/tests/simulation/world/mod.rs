@@ -42,6 +42,8 @@ pub struct Shape {
     pub spares: usize,
     pub snapshot_every: u64,
     pub has_archive: bool,
+    /// With an archive, the bytes of archived segments that a replica keeps.
+    pub disk_budget: Option<u64>,
     /// The longest that a message is usually under way.
     pub latency: Duration,
     /// The longest that a piece of blocking work, such as a sync, usually takes.
@@ -55,6 +57,7 @@ impl Shape {
             spares: 0,
             snapshot_every: 60,
             has_archive: false,
+            disk_budget: None,
             latency: 2 * TICK,
             disk_time: 2 * TICK,
         }
@@ -94,6 +97,7 @@ impl World {
         let surroundings = machine::Surroundings {
             net: net.clone(),
             members: members.clone(),
+            disk_budget: shape.disk_budget.filter(|_| shape.has_archive),
             archive: (archive.clone()).map(|disk| Arc::new(Archive::on_disk(Arc::new(disk)))),
         };
         let build = |member| {
