@@ -46,6 +46,8 @@ None lost an acknowledged payment. Each stopped the service or a recovery that s
 | `stale_identity` named an *ancestor*, because an emptied disk held only that one's segments; or it named a crashed recovery's branch whose file was damaged. One disk then blocked every recovery. | 4 of 300 | Only a later identity that is seen to have opened makes an anchor stale. Damage puts just that disk in doubt. |
 | A lagging replica stopped counting while it swapped its log for a peer's. A power loss in that moment left a sound disk that did not count, and the restart needed the operator. | 1 of about 1,000 | The swap is atomic. |
 | A replica that had missed two recoveries lacked the segment with one link, and took the short chain for a foreign one. | 1 of about 1,000 | It asks its peers, and says that history is missing. |
+| The best log's replica was the only one to have sealed a segment, and that copy was damaged. The others held its entries in open files, where nothing looked, so every recovery refused. | 1 of about 9,000 | The chosen log is extended backwards with another replica's open segments. |
+| A recovery that a rival had fenced just before it opened waited two minutes for a replica that had missed it. | 1 of about 1,000 | It stops at the first fenced replica. |
 | A recovery said that a bank's receipt was not in the ledger. It had picked a replica by the log in its memory, then read that replica's disk, which lagged or had just been rolled back. | 3 of about 11,000 | The check counts only on a log as long as the one that was picked. |
 
 The last was first put down to the test being too strict, and the test was given an excuse for the

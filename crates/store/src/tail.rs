@@ -190,6 +190,18 @@ impl Tail {
         }
     }
 
+    /// Puts in front those of `other`'s segments that lead up to this tail, and says whether there
+    /// were any. They stand in for sealed segments that `other`'s replica has not sealed yet.
+    pub fn extend_back(&mut self, other: &Tail) -> bool {
+        let leads_here = |segment: &OpenSegment| segment.next_head().as_ref() == Some(self.head());
+        let Some(last) = other.segments.iter().position(leads_here) else {
+            return false;
+        };
+        self.segments
+            .splice(..0, other.segments[..=last].iter().cloned());
+        true
+    }
+
     fn end(&self) -> Position {
         self.segments[self.segments.len() - 1].end()
     }

@@ -156,15 +156,21 @@ impl<'a> Heirs<'a> {
             .ids()
             .map(async |id| (id, self.open_one(anchor, id, id == first).await));
         // One replica that has applied an entry of the new epoch shows that a majority committed it.
-        let opened = gather(asked, |open| !open.is_empty(), GRACE).await;
-        if opened.answers.is_empty() {
-            Err(opened.shortfall("open"))
-        } else {
-            Ok(())
+        // One that a rival has fenced ends the wait too, since the others may then never open.
+        let opened = gather(asked, |ended| !ended.is_empty(), GRACE).await;
+        match opened.answers.values().max() {
+            Some(Opening::Done) => Ok(()),
+            Some(Opening::Fenced) => Err(Refusal::superseded()),
+            None => Err(opened.shortfall("open")),
         }
     }
 
-    async fn open_one(&self, anchor: &Anchor, id: ReplicaId, first: bool) -> Result<(), Refusal> {
+    async fn open_one(
+        &self,
+        anchor: &Anchor,
+        id: ReplicaId,
+        first: bool,
+    ) -> Result<Opening, Refusal> {
         let step = Step::Open {
             certificate: anchor.pem().into(),
             first,
@@ -173,8 +179,8 @@ impl<'a> Heirs<'a> {
         let (roll, began) = (Call::Roll(anchor.fingerprint()), Instant::now());
         while began.elapsed() < OPENING {
             match self.roster.call::<Roll>(id, &roll).await.1 {
-                Ok(answer) if answer.presence.fenced => return Err(Refusal::superseded()),
-                Ok(answer) if answer.is_cleared() => return Ok(()),
+                Ok(answer) if answer.presence.fenced => return Ok(Opening::Fenced),
+                Ok(answer) if answer.is_cleared() => return Ok(Opening::Done),
                 Err(refusal) if !refusal.is("catching_up") => return Err(refusal),
                 _ => sleep(Duration::from_millis(5) + began.elapsed() / 20).await,
             }
@@ -184,4 +190,11 @@ impl<'a> Heirs<'a> {
             format!("{} did not open", self.roster.member(id).name),
         ))
     }
+}
+
+/// How one replica's wait to open has ended, the better last.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Opening {
+    Fenced,
+    Done,
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Member;
-use kedge_restore::{Options, Restored, Sources, own_log, restore};
+use kedge_restore::{Finished, Options, Restored, Sources, own_log, restore};
 use kedge_store::snapshot::SnapshotFile;
 use kedge_store::{Log, Shelf, Tail, snapshot};
 use kedge_trust::{Anchor, Chain, Epoch, Evidence, Fingerprint, ServiceKey, leaf};
@@ -64,6 +64,33 @@ impl Supply {
         };
         restored.keep(&*host.setup.disk, host.archive_shelf().as_slice())?;
         Ok(restored)
+    }
+
+    /// Restores the state at the end of `tail`, for a recovery. Blocks.
+    ///
+    /// The replica with the best log may be the only one to have sealed a segment. If that copy is
+    /// bad, the others still hold its entries in their open segments.
+    pub fn finish(
+        &self,
+        host: &Host,
+        anchor: &Anchor,
+        mut tail: Tail,
+        options: &Options,
+    ) -> Result<Finished, Refusal> {
+        let restored = match self.restore(host, anchor, &tail, options) {
+            Err(error) if error.is("ledger_damaged") && self.extend_back(&mut tail, anchor) => {
+                self.restore(host, anchor, &tail, options)?
+            }
+            restored => restored?,
+        };
+        Ok(restored.finish(&tail)?)
+    }
+
+    fn extend_back(&self, tail: &mut Tail, anchor: &Anchor) -> bool {
+        let read = |shelf: &Arc<dyn Shelf>| Tail::read(&**shelf, &anchor.fingerprint()).ok()?;
+        // Never the archive: no signature covers a log's membership entries.
+        let others = self.near.iter().take(1).chain(&self.peers).filter_map(read);
+        others.filter(|other| tail.extend_back(other)).count() > 0
     }
 }
 

@@ -304,13 +304,12 @@ impl Recovery {
                 damage: None,
                 ..tail
             };
-            let restored = Supply {
+            let supply = Supply {
                 near,
                 peers,
                 needs_peer,
-            }
-            .restore(&host, &anchor, &tail, &options)?;
-            Ok::<_, Refusal>(restored.finish(&tail)?)
+            };
+            supply.finish(&host, &anchor, tail, &options)
         });
         let finished = finished.await?;
         let report = finished.report.clone();

@@ -1,10 +1,11 @@
 //! Disks that hold less than they did, or more than their snapshots show.
 
-use kedge_store::{Disk, snapshot};
+use kedge_store::{Disk, SegmentFile, SegmentName, snapshot};
 
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;
-use crate::world::{SECOND, World};
+use crate::tampering::open_segments;
+use crate::world::{Machine, PATIENCE, SECOND, World};
 
 /// Leaves the newest payments on exactly four of seven replicas. Returns those and the others.
 fn four_hold_more(world: &mut World) -> (Vec<usize>, Vec<usize>) {
@@ -94,6 +95,37 @@ fn newer_entries_survive_a_restart_from_an_old_snapshot() {
             .recover(|plan| plan.attestation.disks_intact = true)
             .unwrap();
         assert!(report.seqno >= world.banks.record.known_committed());
+        world.finish();
+    });
+}
+
+#[test]
+fn a_recovery_does_without_a_segment_that_only_one_replica_had_sealed() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = busy(seed, 3);
+        let lone = loop {
+            world.step();
+            let open = |place: usize| open_segments(&world.machines[place].disk);
+            let is_ahead = |place: &usize| {
+                let mut others = (0..3).filter(|other| other != place);
+                others.all(|other| open(other).get(1) == open(*place).first())
+            };
+            if let Some(place) = (0..3).find(is_ahead) {
+                break place;
+            }
+            assert!(world.now < PATIENCE, "the replicas always seal in step");
+        };
+        world.machines.iter_mut().for_each(Machine::kill);
+        let disk = &world.machines[lone].disk;
+        let mut names = SegmentFile::list(disk)
+            .unwrap()
+            .into_iter()
+            .map(|file| file.name);
+        let sealed = names.rfind(|name| matches!(name, SegmentName::Sealed { .. }));
+        disk.remove(&sealed.unwrap().to_string()).unwrap();
+
+        world.start(0..3);
+        world.recover(|_| {}).unwrap();
         world.finish();
     });
 }

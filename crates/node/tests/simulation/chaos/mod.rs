@@ -1,0 +1,202 @@
+//! Random faults, as many and as mixed as the promises allow.
+//!
+//! Kills, power losses, pauses, partitions, full disks, wrong clocks, rival recoveries and
+//! tampering with snapshots are unlimited. Only what makes a disk forget is rationed.
+
+mod faults;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kedge_node::service::Readiness;
+use kedge_store::MemoryDisk;
+use kedge_trust::{Epoch, Fingerprint};
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+
+use crate::runner::for_seeds;
+use crate::world::{Machine, PATIENCE, SECOND, Shape, TICK, World};
+use faults::FAULTS;
+
+/// While the members change, this many machines are never removed.
+const STAYING: usize = 3;
+
+/// What a disk has suffered since its replica was last open.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Loss {
+    /// It knows that it is not whole.
+    Evident,
+    /// It cannot tell.
+    RolledBack,
+}
+
+struct Chaos {
+    world: World,
+    shape: Shape,
+    random: StdRng,
+    /// The minority of machines whose disks may forget.
+    fragile: Vec<usize>,
+    losses: BTreeMap<usize, Loss>,
+    backups: BTreeMap<usize, MemoryDisk>,
+    /// The identities under which each replica was seen to be open.
+    opened: BTreeSet<(String, Fingerprint)>,
+}
+
+/// What one seed came to.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    faults: usize,
+    recoveries: usize,
+    payments: usize,
+    seconds: u64,
+    trace: u64,
+}
+
+pub fn run(seed: u64) -> Tally {
+    let mut chaos = Chaos::new(seed);
+    let random = &mut chaos.random;
+    let menu: Vec<_> = FAULTS
+        .into_iter()
+        .filter(|_| random.random_ratio(2, 3))
+        .collect();
+    let (faults, mut struck) = (random.random_range(5..40), 0);
+    for _ in 0..faults {
+        chaos.rest();
+        let fault = *menu.choose(&mut chaos.random).unwrap();
+        struck += usize::from(chaos.strike(fault).is_some());
+        chaos.mend_something();
+    }
+    chaos.finish();
+    let world = chaos.world;
+    Tally {
+        faults: struck,
+        recoveries: world.operator.recoveries(),
+        payments: world.banks.record.payments_acknowledged(),
+        seconds: world.now.as_secs(),
+        trace: world.net.trace(),
+    }
+}
+
+impl Chaos {
+    fn new(seed: u64) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let shape = Shape {
+            replicas: *[3, 5, 5, 7, 7].choose(&mut random).unwrap(),
+            spares: if random.random_ratio(1, 4) { 2 } else { 0 },
+            snapshot_every: *[8, 30, 100, 1000].choose(&mut random).unwrap(),
+            has_archive: random.random_ratio(1, 4),
+            disk_budget: random
+                .random_bool(0.5)
+                .then(|| random.random_range(0..20_000)),
+            latency: TICK * *[1, 1, 3, 10].choose(&mut random).unwrap(),
+            disk_time: TICK * *[0, 1, 3, 10].choose(&mut random).unwrap(),
+        };
+        let fragile = match shape.spares {
+            0 => (0..shape.replicas).choose_multiple(&mut random, shape.replicas / 2),
+            // One machine is a minority of whatever the members become.
+            _ => vec![random.random_range(0..STAYING)],
+        };
+        let mut world = World::new(random.random(), shape);
+        if random.random_ratio(1, 5) {
+            world.banks.stop_reading();
+        }
+        Self {
+            world,
+            fragile,
+            losses: BTreeMap::new(),
+            backups: BTreeMap::new(),
+            opened: BTreeSet::new(),
+            shape,
+            random,
+        }
+    }
+
+    /// Lets time pass: often so little that the next fault hits the answer to the last.
+    fn rest(&mut self) {
+        let longest = *[20, 200, 800, 2500].choose(&mut self.random).unwrap();
+        let span = Duration::from_millis(self.random.random_range(0..longest));
+        self.world.run_for(span);
+        self.losses.retain(|place, _| !self.world.is_open(*place));
+        let statuses = self.world.machines.iter().filter_map(Machine::status);
+        let open = statuses.filter(|status| status.state == Readiness::Open);
+        self.opened
+            .extend(open.map(|status| (status.name, status.fingerprint)));
+    }
+
+    fn mend_something(&mut self) {
+        let (anchor, world) = (self.world.anchor(), &mut self.world);
+        if self.random.random_ratio(1, 3) {
+            tracing::info!("healing");
+            world.net.heal();
+        }
+        for machine in &mut world.machines {
+            if self.random.random() {
+                machine.disk.set_capacity(u64::MAX);
+                machine.start();
+            }
+            if self.random.random() {
+                machine.certificate.set(anchor.clone());
+            }
+        }
+    }
+
+    /// Whether a voter may have missed the last recovery, after which the members changed. Its disk
+    /// does not count yet, and those that do may have been removed.
+    fn may_lack_a_latecomer(&self) -> bool {
+        let identity = self.world.anchor().fingerprint();
+        let statuses = self.world.machines.iter().filter_map(Machine::status);
+        let recovered = statuses
+            .filter(|status| status.fingerprint == identity && status.epoch > Some(Epoch(0)));
+        let mut voters = recovered.flat_map(|status| status.voters);
+        self.shape.spares > 0 && voters.any(|name| !self.opened.contains(&(name, identity)))
+    }
+
+    /// With disks still lacking, the service may rightly wait for the operator, who then empties any
+    /// that was restored from a backup and attests to the rest.
+    fn finish(&mut self) {
+        tracing::info!("{:?}: the faults end", self.world.now);
+        self.world.mend();
+        self.world.run_for(SECOND);
+        self.world.mend();
+        let lacks_disks = !self.losses.is_empty() || self.may_lack_a_latecomer();
+        let world = &mut self.world;
+        if lacks_disks {
+            world.operator.kill_all();
+            let before = world.banks.acknowledged();
+            let flows = |world: &World| world.banks.acknowledged() > before + 10;
+            if world.operator.is_unfinished() || !world.run_until(PATIENCE / 4, flows) {
+                let restored = self
+                    .losses
+                    .iter()
+                    .filter(|(_, loss)| **loss == Loss::RolledBack);
+                restored.for_each(|(place, _)| world.machines[*place].empty_disk());
+                world.mend();
+                world.run_for(5 * SECOND);
+                let recovered = world.recover(|plan| plan.attestation.disks_intact = true);
+                assert!(recovered.is_ok(), "{recovered:?}\n{}", world.describe());
+            }
+        }
+        world.finish();
+    }
+}
+
+#[test]
+fn the_promises_hold_through_random_faults() {
+    let tallies = for_seeds(0..250, run);
+    let total = |count: fn(&Tally) -> usize| tallies.iter().map(count).sum::<usize>();
+    println!(
+        "{} seeds: {} faults, {} recoveries and {} acknowledged payments in {} simulated seconds",
+        tallies.len(),
+        total(|tally| tally.faults),
+        total(|tally| tally.recoveries),
+        total(|tally| tally.payments),
+        total(|tally| tally.seconds as usize),
+    );
+}
+
+#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs the flag in .cargo/config.toml")]
+fn a_seed_replays_exactly() {
+    for_seeds(0..16, |seed| assert_eq!(run(seed), run(seed)));
+}
