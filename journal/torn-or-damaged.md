@@ -1,0 +1,39 @@
+# Telling a torn end from damage
+
+## The problem
+
+After a power loss a log may end in half an entry, which must be dropped, or the service never
+restarts by itself. A log may also have rotted, and then dropping the bad entry and all after it turns
+acknowledged payments into payments that never were. The two can look alike.
+
+## Options
+
+None of these is a question of speed, so they were weighed and not measured.
+
+- **Stop at the first bad checksum.** The usual way. It takes mid-log rot for the end.
+- **Call it torn if no valid entry follows.** This finds mid-log rot, but a flipped bit in the *last*
+  entry still passes for a torn end, and in an idle service that entry is an acknowledged one.
+- **Note in each entry how far the log was synced.** Exact for all but the last write, but replicas sync
+  at different moments, so their sealed segments would differ, and one could not repair another byte
+  for byte or share an archive.
+- **Ask what an unfinished write can leave** (kept): a file that ends early, or sectors of zeros. A
+  frame that is whole and merely wrong was written in full, so it is damage even at the very end.
+
+When in doubt the answer is damage, which costs a copy from a peer. The other mistake costs data.
+
+## What it took
+
+- A frame's header has its own checksum. Otherwise a flipped length makes an entry run past the end
+  of the file, which is exactly what a torn one does.
+- A flip in the last entry's header leaves no header to trust. But one flip cannot spoil both its
+  length and its body's checksum, so if either still fits the remaining bytes, the entry was whole.
+- Frames begin with `FF`, which UTF-8 never holds. Otherwise a bank could put a valid frame in a
+  payment's reference, and make a torn end look like damage on all replicas at once.
+
+A test flips a bit in every byte of a three-file log and requires damage each time. Another cuts the
+power at every write and requires none.
+
+## What remains
+
+A last entry whose final sector is zeroed after it was synced reads as torn, and so does a file that is
+cut short. No reader can know better. That disk has been rolled back, which the protocol allows for.
