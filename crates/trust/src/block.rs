@@ -30,9 +30,7 @@ pub struct BlockHeader {
 impl BlockHeader {
     /// The signed header, a `COSE_Sign1`.
     pub fn sign(&self, key: &ServiceKey) -> Bytes {
-        let envelope = self.envelope();
-        let signature = key.sign(&envelope.tbs_data(&[]));
-        envelope::encode(envelope, &signature).into()
+        envelope::sign(self.envelope(), key).into()
     }
 
     /// Reads a signed header, and checks that `key` signed it.

@@ -31,7 +31,7 @@ impl Anchor {
     pub fn from_pem(pem: &[u8]) -> Result<Self> {
         Ok(Self {
             key: PublicKey::from_certificate_pem(pem)?,
-            pem: String::from_utf8_lossy(without_mark(pem)).into(),
+            pem: String::from_utf8_lossy(without_byte_order_mark(pem)).into(),
         })
     }
 
@@ -78,7 +78,7 @@ pub fn certificate_from_pem(pem: &[u8]) -> Result<Vec<u8>> {
     if pem.len() > MAX_PEM_LEN {
         return Err(Error::Certificate("it is larger than 1 MiB".into()));
     }
-    match CertificateDer::from_pem_slice(without_mark(pem)) {
+    match CertificateDer::from_pem_slice(without_byte_order_mark(pem)) {
         Ok(der) => Ok(der.to_vec()),
         Err(pem::Error::NoItemsFound) => Err(Error::Certificate(
             "it has no line -----BEGIN CERTIFICATE-----; it must be a certificate in PEM form, \
@@ -106,7 +106,8 @@ pub fn certificate_spki(der: &[u8]) -> Result<&[u8]> {
     Ok(certificate.tbs_certificate.subject_pki.raw)
 }
 
-fn without_mark(text: &[u8]) -> &[u8] {
+/// Text without the UTF-8 byte-order mark that some editors put first.
+pub fn without_byte_order_mark(text: &[u8]) -> &[u8] {
     text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text)
 }
 

@@ -32,9 +32,7 @@ pub struct Dispatch {
 impl Dispatch {
     /// The signed dispatch, a `COSE_Sign1`.
     pub fn sign(&self, key: &ServiceKey) -> Bytes {
-        let envelope = self.envelope();
-        let signature = key.sign(&envelope.tbs_data(&[]));
-        envelope::encode(envelope, &signature).into()
+        envelope::sign(self.envelope(), key).into()
     }
 
     /// Reads a signed dispatch, and checks that the anchor signed it.

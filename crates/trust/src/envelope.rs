@@ -9,6 +9,8 @@
 use ciborium::Value;
 use coset::{CoseSign1, CoseSign1Builder, HeaderBuilder, TaggedCborSerializable, iana};
 
+use crate::ServiceKey;
+
 /// The start of every protected header: the algorithm and the domain tag.
 pub(crate) fn protected(domain: &str) -> HeaderBuilder {
     HeaderBuilder::new()
@@ -28,6 +30,12 @@ pub(crate) fn attached(domain: &str, fields: Vec<Value>) -> CoseSign1 {
 pub(crate) fn encode(mut envelope: CoseSign1, signature: &[u8]) -> Vec<u8> {
     envelope.signature = signature.to_vec();
     envelope.to_tagged_vec().expect("our headers are valid")
+}
+
+/// The bytes of `envelope`, whose payload is attached, under `key`'s signature.
+pub(crate) fn sign(envelope: CoseSign1, key: &ServiceKey) -> Vec<u8> {
+    let signature = key.sign(&envelope.tbs_data(&[]));
+    encode(envelope, &signature)
 }
 
 /// Whether `bytes` are exactly `envelope` under `signature`.

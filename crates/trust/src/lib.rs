@@ -35,7 +35,7 @@ mod sidecar;
 pub use block::BlockHeader;
 pub use certificate::{
     Anchor, Credentials, certificate_fingerprint, certificate_from_pem, certificate_spki,
-    generate_credentials, read_pem,
+    generate_credentials, read_pem, without_byte_order_mark,
 };
 pub use chain::Chain;
 pub use dispatch::Dispatch;

@@ -8,6 +8,7 @@ mod requests;
 mod status;
 
 pub use kedge_books::limits::MAX_ITEMS;
+pub use kedge_trust::without_byte_order_mark;
 pub use replies::*;
 pub use requests::*;
 pub use status::*;
@@ -16,11 +17,6 @@ pub use status::*;
 pub const MAX_BODY_BYTES: usize = 16 << 20;
 /// The most transactions in one page.
 pub const MAX_PAGE: usize = 10_000;
-
-/// Text without the UTF-8 byte-order mark that some editors put first.
-pub fn without_byte_order_mark(text: &[u8]) -> &[u8] {
-    text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
-}
 
 /// Reads JSON as the API does.
 pub fn from_json<T: serde::de::DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {

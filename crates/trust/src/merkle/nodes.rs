@@ -61,17 +61,6 @@ impl Nodes {
         }
     }
 
-    /// Adds a leaf with its inclusion proof in the tree of `size` leaves.
-    pub fn add_path(&mut self, index: u64, size: u64, leaf_hash: Hash, path: &[Hash]) {
-        if index >= size {
-            return;
-        }
-        self.insert(0, index, leaf_hash);
-        for (leaves, hash) in siblings(index, 0..size).into_iter().zip(path) {
-            self.0.entry(leaves).or_insert(*hash);
-        }
-    }
-
     /// Adds a leaf with its proof in `range`.
     pub fn add_range_proof(
         &mut self,
