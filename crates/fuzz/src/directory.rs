@@ -129,10 +129,7 @@ fn serves_only_the_true_history(disk: Arc<MemoryDisk>) {
                     .all(|(leaf, truth)| leaf == truth)
             );
         }
-        let _ = (
-            history.sidecar(seqno),
-            history.entries_from(sealed.summary().last_id.index, 0),
-        );
+        let _ = history.sidecar(seqno);
     }
     let mut custodian = Custodian::new(None);
     let _ = (0..40).find(|_| custodian.step(&history, Share::ALL) == Step::Idle);

@@ -1,4 +1,4 @@
-//! Reads of committed history: pages, single transactions, proofs, and old log entries.
+//! Reads of committed history: pages, single transactions, proofs, and old blocks.
 //!
 //! Invariants:
 //! - A [`History`] is a view of the ledger at one committed size, and never changes.
@@ -6,11 +6,13 @@
 //!   that fails is passed over for the next, and reported to the [`crate::Custodian`].
 //! - A read costs what it returns, plus a few summaries for each doubling of the ledger.
 
+mod blocks;
 mod excerpt;
 mod library;
 mod locate;
 mod page;
-mod replay;
+mod rack;
+mod recent;
 
 use std::sync::Arc;
 
@@ -20,8 +22,9 @@ use kedge_store::{Archive, Disk, OpenPart, Shelf};
 use kedge_trust::merkle::{self, Frontier, Nodes};
 use kedge_trust::{Chain, Endorsement, Hash, Link, Receipt, Seqno, Sidecar};
 
-pub(crate) use library::{Holding, Library, Origin};
+pub(crate) use library::Library;
 pub use page::Page;
+pub(crate) use rack::{Holding, Origin};
 
 use crate::Error;
 
@@ -30,17 +33,16 @@ use crate::Error;
 pub struct History {
     library: Arc<Library>,
     chain: Arc<Chain>,
-    /// Consecutive and never empty. All before the first is in sealed segments.
-    unsealed: Arc<[OpenPart]>,
+    /// All before it is in sealed segments.
+    open: Arc<OpenPart>,
 }
 
 /// A transaction with its RFC 9162 inclusion proof.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Inclusion {
-    pub leaf: Bytes,
-    pub size: Seqno,
-    pub root: Hash,
-    pub path: Vec<Hash>,
+struct Inclusion {
+    leaf: Bytes,
+    size: Seqno,
+    root: Hash,
+    path: Vec<Hash>,
 }
 
 impl History {
@@ -54,7 +56,7 @@ impl History {
         History {
             library: Arc::new(Library::new(disk, archive)),
             chain: Arc::new(chain),
-            unsealed: [open].into(),
+            open: Arc::new(open),
         }
     }
 
@@ -69,28 +71,18 @@ impl History {
         self.library.release_disk();
     }
 
-    /// A later view. `unsealed` is each cut that is not yet a sealed file, then the open part.
-    ///
-    /// # Panics
-    /// If `unsealed` is empty or has a gap.
-    pub fn at(&self, unsealed: Vec<OpenPart>) -> Self {
-        let adjacent = unsealed
-            .windows(2)
-            .all(|pair| pair[0].seqno() == pair[1].head().start.seqno());
-        assert!(
-            adjacent && !unsealed.is_empty(),
-            "the unsealed parts are consecutive"
-        );
+    /// A later view, up to the end of `open`.
+    pub fn at(&self, open: OpenPart) -> Self {
         History {
             library: self.library.clone(),
             chain: self.chain.clone(),
-            unsealed: unsealed.into(),
+            open: Arc::new(open),
         }
     }
 
     /// The last transaction in this view.
     pub fn seqno(&self) -> Seqno {
-        self.newest().seqno()
+        self.open.seqno()
     }
 
     /// The transaction at `seqno`, or `None` if there is none yet.
@@ -98,7 +90,7 @@ impl History {
         if !self.holds(seqno) {
             return Ok(None);
         }
-        if let Some(part) = self.unsealed_part(seqno) {
+        if let Some(part) = self.open_at(seqno) {
             return Ok(Some(leaf_in(part, seqno)));
         }
         let found = self
@@ -108,11 +100,11 @@ impl History {
     }
 
     /// The transaction at `seqno` with its proof under this view's root.
-    pub fn inclusion(&self, seqno: Seqno) -> Result<Option<Inclusion>, Error> {
+    fn inclusion(&self, seqno: Seqno) -> Result<Option<Inclusion>, Error> {
         if !self.holds(seqno) {
             return Ok(None);
         }
-        let (leaf, mut nodes) = match self.unsealed_part(seqno) {
+        let (leaf, mut nodes) = match self.open_at(seqno) {
             Some(part) => {
                 let mut nodes = part.nodes();
                 part.add_tile_leaves(&mut nodes, seqno);
@@ -122,10 +114,8 @@ impl History {
                 .library
                 .with_segment(self.sealed_top(), seqno, |segment| segment.leaf(seqno))?,
         };
-        self.unsealed
-            .iter()
-            .for_each(|part| nodes.add_range(&part.range()));
-        Ok(Some(prove(leaf, nodes, seqno, &self.newest().frontier())))
+        nodes.add_range(&self.open.range());
+        Ok(Some(prove(leaf, nodes, seqno, &self.open.frontier())))
     }
 
     /// A receipt for the transaction at `seqno`, signed now, which therefore needs no chain.
@@ -229,21 +219,17 @@ impl History {
 
     /// The tree where the sealed segments end.
     pub(crate) fn sealed_top(&self) -> &Frontier {
-        &self.unsealed[0].head().start
+        &self.open.head().start
     }
 
     fn holds(&self, seqno: Seqno) -> bool {
         (Seqno(1)..=self.seqno()).contains(&seqno)
     }
 
-    fn newest(&self) -> &OpenPart {
-        &self.unsealed[self.unsealed.len() - 1]
-    }
-
-    fn unsealed_part(&self, seqno: Seqno) -> Option<&OpenPart> {
-        self.unsealed
-            .iter()
-            .find(|part| (part.head().first()..=part.seqno()).contains(&seqno))
+    /// The open part, if `seqno` is in it.
+    fn open_at(&self, seqno: Seqno) -> Option<&OpenPart> {
+        let seqnos = self.open.head().first()..=self.open.seqno();
+        seqnos.contains(&seqno).then_some(&self.open)
     }
 }
 

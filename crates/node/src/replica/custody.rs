@@ -42,7 +42,7 @@ impl Custody {
             replica: replica.clone(),
             engine: engine.clone(),
             acquaintances: replica.contacts(),
-            history: history.at(vec![kept.borrow().open.clone()]),
+            history: history.at(kept.borrow().open.clone()),
             report,
             stopping: stopping.clone(),
         };
@@ -59,7 +59,7 @@ impl Custody {
 
     /// The committed history, as far as the keeper has come.
     pub fn history(&self) -> History {
-        self.history.at(vec![self.kept.borrow().open.clone()])
+        self.history.at(self.kept.borrow().open.clone())
     }
 
     /// The committed history, once it reaches `seqno`.
@@ -111,8 +111,7 @@ impl Upkeep {
                 company = now;
             }
             let (history, began) = (
-                self.history
-                    .at(vec![self.engine.kept.borrow().open.clone()]),
+                self.history.at(self.engine.kept.borrow().open.clone()),
                 Instant::now(),
             );
             let scrub_due = began >= scrub_began + SCRUB_EVERY && !self.report.borrow().scrubbing;

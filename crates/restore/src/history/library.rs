@@ -3,44 +3,19 @@
 //! Nothing here is verified. Shelves are asked in order and listed only when reached, so a read that
 //! the node's own disk can answer never waits for the archive or a peer.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use kedge_store::{Archive, Disk, Sealed, SegmentFile, SegmentIndex, SegmentName, Shelf, Stripes};
+use kedge_store::{Archive, Disk, Sealed, SegmentIndex, SegmentName, Shelf, Stripes};
 use kedge_trust::{Hash, Seqno};
 use parking_lot::{Mutex, RwLock};
-// The system's clock, unless a simulation has put its own in place.
-use tokio::time::Instant;
 
+use super::rack::{Holding, Origin, Rack};
+use super::recent::Recent;
 use crate::Error;
-use crate::catalogue::Shelved;
 
 const SUMMARIES_KEPT: usize = 256;
 const INDEXES_KEPT: usize = 32;
-/// Reads of a segment that is nowhere must not keep other machines busy with listing.
-const RELIST_AFTER: Duration = Duration::from_secs(1);
-
-/// The kind of shelf that a copy is on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Origin {
-    Disk,
-    Archive,
-    Peer,
-}
-
-/// One copy of a sealed segment.
-#[derive(Clone)]
-pub(crate) struct Holding {
-    pub origin: Origin,
-    pub copy: Shelved,
-}
-
-impl Holding {
-    fn is(&self, other: &Holding) -> bool {
-        self.copy.file == other.copy.file && Arc::ptr_eq(&self.copy.shelf, &other.copy.shelf)
-    }
-}
 
 pub(crate) struct Library {
     pub disk: Arc<dyn Disk>,
@@ -127,7 +102,7 @@ impl Library {
         let (mut tried, mut failure) = (Vec::<Holding>::new(), None);
         for relist in [false, true] {
             for holding in racks.iter().flat_map(|rack| rack.holding(seqno, relist)) {
-                if tried.iter().any(|other| holding.is(other)) {
+                if tried.iter().any(|other| holding.copy.is(&other.copy)) {
                     continue;
                 }
                 match attempt(&holding) {
@@ -159,11 +134,7 @@ impl Library {
     /// Notes that the disk or the archive now has the segment `name` with this length, or has none.
     pub fn note(&self, origin: Origin, name: SegmentName, length: Option<u64>) {
         for rack in self.racks_of(origin) {
-            let mut listing = rack.listing.lock();
-            listing.remove(name);
-            length
-                .into_iter()
-                .for_each(|length| listing.add(SegmentFile { name, length }));
+            rack.note(name, length);
         }
         self.forget(name);
     }
@@ -222,144 +193,4 @@ impl Library {
 
 fn hash_of(stripes: &Stripes) -> Hash {
     Hash::sha256(&postcard::to_stdvec(stripes).expect("stripes always encode"))
-}
-
-/// A shelf with its listing.
-struct Rack {
-    origin: Origin,
-    shelf: Arc<dyn Shelf>,
-    listing: Mutex<Listing>,
-}
-
-impl Rack {
-    fn new(origin: Origin, shelf: Arc<dyn Shelf>) -> Arc<Self> {
-        Arc::new(Rack {
-            origin,
-            shelf,
-            listing: Mutex::default(),
-        })
-    }
-
-    fn holding(&self, seqno: Seqno, relist: bool) -> Vec<Holding> {
-        let mut listing = self.listing.lock();
-        let own = self.origin == Origin::Disk;
-        // New segments appear on the disk at its end, as they are sealed.
-        let maybe_new = own
-            && listing
-                .files
-                .last_key_value()
-                .is_none_or(|(last, _)| *last < seqno);
-        let due = |at: Instant| maybe_new || (relist && (own || at.elapsed() >= RELIST_AFTER));
-        if listing.listed_at.is_none_or(due) {
-            listing.refresh(&*self.shelf);
-        }
-        let copy = |file| Holding {
-            origin: self.origin,
-            copy: Shelved {
-                shelf: self.shelf.clone(),
-                file,
-            },
-        };
-        listing.holding(seqno).map(copy).collect()
-    }
-
-    fn describe(&self) -> String {
-        match &self.listing.lock().failure {
-            Some(error) => format!(
-                "{} (which could not be listed: {error})",
-                self.shelf.label()
-            ),
-            None => self.shelf.label(),
-        }
-    }
-}
-
-#[derive(Default)]
-struct Listing {
-    /// By last seqno. Other branches' segments may end at the same one.
-    files: BTreeMap<Seqno, Vec<SegmentFile>>,
-    /// The most transactions in any of them, which bounds a search.
-    longest: u64,
-    listed_at: Option<Instant>,
-    failure: Option<String>,
-}
-
-impl Listing {
-    fn refresh(&mut self, shelf: &dyn Shelf) {
-        match SegmentFile::list(shelf) {
-            Ok(files) => {
-                *self = Listing::default();
-                files.into_iter().for_each(|file| self.add(file));
-            }
-            Err(error) => self.failure = Some(error.to_string()),
-        }
-        self.listed_at = Some(Instant::now());
-    }
-
-    fn add(&mut self, file: SegmentFile) {
-        if let SegmentName::Sealed { first, last, .. } = file.name {
-            self.longest = self.longest.max(last.0.saturating_sub(first.0));
-            self.files.entry(last).or_default().push(file);
-        }
-    }
-
-    fn remove(&mut self, name: SegmentName) {
-        if let SegmentName::Sealed { last, .. } = name {
-            self.files
-                .entry(last)
-                .and_modify(|files| files.retain(|file| file.name != name));
-        }
-    }
-
-    fn holding(&self, seqno: Seqno) -> impl Iterator<Item = SegmentFile> {
-        let near = self
-            .files
-            .range(seqno..=Seqno(seqno.0.saturating_add(self.longest)));
-        near.flat_map(|(_, files)| files)
-            .copied()
-            .filter(move |file| file.name.first() <= seqno)
-    }
-}
-
-/// The last few things read, most recently used last.
-struct Recent<T> {
-    items: Mutex<VecDeque<(Holding, Arc<T>)>>,
-    capacity: usize,
-}
-
-impl<T> Recent<T> {
-    fn new(capacity: usize) -> Self {
-        Recent {
-            items: Mutex::default(),
-            capacity,
-        }
-    }
-
-    fn get(
-        &self,
-        holding: &Holding,
-        read: impl FnOnce() -> Result<T, Error>,
-    ) -> Result<Arc<T>, Error> {
-        {
-            let mut items = self.items.lock();
-            let place = items.iter().rposition(|(other, _)| holding.is(other));
-            if let Some((holding, item)) = place.and_then(|place| items.remove(place)) {
-                items.push_back((holding, item.clone()));
-                return Ok(item);
-            }
-        }
-        let item = Arc::new(read()?);
-        let mut items = self.items.lock();
-        if items.len() == self.capacity {
-            items.pop_front();
-        }
-        items.push_back((holding.clone(), item.clone()));
-        Ok(item)
-    }
-
-    fn forget(&self, name: SegmentName) {
-        self.items
-            .lock()
-            .retain(|(holding, _)| holding.copy.file.name != name);
-    }
 }

@@ -35,7 +35,7 @@ impl Library {
     }
 
     /// Runs `read` on one copy, if its summary is under `top`. A failure is noted for repair.
-    pub(crate) fn with_copy<T>(
+    fn with_copy<T>(
         &self,
         top: &Frontier,
         holding: &Holding,

@@ -41,8 +41,8 @@ impl History {
             work: 0,
         };
         while scan.next <= self.seqno() && !scan.is_done() {
-            match self.unsealed_part(scan.next) {
-                Some(part) => scan.read_unsealed(part),
+            match self.open_at(scan.next) {
+                Some(part) => scan.read_open(part),
                 None => self
                     .library
                     .with_segment(self.sealed_top(), scan.next, |segment| {
@@ -88,7 +88,7 @@ impl Scan<'_> {
         }
     }
 
-    fn read_unsealed(&mut self, part: &OpenPart) {
+    fn read_open(&mut self, part: &OpenPart) {
         for stripe in part.stripes().from_seqno(self.next, self.bank) {
             for block in part.entries_of(stripe).filter_map(Entry::block) {
                 (block.first.0..)

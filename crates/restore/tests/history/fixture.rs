@@ -42,8 +42,6 @@ pub struct Ledger {
     /// Each sealed segment's name and bytes, oldest first.
     pub files: Vec<(String, Bytes)>,
     /// The newest epoch's log.
-    pub entries: Vec<Entry>,
-    pub last_cut: OpenPart,
     pub open: OpenPart,
     pub chain: Chain,
 }
@@ -202,10 +200,8 @@ impl Ledger {
                 .iter()
                 .map(|cut| (cut.name().to_string(), cut.bytes()))
                 .collect(),
-            last_cut: writer.cuts.last().unwrap().segment().clone(),
             open: writer.sealer.open_part().clone(),
             leaves: writer.leaves,
-            entries: writer.entries,
             chain,
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use kedge_restore::History;
-use kedge_store::{Index, write_atomic};
+use kedge_store::write_atomic;
 use kedge_trust::{Chain, Epoch, Receipt, Seqno};
 use rand::prelude::*;
 
@@ -38,9 +38,7 @@ fn pages_of_any_size_add_up_to_what_the_reader_may_see() {
 
 #[test]
 fn every_transaction_gets_a_receipt_that_needs_no_chain() {
-    let newest = LEDGER.files.len() - 1;
-    let history = LEDGER.history(&LEDGER.disk(|number| number != newest), None);
-    let history = history.at(vec![LEDGER.last_cut.clone(), LEDGER.open.clone()]);
+    let history = LEDGER.history(&LEDGER.disk(|_| true), None);
     for seqno in sample() {
         let receipt = history.receipt(seqno, &signer(2)).unwrap().unwrap();
         assert_eq!(
@@ -94,17 +92,10 @@ fn the_oldest_receipt_reads_a_few_summaries_and_not_the_ledger() {
 }
 
 #[test]
-fn a_lagging_follower_or_mirror_gets_the_log_as_it_was_written() {
+fn a_lagging_mirror_gets_the_blocks_as_they_were_written() {
     let history = LEDGER.history(&LEDGER.disk(|_| true), None);
     for max_bytes in [0, 100_000] {
-        let (mut entries, mut leaves) = (Vec::new(), Vec::new());
-        while let more @ [_, ..] = &history
-            .entries_from(Index(entries.len() as u64), max_bytes)
-            .unwrap()[..]
-        {
-            entries.extend_from_slice(more);
-        }
-        assert!(entries == LEDGER.entries);
+        let mut leaves = Vec::new();
         while let blocks @ [_, ..] = &history
             .blocks_from(Seqno(leaves.len() as u64 + 1), max_bytes)
             .unwrap()[..]

@@ -1,11 +1,11 @@
-//! Old blocks for a mirror, and old log entries for a follower that lags.
+//! Old blocks, for a mirror that follows on from before the replica started.
 
 use kedge_books::Block;
-use kedge_store::{Entry, Index, SegmentIndex, Stripe};
+use kedge_store::{Entry, SegmentIndex, Stripe};
 use kedge_trust::Seqno;
 
+use super::History;
 use super::locate::Located;
-use super::{History, Origin};
 use crate::Error;
 
 impl History {
@@ -18,7 +18,7 @@ impl History {
         }
         let wanted =
             |block: &&Block| block.last() >= seqno && (block.count > 0 || block.closes.is_some());
-        if let Some(part) = self.unsealed_part(seqno) {
+        if let Some(part) = self.open_at(seqno) {
             return Ok(about(
                 max_bytes,
                 part.blocks_from(seqno).filter(wanted),
@@ -42,85 +42,9 @@ impl History {
                 }
             })
     }
-
-    /// This epoch's committed log entries from `first` on: about `max_bytes` of them, and none if
-    /// `first` is not committed. No signature covers an entry's id or a membership, so they are
-    /// read only from replicas' disks, never from the archive.
-    pub fn entries_from(&self, first: Index, max_bytes: usize) -> Result<Vec<Entry>, Error> {
-        let begun = self
-            .unsealed
-            .iter()
-            .rfind(|part| Index::after(part.head().previous) <= first);
-        if let Some(part) = begun {
-            return Ok(about(
-                max_bytes,
-                part.entries_from(first),
-                Entry::encoded_len,
-            ));
-        }
-        let epoch_start = self
-            .chain
-            .links()
-            .last()
-            .map_or(Seqno(0), |link| link.claims().last);
-        let (mut low, mut high) = (epoch_start.next(), self.sealed_top().seqno());
-        loop {
-            let probe = Seqno(low.0.midpoint(high.0));
-            let found =
-                self.library
-                    .first_good_in(&[Origin::Disk, Origin::Peer], probe, |holding| {
-                        self.library
-                            .with_copy(self.sealed_top(), holding, |segment| {
-                                segment.search(first, max_bytes)
-                            })
-                    })?;
-            match found {
-                Search::Found(entries) => return Ok(entries),
-                Search::Before(seqno) => high = Seqno(seqno.0 - 1),
-                Search::After(seqno) => low = seqno.next(),
-            }
-            if low > high {
-                return Err(Error::damaged(
-                    "ledger/",
-                    probe,
-                    format!("no segment holds log entry {first}"),
-                ));
-            }
-        }
-    }
-}
-
-enum Search {
-    Found(Vec<Entry>),
-    Before(Seqno),
-    After(Seqno),
 }
 
 impl Located<'_> {
-    fn search(&self, first: Index, max_bytes: usize) -> Result<Search, Error> {
-        if first < Index::after(self.sealed.head().previous) {
-            return Ok(Search::Before(self.sealed.first()));
-        }
-        if first > self.sealed.summary().last_id.index {
-            return Ok(Search::After(self.sealed.last()));
-        }
-        let index = self.index()?;
-        let stripes = index
-            .stripes
-            .all()
-            .iter()
-            .skip_while(|stripe| stripe.entries.end <= first);
-        let mut entries = self.entries(&index, stripes, max_bytes)?;
-        entries.retain(|entry| entry.id.index >= first);
-        match entries.first() {
-            Some(entry) if entry.id.index == first => Ok(Search::Found(entries)),
-            _ => Err(self.damaged(
-                self.sealed.first(),
-                "its index does not lead to its entries",
-            )),
-        }
-    }
-
     /// The entries of the first `max_bytes` or so of `stripes`, with their transactions verified.
     fn entries<'a>(
         &self,
