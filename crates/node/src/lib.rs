@@ -4,6 +4,7 @@ pub mod api;
 pub mod config;
 mod crew;
 mod engine;
+pub mod files;
 pub mod mirror;
 pub mod peer;
 pub mod protocol;

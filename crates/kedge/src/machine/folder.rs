@@ -6,18 +6,16 @@
 //! nodes/NAME/     node.toml  node.pem  node.key  service.pem  operator.pem  data/
 //! ```
 
-use std::fs::{self, Permissions};
-use std::io::{Read, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use anyhow::Context;
 use bytes::Bytes;
+use kedge_node::files::{self, Readers};
 use kedge_trust::{
     Anchor, Fingerprint, Receipt, certificate_fingerprint, certificate_from_pem,
     generate_credentials,
 };
-use tempfile::NamedTempFile;
 
 pub const IDENTITY: &str = "service.pem";
 pub const OPERATOR_CERTIFICATE: &str = "operator.pem";
@@ -41,7 +39,7 @@ pub struct KeyFiles {
 }
 
 impl Folder {
-    pub fn new(path: &Path) -> std::io::Result<Self> {
+    pub fn new(path: &Path) -> io::Result<Self> {
         std::path::absolute(path).map(Self)
     }
 
@@ -107,8 +105,8 @@ impl KeyFiles {
     pub fn generate(&self, name: &str) -> anyhow::Result<Fingerprint> {
         let credentials = generate_credentials(name);
         let secret = credentials.key_pem.as_bytes();
-        write(&self.key, secret, 0o600, |file| {
-            file.persist_noclobber(&self.key)
+        write(&self.key, |path| {
+            files::create(path, secret, Readers::Owner)
         })?;
         replace(&self.certificate, &credentials.certificate_pem)?;
         self.fingerprint()
@@ -135,13 +133,9 @@ pub fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
     read_at_most(path, SMALL)
 }
 
-/// Reads one byte more than `limit` at most, so that a parser sees an oversized file as one.
+/// [`files::read_at_most`], naming the file in any error.
 pub fn read_at_most(path: &Path, limit: usize) -> anyhow::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    fs::File::open(path)
-        .and_then(|file| file.take(limit as u64 + 1).read_to_end(&mut bytes))
-        .with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(bytes)
+    files::read_at_most(path, limit).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Each receipt, with its name for messages.
@@ -157,26 +151,15 @@ pub fn read_receipts(paths: &[PathBuf]) -> anyhow::Result<Vec<(String, Bytes)>> 
 
 /// Writes a file that anyone may read, atomically and durably.
 pub fn replace(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
-    write(path, contents.as_ref(), 0o644, |file| file.persist(path))
+    write(path, |path| {
+        files::replace(path, contents.as_ref(), Readers::Anyone)
+    })
 }
 
-fn write(
-    path: &Path,
-    contents: &[u8],
-    mode: u32,
-    name_it: impl FnOnce(NamedTempFile) -> Result<fs::File, tempfile::PersistError>,
-) -> anyhow::Result<()> {
-    let write = || -> std::io::Result<()> {
-        let mut folder = std::path::absolute(path)?;
-        folder.pop();
-        fs::create_dir_all(&folder)?;
-        let mut file = NamedTempFile::new_in(&folder)?;
-        file.write_all(contents)?;
-        file.as_file()
-            .set_permissions(Permissions::from_mode(mode))?;
-        file.as_file().sync_all()?;
-        name_it(file)?;
-        fs::File::open(folder)?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+/// Makes the file's folder first, and names the file in any error.
+fn write(path: &Path, write: impl FnOnce(&Path) -> io::Result<()>) -> anyhow::Result<()> {
+    let folder = path.parent().map_or(Ok(()), fs::create_dir_all);
+    folder
+        .and_then(|()| write(path))
+        .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -8,8 +8,7 @@ mod cluster;
 mod node;
 mod operator;
 
-use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::path::{Path, PathBuf};
 
 pub use cluster::{ClusterConfig, Machine};
@@ -18,7 +17,7 @@ pub use operator::OperatorConfig;
 use serde::de::DeserializeOwned;
 
 /// A file that lists a thousand mirrors takes about 200 kB.
-const MAX_FILE_BYTES: u64 = 2 << 20;
+const MAX_FILE_BYTES: usize = 2 << 20;
 
 /// Why a configuration file cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -50,11 +49,8 @@ trait Settings: DeserializeOwned {
 
 fn load<T: Settings>(path: &Path) -> Result<T, ConfigError> {
     let parse = || {
-        let mut bytes = Vec::new();
-        File::open(path)?
-            .take(MAX_FILE_BYTES + 1)
-            .read_to_end(&mut bytes)?;
-        if bytes.len() as u64 > MAX_FILE_BYTES {
+        let bytes = crate::files::read_at_most(path, MAX_FILE_BYTES)?;
+        if bytes.len() > MAX_FILE_BYTES {
             return Err(Problem::TooLarge);
         }
         let mut settings: T = parse_toml(str::from_utf8(&bytes)?)?;

@@ -1,12 +1,13 @@
 //! The file in which the operator keeps the newest certificate.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::PathBuf;
 
 use kedge_trust::{Anchor, Fingerprint, read_pem};
 
 use crate::Refusal;
+use crate::files::{self, Readers};
 
 pub trait AnchorFile: Send + Sync {
     fn read(&self) -> Result<Anchor, Refusal>;
@@ -25,15 +26,6 @@ impl AnchorPath {
             "cannot {doing} the certificate {}: {error}",
             self.0.display()
         )
-    }
-
-    fn write(path: &Path, folder: &File, pem: &[u8]) -> io::Result<()> {
-        let draft = path.with_added_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(pem)?;
-        file.sync_all()?;
-        fs::rename(&draft, path)?;
-        folder.sync_all()
     }
 }
 
@@ -64,6 +56,6 @@ impl AnchorFile for AnchorPath {
             );
             return Err(Refusal::new("recovery_superseded", message));
         }
-        Self::write(&path, &folder, successor.pem().as_bytes()).map_err(failed)
+        files::replace(&path, successor.pem().as_bytes(), Readers::Anyone).map_err(failed)
     }
 }

@@ -1,11 +1,12 @@
 //! Where a replica keeps the service's private key: beside its own, never in the data directory.
 
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs::{self, File};
+use std::io;
 use std::path::PathBuf;
 
 use kedge_trust::{Fingerprint, ServiceKey};
+
+use crate::files::{self, DRAFT, Readers};
 
 pub trait Vault: Send + Sync {
     /// A key that was never used before. It is not stored yet.
@@ -42,17 +43,7 @@ impl Vault for KeyFolder {
 
     fn put(&self, key: &ServiceKey) -> io::Result<()> {
         let path = self.path(&key.public().fingerprint());
-        let draft = path.with_extension("new.key");
-        let mut file = OpenOptions::new()
-            .write(true)
-            .create(true)
-            .truncate(true)
-            .mode(0o600)
-            .open(&draft)?;
-        file.write_all(key.to_pem().as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
-        File::open(&self.0)?.sync_all()
+        files::replace(&path, key.to_pem().as_bytes(), Readers::Owner)
     }
 
     fn keep_only(&self, identity: &Fingerprint) -> io::Result<()> {
@@ -62,12 +53,40 @@ impl Vault for KeyFolder {
             let hex = name
                 .strip_prefix(PREFIX)
                 .and_then(|rest| rest.split('.').next());
-            let is_ours =
-                hex.is_some_and(|hex| hex.parse::<Fingerprint>().is_ok()) && name.ends_with(".key");
+            let is_ours = hex.is_some_and(|hex| hex.parse::<Fingerprint>().is_ok())
+                && (name.ends_with(".key") || name.ends_with(DRAFT));
             if is_ours && file.path() != kept {
                 fs::remove_file(file.path())?;
             }
         }
         File::open(&self.0)?.sync_all()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn only_the_kept_key_remains_and_only_its_owner_may_read_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let vault = KeyFolder(folder.path().into());
+        let [old, new] = [1, 2].map(|seed| ServiceKey::from_seed([seed; 32]));
+        let (retired, kept) = (old.public().fingerprint(), new.public().fingerprint());
+        vault.put(&old).unwrap();
+        vault.put(&new).unwrap();
+        let draft = format!("{}.AbC123{DRAFT}", vault.path(&retired).display());
+        fs::write(draft, old.to_pem()).unwrap();
+
+        vault.keep_only(&kept).unwrap();
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+        assert_eq!(vault.get(&kept).unwrap().public(), new.public());
+        let mode = fs::metadata(vault.path(&kept))
+            .unwrap()
+            .permissions()
+            .mode();
+        assert_eq!(mode & 0o777, 0o600);
     }
 }

@@ -1,0 +1,64 @@
+//! Small files outside the data directory: keys, certificates and settings.
+//!
+//! A write that returns is durable, and a crash leaves the old content or the new, never a mix.
+//! A secret is never readable by anyone but its owner, even while it is being written.
+
+use std::fs::{File, Permissions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use tempfile::{NamedTempFile, PersistError};
+
+/// The ending of a file that a crash left half written. Its name starts with that of its target.
+pub const DRAFT: &str = ".new";
+
+/// Who may read a file. Each is its mode.
+#[derive(Clone, Copy)]
+pub enum Readers {
+    Owner = 0o600,
+    Anyone = 0o644,
+}
+
+/// Reads one byte more than `limit` at most, so that a parser sees an oversized file as one.
+pub fn read_at_most(path: &Path, limit: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    File::open(path)?
+        .take(limit as u64 + 1)
+        .read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Writes a file in place of any other at `path`.
+pub fn replace(path: &Path, contents: &[u8], readers: Readers) -> io::Result<()> {
+    write(path, contents, readers, |draft| draft.persist(path))
+}
+
+/// Writes a file, and fails if there is one at `path` already.
+pub fn create(path: &Path, contents: &[u8], readers: Readers) -> io::Result<()> {
+    write(path, contents, readers, |draft| {
+        draft.persist_noclobber(path)
+    })
+}
+
+fn write(
+    path: &Path,
+    contents: &[u8],
+    readers: Readers,
+    name_it: impl FnOnce(NamedTempFile) -> Result<File, PersistError>,
+) -> io::Result<()> {
+    let mut folder = std::path::absolute(path)?;
+    folder.pop();
+    let mut prefix = path.file_name().unwrap_or_default().to_owned();
+    prefix.push(".");
+    let mut draft = tempfile::Builder::new()
+        .prefix(&prefix)
+        .suffix(DRAFT)
+        .tempfile_in(&folder)?;
+    draft.write_all(contents)?;
+    let file = draft.as_file();
+    file.set_permissions(Permissions::from_mode(readers as u32))?;
+    file.sync_all()?;
+    name_it(draft)?;
+    File::open(folder)?.sync_all()
+}
