@@ -3,12 +3,13 @@
 //! A command calls [`Output::print`] once, or returns an error; never both. An error that is or
 //! wraps a [`Refusal`] keeps its code under `--json`; any other has the code `failed`.
 
-use std::fmt::{self, Display};
+use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 
+pub use kedge_node::Refusal;
 use kedge_node::config::ConfigError;
 use kedge_node::tls::KeyError;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
 
@@ -60,7 +61,7 @@ impl Output {
         let Err(error) = result else {
             return Exit::Done;
         };
-        self.refuse(&Refusal::of(&error));
+        self.refuse(&refusal_of(&error));
         Exit::Refused
     }
 
@@ -73,33 +74,16 @@ impl Output {
     }
 }
 
-/// An error with a code for scripts. Its message names the cause and the next step.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Refusal {
-    pub code: String,
-    pub message: String,
-}
-
-impl Refusal {
-    pub fn new(code: impl Into<String>, message: impl Display) -> Self {
-        Self {
-            code: code.into(),
-            message: message.to_string(),
-        }
-    }
-
-    /// The whole story of an error, under the code of its outermost cause that has one.
-    pub fn of(error: &anyhow::Error) -> Self {
-        let code = error.chain().find_map(code_of).unwrap_or("failed");
-        Self::new(code, format_args!("{error:#}"))
-    }
+/// The whole story of an error, under the code of its outermost cause that has one.
+fn refusal_of(error: &anyhow::Error) -> Refusal {
+    let code = error.chain().find_map(code_of).unwrap_or("failed");
+    Refusal::new(code, format!("{error:#}"))
 }
 
 /// The error types that carry a code, so that commands can pass them up with `?`.
 fn code_of<'a>(cause: &'a (dyn std::error::Error + 'static)) -> Option<&'a str> {
     let own = || Some(cause.downcast_ref::<Refusal>()?.code.as_str());
     own()
-        .or_else(|| Some(cause.downcast_ref::<kedge_node::Refusal>()?.code.as_str()))
         .or_else(|| Some(cause.downcast_ref::<kedge_client::Error>()?.code()))
         .or_else(|| Some(cause.downcast_ref::<kedge_restore::Error>()?.code()))
         .or_else(|| Some(cause.downcast_ref::<kedge_trust::Error>()?.code()))
@@ -107,14 +91,6 @@ fn code_of<'a>(cause: &'a (dyn std::error::Error + 'static)) -> Option<&'a str> 
         .or_else(|| cause.is::<KeyError>().then_some("bad_settings"))
         .or_else(|| cause.is::<io::Error>().then_some("io_error"))
 }
-
-impl Display for Refusal {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.message)
-    }
-}
-
-impl std::error::Error for Refusal {}
 
 /// Reports arguments that did not parse, or the help that they asked for.
 pub fn usage(error: &clap::Error) -> Exit {

@@ -173,7 +173,7 @@ impl Node {
         }
     }
 
-    async fn failed(&self) -> kedge_node::Refusal {
+    async fn failed(&self) -> Refusal {
         match self {
             Self::Replica(replica) => replica.failed().await,
             Self::Mirror(_) => std::future::pending().await,

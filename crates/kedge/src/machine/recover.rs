@@ -136,7 +136,7 @@ impl Recovery {
         self.plan.import = Some(admissions);
     }
 
-    pub async fn run(&self) -> Result<Report, kedge_node::Refusal> {
+    pub async fn run(&self) -> Result<Report, Refusal> {
         let plan = Plan {
             attempt: rand::random(),
             ..self.plan.clone()
@@ -188,22 +188,18 @@ struct Published {
 }
 
 impl AnchorFile for Published {
-    fn read(&self) -> Result<Anchor, kedge_node::Refusal> {
+    fn read(&self) -> Result<Anchor, Refusal> {
         self.file.read()
     }
 
-    fn replace(
-        &self,
-        parents: &[Fingerprint],
-        successor: &Anchor,
-    ) -> Result<(), kedge_node::Refusal> {
+    fn replace(&self, parents: &[Fingerprint], successor: &Anchor) -> Result<(), Refusal> {
         if self.read().is_ok() {
             return self
                 .file
                 .replace(&[parents, self.held.as_slice()].concat(), successor);
         }
         folder::replace(&self.file.0, successor.pem())
-            .map_err(|error| kedge_node::Refusal::new("io_error", format!("{error:#}")))
+            .map_err(|error| Refusal::new("io_error", format!("{error:#}")))
     }
 }
 
