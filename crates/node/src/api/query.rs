@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kedge_books::{Principal, Signer, Transaction, View, parties};
 use kedge_restore::History;
 use kedge_trust::Seqno;
-use kedge_wire::{Account, ChannelPosition, Channels, Listing, NamedChannel, Page};
+use kedge_wire::{Account, ChannelPosition, Channels, Listing, MAX_PAGE, NamedChannel, Page};
 use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
@@ -150,7 +150,10 @@ pub fn from_history(
         |leaf: &[u8]| reader.is_none_or(|bank| parties(leaf).is_some_and(|to| to.include(bank)));
     let (seqno, file) = match *query {
         HistoryQuery::Page { from, limit } => {
-            let page = history.page(from, limit, reader).map_err(unreadable)?;
+            // A mirror forwards whatever limit it likes.
+            let page = history
+                .page(from, limit.min(MAX_PAGE), reader)
+                .map_err(unreadable)?;
             let transactions = page.leaves.iter().map(|leaf| Transaction::decode(leaf));
             let transactions = transactions.collect::<Result<_, _>>().map_err(unreadable)?;
             return Ok(Answer::json(&Page {

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
@@ -30,6 +30,9 @@ const VERSION: u8 = 1;
 const LARGEST_FRAME: usize = 64 << 20;
 /// Calls under way on one connection.
 const OPEN_CALLS: usize = 32_768;
+/// No further call is read while this many bytes of replies wait to be sent, so a peer that asks
+/// and does not read cannot fill the node's memory.
+const UNSENT_BYTES: usize = LARGEST_FRAME;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug, thiserror::Error)]
@@ -104,19 +107,40 @@ where
     let mut frames = FramedRead::new(from, codec());
     let mut running = JoinSet::new();
     let room = Arc::new(Semaphore::new(OPEN_CALLS));
+    let unsent = Arc::new(Semaphore::new(UNSENT_BYTES));
     while let Some(frame) = frames.next().await {
         let (number, call) = decode(&frame?)?;
+        // A semaphore is fair, so this waits behind every reply that has no room yet.
+        drop(unsent.acquire().await);
         let place = room.clone().acquire_owned().await;
         let work = accept(call).await;
-        let replies = replies.clone();
+        let (replies, unsent) = (replies.clone(), unsent.clone());
         running.spawn(async move {
             let reply = encode(number, &work.await);
-            let _ = replies.send(reply).await;
+            let _ = replies.send(counted(reply, unsent).await).await;
             drop(place);
         });
         while running.try_join_next().is_some() {}
     }
     Ok(())
+}
+
+/// The same frame, holding its length of `room` until it is dropped.
+async fn counted(frame: Bytes, room: Arc<Semaphore>) -> Bytes {
+    struct Counted {
+        frame: Bytes,
+        _room: OwnedSemaphorePermit,
+    }
+
+    impl AsRef<[u8]> for Counted {
+        fn as_ref(&self) -> &[u8] {
+            &self.frame
+        }
+    }
+
+    let taken = room.acquire_many_owned(frame.len().min(UNSENT_BYTES) as u32);
+    let _room = taken.await.expect("the semaphore is never closed");
+    Bytes::from_owner(Counted { frame, _room })
 }
 
 /// Answers a stranger's first call with `reply`, without reading more than a few of its bytes.
@@ -268,6 +292,38 @@ impl<R> Drop for Pending<R> {
     fn drop(&mut self) {
         if let Some(waiting) = self.connection.waiting.lock().as_mut() {
             waiting.remove(&self.number);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_that_does_not_read_its_replies_is_not_answered_until_it_does() {
+        const CALLS: u64 = 200;
+        let (near, far) = tokio::io::duplex(64 << 10);
+        let (reply, answered) = (Bytes::from(vec![0; 1 << 20]), Arc::new(AtomicUsize::new(0)));
+        let (most, count) = (UNSENT_BYTES / reply.len() + 2, answered.clone());
+        tokio::spawn(serve(Box::new(far), move |(): ()| {
+            count.fetch_add(1, Ordering::Relaxed);
+            ready(ready(reply.clone()))
+        }));
+
+        let mut peer = tokio_util::codec::Framed::new(near, codec());
+        for number in 0..CALLS {
+            peer.send(encode(number, &())).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let unread = answered.load(Ordering::Relaxed);
+        assert!(unread <= most, "{unread} replies were made");
+
+        for _ in 0..CALLS {
+            peer.next().await.unwrap().unwrap();
         }
     }
 }
