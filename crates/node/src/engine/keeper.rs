@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use kedge_books::{Committed, State};
 use kedge_store::snapshot::Staged;
-use kedge_store::{Cut, Entry, OpenPart, Reach, Sealer, SegmentFile};
+use kedge_store::{Cut, Entry, Index, OpenPart, Reach, Sealer, SegmentFile};
 use kedge_trust::{Evidence, Receipt, Seqno, leaf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
+use super::sealed::OwnSegment;
 use super::writer::Write;
 use super::{Core, Ending};
 use crate::Refusal;
@@ -189,7 +190,13 @@ impl Keeper {
             name: cut.name(),
             length: disk.length(&cut.name().to_string())?,
         };
-        let evicted = self.core.log.window.write().seal(closing.id, seqno, file);
+        let segment = OwnSegment::new(file, cut.segment().entries_from(Index(0)));
+        let evicted = self
+            .core
+            .log
+            .window
+            .write()
+            .seal(closing.id, seqno, segment);
         drop(evicted);
         self.report();
         Ok(())

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
-use kedge_store::{Entry, Index, Sealed, SegmentFile, Shelf};
+use kedge_store::{Entry, Index, Shelf};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 use parking_lot::{Mutex, RwLock};
@@ -49,10 +49,10 @@ impl RaftLog {
 
     /// Reads from `start` until `end` or `limit` bytes, or to the end of a sealed segment.
     async fn read(&mut self, start: u64, end: u64, limit: usize) -> io::Result<Vec<RaftEntry>> {
-        let file = {
+        let segment = {
             let window = self.window.read();
             match window.evicted(Index(start)) {
-                Some(file) => file,
+                Some(segment) => segment,
                 None => {
                     self.reread = Arc::default();
                     return Ok(take(window.range(start..end), limit));
@@ -62,7 +62,7 @@ impl RaftLog {
         let wanted = |entry: &&Entry| (start..end).contains(&entry.id.index.0);
         if !self.reread.iter().any(|entry| entry.id.index.0 == start) {
             let shelves = self.shelves.clone();
-            self.reread = Arc::new(offload(move || read_sealed(&shelves, file)).await?);
+            self.reread = Arc::new(offload(move || segment.read(&shelves)).await?);
         }
         Ok(take(self.reread.iter().filter(wanted), limit))
     }
@@ -76,16 +76,6 @@ fn take<'a>(entries: impl Iterator<Item = &'a Entry>, limit: usize) -> Vec<RaftE
         fits
     };
     entries.take_while(fits).map(types::raft_entry).collect()
-}
-
-/// The follower executes what it is sent and checks the signatures, so checksums are enough here.
-fn read_sealed(shelves: &[Arc<dyn Shelf>], file: SegmentFile) -> io::Result<Vec<Entry>> {
-    let read = |shelf: &Arc<dyn Shelf>| {
-        Sealed::open(&**shelf, &file.name.to_string(), file.length)
-            .and_then(|sealed| sealed.entries(&**shelf))
-    };
-    let entries = shelves.iter().find_map(|shelf| read(shelf).ok());
-    entries.ok_or_else(|| io::Error::other(format!("no readable copy of {} is at hand", file.name)))
 }
 
 impl RaftLogReader<Types> for RaftLog {

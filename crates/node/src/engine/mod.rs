@@ -18,6 +18,7 @@ mod members;
 mod outbound;
 mod pace;
 mod requests;
+mod sealed;
 mod sequencer;
 mod start;
 mod types;

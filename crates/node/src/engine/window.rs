@@ -3,8 +3,10 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use kedge_store::{Entry, EntryId, Head, Index, Membership, Payload, SegmentFile};
+use kedge_store::{Entry, EntryId, Head, Index, Membership, Payload};
 use kedge_trust::{Fingerprint, Seqno};
+
+use super::sealed::OwnSegment;
 
 /// Sealed entries stay in memory up to this many bytes, for followers that lag a little.
 const SEALED_BYTES: usize = 96 << 20;
@@ -18,7 +20,7 @@ pub struct Window {
     /// Every membership since `base`, oldest first.
     memberships: Vec<(EntryId, Membership)>,
     /// The segments sealed since `base`, each with its last entry.
-    sealed: Vec<(Index, SegmentFile)>,
+    sealed: Vec<(Index, OwnSegment)>,
     /// Where the newest sealed segment ends.
     sealed_end: Option<(EntryId, Seqno)>,
     start: Seqno,
@@ -82,7 +84,7 @@ impl Window {
     }
 
     /// The sealed segment that holds `index`, if that entry has left memory.
-    pub fn evicted(&self, index: Index) -> Option<SegmentFile> {
+    pub fn evicted(&self, index: Index) -> Option<OwnSegment> {
         let is_after_base = self.base.is_none_or(|base| index > base.index);
         let is_gone = is_after_base && index < self.entries.front()?.id.index;
         let at = self.sealed.partition_point(|(last, _)| *last < index);
@@ -107,9 +109,9 @@ impl Window {
         self.memberships.retain(|(id, _)| Some(id.index) <= last);
     }
 
-    /// Notes that the entries up to `last` are now in `file`, and lets the oldest go.
-    pub fn seal(&mut self, last: EntryId, seqno: Seqno, file: SegmentFile) -> Vec<Entry> {
-        self.sealed.push((last.index, file));
+    /// Notes that the entries up to `last` are now in `segment`, and lets the oldest go.
+    pub fn seal(&mut self, last: EntryId, seqno: Seqno, segment: OwnSegment) -> Vec<Entry> {
+        self.sealed.push((last.index, segment));
         self.sealed_end = Some((last, seqno));
         let mut evicted = Vec::new();
         while self.bytes > SEALED_BYTES
