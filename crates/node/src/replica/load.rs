@@ -264,7 +264,7 @@ fn describe(file: &SnapshotFile, host: &Host) -> Option<(Evidence, u64)> {
 /// The disk's own log, or what is wrong with it. A disk in trouble stops counting, durably.
 fn read_own_log(host: &Host, anchor: &Anchor) -> Result<Result<Tail, Refusal>, Refusal> {
     let identity = anchor.fingerprint();
-    kedge_store::remove_partial_files(&*host.setup.disk)?;
+    host.standing.remove_partial_files()?;
     let trouble = match own_log(&*host.setup.disk, anchor).map_err(Refusal::from) {
         Ok(tail) => return Ok(Ok(tail)),
         Err(stale) if stale.is("stale_identity") => return Err(stale),

@@ -117,6 +117,13 @@ impl StandingFile {
         self.current.load_full()
     }
 
+    /// Removes the disk's half-written files. A recovery may record a successor at any moment, so
+    /// this waits for a note that is being written. Blocks.
+    pub fn remove_partial_files(&self) -> Result<(), Refusal> {
+        let _no_note_in_flight = self.writing.lock();
+        Ok(kedge_store::remove_partial_files(&*self.disk)?)
+    }
+
     /// Changes the note durably. Blocks.
     pub fn update<T>(&self, change: impl FnOnce(&mut Standing) -> T) -> Result<T, Refusal> {
         let _one_at_a_time = self.writing.lock();
