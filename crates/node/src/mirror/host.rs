@@ -123,7 +123,11 @@ impl Mirror {
                 let answer =
                     |call| std::future::ready(std::future::ready(self.answer(peer, &call)));
                 self.call_seats
-                    .serve(peer, CALL_SEATS, peer::serve(stream, answer))
+                    .serve(
+                        peer,
+                        CALL_SEATS,
+                        peer::serve(stream, wire::CALL_LIMITS, answer),
+                    )
                     .await
             }
             Opening::Pieces { .. } => {

@@ -21,11 +21,16 @@ use super::pieces::PieceNumber;
 use super::position::Position;
 use crate::Refusal;
 use crate::api::query::{Answer, Query};
-use crate::peer::{Network, Stream};
+use crate::peer::{Limits, Network, Stream};
 
 const VERSION: u8 = 1;
 /// Room for the outline of a snapshot of several hundred million accounts.
 const LARGEST_MESSAGE: usize = 4 << 20;
+/// A mirror's largest call holds one public key.
+pub const CALL_LIMITS: Limits = Limits {
+    call_bytes: 4 << 10,
+    open_calls: 128,
+};
 /// Both ends of a stream say something at least this often.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
 /// A peer that neither sends nor takes a byte for this long is taken for dead.

@@ -35,6 +35,23 @@ const OPEN_CALLS: usize = 32_768;
 const UNSENT_BYTES: usize = LARGEST_FRAME;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// How much one connection's caller may make a node hold.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// A longer call ends the connection.
+    pub call_bytes: usize,
+    /// A further call waits until one of these is answered.
+    pub open_calls: usize,
+}
+
+impl Limits {
+    /// For replicas and the operator.
+    pub const TRUSTED: Self = Self {
+        call_bytes: LARGEST_FRAME,
+        open_calls: OPEN_CALLS,
+    };
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum CallError {
     /// The peer never saw the call.
@@ -93,6 +110,7 @@ async fn pump(mut frames: mpsc::Receiver<Bytes>, to: impl AsyncWrite + Unpin) ->
 /// later calls and is dropped with the connection.
 pub async fn serve<C, R, Accept, Work>(
     stream: Stream,
+    limits: Limits,
     accept: impl Fn(C) -> Accept,
 ) -> io::Result<()>
 where
@@ -102,11 +120,12 @@ where
     Work: Future<Output = R> + Send + 'static,
 {
     let (from, to) = tokio::io::split(stream);
-    let (replies, outbox) = mpsc::channel(OPEN_CALLS);
+    let (replies, outbox) = mpsc::channel(limits.open_calls);
     let _writer = AbortOnDropHandle::new(tokio::spawn(pump(outbox, to)));
     let mut frames = FramedRead::new(from, codec());
+    frames.decoder_mut().set_max_frame_length(limits.call_bytes);
     let mut running = JoinSet::new();
-    let room = Arc::new(Semaphore::new(OPEN_CALLS));
+    let room = Arc::new(Semaphore::new(limits.open_calls));
     let unsent = Arc::new(Semaphore::new(UNSENT_BYTES));
     while let Some(frame) = frames.next().await {
         let (number, call) = decode(&frame?)?;
@@ -309,7 +328,7 @@ mod tests {
         let (near, far) = tokio::io::duplex(64 << 10);
         let (reply, answered) = (Bytes::from(vec![0; 1 << 20]), Arc::new(AtomicUsize::new(0)));
         let (most, count) = (UNSENT_BYTES / reply.len() + 2, answered.clone());
-        tokio::spawn(serve(Box::new(far), move |(): ()| {
+        tokio::spawn(serve(Box::new(far), Limits::TRUSTED, move |(): ()| {
             count.fetch_add(1, Ordering::Relaxed);
             ready(ready(reply.clone()))
         }));

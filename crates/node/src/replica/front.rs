@@ -174,7 +174,9 @@ impl Service for Replica {
                     .await;
             }
         } else if self.is_replica(&key) || self.is_operator(&key) {
-            let serving = peer::serve(stream, |call| replica.accept(key, call));
+            let serving = peer::serve(stream, peer::Limits::TRUSTED, |call| {
+                replica.accept(key, call)
+            });
             if let Some(Err(error)) = self.stopping.run_until_cancelled(serving).await {
                 tracing::debug!("a peer's connection ended: {error}");
             }

@@ -8,14 +8,14 @@ use kedge_trust::Fingerprint;
 use super::{CALL_SEATS, Standing, Visit};
 use crate::Refusal;
 use crate::mirror::position::Position;
-use crate::mirror::wire::{Call, Introduction, Replied, Reply};
+use crate::mirror::wire::{CALL_LIMITS, Call, Introduction, Replied, Reply};
 use crate::peer::{self, Stream};
 use crate::tls::host_and_port;
 
 impl Visit {
     pub(super) async fn answer_calls(&self, stream: Stream) -> io::Result<()> {
         let accept = |call| std::future::ready(self.clone().metered(call));
-        let serving = peer::serve(stream, accept);
+        let serving = peer::serve(stream, CALL_LIMITS, accept);
         self.seeder
             .call_seats
             .serve(&self.mirror, CALL_SEATS, serving)

@@ -175,7 +175,7 @@ async fn a_lying_introducer_cannot_make_a_read_stale() {
                 ready(ready(Replied::Ok((identity, reply))))
             };
             let _ended = match wire::opening(&mut stream).await {
-                Ok(Opening::Calls) => peer::serve(stream, answer).await,
+                Ok(Opening::Calls) => peer::serve(stream, wire::CALL_LIMITS, answer).await,
                 Ok(Opening::Pieces { .. }) => {
                     let (reader, writer) = wire::split(stream, Arc::default());
                     pieces::serve(reader, writer, &mirror.swarm.stock, &Ungated).await
