@@ -19,7 +19,7 @@ has its last seqno, so all likely summaries are read at once and only the hashin
 seven replicas each proved 3,353 segments in 2.4 s.
 
 The same summaries give every inclusion proof that a sidecar needs. So `kedge sidecars`, collection in
-a recovery and the proof of deltas are one piece of code, and 3,033 sidecars take under half a second.
+a recovery and the proof of deltas are one piece of code, and 3,033 sidecars take about half a second.
 
 ## A bad delta
 
@@ -45,5 +45,5 @@ the deltas among themselves instead of each reading all of them.
 - That bytes would be the limit on one machine. Seven replicas share a page cache, and their 1.4 s of
   restore is processor time: decoding deltas, hashing the state and building the index seven times.
 - That a small read costs little memory. `kedge sidecars` peaked at 156 MB while holding almost nothing:
-  with transparent huge pages, each of 80 threads' heaps starts at megabytes. It now runs without
-  huge pages and with fewer threads.
+  with transparent huge pages, each of 80 threads' heaps starts at megabytes. Without huge pages and with
+  fewer threads it peaks at 42 MB.
