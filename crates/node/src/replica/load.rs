@@ -66,7 +66,7 @@ impl Supply {
         Ok(restored)
     }
 
-    /// Restores the state at the end of `tail`, for a recovery. Blocks.
+    /// Restores the state at the end of `tail`, the log of `holder`, for a recovery. Blocks.
     ///
     /// The replica with the best log may be the only one to have sealed a segment. If that copy is
     /// bad, the others still hold its entries in their open segments.
@@ -74,7 +74,7 @@ impl Supply {
         &self,
         host: &Host,
         anchor: &Anchor,
-        mut tail: Tail,
+        (holder, mut tail): (&Member, Tail),
         options: &Options,
     ) -> Result<Finished, Refusal> {
         let restored = match self.restore(host, anchor, &tail, options) {
@@ -83,7 +83,18 @@ impl Supply {
             }
             restored => restored?,
         };
-        Ok(restored.finish(&tail)?)
+        restored.finish(&tail).map_err(|error| match error {
+            // Dropping the block here would drop payments, if the fault were in this program.
+            kedge_restore::Error::Diverged { .. } => Refusal::new(
+                error.code(),
+                format!(
+                    "{error}. If several replicas log this, {} made a false block that nobody \
+                 acknowledged: move its data directory aside, start it, and recover again",
+                    holder.name
+                ),
+            ),
+            other => other.into(),
+        })
     }
 
     fn extend_back(&self, tail: &mut Tail, anchor: &Anchor) -> bool {

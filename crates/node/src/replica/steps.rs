@@ -309,7 +309,7 @@ impl Recovery {
                 peers,
                 needs_peer,
             };
-            supply.finish(&host, &anchor, tail, &options)
+            supply.finish(&host, &anchor, (&holder, tail), &options)
         });
         let finished = finished.await?;
         let report = finished.report.clone();
