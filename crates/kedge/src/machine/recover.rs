@@ -10,6 +10,7 @@ use kedge_node::recovery::{self, AnchorFile, AnchorPath, Attestation, Choices, M
 use kedge_node::tls::{NodeKey, TlsNetwork};
 use kedge_restore::Report;
 use kedge_trust::{Anchor, Fingerprint, Seqno};
+use parking_lot::Mutex;
 use rustix::process::{Signal, getpid, kill_process};
 
 use super::folder::{self, Folder};
@@ -97,6 +98,7 @@ impl Recovery {
         let published = Published {
             held: file.read().ok().map(|held| held.fingerprint()),
             file,
+            own: Mutex::default(),
         };
         let plan = Plan {
             anchor: folder::anchor_in(flags.identity.as_ref().unwrap_or(&operator.identity))?,
@@ -141,7 +143,18 @@ impl Recovery {
             attempt: rand::random(),
             ..self.plan.clone()
         };
-        recovery::recover(plan, Arc::new(TlsNetwork::new(&self.key)), &self.published).await
+        let network = Arc::new(TlsNetwork::new(&self.key));
+        match recovery::recover(plan, network, &self.published).await {
+            // Disks that have moved on to a rival's identity no longer count for this one. The
+            // operator must not be advised to accept a loss for that.
+            Err(refusal)
+                if (refusal.is("too_few_ledgers") || refusal.is("ledger_damaged"))
+                    && self.published.is_a_rivals() =>
+            {
+                Err(Refusal::superseded())
+            }
+            outcome => outcome,
+        }
     }
 
     /// Whether any recovery has published a certificate since this one began.
@@ -185,6 +198,16 @@ fn named(replicas: &[Member], names: &[String]) -> anyhow::Result<Vec<Member>> {
 struct Published {
     file: AnchorPath,
     held: Option<Fingerprint>,
+    /// The last identity that this command tried to publish.
+    own: Mutex<Option<Fingerprint>>,
+}
+
+impl Published {
+    /// Whether the file holds an identity that another recovery has put there since this one began.
+    fn is_a_rivals(&self) -> bool {
+        let now = self.read().ok().map(|now| now.fingerprint());
+        now.is_some() && now != self.held && now != *self.own.lock()
+    }
 }
 
 impl AnchorFile for Published {
@@ -193,6 +216,7 @@ impl AnchorFile for Published {
     }
 
     fn replace(&self, parents: &[Fingerprint], successor: &Anchor) -> Result<(), Refusal> {
+        *self.own.lock() = Some(successor.fingerprint());
         if self.read().is_ok() {
             return self
                 .file
