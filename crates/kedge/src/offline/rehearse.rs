@@ -1,5 +1,6 @@
 //! `kedge rehearse`: a recovery's own restore, with nothing installed.
 
+use std::borrow::Cow;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -55,10 +56,31 @@ impl Arguments {
     }
 }
 
-/// Ids are written exactly as they are, so that the file can be compared with a bank's own books.
 fn write_balances(path: &Path, state: &State) -> csv::Result<()> {
     let mut csv = csv::Writer::from_path(path)?;
     csv.write_record(["account", "balance"])?;
-    state.balances().try_for_each(|row| csv.serialize(row))?;
+    state
+        .balances()
+        .try_for_each(|(id, balance)| csv.serialize((as_text(id), balance)))?;
     Ok(csv.flush()?)
+}
+
+/// Keeps a spreadsheet from running an id as a formula. Dropping one leading `'` undoes it.
+fn as_text(id: Cow<'_, str>) -> Cow<'_, str> {
+    if id.starts_with(['=', '+', '-', '@', '\t', '\r', '\'']) {
+        return format!("'{id}").into();
+    }
+    id
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_id_is_changed_only_if_it_could_run_as_a_formula() {
+        assert_eq!(as_text("=1+1".into()), "'=1+1");
+        assert_eq!(as_text("'=1+1".into()), "''=1+1");
+        assert_eq!(as_text("DE44-5001".into()), "DE44-5001");
+    }
 }
