@@ -24,6 +24,9 @@ reason, and was tested and documented, but no replica called it.
 | hash all of a segment's entries as it is sealed | hashes every transaction once more, which the signatures already fix |
 | hash the ids, memberships and block signatures | chosen: a few hundred bytes an entry, outside the log's lock |
 
+With no sealed entries kept in memory, 30 seeds of the simulation read segments back 325 times, and
+every true copy matched its hash.
+
 **A mirror could fill a replica's memory.** Replies were bounded in number (65,536 a connection) but
 not in bytes, and a forwarded page's limit was checked only by the mirror. A node now reads no further
 call while 64 MiB of replies wait. Pages are clamped where they are answered, and a mirror's calls are
