@@ -67,12 +67,12 @@ fn a_recovery_survives_a_power_loss_at_every_write_of_a_holder() {
 
 #[test]
 fn a_recovery_survives_a_power_loss_at_every_write_of_an_empty_replica() {
-    for_every_write(150, |writes| recovery(&[4], writes));
+    for_every_write(170, |writes| recovery(&[4], writes));
 }
 
 #[test]
 fn a_recovery_survives_a_power_loss_at_every_write_of_all_replicas() {
-    for_every_write(150, |writes| recovery(&[0, 1, 2, 3, 4], writes));
+    for_every_write(170, |writes| recovery(&[0, 1, 2, 3, 4], writes));
 }
 
 #[test]
