@@ -53,14 +53,14 @@ None lost an acknowledged payment. Each stopped the service or a recovery that s
 The last was first put down to the test being too strict, and the test was given an excuse for the
 rolled-back case. A later seed failed with no rollback at all. The excuse is gone.
 
-One dead end was given a way out rather than a cure. A leader with corrupted memory wrote a false block
-while too few followers were up to refute it, and a disaster followed. Its log was the best, and no
-replica could execute it. Such a block was never acknowledged, so a recovery could drop it. But a
-release that executes differently looks just the same, and there dropping would lose payments. So the
-recovery still refuses; it now names the replica, and says to set that disk aside. In the one seed
-of 10,000 that met this, that left two of five disks, so the operator also had to accept a possible
-loss; the audit found none. Cutting the block off on the operator's word, so that the disk still
-counts, would be better, and is not built.
+A leader with corrupted memory wrote a false block while too few followers were up to refute it, and a
+disaster followed (one seed of 10,000). Its log was the best, and no replica could execute it. Such a
+block was never acknowledged, but a release that executes differently looks just the same, and there
+dropping it would lose payments. The first answer was to refuse, name the replica and have the operator
+set that disk aside, with the simulation's operator doing so. That left two of five disks and a loss
+to accept, and a second reader found that it weakened the test. So the test was put back, and the two
+cases are told apart: the block is dropped only if no other fenced disk can hold it and no signed
+commit point covers it. Otherwise the recovery still refuses, and names the replica.
 
 One failure was the test's. Five replicas recovered while one was down, and the operator then removed
 another. The late one had not yet been cleared when a third restarted. Four voters need all four disks

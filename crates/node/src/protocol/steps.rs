@@ -95,6 +95,8 @@ pub struct Prepare {
     pub ballot: Ballot,
     pub holder: Member,
     pub last: Option<EntryId>,
+    /// Where the best log among the other fenced disks ends.
+    pub shared: Option<EntryId>,
     /// The replicas that answered, and so can supply files.
     pub sources: Vec<Member>,
     pub choices: Choices,

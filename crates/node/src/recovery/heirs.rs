@@ -92,11 +92,15 @@ impl<'a> Heirs<'a> {
         fenced: &Surveys,
         choice: &Choice,
     ) -> Result<(ReplicaId, Report), Refusal> {
+        let others = fenced.iter().filter(|(id, _)| **id != choice.holder);
         let step = Step::Prepare(Prepare {
             anchor: self.roster.anchor(),
             ballot,
             holder: self.roster.member(choice.holder).clone(),
             last: choice.log.last,
+            shared: others
+                .filter_map(|(_, survey)| survey.holding.as_ref()?.last)
+                .max(),
             sources: fenced
                 .keys()
                 .map(|id| self.roster.member(*id).clone())

@@ -9,8 +9,10 @@ use std::time::Duration;
 use kedge_books::Member;
 use kedge_restore::{Finished, Options, Restored, Sources, own_log, restore};
 use kedge_store::snapshot::SnapshotFile;
-use kedge_store::{Log, Shelf, Tail, snapshot};
-use kedge_trust::{Anchor, Chain, Epoch, Evidence, Fingerprint, ServiceKey, leaf};
+use kedge_store::{Entry, EntryId, Log, Shelf, Tail, snapshot};
+use kedge_trust::{
+    Anchor, BlockHeader, Chain, Epoch, Evidence, Fingerprint, Seqno, ServiceKey, leaf,
+};
 
 use super::clearing::Rolls;
 use super::standing::stale;
@@ -33,6 +35,40 @@ pub struct Supply {
     pub peers: Vec<Arc<dyn Shelf>>,
     /// Whether the first peer is asked from the start, and not only after a failure.
     pub needs_peer: bool,
+}
+
+/// The log that a recovery restores.
+pub struct Chosen {
+    pub tail: Tail,
+    pub holder: Member,
+    /// The best log among the other fenced disks, if there are any.
+    pub shared: Option<EntryId>,
+}
+
+/// The entry before the block at `seqno`, which does not replay, if it is safe to end the log there.
+///
+/// Followers execute a block before they take it, so a leader with corrupted memory can leave a
+/// false one only in its own log. A block that another disk may hold, or that was signed as
+/// committed, points to a fault in this program instead, and is never dropped.
+fn before_false_block(tail: &Tail, seqno: Seqno, shared: EntryId) -> Option<EntryId> {
+    let holds = |entry: &&Entry| {
+        entry
+            .block()
+            .is_some_and(|block| block.count > 0 && block.last() >= seqno)
+    };
+    let entry = tail.entries().find(holds)?;
+    let first = entry.block()?.first;
+    let mut headers = tail
+        .entries()
+        .filter_map(Entry::block)
+        .map(|block| BlockHeader::peek(&block.signature));
+    let is_uncommitted = headers.all(|header| header.is_ok_and(|header| header.commit < first));
+    let earlier = tail
+        .entries()
+        .map(|earlier| earlier.id)
+        .take_while(|id| *id < entry.id);
+    (is_uncommitted && first <= seqno && entry.id > shared)
+        .then(|| earlier.last().or(tail.head().previous))?
 }
 
 impl Supply {
@@ -66,7 +102,7 @@ impl Supply {
         Ok(restored)
     }
 
-    /// Restores the state at the end of `tail`, the log of `holder`, for a recovery. Blocks.
+    /// Restores the state at the end of the chosen log, for a recovery. Blocks.
     ///
     /// The replica with the best log may be the only one to have sealed a segment. If that copy is
     /// bad, the others still hold its entries in their open segments.
@@ -74,27 +110,49 @@ impl Supply {
         &self,
         host: &Host,
         anchor: &Anchor,
-        (holder, mut tail): (&Member, Tail),
+        chosen: Chosen,
         options: &Options,
     ) -> Result<Finished, Refusal> {
+        let Chosen {
+            mut tail,
+            holder,
+            shared,
+        } = chosen;
         let restored = match self.restore(host, anchor, &tail, options) {
             Err(error) if error.is("ledger_damaged") && self.extend_back(&mut tail, anchor) => {
                 self.restore(host, anchor, &tail, options)?
             }
             restored => restored?,
         };
-        restored.finish(&tail).map_err(|error| match error {
-            // Dropping the block here would drop payments, if the fault were in this program.
-            kedge_restore::Error::Diverged { .. } => Refusal::new(
-                error.code(),
-                format!(
-                    "{error}. If several replicas log this, {} made a false block that nobody \
-                 acknowledged: move its data directory aside, start it, and recover again",
+        match restored.finish(&tail) {
+            Err(error @ kedge_restore::Error::Diverged { seqno, .. }) => {
+                let Some(last) = shared.and_then(|shared| before_false_block(&tail, seqno, shared))
+                else {
+                    let message = format!(
+                        "{error}. If several replicas log this, {} made a false block that nobody \
+                         acknowledged: move its data directory aside, start it, and recover again",
+                        holder.name
+                    );
+                    return Err(Refusal::new(error.code(), message));
+                };
+                host.alarm(format!(
+                    "{} made a false block, which nobody acknowledged; it is dropped: {error}",
                     holder.name
-                ),
-            ),
-            other => other.into(),
-        })
+                ));
+                tail.truncate_after(last);
+                self.finish(
+                    host,
+                    anchor,
+                    Chosen {
+                        tail,
+                        holder,
+                        shared: None,
+                    },
+                    options,
+                )
+            }
+            finished => Ok(finished?),
+        }
     }
 
     fn extend_back(&self, tail: &mut Tail, anchor: &Anchor) -> bool {
@@ -294,7 +352,7 @@ fn read_own_log(host: &Host, anchor: &Anchor) -> Result<Result<Tail, Refusal>, R
 /// A peer's open segments. They may replace a sound log only if all of that is older than what the
 /// peer has sealed: then each of its entries is either in the sealed ledger or was never committed.
 fn copy_of_log(peer: &dyn Shelf, anchor: &Anchor, own: Option<&Tail>) -> Result<Tail, Refusal> {
-    let index = |id: Option<kedge_store::EntryId>| id.map(|id| id.index);
+    let index = |id: Option<EntryId>| id.map(|id| id.index);
     let tail = Tail::read(peer, &anchor.fingerprint())?
         .filter(|tail| own.is_none_or(|own| index(tail.head().previous) > index(own.last_id())));
     let tail = tail.ok_or_else(|| {

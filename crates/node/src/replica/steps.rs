@@ -14,7 +14,7 @@ use kedge_trust::{Anchor, Fingerprint};
 use tokio::sync::oneshot;
 
 use super::calls::done;
-use super::load::Supply;
+use super::load::{Chosen, Supply};
 use super::standing::Standing;
 use super::succession::{install, mint, opening_changes};
 use super::supervisor::{Handover, Job, Order};
@@ -265,6 +265,7 @@ impl Recovery {
             ballot,
             holder,
             last,
+            shared,
             mut sources,
             choices,
         } = prepare;
@@ -309,7 +310,16 @@ impl Recovery {
                 peers,
                 needs_peer,
             };
-            supply.finish(&host, &anchor, (&holder, tail), &options)
+            supply.finish(
+                &host,
+                &anchor,
+                Chosen {
+                    tail,
+                    holder,
+                    shared,
+                },
+                &options,
+            )
         });
         let finished = finished.await?;
         let report = finished.report.clone();

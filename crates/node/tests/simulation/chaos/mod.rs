@@ -8,10 +8,9 @@ mod faults;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kedge_node::Refusal;
 use kedge_node::service::Readiness;
 use kedge_store::MemoryDisk;
-use kedge_trust::{Epoch, Fingerprint, Seqno};
+use kedge_trust::{Epoch, Fingerprint};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -153,68 +152,33 @@ impl Chaos {
         self.shape.spares > 0 && voters.any(|name| !self.opened.contains(&(name, identity)))
     }
 
-    /// With disks still lacking, the service may rightly wait for the operator.
+    /// With disks still lacking, the service may rightly wait for the operator, who then empties any
+    /// that was restored from a backup and attests to the rest.
     fn finish(&mut self) {
         tracing::info!("{:?}: the faults end", self.world.now);
         self.world.mend();
         self.world.run_for(SECOND);
         self.world.mend();
         let lacks_disks = !self.losses.is_empty() || self.may_lack_a_latecomer();
-        let may_be_corrupt = !self.world.banks.is_reading();
-        if lacks_disks || may_be_corrupt {
-            let world = &mut self.world;
+        let world = &mut self.world;
+        if lacks_disks {
             world.operator.kill_all();
             let before = world.banks.acknowledged();
             let flows = |world: &World| world.banks.acknowledged() > before + 10;
-            if world.operator.is_unfinished()
-                || (lacks_disks && !world.run_until(PATIENCE / 4, flows))
-            {
-                self.recover_by_the_book(lacks_disks);
+            if world.operator.is_unfinished() || !world.run_until(PATIENCE / 4, flows) {
+                let restored = self
+                    .losses
+                    .iter()
+                    .filter(|(_, loss)| **loss == Loss::RolledBack);
+                restored.for_each(|(place, _)| world.machines[*place].empty_disk());
+                world.mend();
+                world.run_for(5 * SECOND);
+                let recovered = world.recover(|plan| plan.attestation.disks_intact = true);
+                assert!(recovered.is_ok(), "{recovered:?}\n{}", world.describe());
             }
         }
-        self.world.finish();
+        world.finish();
     }
-
-    /// Empties any disk that was restored from a backup, and attests to the rest if it must. If
-    /// told that the corrupted replica made a false block, empties that one too.
-    fn recover_by_the_book(&mut self, lacks_disks: bool) {
-        let recover = |world: &mut World, attests| {
-            world.mend();
-            world.run_for(5 * SECOND);
-            world.recover(|plan| plan.attestation.disks_intact = attests)
-        };
-        let world = &mut self.world;
-        let restored = self
-            .losses
-            .iter()
-            .filter(|(_, loss)| **loss == Loss::RolledBack);
-        restored.for_each(|(place, _)| world.machines[*place].empty_disk());
-        let mut recovered = recover(world, lacks_disks);
-        let blame = format!("r{} made a false block", self.fragile[0]);
-        if !world.banks.is_reading()
-            && recovered
-                .as_ref()
-                .is_err_and(|refusal| refusal.message.contains(&blame))
-        {
-            world.machines[self.fragile[0]].empty_disk();
-            recovered = recover(world, true);
-            // That can leave too few disks. The audit still demands that nothing was lost.
-            if let Some(last) = recovered.as_ref().err().and_then(loss_to_accept) {
-                recovered = world.recover(|plan| plan.attestation.accept_loss_after = Some(last));
-            }
-        }
-        assert!(recovered.is_ok(), "{recovered:?}\n{}", world.describe());
-    }
-}
-
-/// The seqno that a refusal asks the operator to repeat.
-fn loss_to_accept(refusal: &Refusal) -> Option<Seqno> {
-    refusal
-        .message
-        .split_once("--accept-loss-after ")?
-        .1
-        .parse()
-        .ok()
 }
 
 #[test]
