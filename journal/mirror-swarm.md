@@ -89,3 +89,11 @@ That opened a hole, found by reading the code. An introduction may come from ano
 first version took its list of replicas from it. A lying introducer could name itself a replica and
 confirm stale commit points. Commit points now come only from replicas in the mirror's own verified
 directory.
+
+## Not measured
+
+We meant to repeat the storms on 500 and 1,000 machines, and could not get them. So the comparison
+above holds for 40, and the rules for connections that take seconds to start (a mirror whose
+introduction was slow waits longer before it calls more peers) have never met such a network. The
+guess that a mirror's time is flat in the fleet's size rests on 10 and 40 machines, and on bytes
+counted among 1,000 processes.
