@@ -54,7 +54,7 @@ The last was first put down to the test being too strict, and the test was given
 rolled-back case. A later seed failed with no rollback at all. The excuse is gone.
 
 A leader with corrupted memory wrote a false block while too few followers were up to refute it, and a
-disaster followed (one seed of 10,000). Its log was the best, and no replica could execute it. Such a
+disaster followed (one seed of about 5,000). Its log was the best, and no replica could execute it. Such a
 block was never acknowledged, but a release that executes differently looks just the same, and there
 dropping it would lose payments. The first answer was to refuse, name the replica and have the operator
 set that disk aside, with the simulation's operator doing so. That left two of five disks and a loss
@@ -67,6 +67,23 @@ another. The late one had not yet been cleared when a third restarted. Four vote
 for a roll call, so the service waited and said for whom, as it should; the test had expected it to
 open by itself unless a disk was lost. Making a removal wait for such a margin would stop an operator
 from replacing dead replicas, so the test now lets the operator recover in that case.
+
+One stall is open (seed 5014). A corrupted leader's block was disputed by one follower of two, while the
+other was suspect. That is too few to refute the block, and the suspect one waits for a commit that
+never comes.
+
+## The long runs
+
+Each was on the code and the faults of its hour, so a seed's number means nothing from row to row.
+
+| faults | seeds | failed |
+| --- | --- | --- |
+| the first set | 10,350 | 1: the receipt refused for a lagging disk |
+| with forgetful disks aimed at bare majorities and changing members | 7,600, and part of 1,600 more | 2: the lone sealed segment, and the test's own error |
+| with disk budgets and corrupted memory | about 5,000 | 3: the fenced opening, the false block, and the stall |
+
+None of these failures was a lost payment or a wrong answer. A seed has on average 17 faults, one
+finished recovery and 570 acknowledged payments.
 
 ## Does it catch bugs?
 
