@@ -68,9 +68,9 @@ for a roll call, so the service waited and said for whom, as it should; the test
 open by itself unless a disk was lost. Making a removal wait for such a margin would stop an operator
 from replacing dead replicas, so the test now lets the operator recover in that case.
 
-One stall is open (seed 5014). A corrupted leader's block was disputed by one follower of two, while the
+Another seed stalled. A corrupted leader's block was disputed by one follower of two, while the
 other was suspect. That is too few to refute the block, and the suspect one waits for a commit that
-never comes.
+never comes. A leader whose block stays disputed and uncommitted for 3 s now rebuilds its state.
 
 ## The long runs
 

@@ -54,6 +54,9 @@ use writer::Write;
 /// A leader that no majority has answered for this long stops taking requests.
 const MAJORITY_SILENCE: Duration = Duration::from_secs(1);
 
+/// A leader whose block is disputed and uncommitted for this long rebuilds its state.
+const LONGEST_DISPUTE: Duration = Duration::from_secs(3);
+
 /// How far the committed log has been applied.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Applied {
@@ -87,8 +90,15 @@ pub struct Core {
     ending: watch::Sender<Option<Ending>>,
     /// When a leader was last heard from.
     contact: Mutex<Option<Instant>>,
-    /// An own block that followers cannot reproduce, and who they are.
-    dispute: Mutex<Option<(EntryId, BTreeSet<ReplicaId>)>>,
+    dispute: Mutex<Option<Dispute>>,
+}
+
+/// An own block that followers cannot reproduce.
+#[derive(Clone)]
+struct Dispute {
+    entry: EntryId,
+    against: BTreeSet<ReplicaId>,
+    since: Instant,
 }
 
 impl Core {
@@ -107,13 +117,17 @@ impl Core {
 
     fn note_dispute(&self, entry: EntryId, follower: ReplicaId) {
         let mut dispute = self.dispute.lock();
-        dispute.take_if(|(earlier, _)| *earlier != entry);
-        dispute
-            .get_or_insert_with(|| (entry, BTreeSet::new()))
-            .1
-            .insert(follower);
+        dispute.take_if(|earlier| earlier.entry != entry);
+        let current = dispute.get_or_insert_with(|| Dispute {
+            entry,
+            against: BTreeSet::new(),
+            since: Instant::now(),
+        });
+        current.against.insert(follower);
+        // Suspect followers can neither take the block nor dispute it, and wait for a commit.
+        let is_stuck = current.since.elapsed() > LONGEST_DISPUTE && self.is_uncommitted(entry);
         drop(dispute);
-        if self.refuted().is_some() {
+        if is_stuck || self.refuted().is_some() {
             self.end(Ending::Diverged(
                 "the followers cannot reproduce a block that it made".into(),
             ));
@@ -122,10 +136,14 @@ impl Core {
 
     /// An own block that so many followers dispute that it can never be committed.
     fn refuted(&self) -> Option<EntryId> {
-        let (entry, against) = self.dispute.lock().clone()?;
+        let Dispute { entry, against, .. } = self.dispute.lock().clone()?;
         let voters = self.log.window.read().membership().voters;
-        let is_open = Some(entry.index) > self.applied.borrow().entry.map(|applied| applied.index);
-        (is_open && !disks::is_majority(&voters, |id| !against.contains(id))).then_some(entry)
+        let may_commit = disks::is_majority(&voters, |id| !against.contains(id));
+        (self.is_uncommitted(entry) && !may_commit).then_some(entry)
+    }
+
+    fn is_uncommitted(&self, entry: EntryId) -> bool {
+        Some(entry.index) > self.applied.borrow().entry.map(|applied| applied.index)
     }
 }
 
