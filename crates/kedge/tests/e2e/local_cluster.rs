@@ -98,7 +98,7 @@ fn mistakes_are_named_and_keys_are_private() {
 }
 
 #[test]
-fn a_cluster_starts_from_a_synthetic_history_without_changing_or_copying_it() {
+fn a_cluster_opens_from_a_synthetic_history_without_changing_or_copying_it() {
     let source = scratch();
     let synth =
         kedge("synth --size 3MB --recoveries 5 --crashed 2 --accounts 500 --snapshot-every 500");
