@@ -71,3 +71,7 @@ two in a scratch copy:
 
 The two chain bugs gave no wrong state, because a snapshot is also checked against the ledger. The
 checker sees them only because the report says where the chain came from.
+
+A second reader of the narrowed `chains` check found that it excused any snapshot of the anchor's epoch
+or a later one. It now excuses the anchor's own epoch only. It still goes by the reported epoch and not by
+the receipt's signer, so a rival's snapshot of that same epoch would pass unless its state differed.

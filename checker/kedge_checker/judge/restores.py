@@ -26,8 +26,8 @@ def bad_chains_are_never_used(history: History) -> Check:
         if restore.forged:
             used = restore.report.get("snapshot") or {}
             # A snapshot that the anchor itself signed needs no chain.
-            old = bool(used) and used["epoch"] < restore.report["epoch"]
-            trusted = old and used["chain_from"] == "sidecar"
+            foreign = bool(used) and used["epoch"] != restore.report["epoch"]
+            trusted = foreign and used["chain_from"] == "sidecar"
             misled = trusted and PurePath(used["file"]).name in restore.forged
             check.expect(not misled, restore.tampering, restore.report)
     return check
