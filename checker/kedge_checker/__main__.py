@@ -1,6 +1,7 @@
 """The checker's command line. Exit status 0 means that every check ran and held."""
 
 import argparse
+import gc
 import shutil
 import sys
 import tempfile
@@ -10,10 +11,10 @@ from kedge_checker import remote, run
 from kedge_checker.clients import load
 from kedge_checker.clients.collect import collect
 from kedge_checker.clients.site import Site
-from kedge_checker.faults import sandbox
+from kedge_checker.faults import sandbox, tampering
 from kedge_checker.faults.drills import drill
 from kedge_checker.judge import CHECKS, judge
-from kedge_checker.program import PATIENCE, Program
+from kedge_checker.program import PATIENCE, Program, Sources
 from kedge_checker.record import Record, Writer
 
 
@@ -38,7 +39,8 @@ def _run(given: argparse.Namespace) -> int:
 
 
 def _record(given: argparse.Namespace) -> int:
-    load.record(_site(given), given.dir, given.rate, given.seed, given.seconds)
+    offered = load.Load(given.rate, given.bulk_rate, given.seed)
+    load.record(_site(given), given.dir, offered, given.seconds)
     return 0
 
 
@@ -48,8 +50,13 @@ def _collect(given: argparse.Namespace) -> int:
 
 
 def _drill(given: argparse.Namespace) -> int:
-    sources = ["--identity", given.identity, *(["--archive", given.archive] * bool(given.archive))]
-    drill(_program(given), given.data, sources, Writer(given.dir, "drills"))
+    drill(_program(given), given.data, _sources(given), Writer(given.dir, "drills"))
+    return 0
+
+
+def _tamper(given: argparse.Namespace) -> int:
+    given.dir.mkdir(parents=True, exist_ok=True)
+    remote.tamper(_program(given), given.data, _sources(given), given.how)
     return 0
 
 
@@ -65,11 +72,15 @@ def _survived(given: argparse.Namespace) -> int:
 
 def _recover(given: argparse.Namespace) -> int:
     record = Writer(given.dir, "faults")
+    if given.must_refuse:
+        remote.must_refuse(record, _program(given), given.config, given.must_refuse, given.flags)
+        return 0
     done = remote.recover(record, _program(given), given.config, given.die_after, given.flags)
     return 0 if done else 1
 
 
 def _verdict(directory: Path, excused: list[str]) -> int:
+    gc.disable()  # It would walk millions of events again and again, and they hold no cycles.
     judgement = judge(Record.load(directory), excused)
     print(judgement)
     return 0 if judgement.passed else 1
@@ -77,6 +88,10 @@ def _verdict(directory: Path, excused: list[str]) -> int:
 
 def _site(given: argparse.Namespace) -> Site:
     return Site(given.keys, given.replicas, given.mirrors)
+
+
+def _sources(given: argparse.Namespace) -> Sources:
+    return Sources(given.identity, given.archive)
 
 
 def _program(given: argparse.Namespace) -> Program:
@@ -88,16 +103,20 @@ def _path(text: str) -> Path:
 
 
 def _parser() -> argparse.ArgumentParser:
-    record, program, site, clients, verdict = (
-        argparse.ArgumentParser(add_help=False) for _ in range(5)
+    record, program, site, clients, disk, verdict = (
+        argparse.ArgumentParser(add_help=False) for _ in range(6)
     )
     record.add_argument("--dir", type=_path, required=True, help="the record's directory")
     program.add_argument("--kedge", type=_path, default="target/release/kedge", help="the program")
     site.add_argument("--keys", type=_path, required=True, help="service.pem, operator.*, banks/")
     site.add_argument("--replicas", nargs="+", required=True, metavar="URL")
     site.add_argument("--mirrors", nargs="*", default=[], metavar="URL")
-    clients.add_argument("--rate", type=float, default=3000, help="payments a second, at most")
+    clients.add_argument("--rate", type=float, default=3000, help="awkward payments a second")
+    clients.add_argument("--bulk-rate", type=float, default=30_000, help="plain ones, besides")
     clients.add_argument("--seed", type=int, default=1)
+    disk.add_argument("--data", type=_path, required=True, help="a stopped node's disk")
+    disk.add_argument("--identity", type=_path, required=True)
+    disk.add_argument("--archive", metavar="PLACE", help="for segments that the disk lacks")
     verdict.add_argument(
         "--without",
         nargs="+",
@@ -112,12 +131,12 @@ def _parser() -> argparse.ArgumentParser:
 
     whole = add("run", parents=[program, clients, verdict], help="do it all on a local cluster")
     whole.add_argument("--dir", type=_path, help="keep the record here, even after a pass")
-    whole.add_argument("--recoveries", type=int, default=42)
+    whole.add_argument("--recoveries", type=int, default=48)
     whole.add_argument("--faults", type=int, default=66, help="faults besides the recoveries")
     whole.add_argument("--only", nargs="+", default=[], metavar="NAME", help="kinds to draw from")
     whole.add_argument("--replicas", type=int, default=7, choices=[5, 7, 9])
     whole.add_argument("--mirrors", type=int, default=2)
-    whole.add_argument("--snapshot-every", type=int, default=2000)
+    whole.add_argument("--snapshot-every", type=int, default=20_000)
     whole.add_argument("--archive", action=argparse.BooleanOptionalAction, default=True)
     whole.add_argument("--disk-budget", metavar="SIZE", help="replicas then rely on the archive")
     whole.set_defaults(act=_run)
@@ -139,16 +158,18 @@ def _parser() -> argparse.ArgumentParser:
     recovering = add("recover", parents=[record, program], help="run and note `kedge recover`")
     recovering.add_argument("--config", type=_path, required=True, help="operator.toml")
     recovering.add_argument("--die-after", action="append", default=[], metavar="STEP")
+    recovering.add_argument("--must-refuse", metavar="CODE", help="the refusal that is due")
     recovering.add_argument("flags", nargs="*", help="after --, more for `kedge recover`")
     recovering.set_defaults(act=_recover)
 
     collecting = add("collect", parents=[record, site, program], help="add the final ledger")
     collecting.set_defaults(act=_collect)
 
-    drilling = add("drill", parents=[record, program], help="tamper with copies of a stopped disk")
-    drilling.add_argument("--data", type=_path, required=True)
-    drilling.add_argument("--identity", type=_path, required=True)
-    drilling.add_argument("--archive", metavar="PLACE", help="for segments that the disk lacks")
+    spoiling = add("tamper", parents=[record, program, disk], help="tamper with a disk itself")
+    spoiling.add_argument("how", choices=tampering.WAYS)
+    spoiling.set_defaults(act=_tamper)
+
+    drilling = add("drill", parents=[record, program, disk], help="tamper with copies of a disk")
     drilling.set_defaults(act=_drill)
 
     judging = add("judge", parents=[record, verdict], help="compare a record with the promises")

@@ -27,6 +27,18 @@ class Result:
 
 
 @dataclass(frozen=True)
+class Sources:
+    """What an offline command needs besides a disk."""
+
+    identity: Path
+    archive: Path | str | None
+
+    @property
+    def flags(self) -> list[object]:
+        return ["--identity", self.identity, *(["--archive", self.archive] if self.archive else [])]
+
+
+@dataclass(frozen=True)
 class Program:
     path: Path
     log: Path

@@ -4,15 +4,16 @@ Times come from one machine's monotonic clock. An event's `start` is taken befor
 sent and its `end` after the answer, so `a.end < b.start` means that `a` really came first.
 """
 
-import hashlib
+import io
 import json
 import threading
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
 
 from kedge.model import Json
+from kedge_checker import digests
+from kedge_checker.ledger import Ledger
 
 BROKEN = 0
 """In place of an HTTP status: the request was sent, and no answer came."""
@@ -28,7 +29,9 @@ class Request:
     bank: str
     channel: str
     sequence: int
-    payments: list[Json]
+    size: int
+    terms: int
+    """The digest of its payments."""
     conflicting: bool = False
     """It reuses a spent sequence number on purpose."""
 
@@ -43,6 +46,12 @@ class Attempt:
     end: float
     status: int
     body: Json
+    """For a 200, only what `acknowledgement` keeps."""
+
+
+def acknowledgement(results: list[Json]) -> Json:
+    seqnos = [result["seqno"] for result in results]
+    return {"first": min(seqnos), "last": max(seqnos), "outcomes": digests.of_outcomes(results)}
 
 
 @dataclass(slots=True)
@@ -90,12 +99,22 @@ class Restore:
     end: float
     report: Json
     tampering: str = "none"
-    forged: list[str] = field(default_factory=list)
-    """The names of snapshots that had a forged chain beside them on every disk."""
+    forged: dict[str, str] = field(default_factory=dict)
+    """The snapshots that had a bad chain beside them on every disk: each one's name and signer."""
+    anchor: str = ""
+    """The key of the certificate that it was given."""
     interruptions: int = 0
     disk: str = ""
     """Drills with the same `disk` read the same ledger."""
     balances: dict[str, int] | None = None
+
+
+@dataclass(slots=True)
+class Refusal:
+    """What a recovery said when the promises required it to refuse with the code `due`."""
+
+    due: str
+    output: Json
 
 
 @dataclass(slots=True)
@@ -121,12 +140,13 @@ class Final:
     """What one node served once the faults and the load had ended."""
 
     node: str
-    digest: str
+    differs_at: list[int]
+    """The first seqno of each stretch in which its ledger was not the one collected."""
     balances: dict[str, int]
 
 
-Event = Request | Attempt | Opened | Read | Fault | Restore | Verified | Stall | Final
-KINDS = (Request, Attempt, Opened, Read, Fault, Restore, Verified, Stall, Final)
+Event = Request | Attempt | Opened | Read | Fault | Restore | Refusal | Verified | Stall | Final
+KINDS = (Request, Attempt, Opened, Read, Fault, Restore, Refusal, Verified, Stall, Final)
 E = TypeVar("E", bound=Event)
 
 LEDGER = "ledger.jsonl"
@@ -153,7 +173,7 @@ class Record:
     """All events, and the ledger as the service gave it at the end."""
 
     events: list[Event]
-    ledger: list[Json]
+    ledger: Ledger
 
     @staticmethod
     def load(directory: Path) -> "Record":
@@ -162,18 +182,8 @@ class Record:
         for path in sorted(directory.glob("*.events")):
             with path.open(encoding="utf-8") as lines:
                 events += [kinds[name](**values) for name, values in map(json.loads, lines)]
-        if not (directory / LEDGER).exists():
-            return Record(events, [])
-        with (directory / LEDGER).open(encoding="utf-8") as lines:
-            return Record(events, [json.loads(line) for line in lines])
+        ledger = directory / LEDGER
+        return Record(events, Ledger(ledger.open("rb") if ledger.exists() else io.BytesIO()))
 
     def all(self, kind: type[E]) -> list[E]:
         return [event for event in self.events if isinstance(event, kind)]
-
-
-def digest(transactions: Iterable[Json]) -> str:
-    """A short stand-in for transactions, so that the record need not repeat them."""
-    hasher = hashlib.sha256()
-    for transaction in transactions:
-        hasher.update(repr(sorted(transaction.items())).encode())
-    return hasher.hexdigest()[:16]

@@ -1,12 +1,14 @@
 """For a service on other machines: puts faults that others cause, and recoveries, on the record."""
 
+import random
 import signal
 import time
 from pathlib import Path
 
 from kedge_checker.clients.site import Site
-from kedge_checker.program import Program, Stalled
-from kedge_checker.record import Fault, Restore, Stall, Writer
+from kedge_checker.faults import tampering
+from kedge_checker.program import Program, Sources, Stalled
+from kedge_checker.record import Fault, Refusal, Restore, Stall, Writer
 
 
 def cut_off(record: Writer, urls: list[str], seconds: float) -> None:
@@ -27,6 +29,18 @@ def survived(record: Writer, site: Site, name: str | None, patience: float) -> b
         record.add(Stall(f"after {name}: {stall}"))
         return False
     return True
+
+
+def tamper(program: Program, data: Path, sources: Sources, how: str) -> None:
+    """Tampers with a stopped node's disk, once its chains reach today's identity."""
+    program.run("sidecars", "--data", data, *sources.flags)
+    tampering.apply(how, random.Random(), data)
+
+
+def must_refuse(
+    record: Writer, program: Program, config: Path, code: str, flags: list[str]
+) -> None:
+    record.add(Refusal(code, program.run("recover", "--config", config, *flags).output))
 
 
 def recover(

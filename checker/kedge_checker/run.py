@@ -30,6 +30,7 @@ class Plan:
     faults: int
     only: list[str]
     rate: float
+    bulk_rate: float
     replicas: int
     mirrors: int
     snapshot_every: int
@@ -67,7 +68,8 @@ def _strike_under_load(plan: Plan, stage: Stage) -> None:
     site = stage.cluster.site
     command = [
         *(sys.executable, "-m", "kedge_checker", "record", "--dir", plan.directory),
-        *("--keys", site.keys, "--rate", plan.rate, "--seed", plan.seed),
+        *("--keys", site.keys, "--seed", plan.seed),
+        *("--rate", plan.rate, "--bulk-rate", plan.bulk_rate),
         *("--replicas", *site.replicas, "--mirrors", *site.mirrors),
     ]
     with subprocess.Popen(list(map(str, command))) as clients:

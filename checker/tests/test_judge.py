@@ -1,8 +1,12 @@
 """The judge passes an honest record, and names the promise that each dishonest one breaks."""
 
+import io
+
 import pytest
 
+from kedge_checker import digests
 from kedge_checker.judge import CHECKS, judge
+from kedge_checker.ledger import Ledger, as_lines
 from kedge_checker.record import (
     Attempt,
     Fault,
@@ -10,12 +14,13 @@ from kedge_checker.record import (
     Opened,
     Read,
     Record,
+    Refusal,
     Request,
     Restore,
     Stall,
     Verified,
     Writer,
-    digest,
+    acknowledgement,
 )
 
 
@@ -23,14 +28,30 @@ def account(name, bank, credit_limit):
     return {"id": name, "bank": bank, "currency": "EUR", "credit_limit": credit_limit}
 
 
-def request(name, sequence, amount, conflicting=False):
-    payment = {"from": "A", "to": "B", "amount": amount, "currency": "EUR"}
-    return Request(name, "b1", "gw", sequence, [payment | {"reference": f"{name}/0"}], conflicting)
+AMOUNTS = {"first": 60, "second": 60, "refused": 1, "spent": 5}
+
+
+def payment(name):
+    return {
+        "from": "A",
+        "to": "B",
+        "amount": AMOUNTS[name],
+        "currency": "EUR",
+        "reference": f"{name}/0",
+    }
+
+
+def request(name, sequence, conflicting=False):
+    return Request(name, "b1", "gw", sequence, 1, digests.of_terms([payment(name)]), conflicting)
 
 
 def applied(sent, outcome):
     fields = {"kind": "payment", "bank": sent.bank, "channel": "gw", "sequence": sent.sequence}
-    return fields | sent.payments[0] | outcome
+    return fields | payment(sent.id) | outcome
+
+
+def record_of(events, transactions):
+    return Record(events, Ledger(io.BytesIO(as_lines(transactions))))
 
 
 class Honest:
@@ -38,8 +59,8 @@ class Honest:
 
     def __init__(self):
         a, b = account("A", "b1", 100), account("B", "b2", 0)
-        first, second = request("first", 1, 60), request("second", 2, 60)
-        self.refused = request("refused", 2, 1)
+        first, second = request("first", 1), request("second", 2)
+        self.refused = request("refused", 2)
         settled = {"seqno": 3, "status": "settled"}
         rejected = {"seqno": 4, "status": "rejected", "reason": "insufficient_funds"}
         self.ledger = [
@@ -50,10 +71,10 @@ class Honest:
         ]
         balances = {"A": -60, "B": 60}
         state = {"seqno": 4, "epoch": 1, "state_digest": "d", "snapshot": None}
-        page = {"seqnos": [3], "digest": digest(self.ledger[2:3]), "next": None}
+        page = {"seqnos": [3], "digest": digests.of_page(self.ledger[2:3]), "next": None}
 
-        self.resend = Attempt("first", "r", 3, 4, 200, {"results": [dict(settled)]})
-        self.second = Attempt("second", "r", 7, 8, 200, {"results": [rejected]})
+        self.resend = Attempt("first", "r", 3, 4, 200, acknowledgement([settled]))
+        self.second = Attempt("second", "r", 7, 8, 200, acknowledgement([rejected]))
         self.conflict = Attempt("spent", "r", 5, 6, 409, {"error": {"expected": 2}})
         balance = a | {"balance": -60, "as_of": 3}
         self.balance = Read("account", "A", "b1", "r", False, 5, 6, 200, balance)
@@ -61,23 +82,26 @@ class Honest:
         self.page = Read("page", "1", "b2", "r", False, 9, 10, 200, page)
         self.foreign = Read("account", "A", "b2", "r", False, 9, 10, 404, {})
         self.recovery = Restore("recovery", 11, 12, dict(state))
-        self.drill = Restore("drill", 0, 0, dict(state), "forged", ["1.snapshot"], 0, "", balances)
+        signers = {"1.snapshot": "retired", "2.snapshot": "anchor"}
+        self.drill = Restore(
+            "drill", 0, 0, dict(state), "chain forged", signers, "anchor", 0, "", balances
+        )
+        self.refusal = Refusal("too_few_ledgers", {"error": {"code": "too_few_ledgers"}})
         self.receipt = Verified(3, True, True, {"transaction": dict(self.ledger[2])})
-        whole = digest(self.ledger)
-        self.final = Final("r", whole, dict(balances))
+        self.final = Final("r", [], dict(balances))
         self.events = [
             *(Opened(a, 0), Opened(b, 0), first, second, self.refused),
-            request("spent", 1, 5, conflicting=True),
-            Attempt("first", "r", 1, 2, 200, {"results": [settled]}),
+            request("spent", 1, conflicting=True),
+            Attempt("first", "r", 1, 2, 200, acknowledgement([settled])),
             Attempt("refused", "r", 5, 6, 503, {}),
             Fault("cut off mirror", ["m"], 8.5, 11, cut_off=["m"]),
             Restore("drill", 0, 0, state, balances=balances),
             *(self.resend, self.second, self.conflict, self.balance, self.channel, self.page),
-            *(self.foreign, self.recovery, self.drill, self.receipt, self.final),
+            *(self.foreign, self.recovery, self.refusal, self.drill, self.receipt, self.final),
         ]
 
     def verdicts(self):
-        checks = judge(Record(self.events, self.ledger)).checks
+        checks = judge(record_of(self.events, self.ledger)).checks
         return {name: check.verdict for name, check in checks.items()}
 
 
@@ -85,31 +109,49 @@ def sent_before_the_first(record):
     record.events.append(Attempt("second", "r", 0.1, 0.2, 200, record.second.body))
 
 
-BY_THE_FORGED_SIDECAR = {"file": "x/1.snapshot", "epoch": 0, "chain_from": "sidecar"}
+def use(restore, name, chain_from):
+    """The report claims the anchor's own epoch, whoever signed the snapshot."""
+    restore.report["snapshot"] = {"file": f"x/{name}", "epoch": 1, "chain_from": chain_from}
+
+
+def recover_by_a_forged_sidecar(record):
+    record.recovery.forged, record.recovery.anchor = record.drill.forged, record.drill.anchor
+    use(record.recovery, "1.snapshot", "sidecar")
+
+
 LIES = [
     ("survival", lambda r: r.ledger.pop()),
     ("survival", lambda r: r.ledger[3].update(amount=61)),
+    ("survival", lambda r: r.ledger[3].update(channel="another")),
+    ("survival", lambda r: r.ledger[3].update(reason="overflow")),
+    ("survival", lambda r: r.ledger[3].update(seqno=5)),
     ("accounts", lambda r: r.ledger[1].update(credit_limit=1)),
     ("order", sent_before_the_first),
     ("once", lambda r: r.ledger.append(r.ledger[3] | {"seqno": 5})),
     ("once", lambda r: r.ledger.append(r.ledger[3] | {"seqno": 5, "reference": "ghost/0"})),
-    ("resends", lambda r: r.resend.body["results"][0].update(seqno=2)),
+    ("resends", lambda r: r.resend.body.update(acknowledgement([r.ledger[3]]))),
     ("refusals", lambda r: r.ledger.append(applied(r.refused, {"seqno": 5, "status": "settled"}))),
     ("conflicts", lambda r: setattr(r.conflict, "status", 500)),
     ("rules", lambda r: r.ledger[3].update(status="settled", reason=None)),
     ("rules", lambda r: r.ledger[1].update(seqno=7)),
     ("agreement", lambda r: r.final.balances.update(B=61)),
-    ("agreement", lambda r: setattr(r.final, "digest", "another")),
+    ("agreement", lambda r: r.final.differs_at.append(1)),
     ("replica-reads", lambda r: r.balance.body.update(as_of=2, balance=0)),
     ("replica-reads", lambda r: r.balance.body.update(balance=0)),
     ("replica-reads", lambda r: r.balance.body.update(as_of=4)),
-    ("replica-reads", lambda r: r.page.body.update(seqnos=[], digest=digest([]))),
-    ("replica-reads", lambda r: r.page.body.update(seqnos=[3, 4], digest=digest(r.ledger[2:]))),
+    ("replica-reads", lambda r: r.page.body.update(seqnos=[], digest=digests.of_page([]))),
+    (
+        "replica-reads",
+        lambda r: r.page.body.update(seqnos=[3, 4], digest=digests.of_page(r.ledger[2:])),
+    ),
     ("replica-reads", lambda r: setattr(r.balance, "caller", "b2")),
     ("mirror-reads", lambda r: r.channel.body.update(sequence=1)),
     ("cut-off-reads", lambda r: r.channel.body.update(sequence=1)),
     ("recoveries", lambda r: r.recovery.report.update(seqno=3)),
-    ("chains", lambda r: r.drill.report.update(snapshot=BY_THE_FORGED_SIDECAR)),
+    ("safeguards", lambda r: setattr(r.refusal, "output", r.recovery.report)),
+    ("chains", lambda r: use(r.drill, "1.snapshot", "sidecar")),
+    ("chains", lambda r: use(r.drill, "1.snapshot", "ledger")),
+    ("chains", recover_by_a_forged_sidecar),
     ("tampering", lambda r: r.drill.report.update(state_digest="e")),
     ("tampering", lambda r: setattr(r.drill, "report", {"error": {"code": "ledger_damaged"}})),
     ("receipts", lambda r: setattr(r.receipt, "genuine", False)),
@@ -129,6 +171,23 @@ def test_a_lie_violates_its_promise(check, lie):
     assert record.verdicts()[check] == "violated"
 
 
+def test_a_snapshot_that_the_anchor_signed_needs_no_chain():
+    record = Honest()
+    use(record.drill, "2.snapshot", "sidecar")
+    assert record.verdicts()["chains"] == "held"
+
+
+def test_a_request_is_judged_whole_across_batches(monkeypatch):
+    monkeypatch.setattr("kedge_checker.ledger.BATCH", 1)
+    payments = [payment("first"), payment("first") | {"amount": 1}]
+    sent = Request("first", "b1", "gw", 1, 2, digests.of_terms(payments))
+    results = [{"seqno": seqno, "status": "settled"} for seqno in (1, 2)]
+    events = [sent, Attempt("first", "r", 1, 2, 200, acknowledgement(results))]
+    ledger = [applied(sent, a | b) for a, b in zip(payments, results, strict=True)]
+    assert judge(record_of(events, ledger)).checks["survival"].verdict == "held"
+    assert judge(record_of(events, ledger[:1])).checks["survival"].violations == 2
+
+
 def test_every_check_is_shown_to_catch_something():
     assert {check for check, _ in LIES} == set(CHECKS)
 
@@ -136,10 +195,10 @@ def test_every_check_is_shown_to_catch_something():
 def test_a_check_that_could_not_run_never_passes():
     honest = Honest()
     honest.events.remove(honest.receipt)
-    record = Record(honest.events, honest.ledger)
+    record = record_of(honest.events, honest.ledger)
     assert not judge(record).passed
     assert str(judge(record, excused=["receipts"])).endswith("PASSED IN PART, without receipts")
-    assert not judge(Record([], []), excused=CHECKS).passed
+    assert not judge(record_of([], []), excused=CHECKS).passed
 
 
 def test_a_record_reads_back_as_written(tmp_path):

@@ -1,16 +1,18 @@
 """After the load has ended: reads the whole ledger from every node, and verifies receipts."""
 
 import base64
-import itertools
 import json
 import random
 import tempfile
-from concurrent.futures import ProcessPoolExecutor
-from functools import partial
+from collections.abc import Callable
+from concurrent.futures import Executor, ProcessPoolExecutor
+from functools import cache, partial
 from pathlib import Path
 
 from kedge import Client, KedgeError
+from kedge.model import Json
 from kedge_checker.clients.site import Site
+from kedge_checker.ledger import as_lines
 from kedge_checker.program import Program
 from kedge_checker.record import (
     LEDGER,
@@ -21,43 +23,73 @@ from kedge_checker.record import (
     Stall,
     Verified,
     Writer,
-    digest,
 )
 
 MOST_RECEIPTS = 300
+STRETCH = 30_000
+PAGE = 10_000
+READERS = 8
+"""As many reads of history as a node works on for the operator."""
 
 
 def collect(site: Site, directory: Path, program: Program) -> None:
     writer = Writer(directory, "final")
-    record = Record.load(directory)
-    accounts = [opened.account["id"] for opened in record.all(Opened)]
     try:
+        with ProcessPoolExecutor(READERS) as pool:
+            differences = _save_ledger(site, pool, directory / LEDGER)
+            record = Record.load(directory)
+            accounts = [opened.account["id"] for opened in record.all(Opened)]
+            balances = pool.map(partial(_balances, site, accounts), site.nodes)
+            for url, served in zip(site.nodes, balances, strict=True):
+                writer.add(Final(url, differences[url], served))
         with site.operator(site.nodes) as operator:
-            length = _save_ledger(operator, directory / LEDGER)
             for event in _verify_receipts(record, operator, site, program):
                 writer.add(event)
     except KedgeError as error:
-        writer.add(Stall(f"the ledger and its chains could not be read: {error!r}"))
-        return
-    with ProcessPoolExecutor(len(site.nodes)) as pool:
-        for final in pool.map(partial(_final, site, length, accounts), site.nodes):
-            writer.add(final)
+        writer.add(Stall(f"a node did not serve its ledger, balances or chains: {error!r}"))
 
 
-def _save_ledger(operator: Client, path: Path) -> int:
-    lines = [json.dumps(transaction) + "\n" for transaction in operator.transactions()]
-    path.write_text("".join(lines), encoding="utf-8")
-    return len(lines)
+def _save_ledger(site: Site, pool: Executor, path: Path) -> dict[str, list[int]]:
+    """Saves the first node's ledger, whole or not at all. Returns where each node's differs."""
+    with site.operator(site.nodes) as operator:
+        newest = operator.transactions(operator.call("/v1/directory").json()["as_of"])
+        seqnos = range(1, max(each["seqno"] for each in newest) + 1)
+    stretches = [seqnos[start : start + STRETCH] for start in range(0, len(seqnos), STRETCH)]
+    differences: dict[str, list[int]] = {url: [] for url in site.nodes}
+    draft = path.with_suffix(".new")
+    with draft.open("wb") as file:
+        compared = pool.map(partial(_compare, site), stretches)
+        for stretch, (lines, dissenters) in zip(stretches, compared, strict=True):
+            file.write(lines)
+            for url in dissenters:
+                differences[url].append(stretch.start)
+    draft.replace(path)
+    return differences
 
 
-def _final(site: Site, length: int, accounts: list[str], url: str) -> Final | Stall:
-    try:
-        with site.operator([url]) as node:
-            served = digest(itertools.islice(node.transactions(), length))
-            balances = {account: node.account(account).balance for account in accounts}
-    except KedgeError as error:
-        return Stall(f"{url} did not serve the whole ledger: {error!r}")
-    return Final(url, served, balances)
+def _compare(site: Site, stretch: range) -> tuple[bytes, list[str]]:
+    """A stretch of the first node's ledger, and the nodes that serve something else there."""
+    parse = cache(json.loads)  # Most nodes send the very same bytes.
+    served = {url: _read(site, url, stretch, parse) for url in site.nodes}
+    first = served[site.nodes[0]]
+    return as_lines(first), [url for url in site.nodes if served[url] != first]
+
+
+def _read(site: Site, url: str, stretch: range, parse: Callable[[bytes], Json]) -> list[Json]:
+    found: list[Json] = []
+    following: int | None = stretch.start
+    with site.operator([url]) as node:
+        while following is not None and following < stretch.stop:
+            limit = min(PAGE, stretch.stop - following)
+            page = parse(node.call(f"/v1/transactions?from={following}&limit={limit}").body)
+            found += page["transactions"]
+            following = page["next"]
+    return found
+
+
+def _balances(site: Site, accounts: list[str], url: str) -> dict[str, int]:
+    with site.operator([url]) as node:
+        return {account: node.account(account).balance for account in accounts}
 
 
 def _verify_receipts(

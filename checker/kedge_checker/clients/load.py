@@ -1,10 +1,11 @@
 """Runs all the clients until told to stop."""
 
+import multiprocessing
 import signal
 import threading
 import time
 from collections.abc import Callable
-from dataclasses import asdict
+from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from kedge import NewAccount
@@ -18,42 +19,75 @@ from kedge_checker.record import OPERATOR, Opened, Stall, Writer
 PAYERS_A_REPLICA = 4
 MOST_ACCOUNTS = 400
 
+Job = Callable[[], None]
 
-def record(site: Site, directory: Path, rate: float, seed: int, seconds: float | None) -> None:
-    """Offers up to `rate` payments a second to a new ledger, for `seconds` or until a signal."""
+
+@dataclass(frozen=True)
+class Load:
+    rate: float
+    """Payments a second in small and awkward requests."""
+    bulk_rate: float
+    """Payments a second besides, in large and plain ones."""
+    seed: int
+
+
+def record(site: Site, directory: Path, load: Load, seconds: float | None) -> None:
+    """Offers the load to a new ledger, for `seconds` or until a signal."""
     session = Session(site, Writer(directory, "clients"), directory / "identities.pem")
-    for number in (signal.SIGTERM, signal.SIGINT):
-        signal.signal(number, lambda *_: session.stop.set())
+    _stop_on_signals(session)
     session.trust_current_identity()
-    accounts = workload.first_accounts(site.banks())
+    session.accounts = workload.first_accounts(site.banks())
+    bulk_accounts = workload.bulk_accounts(site.banks())
     with site.operator(site.replicas) as operator:
-        for account in accounts:
+        for account in session.accounts:
             operator.open_accounts([account, *workload.idle_accounts(account)])
-            _note_opened(session, account)
+        operator.open_accounts(bulk_accounts)
+    for account in session.accounts + bulk_accounts:
+        _note_opened(session, account)
 
-    threads = [_start(session, job) for job in _jobs(session, rate, seed)]
+    # Bulk payers use the busy accounts too, so that the readers see what they do.
+    bulk_accounts += [account for account in session.accounts if account.currency == "EUR"]
+    bulk_session = Session(site, Writer(directory, "bulk"), session.trusted, accounts=bulk_accounts)
+    bulk = multiprocessing.get_context("fork").Process(
+        target=_pay_in_bulk, args=(bulk_session, load)
+    )
+    bulk.start()
+    jobs = [
+        *_payers(session, workload.AWKWARD, load.rate, load.seed),
+        *(Reader(session, node, load.seed).run for node in site.nodes),
+        lambda: _keep_opening(session),
+    ]
+    threads = [_start(session, job) for job in jobs]
     deadline = time.monotonic() + (seconds or float("inf"))
     while time.monotonic() < deadline and not session.stop.is_set():
         session.trust_current_identity()
         time.sleep(0.02)
     session.stop.set()
+    bulk.terminate()
+    bulk.join()
     for thread in threads:
         thread.join()
 
 
-def _jobs(session: Session, rate: float, seed: int) -> list[Callable[[], None]]:
-    site, banks = session.site, session.site.banks()
-    homes = site.replicas * PAYERS_A_REPLICA
-    pause = len(homes) * workload.MEAN_SIZE / rate
-    payers = [
-        Payer(session, f"g{number}", banks[number % len(banks)], home, pause, seed)
-        for number, home in enumerate(homes)
-    ]
-    readers = [Reader(session, node, seed) for node in site.nodes]
-    return [*(p.run for p in payers), *(r.run for r in readers), lambda: _keep_opening(session)]
+def _pay_in_bulk(session: Session, load: Load) -> None:
+    """Runs in a process of its own, since one interpreter cannot carry both kinds of load."""
+    _stop_on_signals(session)
+    payers = _payers(session, workload.BULK, load.bulk_rate, load.seed)
+    for thread in [_start(session, payer) for payer in payers]:
+        thread.join()
 
 
-def _start(session: Session, job: Callable[[], None]) -> threading.Thread:
+def _stop_on_signals(session: Session) -> None:
+    for number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(number, lambda *_: session.stop.set())
+
+
+def _payers(session: Session, kind: workload.Workload, rate: float, seed: int) -> list[Job]:
+    count = len(session.site.replicas) * PAYERS_A_REPLICA if rate else 0
+    return [Payer(session, kind, number, rate / count, seed).run for number in range(count)]
+
+
+def _start(session: Session, job: Job) -> threading.Thread:
     def guarded() -> None:
         try:
             job()
@@ -78,8 +112,8 @@ def _keep_opening(session: Session) -> None:
         sent = lines.send(OPERATOR, replicas[turn % len(replicas)], "/v1/accounts", body)
         if sent and sent.response.status == 200:
             _note_opened(session, account)
+            session.accounts.append(account)
 
 
 def _note_opened(session: Session, account: NewAccount) -> None:
     session.record.add(Opened(asdict(account), time.monotonic()))
-    session.accounts.append(account)

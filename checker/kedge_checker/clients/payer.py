@@ -6,56 +6,74 @@ It sends acknowledged requests again, some many recoveries later, and reuses spe
 
 import itertools
 import random
+import time
+from typing import NamedTuple
 
-from kedge_checker.clients import workload
+from kedge.model import Json
+from kedge_checker import digests
 from kedge_checker.clients.session import Lines, Session
-from kedge_checker.record import Attempt, Request
+from kedge_checker.clients.workload import Workload
+from kedge_checker.record import Attempt, Request, acknowledgement
 
-MOST_CHANNELS = 500
+MOST_CHANNELS = 280
+"""So that all of a bank's payers together stay within its limit."""
 RETRY_PAUSE = 0.05
+MOST_ARREARS = 0.25
+"""Seconds of its pace that a payer makes up for after it was held up."""
+
+
+class Order(NamedTuple):
+    request: Request
+    payments: list[Json]
 
 
 class Payer:
     def __init__(
-        self, session: Session, name: str, bank: str, home: str, pause: float, seed: int
+        self, session: Session, workload: Workload, number: int, rate: float, seed: int
     ) -> None:
+        banks, replicas = session.site.banks(), session.site.replicas
         self._session = session
         self._lines = Lines(session)
-        self._name = name
-        self._bank = bank
-        self._home = home
+        self._workload = workload
+        self._name = f"{workload.name}{number}"
+        self._bank = banks[number % len(banks)]
+        self._home = replicas[number % len(replicas)]
         """Gets every first attempt, so that a node is tried even while it is cut off."""
-        self._pause = pause
-        self._rng = random.Random(f"{seed} {name}")
+        self._period = workload.mean_size / rate
+        self._rng = random.Random(f"{seed} {self._name}")
         self._numbers = itertools.count()
         self._channels = 0
-        self._last: Request | None = None
-        self._dormant: list[Request] = []
+        self._last: Order | None = None
+        self._dormant: list[Order] = []
         """The last acknowledged request of each channel that is no longer used."""
 
     def run(self) -> None:
-        while not self._session.stop.wait(self._rng.uniform(0, 2 * self._pause)):
+        due = time.monotonic()
+        while not self._session.stop.wait(due - time.monotonic()):
+            due = max(due, time.monotonic() - MOST_ARREARS) + self._rng.uniform(0, 2 * self._period)
             draw = self._rng.random()
             if draw < 0.03 and self._last:
                 self._attempt(self._last, self._any_replica())
             elif draw < 0.05 and self._dormant:
                 self._attempt(self._rng.choice(self._dormant), self._any_replica())
             elif draw < 0.06 and self._last:
-                spent = max(1, self._last.sequence - self._rng.randint(0, 1))
-                self._attempt(self._request(spent, conflicting=True), self._any_replica())
+                spent = max(1, self._last.request.sequence - self._rng.randint(0, 1))
+                self._attempt(self._order(spent, conflicting=True), self._any_replica())
             elif draw < 0.062:
                 self._leave_channel()
             else:
                 self._pay()
 
     def _pay(self) -> None:
-        request = self._request(self._last.sequence + 1 if self._last else 1)
+        order = self._order(self._last.request.sequence + 1 if self._last else 1)
         node, in_doubt = self._home, False
         while not self._session.stop.is_set():
-            attempt = self._attempt(request, node)
+            attempt = self._attempt(order, node)
             if attempt and attempt.status == 200:
-                self._last = request
-                self._session.recent.append((request, attempt.body["results"][0]["seqno"]))
+                self._last = order
+                self._session.recent.append(
+                    (order.request, order.payments[0], attempt.body["first"])
+                )
                 return
             if attempt and 400 <= attempt.status < 500:
                 self._last = None  # The judge will object; go on with a channel that works.
@@ -77,24 +95,30 @@ class Payer:
             self._channels += 1
             self._last = None
 
-    def _request(self, sequence: int, conflicting: bool = False) -> Request:
+    def _order(self, sequence: int, conflicting: bool = False) -> Order:
         name = f"{self._name}-{next(self._numbers)}"
-        payments = workload.payments(self._rng, name, self._bank, self._session.accounts)
+        accounts = self._session.accounts
+        own = [account for account in accounts if account.bank == self._bank]
+        payments = self._workload.payments(self._rng, name, own, accounts)
         channel = f"{self._name} ç/{self._channels}"
-        request = Request(name, self._bank, channel, sequence, payments, conflicting)
+        terms = digests.of_terms(payments)
+        request = Request(name, self._bank, channel, sequence, len(payments), terms, conflicting)
         self._session.record.add(request)
-        return request
+        return Order(request, payments)
 
-    def _attempt(self, request: Request, node: str) -> Attempt | None:
+    def _attempt(self, order: Order, node: str) -> Attempt | None:
+        request = order.request
         body = {
             "channel": request.channel,
             "sequence": request.sequence,
-            "payments": request.payments,
+            "payments": order.payments,
         }
         sent = self._lines.send(self._bank, node, "/v1/payments", body)
         if sent is None:
             return None
-        attempt = Attempt(request.id, node, sent.start, sent.end, sent.response.status, sent.json())
+        status, answer = sent.response.status, sent.json()
+        kept = acknowledgement(answer["results"]) if status == 200 else answer
+        attempt = Attempt(request.id, node, sent.start, sent.end, status, kept)
         self._session.record.add(attempt)
         return attempt
 

@@ -5,8 +5,9 @@ import random
 
 from kedge.model import Json
 from kedge.transport import segment
+from kedge_checker import digests
 from kedge_checker.clients.session import Exchange, Lines, Session
-from kedge_checker.record import BROKEN, OPERATOR, Read, digest
+from kedge_checker.record import BROKEN, OPERATOR, Read
 
 PAUSE = 0.02
 PAGE = 50
@@ -25,13 +26,13 @@ class Reader:
                 self._read_something()
 
     def _read_something(self) -> None:
-        request, seqno = self._session.recent[-1]
+        request, payment, seqno = self._session.recent[-1]
         caller = self._rng.choice([request.bank, OPERATOR])
         if self._rng.random() < 0.2:
             seqno = self._rng.randint(1, seqno)
         draw = self._rng.random()
         if draw < 0.55:
-            account = request.payments[0][self._rng.choice(["from", "to"])]
+            account = payment[self._rng.choice(["from", "to"])]
             self._read("account", account, caller, f"/v1/accounts/{segment(account)}")
         elif draw < 0.75:
             path = f"/v1/channels/{segment(request.channel)}"
@@ -60,5 +61,5 @@ def _kept(kind: str, sent: Exchange) -> Json:
     if sent.response.status == 200 and kind == "page":
         found = body["transactions"]
         seqnos = [transaction["seqno"] for transaction in found]
-        return {"seqnos": seqnos, "digest": digest(found), "next": body["next"]}
+        return {"seqnos": seqnos, "digest": digests.of_page(found), "next": body["next"]}
     return body

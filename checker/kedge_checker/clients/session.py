@@ -22,8 +22,8 @@ class Session:
     """Every identity so far, so that a node that lives on under a retired one is heard too."""
     stop: threading.Event = field(default_factory=threading.Event)
     accounts: list[NewAccount] = field(default_factory=list)
-    recent: deque[tuple[Request, int]] = field(default_factory=lambda: deque(maxlen=4))
-    """The newest acknowledged requests, each with its first seqno."""
+    recent: deque[tuple[Request, Json, int]] = field(default_factory=lambda: deque(maxlen=4))
+    """The newest acknowledged requests, each with its first payment and seqno."""
 
     def trust_current_identity(self) -> None:
         known = self.trusted.read_text() if self.trusted.exists() else ""

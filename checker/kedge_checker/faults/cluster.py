@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from kedge_checker.clients.site import Site
-from kedge_checker.program import Program
+from kedge_checker.program import Program, Sources
 
 ARCHIVE = "archive"
 
@@ -36,10 +36,9 @@ class Cluster:
         self.minority = (len(self.replicas) - 1) // 2
         self.site = Site(directory, urls(self.replicas), urls(self.mirrors))
 
-    def sources(self) -> list[object]:
-        """The flags with which offline commands find the identity and the archive."""
+    def sources(self) -> Sources:
         archive = self.directory / ARCHIVE
-        return ["--identity", self.site.identity, *(["--archive", archive] * archive.exists())]
+        return Sources(self.site.identity, archive if archive.exists() else None)
 
     def pids(self) -> dict[Node, int]:
         """The nodes that are running now."""

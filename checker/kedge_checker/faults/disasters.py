@@ -1,15 +1,16 @@
 """Disasters, each ended by `kedge cluster recover` while the clients keep sending."""
 
+import shutil
 import signal
 import subprocess
 import time
 from collections.abc import Callable, Sequence
 
-from kedge_checker.faults import episodes, tampering
+from kedge_checker.faults import disks, episodes, signers, tampering
 from kedge_checker.faults.network import between
 from kedge_checker.faults.stage import Stage
 from kedge_checker.program import Stalled, finish
-from kedge_checker.record import Restore
+from kedge_checker.record import Refusal, Restore
 
 STEPS = ["fence", "choose", "mint", "record", "publish"]
 
@@ -37,6 +38,8 @@ class Disasters:
             self.replicas_die_halfway,
             self.spoilt_halfway,
             self.old_leader_sleeps_through,
+            self.too_few_disks,
+            self.retired_certificate,
         ]
 
     def everything_dies(self) -> None:
@@ -66,10 +69,37 @@ class Disasters:
         self._cluster.kill(self._cluster.nodes)
         how = self._stage.rng.choice(list(tampering.WAYS))
         for node in self._cluster.replicas:
-            self._cluster.program.run("sidecars", "--data", node.data, *self._cluster.sources())
+            self._cluster.program.run(
+                "sidecars", "--data", node.data, *self._cluster.sources().flags
+            )
         forged = [tampering.apply(how, self._stage.rng, node.data) for node in self._cluster.nodes]
-        on_all = set.intersection(*forged[: len(self._cluster.replicas)])
-        self._recover("recover after tampering", how=how, forged=sorted(on_all))
+        first, *others = forged[: len(self._cluster.replicas)]
+        on_all = {name: first[name] for name in set(first).intersection(*others)}
+        self._recover("recover after tampering", how=how, forged=on_all)
+
+    def too_few_disks(self) -> None:
+        """A majority of disks is away, and then one of those turns up, as it was."""
+        self._cluster.kill(self._cluster.nodes)
+        found, *lost = self._stage.some_replicas(self._cluster.minority + 1)
+        self._stage.back_up(found)
+        for node in (found, *lost):
+            disks.empty(node.data)
+        self._must_refuse("too_few_ledgers")
+        self._cluster.kill(self._cluster.nodes)
+        self._stage.roll_back(found)
+        self._must_refuse("too_few_ledgers")
+        self._recover("recover from a bare majority", ["--disks-intact"])
+
+    def retired_certificate(self) -> None:
+        """Going on from the parent would drop what its successor has acknowledged."""
+        retired = self._stage.scratch / "retired.pem"
+        shutil.copy(self._cluster.site.identity, retired)
+        self._recover("recover, keeping the old certificate")
+        self._cluster.site.wait_until_open()
+        crashed = self._stage.rng.choice([[], self._cluster.nodes])
+        self._cluster.kill(crashed)
+        self._must_refuse("stale_identity", ["--identity", str(retired)])
+        self._cluster.start(crashed)
 
     def operator_is_killed(self) -> None:
         self._recover("recover, command killed", interruptions=self._interrupt(nodes_too=False))
@@ -137,14 +167,18 @@ class Disasters:
         directory = self._cluster.directory
         return self._cluster.program.start("cluster", "recover", "--dir", directory, *flags)
 
+    def _must_refuse(self, code: str, flags: Sequence[str] = ()) -> None:
+        self._stage.record.add(Refusal(code, finish(self._begin(flags)).output))
+
     def _recover(
         self,
         name: str,
         flags: Sequence[str] = (),
         how: str = "none",
-        forged: Sequence[str] = (),
+        forged: dict[str, str] | None = None,
         interruptions: int = 0,
     ) -> None:
+        anchor = signers.of_certificate(self._cluster.site.identity)
         with self._stage.fault(name, []):
             start = time.monotonic()
             result = finish(self._begin(flags))
@@ -153,5 +187,5 @@ class Disasters:
             raise Stalled(f"{name}: {result}")
         self._usual_seconds = min(end - start, 2.0)
         self._stage.record.add(
-            Restore("recovery", start, end, result.output, how, list(forged), interruptions)
+            Restore("recovery", start, end, result.output, how, forged or {}, anchor, interruptions)
         )

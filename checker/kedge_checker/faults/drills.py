@@ -4,43 +4,41 @@ import csv
 import random
 import tempfile
 import time
-from collections.abc import Sequence
 from pathlib import Path
 
-from kedge_checker.faults import disks, tampering
-from kedge_checker.program import Program
+from kedge_checker.faults import disks, signers, tampering
+from kedge_checker.program import Program, Sources
 from kedge_checker.record import Restore, Writer
 
 
-def drill(program: Program, data: Path, sources: Sequence[object], record: Writer) -> None:
+def drill(program: Program, data: Path, sources: Sources, record: Writer) -> None:
     with tempfile.TemporaryDirectory() as scratch:
         _drill(program, data, sources, record, Path(scratch))
 
 
-def _drill(
-    program: Program, data: Path, sources: Sequence[object], record: Writer, scratch: Path
-) -> None:
+def _drill(program: Program, data: Path, sources: Sources, record: Writer, scratch: Path) -> None:
+    anchor = signers.of_certificate(sources.identity)
     copy, balances = scratch / "drill", scratch / "balances.csv"
     disk = f"{data.parent.name}/{data.name} at {time.monotonic():.0f}"
     rng = random.Random(disk)
 
-    def rehearse(how: str, forged: set[str], *flags: object) -> None:
+    def rehearse(how: str, forged: dict[str, str], *flags: object) -> None:
         balances.unlink(missing_ok=True)
         start = time.monotonic()
         report = program.run(
-            "rehearse", "--data", copy, *sources, "--balances", balances, *flags
+            "rehearse", "--data", copy, *sources.flags, "--balances", balances, *flags
         ).output
         end = time.monotonic()
         record.add(
-            Restore("drill", start, end, report, how, sorted(forged), 0, disk, _read(balances))
+            Restore("drill", start, end, report, how, forged, anchor, 0, disk, _read(balances))
         )
 
     disks.replace(copy, data)
-    rehearse("full replay", set(), "--full-replay")
-    rehearse("none", set())
+    rehearse("full replay", {}, "--full-replay")
+    rehearse("none", {})
     for how in tampering.WAYS:
         disks.replace(copy / "snapshots", data / "snapshots")
-        program.run("sidecars", "--data", copy, *sources)
+        program.run("sidecars", "--data", copy, *sources.flags)
         forged = tampering.apply(how, rng, copy)
         rehearse(how, forged)
         for oldest in tampering.snapshots(copy)[:1]:

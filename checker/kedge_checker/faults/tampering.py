@@ -4,7 +4,7 @@ import random
 from collections.abc import Callable
 from pathlib import Path
 
-from kedge_checker.faults import disks, forgery
+from kedge_checker.faults import disks, forgery, signers
 
 
 def snapshots(data: Path) -> list[Path]:
@@ -15,9 +15,10 @@ def sidecars(data: Path) -> list[Path]:
     return sorted(data.glob("snapshots/*.endorsements"))
 
 
-def apply(how: str, rng: random.Random, data: Path) -> set[str]:
-    """Tampers with the disk. Returns the snapshots that now lie beside a bad chain."""
-    return {path.with_suffix(".snapshot").name for path in WAYS[how](rng, data) or []}
+def apply(how: str, rng: random.Random, data: Path) -> dict[str, str]:
+    """Tampers with the disk. Returns the snapshots now beside a bad chain, with their signers."""
+    affected = [path.with_suffix(".snapshot") for path in WAYS[how](rng, data) or []]
+    return {path.name: signers.of_snapshot(path) for path in affected if path.exists()}
 
 
 def _delete_sidecars(_: random.Random, data: Path) -> None:

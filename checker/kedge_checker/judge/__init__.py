@@ -1,5 +1,6 @@
 """Compares a record with the promises. It passes only if every check ran and held."""
 
+import statistics
 from collections import Counter
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
@@ -23,6 +24,7 @@ CHECKS: dict[str, Callable[[History], Check]] = {
     "mirror-reads": reads.on_mirrors,
     "cut-off-reads": reads.when_cut_off,
     "recoveries": restores.recoveries_are_complete,
+    "safeguards": restores.unsafe_recoveries_refuse,
     "chains": restores.bad_chains_are_never_used,
     "tampering": restores.tampering_changes_no_state,
     "receipts": restores.receipts_verify,
@@ -38,6 +40,8 @@ class Judgement:
     faults: Counter[str]
     skipped: dict[str, str]
     recoveries: list[Restore]
+    rates: list[int]
+    """The payments acknowledged in each second from the first to the last."""
 
     @property
     def passed(self) -> bool:
@@ -63,6 +67,13 @@ class Judgement:
             lines.append(
                 f"payments acknowledged: {survival.examined:,}; lost: {survival.violations:,}"
             )
+            mean, quartile = (
+                statistics.mean(self.rates),
+                sorted(self.rates)[len(self.rates) * 3 // 4],
+            )
+            lines.append(
+                f"a second, outages included: mean {mean:,.0f}, upper quartile {quartile:,}"
+            )
         return "\n".join([*lines, self._conclusion()])
 
     def _conclusion(self) -> str:
@@ -84,4 +95,12 @@ def judge(record: Record, excused: Collection[str] = ()) -> Judgement:
         faults=Counter(fault.name for fault in faults if not fault.skipped),
         skipped={fault.name: fault.skipped for fault in faults if fault.skipped},
         recoveries=[restore for restore in record.all(Restore) if restore.kind == "recovery"],
+        rates=_rates(history),
     )
+
+
+def _rates(history: History) -> list[int]:
+    rates: Counter[int] = Counter()
+    for request, attempt in history.acknowledged.items():
+        rates[int(attempt.end)] += history.requests[request].size
+    return [rates[second] for second in range(min(rates), max(rates) + 1)] if rates else []

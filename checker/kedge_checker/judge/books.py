@@ -1,5 +1,6 @@
 """The payment rules, written again from the interface, and run over the final ledger."""
 
+from array import array
 from bisect import bisect_right
 from collections import defaultdict
 
@@ -9,67 +10,72 @@ from kedge_checker.record import OPERATOR
 LARGEST = 2**63 - 1
 
 
+class Account:
+    def __init__(self, opening: Json) -> None:
+        self.opening = opening
+        self.seqnos = array("q", [opening["seqno"]])
+        self.balances = array("q", [0])
+        """The balance from each of `seqnos` on."""
+
+    def add(self, seqno: int, amount: int) -> None:
+        self.seqnos.append(seqno)
+        self.balances.append(self.balances[-1] + amount)
+
+
 class Books:
     """Every balance and channel, as of every seqno."""
 
-    def __init__(self, ledger: list[Json]) -> None:
-        self.ledger = ledger
-        self.accounts: dict[str, Json] = {}
-        """The transaction that opened each account."""
-        self.reasons: dict[int, str | None] = {}
-        """For each payment's seqno, why the rules reject it, or None if they settle it."""
+    def __init__(self) -> None:
         self.channels: dict[tuple[str, str], list[int]] = defaultdict(list)
         """For a bank's channel, the first seqno of request 1, 2, 3 and so on."""
-        self._balances: dict[str, list[tuple[int, int]]] = {}
-        for transaction in ledger:
-            if transaction["kind"] == "payment":
-                self._pay(transaction)
-            elif transaction["kind"] == "account" and transaction["id"] not in self.accounts:
-                self.accounts[transaction["id"]] = transaction
-                self._balances[transaction["id"]] = [(transaction["seqno"], 0)]
+        self._accounts: dict[str, Account] = {}
 
-    def at(self, seqno: int) -> Json | None:
-        return self.ledger[seqno - 1] if 1 <= seqno <= len(self.ledger) else None
+    def apply(self, transaction: Json) -> str | None:
+        """Executes the next transaction. Returns why the rules reject it, if they do."""
+        if transaction["kind"] == "payment":
+            return self._pay(transaction)
+        if transaction["kind"] == "account" and transaction["id"] not in self._accounts:
+            self._accounts[transaction["id"]] = Account(transaction)
+        return None
+
+    def opening(self, account: str) -> Json:
+        """The transaction that opened the account, which is empty if none did."""
+        return self._accounts[account].opening if account in self._accounts else {}
 
     def balance(self, account: str, seqno: int) -> int | None:
         """None if the account was not open by then."""
-        changes = self._balances.get(account, [])
-        after = bisect_right(changes, seqno, key=lambda change: change[0])
-        return changes[after - 1][1] if after else None
+        found = self._accounts.get(account)
+        after = bisect_right(found.seqnos, seqno) if found else 0
+        return found.balances[after - 1] if found and after else None
 
     def balances(self, seqno: int) -> dict[str, int]:
-        found = {account: self.balance(account, seqno) for account in self.accounts}
+        found = {account: self.balance(account, seqno) for account in self._accounts}
         return {account: balance for account, balance in found.items() if balance is not None}
 
     def may_read(self, caller: str, transaction: Json) -> bool:
         if caller in (OPERATOR, transaction.get("bank")):
             return True
         settled = transaction["kind"] == "payment" and transaction["status"] == "settled"
-        return settled and self.accounts.get(transaction["to"], {}).get("bank") == caller
+        return settled and self.opening(transaction["to"]).get("bank") == caller
 
-    def _pay(self, payment: Json) -> None:
-        seqno = payment["seqno"]
+    def _pay(self, payment: Json) -> str | None:
+        seqno, amount = payment["seqno"], payment["amount"]
         starts = self.channels[payment["bank"], payment["channel"]]
         if payment["sequence"] > len(starts):
             starts.append(seqno)
-        self.reasons[seqno] = self._reason(payment)
-        if self.reasons[seqno] is None:
-            for side, sign in (("from", -1), ("to", 1)):
-                changes = self._balances[payment[side]]
-                changes.append((seqno, changes[-1][1] + sign * payment["amount"]))
-
-    def _reason(self, payment: Json) -> str | None:
-        payer, payee = self.accounts.get(payment["from"]), self.accounts.get(payment["to"])
+        payer, payee = self._accounts.get(payment["from"]), self._accounts.get(payment["to"])
         if payer is None or payee is None:
             return "unknown_account"
-        if payer["bank"] != payment["bank"]:
+        if payer.opening["bank"] != payment["bank"]:
             return "not_owner"
         if payer is payee:
             return "same_account"
-        if not payment["currency"] == payer["currency"] == payee["currency"]:
+        if not payment["currency"] == payer.opening["currency"] == payee.opening["currency"]:
             return "currency_mismatch"
-        if self._balances[payer["id"]][-1][1] - payment["amount"] < -payer["credit_limit"]:
+        if payer.balances[-1] - amount < -payer.opening["credit_limit"]:
             return "insufficient_funds"
-        if self._balances[payee["id"]][-1][1] + payment["amount"] > LARGEST:
+        if payee.balances[-1] + amount > LARGEST:
             return "overflow"
+        payer.add(seqno, -amount)
+        payee.add(seqno, amount)
         return None

@@ -3,9 +3,11 @@
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable
-from itertools import accumulate
+from dataclasses import dataclass
+from itertools import accumulate, groupby
 
 from kedge.model import Json
+from kedge_checker import digests
 from kedge_checker.judge.books import Books
 from kedge_checker.record import Attempt, Read, Record, Request
 
@@ -22,26 +24,68 @@ class Floor:
         return self._highest[bisect_left(self._times, moment)]
 
 
+@dataclass(slots=True)
+class Applied:
+    """All the payments in the ledger whose references name one request."""
+
+    first: int
+    senders: set[tuple[str, str, int]]
+    """Each bank, channel and sequence number that they are listed under."""
+    size: int = 0
+    terms: int = 0
+    outcomes: int = 0
+
+    def is_whole(self, request: Request) -> bool:
+        sender = request.bank, request.channel, request.sequence
+        return (self.senders, self.size, self.terms) == ({sender}, request.size, request.terms)
+
+
 class History:
     def __init__(self, record: Record) -> None:
         self.record = record
-        self.books = Books(record.ledger)
+        self.ledger = record.ledger
         self.requests = {request.id: request for request in record.all(Request)}
         self.attempts: dict[str, list[Attempt]] = defaultdict(list)
         for attempt in record.all(Attempt):
             self.attempts[attempt.request].append(attempt)
         self.acknowledgements = [each for each in record.all(Attempt) if each.status == 200]
-        self.applied: dict[str, list[Json]] = defaultdict(list)
-        """The ledger's payments, by the request that their references name."""
-        for transaction in record.ledger:
-            if transaction["kind"] == "payment":
-                self.applied[request_of(transaction)].append(transaction)
-        acknowledged = [(a.end, a.body["results"][-1]["seqno"]) for a in self.acknowledgements]
+        self.acknowledged = {each.request: each for each in reversed(self.acknowledgements)}
+        """Each request's first 200."""
+        self.books = Books()
+        self.applied: dict[str, Applied] = {}
+        self.unruly: list[tuple[int, Json, str | None]] = []
+        """Transactions out of place or with a wrong outcome: the place, and the rules' reason."""
+        place = 1
+        for batch in self.ledger.batches():
+            self._execute(place, batch)
+            self._sort_by_request(each for each in batch if each["kind"] == "payment")
+            place += len(batch)
+        acknowledged = [(each.end, each.body["last"]) for each in self.acknowledgements]
         read = [(each.end, self._shown(each)) for each in record.all(Read) if each.status == 200]
         self.floor = Floor(acknowledged + read)
 
     def first_sent(self, request: str) -> float:
         return min((each.start for each in self.attempts.get(request, [])), default=float("inf"))
+
+    def _execute(self, first: int, batch: list[Json]) -> None:
+        for place, found in enumerate(batch, start=first):
+            reason = self.books.apply(found)
+            due = "rejected" if reason else "settled", reason
+            wrong = found["kind"] == "payment" and (found["status"], found.get("reason")) != due
+            if wrong or found["seqno"] != place:
+                self.unruly.append((place, found, reason))
+
+    def _sort_by_request(self, payments: Iterable[Json]) -> None:
+        def origin(payment: Json) -> tuple[str, str, str, int]:
+            return request_of(payment), payment["bank"], payment["channel"], payment["sequence"]
+
+        for (request, bank, channel, sequence), group in groupby(payments, origin):
+            run = list(group)
+            applied = self.applied.setdefault(request, Applied(run[0]["seqno"], set()))
+            applied.senders.add((bank, channel, sequence))
+            applied.size += len(run)
+            applied.terms = digests.of_terms(run, applied.terms)
+            applied.outcomes = digests.of_outcomes(run, applied.outcomes)
 
     def _shown(self, read: Read) -> int:
         """The highest seqno that a successful read showed to be committed."""

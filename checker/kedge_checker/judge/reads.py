@@ -6,9 +6,10 @@ some seqno no lower than any that a client had been shown before the read was se
 
 from bisect import bisect_right
 
+from kedge_checker import digests
 from kedge_checker.judge.history import History, request_of
 from kedge_checker.judge.verdict import Check
-from kedge_checker.record import BROKEN, OPERATOR, Fault, Read, digest
+from kedge_checker.record import BROKEN, OPERATOR, Fault, Read
 
 
 def on_replicas(history: History) -> Check:
@@ -50,8 +51,8 @@ def _is_right(history: History, read: Read) -> bool:
 
 
 def _account(history: History, read: Read, floor: int) -> bool:
-    opened = history.books.accounts.get(read.target)
-    if opened is None or read.caller not in (OPERATOR, opened["bank"]):
+    opened = history.books.opening(read.target)
+    if not opened or read.caller not in (OPERATOR, opened["bank"]):
         return read.status == 404
     if read.status != 200:
         return read.status == 404 and opened["seqno"] > floor
@@ -80,7 +81,9 @@ def _page(history: History, read: Read, floor: int) -> bool:
     books, first = history.books, int(read.target)
     seqnos, following = read.body["seqnos"], read.body["next"]
     last = max([floor if following is None else following - 1, *seqnos])
-    visible = [each for each in books.ledger[first - 1 : last] if books.may_read(read.caller, each)]
+    visible = [
+        each for each in history.ledger.between(first, last) if books.may_read(read.caller, each)
+    ]
     shown = set(seqnos)
     # The interface does not say whether a bank's page lists the opening of its own accounts.
     due = [
@@ -89,14 +92,14 @@ def _page(history: History, read: Read, floor: int) -> bool:
         if read.caller == OPERATOR or each["kind"] == "payment" or each["seqno"] in shown
     ]
     return (
-        digest(due) == read.body["digest"]
+        digests.of_page(due) == read.body["digest"]
         and (following is None or following > max([first, *seqnos]))
         and (not seqnos or _existed(history, seqnos[-1], read))
     )
 
 
 def _receipt(history: History, read: Read, floor: int) -> bool:
-    found = history.books.at(int(read.target))
+    found = history.ledger.at(int(read.target))
     if found is None or not history.books.may_read(read.caller, found):
         return read.status == 404
     optional = read.caller != OPERATOR and found["kind"] != "payment"
@@ -105,7 +108,7 @@ def _receipt(history: History, read: Read, floor: int) -> bool:
 
 def _existed(history: History, seqno: int, read: Read) -> bool:
     """Whether the ledger's transaction at `seqno` can have been there when the read ended."""
-    found = history.books.at(seqno)
+    found = history.ledger.at(seqno)
     if found is None:
         return False
     return found["kind"] != "payment" or history.first_sent(request_of(found)) < read.end

@@ -4,7 +4,7 @@ from pathlib import PurePath
 
 from kedge_checker.judge.history import History
 from kedge_checker.judge.verdict import Check
-from kedge_checker.record import Restore, Stall, Verified
+from kedge_checker.record import Refusal, Restore, Stall, Verified
 
 STATE = ("seqno", "epoch", "state_digest")
 
@@ -20,17 +20,31 @@ def recoveries_are_complete(history: History) -> Check:
     return check
 
 
+def unsafe_recoveries_refuse(history: History) -> Check:
+    check = Check("P1: a recovery with too few disks or a retired certificate refuses")
+    for refusal in history.record.all(Refusal):
+        check.expect(refusal.output.get("error", {}).get("code") == refusal.due, refusal)
+    return check
+
+
 def bad_chains_are_never_used(history: History) -> Check:
     check = Check("P2: a snapshot is never used on the strength of a bad chain")
     for restore in history.record.all(Restore):
         if restore.forged:
-            used = restore.report.get("snapshot") or {}
-            # A snapshot that the anchor itself signed needs no chain.
-            foreign = bool(used) and used["epoch"] != restore.report["epoch"]
-            trusted = foreign and used["chain_from"] == "sidecar"
-            misled = trusted and PurePath(used["file"]).name in restore.forged
-            check.expect(not misled, restore.tampering, restore.report)
+            check.expect(not _misled(restore), restore.tampering, restore.report)
     return check
+
+
+def _misled(restore: Restore) -> bool:
+    used = restore.report.get("snapshot")
+    signer = restore.forged.get(PurePath(used["file"]).name) if used else None
+    # A snapshot that the anchor itself signed needs no chain.
+    if used is None or signer in (None, restore.anchor):
+        return False
+    # The ledger's chain may stand in for another snapshot's sidecar. For a forged one it may only
+    # if full replay is impossible, and a drill's disk is known to allow that.
+    must_reject = restore.kind == "drill" and restore.tampering.startswith("chain ")
+    return must_reject or used["chain_from"] == "sidecar"
 
 
 def tampering_changes_no_state(history: History) -> Check:
@@ -49,8 +63,8 @@ def receipts_verify(history: History) -> Check:
     for verified in history.record.all(Verified):
         right = verified.accepted == verified.genuine
         if verified.accepted:
-            right &= verified.output.get("transaction") == history.books.at(verified.seqno)
-        check.expect(right, verified, "; the ledger holds", history.books.at(verified.seqno))
+            right &= verified.output.get("transaction") == history.ledger.at(verified.seqno)
+        check.expect(right, verified, "; the ledger holds", history.ledger.at(verified.seqno))
     return check
 
 
@@ -58,7 +72,7 @@ def service_returns(history: History) -> Check:
     check = Check("The service comes back after every fault")
     for stall in history.record.all(Stall):
         check.expect(False, stall.what)
-    check.expect(bool(history.record.ledger), "no ledger was collected")
+    check.expect(bool(history.ledger), "no ledger was collected")
     return check
 
 

@@ -12,11 +12,11 @@ class Check:
     violations: int = 0
     examples: list[str] = field(default_factory=list)
 
-    def expect(self, holds: bool, *evidence: object) -> bool:
-        """Counts one case. The evidence is only turned into text if the case fails."""
-        self.examined += 1
+    def expect(self, holds: bool, *evidence: object, cases: int = 1) -> bool:
+        """Counts cases that stand or fall together. The evidence is shown only if they fall."""
+        self.examined += cases
         if not holds:
-            self.violations += 1
+            self.violations += cases
             if len(self.examples) < SHOWN:
                 self.examples.append(" ".join(str(part)[:1500] for part in evidence))
         return holds

@@ -2,41 +2,37 @@
 
 from collections import Counter
 
-from kedge.model import Json
 from kedge_checker.judge.history import History
 from kedge_checker.judge.verdict import Check
-from kedge_checker.record import BROKEN, Final, Opened, Request, digest
+from kedge_checker.record import BROKEN, Final, Opened
 
 
 def acknowledged_survive(history: History) -> Check:
     check = Check("P1: every acknowledged payment is in the ledger, as and where it was told")
-    seen = set()
-    for attempt in history.acknowledgements:
-        request, results = history.requests[attempt.request], attempt.body["results"]
-        if request.id in seen:
-            continue
-        seen.add(request.id)
-        for index, payment in enumerate(request.payments):
-            told = results[index] if index < len(results) else {"seqno": 0}
-            found = history.books.at(told["seqno"])
-            intact = found is not None and _holds(found, _as_sent(request, payment) | told)
-            check.expect(intact, request.id, "was told", told, "by", attempt.node, "; found", found)
+    for name, attempt in history.acknowledged.items():
+        request, found = history.requests[name], history.applied.get(name)
+        intact = (
+            found is not None
+            and found.is_whole(request)
+            and found.outcomes == attempt.body["outcomes"]
+        )
+        check.expect(intact, request, attempt, "; found", found, cases=request.size)
     return check
 
 
 def accounts_survive(history: History) -> Check:
     check = Check("P1: every acknowledged account is in the ledger")
     for opened in history.record.all(Opened):
-        found = history.books.accounts.get(opened.account["id"], {})
-        check.expect(_holds(found, opened.account), opened, "; found", found)
+        found = history.books.opening(opened.account["id"])
+        check.expect(opened.account.items() <= found.items(), opened, "; found", found)
     return check
 
 
 def order_is_real_time(history: History) -> Check:
     check = Check("P1: a payment comes after all that were acknowledged before it was sent")
-    for request, payments in history.applied.items():
+    for request, found in history.applied.items():
         floor = history.floor.before(history.first_sent(request))
-        check.expect(payments[0]["seqno"] > floor, payments[0], "was sent after seqno", floor)
+        check.expect(found.first > floor, request, found, "was sent after seqno", floor)
     return check
 
 
@@ -46,13 +42,11 @@ def applied_once_and_whole(history: History) -> Check:
     for name, found in history.applied.items():
         request = history.requests.get(name)
         if request is None:
-            check.expect(False, "nobody sent", found[0])
+            check.expect(False, "nobody sent", name, found)
             continue
-        sent = [_as_sent(request, payment) for payment in request.payments]
-        whole = len(found) == len(sent) and all(map(_holds, found, sent))
         follows = request.sequence == last[request.bank, request.channel] + 1
         last[request.bank, request.channel] = request.sequence
-        check.expect(whole and follows, request, "is at", [each["seqno"] for each in found])
+        check.expect(found.is_whole(request) and follows, request, "; found", found)
     return check
 
 
@@ -61,7 +55,7 @@ def resends_agree(history: History) -> Check:
     for attempts in history.attempts.values():
         answers = [attempt for attempt in attempts if attempt.status == 200]
         for later in answers[1:]:
-            check.expect(later.body["results"] == answers[0].body["results"], answers[0], later)
+            check.expect(later.body == answers[0].body, answers[0], later)
     return check
 
 
@@ -91,38 +85,21 @@ def answers_are_allowed(history: History) -> Check:
 
 def outcomes_follow_the_rules(history: History) -> Check:
     check = Check("Seqnos have no gaps, and each outcome is what the rules give")
-    for seqno, found in enumerate(history.record.ledger, start=1):
-        right = found["seqno"] == seqno
-        reason = history.books.reasons.get(seqno)
-        if found["kind"] == "payment":
-            status = "rejected" if reason else "settled"
-            right &= (found["status"], found.get("reason")) == (status, reason)
-        check.expect(right, "place", seqno, "holds", found, "; the rules give", reason)
+    for place, found, reason in history.unruly:
+        check.expect(False, "place", place, "holds", found, "; the rules give", reason)
+    check.expect(True, cases=len(history.ledger) - len(history.unruly))
     return check
 
 
 def nodes_agree(history: History) -> Check:
     check = Check("Every node serves the same ledger and balances, and money is conserved")
-    ledger, books = history.record.ledger, history.books
-    whole = digest(ledger)
-    balances = books.balances(len(ledger))
+    books = history.books
+    balances = books.balances(len(history.ledger))
     for final in history.record.all(Final):
-        check.expect(final.digest == whole, final.node, "serves another ledger")
+        check.expect(not final.differs_at, final.node, "serves another ledger at", final.differs_at)
         totals: Counter[str] = Counter()
         for account, balance in final.balances.items():
-            totals[books.accounts.get(account, {}).get("currency", "")] += balance
+            totals[books.opening(account).get("currency", "")] += balance
             check.expect(balance == balances.get(account), final.node, account, balance)
         check.expect(not any(totals.values()), final.node, "has totals of", totals)
     return check
-
-
-def _as_sent(request: Request, payment: Json) -> Json:
-    return payment | {
-        "bank": request.bank,
-        "channel": request.channel,
-        "sequence": request.sequence,
-    }
-
-
-def _holds(found: Json, wanted: Json) -> bool:
-    return all(found.get(name) == value for name, value in wanted.items())

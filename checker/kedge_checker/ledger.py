@@ -1,0 +1,43 @@
+"""The final ledger: a file of JSON lines, which is too long to hold in memory as objects."""
+
+import json
+from array import array
+from collections.abc import Iterable, Iterator
+from itertools import accumulate
+from typing import BinaryIO
+
+from kedge.model import Json
+
+BATCH = 10_000
+
+
+class Ledger:
+    """Transactions by their place in the file, from 1. The judge checks that it is their seqno."""
+
+    def __init__(self, file: BinaryIO) -> None:
+        self._file = file
+        self._ends = array("q", accumulate(map(len, file), initial=0))
+
+    def __len__(self) -> int:
+        return len(self._ends) - 1
+
+    def at(self, place: int) -> Json | None:
+        return self.between(place, place)[0] if 1 <= place <= len(self) else None
+
+    def between(self, first: int, last: int) -> list[Json]:
+        """From `first` to `last` inclusive, as far as the ledger goes."""
+        last = min(last, len(self))
+        if first > last:
+            return []
+        start = self._file.seek(self._ends[first - 1])
+        lines = self._file.read(self._ends[last] - start)
+        return list(json.loads(b"[" + lines.rstrip().replace(b"\n", b",") + b"]"))
+
+    def batches(self) -> Iterator[list[Json]]:
+        for first in range(1, len(self) + 1, BATCH):
+            yield self.between(first, first + BATCH - 1)
+
+
+def as_lines(transactions: Iterable[Json]) -> bytes:
+    encode = json.JSONEncoder(separators=(",", ":")).encode
+    return "".join(encode(transaction) + "\n" for transaction in transactions).encode()
