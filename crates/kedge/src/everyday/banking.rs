@@ -4,7 +4,7 @@ use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use kedge_client::wire::{AccountResult, MAX_ITEMS, MAX_PAGE, Results};
+use kedge_client::wire::{AccountResult, MAX_BODY_BYTES, MAX_ITEMS, MAX_PAGE, Results};
 use kedge_client::{Client, Error, NewAccount, Payment};
 use kedge_trust::{Anchor, Seqno};
 use serde_json::json;
@@ -43,7 +43,7 @@ impl OpenAccounts {
             credit_limit: self.credit_limit,
         };
         let accounts = match &self.file {
-            Some(file) => table::read(file)?,
+            Some(file) => table::read(file, table::LARGEST_LIST)?,
             None => self.ids.into_iter().map(account).collect(),
         };
         let client = self.connection.client()?;
@@ -102,7 +102,7 @@ pub struct Pay {
 impl Pay {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
         let payments = match &self.file {
-            Some(file) => table::read(file)?,
+            Some(file) => table::read(file, MAX_BODY_BYTES)?,
             None => vec![Payment {
                 from: self.from.unwrap_or_default(),
                 to: self.to.unwrap_or_default(),
@@ -111,6 +111,11 @@ impl Pay {
                 reference: self.reference,
             }],
         };
+        let count = payments.len();
+        anyhow::ensure!(
+            count <= MAX_ITEMS,
+            "the file has {count} payments, and a request holds at most {MAX_ITEMS}; split it"
+        );
         let settings = self.connection.settings()?;
         let client = Client::new(settings.clone())?;
         // Two equal payments made at once would take the same number, and count as one.

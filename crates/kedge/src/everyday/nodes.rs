@@ -144,7 +144,7 @@ impl Mirror {
                 connection,
             } => {
                 let mirrors = match file {
-                    Some(file) => table::read(&file)?,
+                    Some(file) => table::read(&file, table::LARGEST_LIST)?,
                     None => choose(connection.prepared()?.mirrors, &names, all)?,
                 };
                 let changes: Vec<_> = mirrors.into_iter().map(Change::AddMirror).collect();

@@ -8,15 +8,16 @@ use serde::de::DeserializeOwned;
 use crate::machine::folder;
 
 /// Room for a few million rows.
-const LARGEST: usize = 256 << 20;
+pub const LARGEST_LIST: usize = 256 << 20;
 
 /// Reads a JSON array if the file's name ends in `.json`, and otherwise CSV with a header.
-pub fn read<T: DeserializeOwned>(path: &Path) -> anyhow::Result<Vec<T>> {
+pub fn read<T: DeserializeOwned>(path: &Path, largest: usize) -> anyhow::Result<Vec<T>> {
     let file = path.display();
-    let bytes = folder::read_at_most(path, LARGEST)?;
+    let bytes = folder::read_at_most(path, largest)?;
     ensure!(
-        bytes.len() <= LARGEST,
-        "{file} is larger than 256 MiB; split it into smaller files"
+        bytes.len() <= largest,
+        "{file} is larger than {} MiB; split it into smaller files",
+        largest >> 20
     );
     let rows: Vec<T> = if path
         .extension()

@@ -1,6 +1,6 @@
 //! From the replicas' surveys to the log that is recovered, or to the reason that none may be.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_books::Member;
 use kedge_store::ReplicaId;
@@ -55,9 +55,14 @@ pub fn choose(plan: &Plan, surveys: &Surveys, silence: &[Refusal]) -> Result<Cho
     }
     let holdings = holdings(surveys);
     let Some((holder, log)) = disks::best(&holdings) else {
-        let explained = ["ledger_damaged", "unknown_identity", "not_admitted"]
-            .into_iter()
-            .find_map(trouble);
+        // Empty disks know no identity, so any other trouble says more.
+        let causes = [
+            "ledger_damaged",
+            "storage_failed",
+            "not_admitted",
+            "unknown_identity",
+        ];
+        let explained = causes.into_iter().find_map(trouble);
         return Err(explained.unwrap_or_else(|| no_ledger(plan, surveys, silence)));
     };
     let completeness = match plan.import {
@@ -65,8 +70,17 @@ pub fn choose(plan: &Plan, surveys: &Surveys, silence: &[Refusal]) -> Result<Cho
             Some(trouble) => return Err(trouble.clone()),
             None => Completeness::Quorum { disks: 1, of: 1 },
         },
-        None => disks::completeness(&holdings, log, plan.attestation)
-            .map_err(|found| too_few(plan, found, surveys, &surveys[&holder].members))?,
+        None => disks::completeness(&holdings, log, plan.attestation).map_err(|found| {
+            let short = too_few(plan, found, surveys, &surveys[&holder].members);
+            // A replica that turned the key away still has its disk, which is no loss to accept.
+            match trouble("not_admitted") {
+                Some(refusal) => Refusal {
+                    message: format!("{refusal}. Until then, {short}"),
+                    ..refusal
+                },
+                None => short,
+            }
+        })?,
     };
     let votes = |member: &&Member| {
         log.voters
@@ -108,19 +122,6 @@ fn too_few(plan: &Plan, found: TooFew, surveys: &Surveys, members: &[Member]) ->
         bare_majority,
         last_seqno,
     } = found;
-    let absence = |member: &Member| match surveys.get(&ReplicaId::of(&member.key)) {
-        None => Some(format!("{} did not answer", member.name)),
-        Some(Survey {
-            holding: Some(Holding { counts: true, .. }),
-            ..
-        }) => None,
-        Some(Survey {
-            trouble: Some(trouble),
-            ..
-        }) => Some(format!("{}: {trouble}", member.name)),
-        Some(_) => Some(format!("{} has a disk that has not caught up", member.name)),
-    };
-    let absences: Vec<_> = members.iter().filter_map(absence).collect();
     let way_on = if bare_majority {
         "That is a bare majority, which is enough only if none of these disks was restored from a \
          backup or damaged. Bring another replica back, or attest to that with --disks-intact"
@@ -139,7 +140,7 @@ fn too_few(plan: &Plan, found: TooFew, surveys: &Surveys, members: &[Member]) ->
     let message = format!(
         "only {disks} of the {of} replicas' disks count ({}). The last seqno found is \
          {last_seqno}{}. {way_on}",
-        absences.join("; "),
+        absences(surveys, members),
         mismatch.unwrap_or_default()
     );
     let all_damaged = disks == 0
@@ -154,4 +155,23 @@ fn too_few(plan: &Plan, found: TooFew, surveys: &Surveys, members: &[Member]) ->
         },
         message,
     )
+}
+
+/// Why the disks of `members` do not count, with each reason given once.
+fn absences(surveys: &Surveys, members: &[Member]) -> String {
+    let mut names = BTreeMap::<&str, BTreeSet<&str>>::new();
+    for member in members {
+        let reason = match surveys.get(&ReplicaId::of(&member.key)) {
+            None => "no answer",
+            Some(survey) if survey.holding.as_ref().is_some_and(|held| held.counts) => continue,
+            Some(survey) => {
+                (survey.trouble.as_ref()).map_or("not caught up", |trouble| &trouble.message)
+            }
+        };
+        names.entry(reason).or_default().insert(&member.name);
+    }
+    let groups = names
+        .into_iter()
+        .map(|(reason, names)| format!("{}: {reason}", Vec::from_iter(names).join(", ")));
+    Vec::from_iter(groups).join("; ")
 }

@@ -37,14 +37,6 @@ impl Replica {
                 .is_some_and(|running| running.engine.is_member(key))
     }
 
-    /// Only a current ledger can overrule the configuration, since a stale one may lack the key.
-    pub(super) fn is_operator(&self, key: &Fingerprint) -> bool {
-        let is_listed = self
-            .known_directory()
-            .is_some_and(|known| known.principal(key) == Some(Principal::Operator));
-        is_listed || (*key == self.host.setup.operator && self.open().is_err())
-    }
-
     /// An identity's key goes only to that identity's own replicas, never to those that it replaced.
     fn may_hold_key(&self, identity: &Fingerprint, key: &Fingerprint) -> bool {
         let Some(engine) = self.engine(identity) else {
@@ -70,8 +62,9 @@ impl Replica {
 
     pub(super) fn stranger(&self, key: &Fingerprint) -> Refusal {
         let message = format!(
-            "{} does not know key {key} in that role; use the key of the operator or replica that its \
-             configuration or its ledger names",
+            "{} does not know key {key} in that role; use the current key. If that is the \
+             operator's and this replica missed its change, put the certificate in the replica's \
+             operator.pem and restart it",
             self.host.setup.name
         );
         Refusal::new("not_admitted", message)
@@ -106,7 +99,7 @@ impl Replica {
             Call::Read { name, start, end } => {
                 offload(move || reply(files::read(&*shelf, &name, start..end))).boxed()
             }
-            Call::Recovery(identity, step) => self.accept_step(identity, *step),
+            Call::Recovery(identity, step) => self.accept_step(caller, identity, *step),
         }
     }
 

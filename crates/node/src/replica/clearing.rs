@@ -35,7 +35,7 @@ pub type Rolls = BTreeMap<ReplicaId, (Member, Roll)>;
 pub fn fenced(identity: &Fingerprint) -> Refusal {
     Refusal::recovering(format!(
         "a recovery has ended identity {identity}. If it has finished, put the new certificate in \
-         this replica's anchor file; if it was interrupted, run the same recover command again"
+         this replica's service.pem; if it was interrupted, run the same recover command again"
     ))
 }
 

@@ -11,6 +11,7 @@ mod files;
 mod front;
 mod host;
 mod load;
+mod operators;
 mod seeding;
 mod standing;
 mod steps;
@@ -34,6 +35,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 pub(crate) use host::Host;
+pub use operators::OperatorsNote;
 pub use vault::{KeyFolder, Vault};
 
 use crate::Refusal;
@@ -42,6 +44,7 @@ use crate::mirror::Served;
 use crate::peer::Network;
 use crate::recovery::AnchorFile;
 use custody::Custody;
+use operators::Operators;
 use standing::StandingFile;
 use supervisor::{Job, Order};
 
@@ -92,6 +95,7 @@ struct Outlook {
 pub struct Replica {
     this: Weak<Self>,
     host: Arc<Host>,
+    operators: Arc<Operators>,
     anchor: ArcSwap<Anchor>,
     running: ArcSwapOption<Running>,
     /// The directory that was last verified, which outlives its engine.
@@ -113,9 +117,11 @@ impl Replica {
     /// Starts a replica on the current runtime. It restores and joins in the background.
     pub fn start(setup: Setup) -> Result<Arc<Self>, Refusal> {
         let (orders, queue) = mpsc::channel(64);
+        let operators = Arc::new(Operators::read(setup.vault.clone(), setup.operator)?);
         let (anchor, host) = (setup.anchor.read()?, Arc::new(Host::new(setup)?));
         let replica = Arc::new_cyclic(|this| Self {
             this: this.clone(),
+            operators,
             anchor: ArcSwap::from_pointee(anchor),
             running: ArcSwapOption::empty(),
             directory: ArcSwapOption::empty(),

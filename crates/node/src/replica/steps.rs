@@ -63,6 +63,7 @@ impl Replica {
     /// Answers a step at once if it can run beside the supervisor, and queues it otherwise.
     pub(super) fn accept_step(
         self: &Arc<Self>,
+        operator: Fingerprint,
         identity: Fingerprint,
         step: Step,
     ) -> BoxFuture<'static, Reply> {
@@ -91,13 +92,14 @@ impl Replica {
                 successor,
             } => offload(move || reply(replica.record(identity, ballot, start, successor))).boxed(),
             step => self
-                .queue(identity, step)
+                .queue(operator, identity, step)
                 .unwrap_or_else(|refusal| done(Err(refusal))),
         }
     }
 
     fn queue(
         &self,
+        operator: Fingerprint,
         identity: Fingerprint,
         step: Step,
     ) -> Result<BoxFuture<'static, Reply>, Refusal> {
@@ -117,6 +119,7 @@ impl Replica {
         let job = self.job.lock();
         self.orders
             .try_send(Order {
+                operator,
                 identity,
                 step,
                 reply,
@@ -159,6 +162,7 @@ impl Recovery {
     pub async fn step(
         &mut self,
         replica: &Arc<Replica>,
+        operator: Fingerprint,
         identity: Fingerprint,
         step: Step,
         job: &Job,
@@ -198,6 +202,7 @@ impl Recovery {
                 let changes = opening_changes(
                     &finished.executor.committed().directory(),
                     &replicas,
+                    operator,
                     changes,
                     replace_keys,
                 );

@@ -13,12 +13,21 @@ use crate::engine::Loaded;
 use crate::protocol::Minted;
 
 /// The changes that make the directory name exactly `replicas`, around the operator's own.
+///
+/// A ledger that does not list the `operator` who recovers it has lost the change of that key, or
+/// its operator has lost theirs. Either way, the keys that it does list must not come back.
 pub fn opening_changes(
     old: &Directory,
     replicas: &[Member],
-    own: Vec<Change>,
+    operator: Fingerprint,
+    mut own: Vec<Change>,
     replace_keys: bool,
 ) -> Vec<Change> {
+    let is_new_operator = old.principal(&operator).is_none();
+    let admission = Change::AddOperator { key: operator };
+    if is_new_operator && !own.contains(&admission) {
+        own.push(admission);
+    }
     let is_kept = |member: &Member| {
         replicas
             .iter()
@@ -36,9 +45,14 @@ pub fn opening_changes(
     let is_renewed = |key: &Fingerprint| {
         own.iter().any(|change| matches!(change, Change::AddBank { key: new, .. } | Change::AddOperator { key: new } if new == key))
     };
-    let revoked = old.keys().filter(|(key, role)| {
-        replace_keys && matches!(role, Principal::Operator | Principal::Bank(_)) && !is_renewed(key)
-    });
+    let gives_way = |role: &Principal| match role {
+        Principal::Operator => replace_keys || is_new_operator,
+        Principal::Bank(_) => replace_keys,
+        Principal::Replica(_) | Principal::Mirror(_) => false,
+    };
+    let revoked = old
+        .keys()
+        .filter(|(key, role)| gives_way(role) && !is_renewed(key));
     let revoked: Vec<_> = revoked
         .map(|(key, _)| Change::RevokeKey { key: *key })
         .collect();

@@ -26,6 +26,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(4);
 
 /// A recovery's step, which the supervisor runs even if its sender has gone.
 pub struct Order {
+    pub operator: Fingerprint,
     pub identity: Fingerprint,
     pub step: Step,
     pub reply: oneshot::Sender<Reply>,
@@ -73,6 +74,7 @@ pub async fn run(replica: Arc<Replica>, mut orders: mpsc::Receiver<Order>) {
             return;
         }
         if let Some(Order {
+            operator,
             identity,
             step,
             reply,
@@ -80,7 +82,7 @@ pub async fn run(replica: Arc<Replica>, mut orders: mpsc::Receiver<Order>) {
         {
             let ballot = step.ballot();
             let answer = recovery
-                .step(&replica, identity, step, &job, &mut handover)
+                .step(&replica, operator, identity, step, &job, &mut handover)
                 .await;
             // A step that a rival's fence called off fails in whatever it was doing just then.
             let outbid =
@@ -214,7 +216,9 @@ impl Replica {
             _ = self.failed() => None,
             ending = engine.ended() => Some(ending),
             () = clearing::run(self, &engine, handover.first) => None,
+            () = self.follow_operators(&engine) => None,
         };
+        self.note_operators(&engine).await;
         self.directory.store(self.known_directory());
         self.running.store(None);
         engine.stop().await;

@@ -56,6 +56,10 @@ impl Replica {
             Err(damage) if damage.is("ledger_damaged") => {
                 (Tail::read(&*shelf, &identity).ok().flatten(), Some(damage))
             }
+            Err(failure) if failure.is("storage_failed") => {
+                let message = format!("{} {failure}", self.host.setup.name);
+                (None, Some(Refusal { message, ..failure }))
+            }
             Err(trouble) => (None, Some(trouble)),
         };
         let describe = |tail: Tail| {

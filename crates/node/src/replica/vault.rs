@@ -1,11 +1,15 @@
-//! Where a replica keeps the service's private key: beside its own, never in the data directory.
+//! Where a replica keeps the service's private key, and whom it obeys: beside its own key, never in
+//! the data directory.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 
+use kedge_store::{LocalDisk, read_note, write_note};
 use kedge_trust::{Fingerprint, ServiceKey};
 
+use super::OperatorsNote;
+use crate::Refusal;
 use crate::files::{self, DRAFT, Readers};
 
 pub trait Vault: Send + Sync {
@@ -22,12 +26,19 @@ pub trait Vault: Send + Sync {
 
     /// Destroys every other identity's key.
     fn keep_only(&self, identity: &Fingerprint) -> io::Result<()>;
+
+    /// The last note that was stored. A damaged one is an error, never `None`.
+    fn operators(&self) -> Result<Option<OperatorsNote>, Refusal>;
+
+    /// Stores the note durably.
+    fn put_operators(&self, note: &OperatorsNote) -> Result<(), Refusal>;
 }
 
 /// A [`Vault`] of files named `service-<fingerprint>.key`, in a folder that no other node uses.
 pub struct KeyFolder(pub PathBuf);
 
 const PREFIX: &str = "service-";
+const OPERATORS: &str = "operators";
 
 impl KeyFolder {
     fn path(&self, identity: &Fingerprint) -> PathBuf {
@@ -60,6 +71,20 @@ impl Vault for KeyFolder {
             }
         }
         File::open(&self.0)?.sync_all()
+    }
+
+    fn operators(&self) -> Result<Option<OperatorsNote>, Refusal> {
+        read_note(&LocalDisk::new(&self.0), OPERATORS).map_err(|error| {
+            let message = format!(
+                "{error}. Check that operator.pem is the operator's current certificate, then remove {}",
+                self.0.join(OPERATORS).display()
+            );
+            Refusal::new("io_error", message)
+        })
+    }
+
+    fn put_operators(&self, note: &OperatorsNote) -> Result<(), Refusal> {
+        Ok(write_note(&LocalDisk::new(&self.0), OPERATORS, note)?)
     }
 }
 

@@ -15,10 +15,15 @@ use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::sync::CancellationToken;
 
+use super::handshakes::Handshakes;
 use super::verify::{HoldsKey, proven_key};
 use super::{NodeKey, PEER_PROTOCOL};
 
+/// Room for every mirror and bank to reconnect at once.
+const MOST_HANDSHAKES: usize = 4096;
+
 pub(crate) struct Acceptor {
+    handshakes: Handshakes,
     key: NodeKey,
     peers: Arc<ServerConfig>,
     https: Mutex<Option<Https>>,
@@ -51,6 +56,7 @@ impl Acceptor {
         let mut peers = server_config(key.self_signed(), &[PEER_PROTOCOL]);
         peers.send_tls13_tickets = 0;
         Self {
+            handshakes: Handshakes::new(MOST_HANDSHAKES),
             key,
             peers: Arc::new(peers),
             https: Mutex::new(None),
@@ -77,6 +83,10 @@ impl Acceptor {
     }
 
     pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<Accepted> {
+        self.handshakes.run(self.shake_hands(socket)).await
+    }
+
+    async fn shake_hands(&self, socket: TcpStream) -> io::Result<Accepted> {
         socket.set_nodelay(true)?;
         let start = LazyConfigAcceptor::new(Default::default(), socket).await?;
         let is_peer = start

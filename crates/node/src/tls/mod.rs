@@ -6,6 +6,7 @@
 //! may do.
 
 mod acceptor;
+mod handshakes;
 mod key;
 mod network;
 mod verify;

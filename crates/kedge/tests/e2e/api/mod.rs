@@ -1,6 +1,7 @@
 //! The HTTPS API, and the commands that call it.
 
 mod access;
+mod capped;
 mod commands;
 mod contract;
 mod input;

@@ -3,9 +3,11 @@
 mod archive;
 mod counting;
 mod disks;
+mod fences;
 mod history;
 mod identity;
 mod membership;
+mod operators;
 mod snapshots;
 
 use std::path::PathBuf;

@@ -5,7 +5,7 @@ use std::io;
 
 use kedge_node::Refusal;
 use kedge_node::recovery::AnchorFile;
-use kedge_node::replica::Vault;
+use kedge_node::replica::{OperatorsNote, Vault};
 use kedge_trust::{Anchor, Fingerprint, ServiceKey};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng};
 pub struct MemoryVault {
     random: Mutex<StdRng>,
     keys: Mutex<BTreeMap<Fingerprint, String>>,
+    operators: Mutex<Option<OperatorsNote>>,
 }
 
 impl MemoryVault {
@@ -21,6 +22,7 @@ impl MemoryVault {
         Self {
             random: StdRng::seed_from_u64(seed).into(),
             keys: Mutex::default(),
+            operators: Mutex::default(),
         }
     }
 }
@@ -42,6 +44,15 @@ impl Vault for MemoryVault {
 
     fn keep_only(&self, identity: &Fingerprint) -> io::Result<()> {
         self.keys.lock().retain(|other, _| other == identity);
+        Ok(())
+    }
+
+    fn operators(&self) -> Result<Option<OperatorsNote>, Refusal> {
+        Ok(self.operators.lock().clone())
+    }
+
+    fn put_operators(&self, note: &OperatorsNote) -> Result<(), Refusal> {
+        *self.operators.lock() = Some(note.clone());
         Ok(())
     }
 }
