@@ -25,13 +25,13 @@ def main() -> int:
 
 
 def _run(given: argparse.Namespace) -> int:
-    no_partitions = sandbox.enter()
+    no_sandbox = sandbox.enter()
     directory = given.dir or Path(tempfile.mkdtemp(prefix="kedge-check-"))
     if directory.exists() and any(directory.iterdir()):
         sys.exit(f"{directory} is not empty; give a new directory")
     print(f"seed {given.seed}, record in {directory}", flush=True)
     settings = {name: getattr(given, name) for name in run.Plan.__match_args__[2:]}
-    run.run(run.Plan(given.kedge, directory, **settings), no_partitions)
+    run.run(run.Plan(given.kedge, directory, **settings), no_sandbox)
     status = _verdict(directory, given.without)
     if status == 0 and not given.dir:
         shutil.rmtree(directory)
@@ -132,7 +132,7 @@ def _parser() -> argparse.ArgumentParser:
     whole = add("run", parents=[program, clients, verdict], help="do it all on a local cluster")
     whole.add_argument("--dir", type=_path, help="keep the record here, even after a pass")
     whole.add_argument("--recoveries", type=int, default=48)
-    whole.add_argument("--faults", type=int, default=66, help="faults besides the recoveries")
+    whole.add_argument("--faults", type=int, default=72, help="faults besides the recoveries")
     whole.add_argument("--only", nargs="+", default=[], metavar="NAME", help="kinds to draw from")
     whole.add_argument("--replicas", type=int, default=7, choices=[5, 7, 9])
     whole.add_argument("--mirrors", type=int, default=2)

@@ -91,6 +91,13 @@ class Fault:
 
 
 @dataclass(slots=True)
+class PowerLoss:
+    """Within some fault, these nodes crashed and lost all that they had not synced."""
+
+    nodes: list[str]
+
+
+@dataclass(slots=True)
 class Restore:
     """A finished `recovery`, or a `drill` on a stopped disk, with the report that it printed."""
 
@@ -145,8 +152,20 @@ class Final:
     balances: dict[str, int]
 
 
-Event = Request | Attempt | Opened | Read | Fault | Restore | Refusal | Verified | Stall | Final
-KINDS = (Request, Attempt, Opened, Read, Fault, Restore, Refusal, Verified, Stall, Final)
+Event = (
+    Request
+    | Attempt
+    | Opened
+    | Read
+    | Fault
+    | PowerLoss
+    | Restore
+    | Refusal
+    | Verified
+    | Stall
+    | Final
+)
+KINDS = (Request, Attempt, Opened, Read, Fault, PowerLoss, Restore, Refusal, Verified, Stall, Final)
 E = TypeVar("E", bound=Event)
 
 LEDGER = "ledger.jsonl"

@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from kedge_checker.clients.collect import collect
-from kedge_checker.faults import episodes
+from kedge_checker.faults import episodes, volumes
 from kedge_checker.faults.cluster import ARCHIVE, Cluster, names
 from kedge_checker.faults.disasters import Disasters
 from kedge_checker.faults.drills import drill
@@ -38,7 +38,7 @@ class Plan:
     disk_budget: str | None
 
 
-def run(plan: Plan, no_partitions: str | None) -> None:
+def run(plan: Plan, no_sandbox: str | None) -> None:
     """Leaves a record in `plan.directory`, beside the nodes' disks and logs."""
     record = Writer(plan.directory, "faults")
     program = Program(plan.kedge, plan.directory / "commands.log")
@@ -51,15 +51,14 @@ def run(plan: Plan, no_partitions: str | None) -> None:
             *(["--disk-budget", plan.disk_budget] if plan.disk_budget else []),
         )
         cluster = Cluster(program, home)
-        stage = Stage(cluster, random.Random(plan.seed), record, plan.directory, no_partitions)
-        try:
+        no_volumes = no_sandbox or volumes.why_not(plan.directory)
+        rng = random.Random(plan.seed)
+        stage = Stage(cluster, rng, record, plan.directory, no_sandbox, no_volumes)
+        with stage.on_volumes():
             _strike_under_load(plan, stage)
             collect(cluster.site, plan.directory, program)
             program.must("cluster", "down", "--dir", home)
-        finally:
-            cluster.kill(cluster.nodes)
-        disk = stage.rng.choice(cluster.replicas).data
-        drill(program, disk, cluster.sources(), record)
+            drill(program, rng.choice(cluster.replicas).data, cluster.sources(), record)
     except Stalled as stall:
         record.add(Stall(str(stall)))
 

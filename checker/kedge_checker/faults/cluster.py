@@ -41,9 +41,19 @@ class Cluster:
         return Sources(self.site.identity, archive if archive.exists() else None)
 
     def pids(self) -> dict[Node, int]:
-        """The nodes that are running now."""
-        listed = {each["name"]: int(str(each["pid"] or 0)) for each in self._listed()}
-        return {node: listed[node.name] for node in self.nodes if self._runs(listed[node.name])}
+        """The nodes that are running now, by their command lines.
+
+        `cluster.json` may lack one that a killed command started, or list a pid that has gone to
+        a stranger, which must never get a signal.
+        """
+        configs = {os.fsencode(node.data.parent / "node.toml"): node for node in self.nodes}
+        found = {}
+        for process in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                for argument in (process / "cmdline").read_bytes().split(b"\0"):
+                    if argument in configs:
+                        found[configs[argument]] = int(process.name)
+        return found
 
     def leader(self) -> Node:
         """The replica that says it leads, or any if none does at the moment."""
@@ -81,14 +91,6 @@ class Cluster:
 
     def _listed(self) -> list[dict[str, str]]:
         return list(json.loads((self.directory / "cluster.json").read_text())["nodes"])
-
-    def _runs(self, pid: int) -> bool:
-        """A dead node's pid may have gone to a stranger, which must never get a signal."""
-        try:
-            command = Path(f"/proc/{pid}/cmdline").read_bytes()
-        except OSError:
-            return False
-        return os.fsencode(self.directory) in command
 
 
 def names(nodes: Iterable[Node]) -> list[str]:

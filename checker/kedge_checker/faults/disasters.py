@@ -43,17 +43,17 @@ class Disasters:
         ]
 
     def everything_dies(self) -> None:
-        self._cluster.kill(self._cluster.nodes)
+        self._stage.crash(self._cluster.nodes)
         self._recover("recover after a crash", self._stage.rng.choice([[], ["--full-replay"]]))
 
     def nothing_is_wrong(self) -> None:
         """Old replicas still take payments while the recovery begins."""
-        self._cluster.kill(self._stage.some_replicas(self._stage.rng.randint(0, 2)))
+        self._stage.crash(self._stage.some_replicas(self._stage.rng.randint(0, 2)))
         self._recover("recover while running")
 
     def one_disk_is_spoilt(self) -> None:
         victim = self._stage.some_replicas(1)[0]
-        self._cluster.kill(self._cluster.nodes)
+        self._stage.crash(self._cluster.nodes)
         episodes.spoil(self._stage, victim)
         self._recover("recover with a spoilt disk")
 
@@ -62,11 +62,11 @@ class Disasters:
         side = [self._cluster.leader()]
         with self._stage.partition(between(side, self._stage.others(side))):
             self._stage.linger(0.2, 2.5)
-            self._cluster.kill(self._cluster.nodes)
+            self._stage.crash(self._cluster.nodes)
         self._recover("recover from diverged logs")
 
     def snapshots_are_tampered_with(self) -> None:
-        self._cluster.kill(self._cluster.nodes)
+        self._stage.crash(self._cluster.nodes)
         how = self._stage.rng.choice(list(tampering.WAYS))
         for node in self._cluster.replicas:
             self._cluster.program.run(
@@ -79,13 +79,13 @@ class Disasters:
 
     def too_few_disks(self) -> None:
         """A majority of disks is away, and then one of those turns up, as it was."""
-        self._cluster.kill(self._cluster.nodes)
+        self._stage.crash(self._cluster.nodes)
         found, *lost = self._stage.some_replicas(self._cluster.minority + 1)
         self._stage.back_up(found)
         for node in (found, *lost):
             disks.empty(node.data)
         self._must_refuse("too_few_ledgers")
-        self._cluster.kill(self._cluster.nodes)
+        self._stage.crash(self._cluster.nodes)
         self._stage.roll_back(found)
         self._must_refuse("too_few_ledgers")
         self._recover("recover from a bare majority", ["--disks-intact"])
@@ -97,7 +97,7 @@ class Disasters:
         self._recover("recover, keeping the old certificate")
         self._cluster.site.wait_until_open()
         crashed = self._stage.rng.choice([[], self._cluster.nodes])
-        self._cluster.kill(crashed)
+        self._stage.crash(crashed)
         self._must_refuse("stale_identity", ["--identity", str(retired)])
         self._cluster.start(crashed)
 
@@ -134,7 +134,7 @@ class Disasters:
 
     def disaster_in_a_change(self) -> None:
         with self._stage.amid_a_change_of_replicas():
-            self._cluster.kill(self._cluster.nodes)
+            self._stage.crash(self._cluster.nodes)
             self._recover("recover while replicas change")
 
     def two_operators(self) -> None:
@@ -160,6 +160,8 @@ class Disasters:
             if nodes_too:
                 self._cluster.kill(self._cluster.nodes)
             process.wait()
+            if nodes_too:
+                self._stage.crash(self._cluster.nodes)
             killed += process.returncode == -signal.SIGKILL
         return killed
 

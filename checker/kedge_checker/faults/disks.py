@@ -1,5 +1,6 @@
 """What can happen to a data directory. The node is stopped or paused meanwhile."""
 
+import os
 import random
 import shutil
 from pathlib import Path
@@ -25,7 +26,10 @@ def flip_bit(rng: random.Random, path: Path) -> None:
 
 def overwrite(path: Path, data: bytes) -> None:
     path.unlink(missing_ok=True)
-    path.write_bytes(data)
+    with path.open("wb") as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())  # Or a later power loss would do more harm than was meant.
 
 
 def damage_ledger(rng: random.Random, data: Path) -> None:

@@ -4,6 +4,7 @@ Each starts from a healthy cluster and ends with every process running and the n
 The caller then waits until all nodes are open, so spoilt disks catch up before the next fault.
 """
 
+import contextlib
 from collections.abc import Callable
 from itertools import combinations
 
@@ -37,9 +38,44 @@ def kill_all_twice(stage: Stage) -> None:
 def kill_all_and_spoil_one(stage: Stage) -> None:
     victims = stage.some_replicas(1)
     with stage.fault("kill all, spoil one disk", victims):
-        stage.cluster.kill(stage.cluster.replicas)
+        stage.crash(stage.cluster.replicas)
         spoil(stage, victims[0])
         stage.cluster.start(stage.cluster.replicas)
+
+
+def power_flickers(stage: Stage) -> None:
+    """All lose power five times, now under load and now while they start.
+
+    A plain kill may come first, after which a node finds writes that only look durable.
+    """
+    cluster = stage.cluster
+    stage.volume(cluster.replicas[0])
+    with stage.fault("power flickers", []):
+        for _ in range(5):
+            if stage.rng.random() < 0.3:
+                cluster.kill(cluster.nodes)
+                cluster.start(cluster.nodes)
+                stage.linger(0, 0.5)
+            stage.crash(cluster.nodes, power_loss_share=1)
+            cluster.start(cluster.nodes)
+            if stage.rng.random() < 0.7:
+                cluster.site.wait_until_open()
+            stage.linger(0, 0.7)
+
+
+def fill_disks(stage: Stage) -> None:
+    """A node may stop when its disk is full. It is started again once there is room."""
+    victims = stage.rng.choice([stage.minority(), stage.cluster.nodes])
+    with contextlib.ExitStack() as ballasts:
+        for node in victims:
+            ballasts.enter_context(stage.volume(node).nearly_full(stage.rng.randrange(1 << 20)))
+        with stage.fault("fill disks", victims):
+            stage.linger(1.5, 3.0)
+    stage.linger(0.5, 1.0)
+    running = stage.cluster.pids()
+    stopped = [node for node in victims if node not in running]
+    stage.crash(stopped)
+    stage.cluster.start(stopped)
 
 
 def kill_in_a_change(stage: Stage) -> None:
@@ -103,7 +139,7 @@ def storm(stage: Stage) -> None:
                 crashed = rng.sample(cluster.nodes, rng.randint(0, 3))
                 paused = rng.sample(stage.others(crashed), rng.randint(0, 2))
                 cluster.pause(paused)
-                cluster.kill(crashed)
+                stage.crash(crashed)
                 if unlucky in crashed:
                     spoil(stage, unlucky)
                 cluster.start(crashed)
@@ -168,7 +204,7 @@ def forgetful_voter(stage: Stage) -> None:
     with stage.partition(cuts), stage.fault("forgetful voter", [witness]):
         stage.linger(1.0, 2.0)
         cluster.pause(holders)
-        cluster.kill([witness])
+        stage.crash([witness])
     spoil(stage, witness)
     cluster.start([witness])
     stage.linger(3.0, 4.0)
@@ -197,7 +233,7 @@ def _a_mirror(stage: Stage) -> Node:
 
 def _kill(stage: Stage, name: str, victims: list[Node]) -> None:
     with stage.fault(name, victims):
-        stage.cluster.kill(victims)
+        stage.crash(victims)
         stage.linger(0, 2.0)
         stage.cluster.start(victims)
 
@@ -219,7 +255,7 @@ def _restart_after(
     stage: Stage, name: str, victims: list[Node], harm: Callable[[Node], None]
 ) -> None:
     with stage.fault(name, victims):
-        stage.cluster.kill(victims)
+        stage.crash(victims)
         for node in victims:
             harm(node)
         stage.cluster.start(victims)
@@ -231,6 +267,7 @@ ALL: list[Callable[[Stage], None]] = [
     cut_off_replica,
     damage_minority,
     empty_minority,
+    fill_disks,
     forgetful_voter,
     kill_all,
     kill_all_and_spoil_one,
@@ -242,6 +279,7 @@ ALL: list[Callable[[Stage], None]] = [
     partition_one_way,
     pause_leader,
     pause_some,
+    power_flickers,
     roll_back_minority,
     spoil_mirror,
     storm,

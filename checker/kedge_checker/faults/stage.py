@@ -4,12 +4,12 @@ import contextlib
 import random
 import time
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
-from kedge_checker.faults import disks, network
-from kedge_checker.faults.cluster import Cluster, Node, names, urls
-from kedge_checker.record import Fault, Writer
+from kedge_checker.faults import disks, network, volumes
+from kedge_checker.faults.cluster import ARCHIVE, Cluster, Node, names, urls
+from kedge_checker.record import Fault, PowerLoss, Writer
 
 
 class Skipped(Exception):
@@ -24,6 +24,39 @@ class Stage:
     scratch: Path
     no_partitions: str | None
     """Why this machine cannot partition, if it cannot."""
+    no_volumes: str | None
+    _volumes: dict[str, volumes.Volume] = field(default_factory=dict)
+
+    @contextlib.contextmanager
+    def on_volumes(self) -> Iterator[None]:
+        """Restarts the nodes with a volume each and one for the archive, if that is possible."""
+        cluster = self.cluster
+        folders = [node.data.parent for node in cluster.nodes] + [cluster.directory / ARCHIVE]
+        try:
+            if not self.no_volumes:
+                cluster.kill(cluster.nodes)
+                for folder in filter(Path.exists, folders):
+                    self._volumes[folder.name] = volumes.Volume(folder)
+                cluster.start(cluster.nodes)
+            yield
+        finally:
+            cluster.kill(cluster.nodes)
+            for volume in self._volumes.values():
+                volume.unmount()
+
+    def volume(self, node: Node) -> volumes.Volume:
+        if self.no_volumes:
+            raise Skipped(self.no_volumes)
+        return self._volumes[node.name]
+
+    def crash(self, nodes: Sequence[Node], power_loss_share: float = 0.7) -> None:
+        """Kills the nodes, mostly by cutting their power. No command may be at work on them."""
+        self.cluster.kill(nodes)
+        if self.rng.random() < power_loss_share and self._volumes and nodes:
+            dark = names(nodes) + [ARCHIVE] * (set(self.cluster.replicas) <= set(nodes))
+            for name in self._volumes.keys() & dark:
+                self._volumes[name].lose_power()
+            self.record.add(PowerLoss(names(nodes)))
 
     def some_replicas(self, count: int) -> list[Node]:
         """Replicas drawn at random, half of the time with the leader among them."""
@@ -82,3 +115,5 @@ class Stage:
 
     def roll_back(self, node: Node) -> None:
         disks.replace(node.data, self.backup(node))
+        if self._volumes:
+            self.volume(node).sync()

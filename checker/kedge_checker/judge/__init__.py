@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from kedge_checker.judge import reads, restores, writes
 from kedge_checker.judge.history import History
 from kedge_checker.judge.verdict import Check
-from kedge_checker.record import Fault, Record, Restore
+from kedge_checker.record import Fault, PowerLoss, Record, Restore
 
 CHECKS: dict[str, Callable[[History], Check]] = {
     "survival": writes.acknowledged_survive,
@@ -39,6 +39,7 @@ class Judgement:
     """Checks that the caller knows could not run. They are reported as such, never as held."""
     faults: Counter[str]
     skipped: dict[str, str]
+    power_losses: int
     recoveries: list[Restore]
     rates: list[int]
     """The payments acknowledged in each second from the first to the last."""
@@ -61,6 +62,7 @@ class Judgement:
         lines += [
             f"faults: {self.faults.total()} ({kinds})",
             *(f"skipped: {name}, because {why}" for name, why in self.skipped.items()),
+            f"crashes that were power losses: {self.power_losses}",
             f"recoveries: {len(self.recoveries)}, of which {interrupted} were killed and repeated",
         ]
         if survival.examined:
@@ -94,6 +96,7 @@ def judge(record: Record, excused: Collection[str] = ()) -> Judgement:
         excused=excused,
         faults=Counter(fault.name for fault in faults if not fault.skipped),
         skipped={fault.name: fault.skipped for fault in faults if fault.skipped},
+        power_losses=len(record.all(PowerLoss)),
         recoveries=[restore for restore in record.all(Restore) if restore.kind == "recovery"],
         rates=_rates(history),
     )
