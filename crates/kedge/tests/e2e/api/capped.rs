@@ -68,19 +68,17 @@ fn commands_refuse_such_files_and_name_the_cause() {
         "recover --config",
     ];
     let pay = ["pay --dir . --as bank01 --file"];
-    let identities = [
+    let certificates = [
         "verify arrays.cbor --identity",
         "rehearse --data . --identity",
-    ];
-    let credentials = [
-        "status --dir . --cert operator.pem --key",
         "bank add --dir . new",
     ];
+    let keys = ["status --dir . --cert operator.pem --key"];
     let receipts = [
         "verify --identity service.pem",
         "recover --config operator.toml --receipts",
     ];
-    let cases: [(&[&str], &[&str], &str); 8] = [
+    let cases: [(&[&str], &[&str], &str); 9] = [
         (&settings, &["endless"], "larger than"),
         (
             &settings,
@@ -95,11 +93,8 @@ fn commands_refuse_such_files_and_name_the_cause() {
             &["endless"],
             "larger than 256 MiB",
         ),
-        (
-            &[identities, credentials].concat(),
-            &["endless"],
-            "larger than",
-        ),
+        (&certificates, &["endless"], "larger than"),
+        (&keys, &["endless"], "no unencrypted PEM private key"),
         (&receipts, &["endless", "arrays.cbor"], "receipt"),
     ];
     for (commands, files, cause) in cases {
@@ -138,18 +133,25 @@ fn a_node_refuses_such_requests_and_goes_on_serving() {
     nodes
         .iter()
         .for_each(|node| cap_growth(node.pid, 512 * MIB));
-    let cases = [
-        ("endless", "too_large"),
-        ("arrays.json", "bad_request"),
-        ("objects.json", "bad_request"),
-    ];
-    for (file, code) in cases {
+    let send = |file| {
         let mut curl = service.curl("/v1/payments");
         curl.args(["--http1.1", "-X", "POST", "-T", "-"]);
         let input = fs::File::open(service.cluster.dir().join(file)).unwrap();
         let output = curl.stdin(input).output().unwrap();
-        let reply = String::from_utf8_lossy(&output.stdout);
-        assert!(reply.contains(code), "{file}: {output:?}");
+        (
+            output.status.code(),
+            String::from_utf8(output.stdout).unwrap(),
+        )
+    };
+    // The node hangs up on a sender that never stops, who may not have read its answer by then.
+    let (status, reply) = send("endless");
+    assert!(
+        reply.contains("too_large") || matches!(status, Some(55 | 56)),
+        "{status:?} {reply}"
+    );
+    for file in ["arrays.json", "objects.json"] {
+        let (_, reply) = send(file);
+        assert!(reply.contains("bad_request"), "{file}: {reply}");
     }
     assert!(nodes.iter().all(|node| node.is_running()));
     let bank = service.cluster.bank("bank01");
