@@ -38,10 +38,13 @@ def main(home):
         return {"skipped": why}
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "bufsize": 1}
     ports = (7001, 7002, 7003)
-    nodes = {p: subprocess.Popen([sys.executable, __file__, home, str(p)], **pipes) for p in ports}
+    nodes = {
+        p: subprocess.Popen([sys.executable, __file__, home / f"{p}/node.toml", str(p)], **pipes)
+        for p in ports
+    }
     listed = [
-        {"name": str(p), "role": "replica", "url": f"https://127.0.0.1:{p}", "data": ""}
-        | {"pid": process.pid}
+        {"name": str(p), "role": "replica", "url": f"https://127.0.0.1:{p}"}
+        | {"data": f"{home}/{p}/data"}
         for p, process in nodes.items()
         if process.stdout.readline()
     ]

@@ -9,10 +9,12 @@ import os
 import shutil
 import struct
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 SIZE = 16 << 30
+UNMOUNT_TRIES = 100
 SHUT_DOWN, WITHOUT_A_FLUSH = 0x8004587D, struct.pack("I", 2)
 """`EXT4_IOC_SHUTDOWN` and `EXT4_GOING_FLAGS_NOLOGFLUSH`."""
 
@@ -52,7 +54,12 @@ class Volume:
             yield
 
     def unmount(self) -> None:
-        _run("umount", self._folder)
+        """Tries for a while, as a child that another thread forks holds our files for a moment."""
+        for _ in range(UNMOUNT_TRIES - 1):
+            with contextlib.suppress(RuntimeError):
+                return _run("umount", self._folder)
+            time.sleep(0.1)
+        return _run("umount", self._folder)
 
     def _mount(self) -> None:
         _run("mount", "-o", "loop,discard,noinit_itable", self._image, self._folder)
