@@ -288,6 +288,8 @@ impl Chaos {
         let member = self.world.machines[place].member.clone();
         let mut changes = Vec::new();
         if place >= STAYING && self.random.random() {
+            let identity = self.world.machines[leader].status()?.fingerprint;
+            self.latecomers.note_removal(identity, member.name.clone());
             changes.push(Change::RemoveReplica { name: member.name });
         }
         if changes.is_empty() || self.random.random() {

@@ -4,20 +4,20 @@
 //! tampering with snapshots are unlimited. Only what makes a disk forget is rationed.
 
 mod faults;
+mod latecomers;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kedge_node::service::Readiness;
 use kedge_store::MemoryDisk;
-use kedge_trust::{Epoch, Fingerprint};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::runner::for_seeds;
-use crate::world::{Machine, PATIENCE, SECOND, Shape, TICK, World};
+use crate::world::{PATIENCE, SECOND, Shape, TICK, World};
 use faults::FAULTS;
+use latecomers::Latecomers;
 
 /// While the members change, this many machines are never removed.
 const STAYING: usize = 3;
@@ -39,8 +39,7 @@ struct Chaos {
     fragile: Vec<usize>,
     losses: BTreeMap<usize, Loss>,
     backups: BTreeMap<usize, MemoryDisk>,
-    /// The identities under which each replica was seen to be open.
-    opened: BTreeSet<(String, Fingerprint)>,
+    latecomers: Latecomers,
 }
 
 /// What one seed came to.
@@ -106,7 +105,7 @@ impl Chaos {
             fragile,
             losses: BTreeMap::new(),
             backups: BTreeMap::new(),
-            opened: BTreeSet::new(),
+            latecomers: Latecomers::default(),
             shape,
             random,
         }
@@ -118,10 +117,7 @@ impl Chaos {
         let span = Duration::from_millis(self.random.random_range(0..longest));
         self.world.run_for(span);
         self.losses.retain(|place, _| !self.world.is_open(*place));
-        let statuses = self.world.machines.iter().filter_map(Machine::status);
-        let open = statuses.filter(|status| status.state == Readiness::Open);
-        self.opened
-            .extend(open.map(|status| (status.name, status.fingerprint)));
+        self.latecomers.observe(&self.world);
     }
 
     fn mend_something(&mut self) {
@@ -141,17 +137,6 @@ impl Chaos {
         }
     }
 
-    /// Whether a voter may have missed the last recovery, after which the members changed. Its disk
-    /// does not count yet, and those that do may have been removed.
-    fn may_lack_a_latecomer(&self) -> bool {
-        let identity = self.world.anchor().fingerprint();
-        let statuses = self.world.machines.iter().filter_map(Machine::status);
-        let recovered = statuses
-            .filter(|status| status.fingerprint == identity && status.epoch > Some(Epoch(0)));
-        let mut voters = recovered.flat_map(|status| status.voters);
-        self.shape.spares > 0 && voters.any(|name| !self.opened.contains(&(name, identity)))
-    }
-
     /// With disks still lacking, the service may rightly wait for the operator, who then empties any
     /// that was restored from a backup and attests to the rest.
     fn finish(&mut self) {
@@ -159,7 +144,7 @@ impl Chaos {
         self.world.mend();
         self.world.run_for(SECOND);
         self.world.mend();
-        let lacks_disks = !self.losses.is_empty() || self.may_lack_a_latecomer();
+        let lacks_disks = !self.losses.is_empty() || self.latecomers.leave_too_few(&self.world);
         let world = &mut self.world;
         if lacks_disks {
             world.operator.kill_all();
