@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::cache;
 use crate::wire::{self, Malformed, Put, Reader};
 
-/// Leaves that are worth waking another thread for.
-const LEAVES_PER_TASK: usize = 1024;
+/// Bytes of leaves that are worth waking another thread for.
+const TASK_BYTES: usize = 48 << 10;
 
 /// Transactions with the leader's signature over the tree that they end. Cloning is cheap.
 ///
@@ -49,26 +49,32 @@ impl Block {
             .nth(seqno.0.checked_sub(self.first.0)?.try_into().ok()?)
     }
 
+    /// Whether the block is worth more than one thread.
+    pub(crate) fn is_large(&self) -> bool {
+        self.leaves.len() >= 2 * TASK_BYTES
+    }
+
     /// Adds the leaves to `tree`, and returns their hashes. Works in parallel if there are enough.
     pub(crate) fn grow(&self, tree: &mut Frontier) -> Vec<Hash> {
         cache::stream(&self.leaves);
         let leaves: Vec<_> = self.leaves().collect();
         let mut hashes = vec![Hash([0; 32]); leaves.len()];
         let size = tree.size();
+        let per_task = (leaves.len() * TASK_BYTES / self.leaves.len().max(1)).max(1);
         let hash = |(task, (leaves, hashes)): (usize, (&[&[u8]], &mut [Hash]))| {
             hashes
                 .iter_mut()
                 .zip(leaves)
                 .for_each(|(hash, leaf)| *hash = merkle::leaf_hash(leaf));
-            CompactRange::of_leaves(size + (task * LEAVES_PER_TASK) as u64, hashes)
+            CompactRange::of_leaves(size + (task * per_task) as u64, hashes)
         };
-        let ranges = if leaves.len() < 2 * LEAVES_PER_TASK {
-            vec![hash((0, (&leaves, &mut hashes)))]
-        } else {
+        let ranges = if self.is_large() {
             let tasks = leaves
-                .par_chunks(LEAVES_PER_TASK)
-                .zip(hashes.par_chunks_mut(LEAVES_PER_TASK));
+                .par_chunks(per_task)
+                .zip(hashes.par_chunks_mut(per_task));
             tasks.enumerate().map(hash).collect()
+        } else {
+            vec![hash((0, (&leaves, &mut hashes)))]
         };
         for range in &ranges {
             tree.append(range).expect("the ranges are consecutive");

@@ -15,7 +15,8 @@ use crate::{
 /// Follows the committed log with a state of its own, and cuts it into segments.
 ///
 /// For each [`Cut`], its owner seals the segment, calls [`Self::stage`] before feeding the next
-/// block, and calls [`Self::publish`] once the ledger has recorded the same evidence.
+/// block, and calls [`Self::publish`] once the ledger has recorded the same evidence. Between cuts
+/// it calls [`Self::tend`].
 pub struct Sealer {
     shadow: Shadow,
     open: SegmentBuilder,
@@ -83,6 +84,11 @@ impl Sealer {
     /// See [`Packer::publish`].
     pub fn publish(&mut self, disk: &dyn Disk, staged: Staged, receipt: &Receipt) -> Result<()> {
         self.packer.publish(disk, staged, receipt)
+    }
+
+    /// See [`Packer::tend`].
+    pub fn tend(&mut self, disk: &dyn Disk) -> Result<()> {
+        self.packer.tend(disk, self.open.seqno())
     }
 
     /// See [`Packer::snapshot_bytes`].

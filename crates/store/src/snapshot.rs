@@ -12,6 +12,7 @@ mod packer;
 mod piece;
 mod read;
 mod retention;
+mod trickle;
 
 pub use file::{Listed, Packing, SnapshotFile, list, name, sidecar_name};
 pub use packer::{Packer, Staged};

@@ -158,8 +158,14 @@ impl Executor {
         let header = BlockHeader::peek(&block.signature)
             .map_err(|_| diverges("the block's header is unreadable"))?;
         let mut effects = self.journal(block.leaves().count());
-        let leaf_hashes = block.grow(&mut effects.frontier);
-        let checked = replay::replay(&mut self.books, block, &mut effects).and_then(|()| {
+        let mut tree = effects.frontier.clone();
+        let mut settle = || replay::replay(&mut self.books, block, &mut effects);
+        let (settled, leaf_hashes) = match block.is_large() {
+            true => rayon::join(settle, || block.grow(&mut tree)),
+            false => (settle(), block.grow(&mut tree)),
+        };
+        effects.frontier = tree;
+        let checked = settled.and_then(|()| {
             if header.size != block.last() || header.root != effects.frontier.root() {
                 return Err(diverges("the block's header signs another tree"));
             }

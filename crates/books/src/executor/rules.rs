@@ -23,7 +23,7 @@ use crate::state::channels::Channel;
 use crate::wire::Put;
 
 /// Payments that are worth waking another thread to plan.
-const PLANS_PER_TASK: usize = 1024;
+const PLANS_PER_TASK: usize = 384;
 
 /// A payment that passed every check but those on balances.
 #[derive(Clone, Copy, Debug)]

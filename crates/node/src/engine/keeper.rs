@@ -4,12 +4,14 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kedge_books::{Committed, State};
 use kedge_store::snapshot::Staged;
 use kedge_store::{Cut, Entry, Index, OpenPart, Reach, Sealer, SegmentFile};
 use kedge_trust::{Evidence, Receipt, Seqno, leaf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::time::{Instant, timeout_at};
 
 use super::sealed::OwnSegment;
 use super::writer::Write;
@@ -18,11 +20,15 @@ use crate::Refusal;
 use crate::crew::Crew;
 use crate::mirror::Snapshot;
 
-/// Applying waits once the keeper is this many bytes behind: enough to ride out the writing of a
-/// whole new snapshot at a million payments a second.
+/// Applying waits once the keeper is this many bytes behind: enough to ride out a few seconds of a
+/// slow disk at a million payments a second.
 const BACKLOG_BYTES: u32 = 512 << 20;
 /// Cuts that wait for their evidence. An older one goes without a snapshot.
 const WAITING_CUTS: usize = 16;
+/// Waking for every block would cost more than following it, so rounds begin this far apart unless
+/// a reader waits or a round was full.
+const ROUND: Duration = Duration::from_millis(20);
+const ENTRIES_PER_ROUND: usize = 1024;
 
 /// How far the keeper has come.
 #[derive(Clone)]
@@ -34,6 +40,18 @@ pub struct Kept {
     pub unattested: Vec<Evidence>,
     /// The newest snapshot that it published or started from, and its size.
     pub snapshot: Option<(Evidence, u64)>,
+    /// The furthest that any reader has waited for.
+    wanted: watch::Sender<Seqno>,
+}
+
+impl Kept {
+    /// Asks the keeper not to rest before it has reached `seqno`.
+    pub fn hurry_to(&self, seqno: Seqno) {
+        if seqno > self.seqno {
+            self.wanted
+                .send_modify(|wanted| *wanted = seqno.max(*wanted));
+        }
+    }
 }
 
 struct Fed {
@@ -97,6 +115,7 @@ impl Keeper {
             open,
             unattested: Vec::new(),
             snapshot,
+            wanted: watch::Sender::default(),
         });
         let feed = Feed {
             entries: sender,
@@ -121,13 +140,15 @@ impl Keeper {
         if let Some(cut) = first {
             (self, ()) = self.blocking(move |keeper| keeper.stage(&cut)).await;
         }
+        let mut wanted = self.kept.borrow().wanted.subscribe();
         let mut batch = Vec::new();
         loop {
             tokio::select! {
                 biased;
                 _ = ending.wait_for(Option::is_some) => return,
-                taken = self.entries.recv_many(&mut batch, 1024) => if taken == 0 { return },
+                taken = self.entries.recv_many(&mut batch, ENTRIES_PER_ROUND) => if taken == 0 { return },
             }
+            let next_round = (batch.len() < ENTRIES_PER_ROUND).then(|| Instant::now() + ROUND);
             // A majority can commit a closing block before this replica has written it.
             if batch.iter().any(|fed| fed.entry.closes())
                 && core.log.writer.write(Write::Flush).await.is_err()
@@ -139,6 +160,10 @@ impl Keeper {
             (self, result) = self.blocking(move |keeper| keeper.follow(fed)).await;
             if let Err(refusal) = result {
                 return core.host.fail(refusal);
+            }
+            if let Some(next_round) = next_round {
+                let reached = self.sealer.open_part().seqno();
+                drop(timeout_at(next_round, wanted.wait_for(|wanted| *wanted > reached)).await);
             }
         }
     }
@@ -175,6 +200,12 @@ impl Keeper {
             }
         }
         self.report();
+        let host = &self.core.host;
+        if self.core.ending.borrow().is_none()
+            && let Err(error) = self.sealer.tend(&*host.setup.disk)
+        {
+            host.alarm(format!("cannot write a snapshot: {error}"));
+        }
         Ok(())
     }
 

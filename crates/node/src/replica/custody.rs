@@ -65,6 +65,7 @@ impl Custody {
     /// The committed history, once it reaches `seqno`.
     pub async fn history_to(&self, seqno: Seqno) -> Result<History, Refusal> {
         let mut kept = self.kept.clone();
+        kept.borrow().hurry_to(seqno);
         let reached = kept.wait_for(|kept| kept.seqno >= seqno).await.map(drop);
         reached.map_err(|_| Refusal::catching_up("this replica is restarting; try another"))?;
         Ok(self.history())

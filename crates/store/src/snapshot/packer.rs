@@ -4,6 +4,10 @@
 //! afterwards, each new snapshot checks the length of all of them and reads some again, in turn.
 //! A bad piece of the current state is written again from memory, which also mends every older
 //! snapshot that shares it.
+//!
+//! The log syncs on the same disk, so nothing large happens at a cut unless there is nothing to
+//! build on. The next base is written, and unneeded pieces are removed, a file at a time between
+//! cuts. Meanwhile snapshots go on stacking deltas on the old base.
 
 use std::{
     collections::{BTreeSet, HashMap, VecDeque},
@@ -12,9 +16,9 @@ use std::{
 
 use bytes::Bytes;
 use kedge_books::{Outline, State};
-use kedge_trust::{Evidence, Receipt, leaf};
+use kedge_trust::{Evidence, Receipt, Seqno, leaf};
 
-use super::{Packing, PieceFile, Retention, SnapshotFile, piece, retention};
+use super::{Packing, PieceFile, Retention, SnapshotFile, piece, retention, trickle::Trickle};
 use crate::{
     disk::{self, Disk},
     error::{Error, Result},
@@ -24,7 +28,13 @@ use crate::{
 /// What creating and syncing a file costs, as the bytes that could be written in that time.
 const FILE_COST: u64 = 64 << 10;
 /// More deltas than this would save little writing, and slow down every restart.
-const REBASE_AFTER: usize = 64;
+const USUAL_DELTAS: u64 = 64;
+/// Restarts or failed writes may keep a base from being finished. Then one is written at once.
+const MOST_DELTAS: usize = 128;
+/// The next base is written at this cost for each segment, over at most half the usual deltas.
+const COST_PER_SEGMENT: u64 = 16 << 20;
+/// Unneeded pieces are removed at this rate, or an eighth of them if that is more.
+const REMOVALS_PER_SEGMENT: usize = 64;
 /// Each snapshot reads this many bytes of the older files again.
 const RECHECK_BYTES: u64 = 8 << 20;
 
@@ -34,11 +44,25 @@ pub struct Packer {
     retention: Retention,
     /// The packing to build on.
     previous: Option<Packing>,
+    /// The base that will replace the one in `previous`.
+    next: Option<NextBase>,
+    /// Pieces that nothing named at the last publication. Staging may, so it empties this.
+    unneeded: Option<Trickle<String>>,
     /// The files that are known to be good, with the one checked longest ago first.
     sound: VecDeque<PieceFile>,
     /// The files of staged snapshots that may yet be published.
     staged: Vec<Weak<BTreeSet<PieceFile>>>,
     snapshot_bytes: u64,
+}
+
+/// The state at a cut, on its way to the disk.
+#[derive(Debug)]
+struct NextBase {
+    outline: PieceFile,
+    files: BTreeSet<PieceFile>,
+    unwritten: Trickle<(PieceFile, Bytes)>,
+    /// How many of the old base's deltas it includes.
+    replaces: usize,
 }
 
 /// A snapshot whose pieces are durable, and are kept for as long as this value lives.
@@ -90,10 +114,16 @@ impl Packer {
             let reason = format!("the state at seqno {at} is no snapshot of seqno {cut}");
             return Err(Error::OutOfOrder(reason));
         }
+        // What fails here is tried again later, and this snapshot can do without it.
+        drop(self.tend(disk, evidence.seqno));
+        self.unneeded = None;
         self.recheck(disk);
+        let next = self.next.take();
         let follows = |previous: &Packing| previous.end.seqno() == evidence.after;
         let extended = match self.previous.take().filter(follows).zip(delta) {
-            Some((previous, delta)) => self.extend(disk, previous, outline, delta)?,
+            Some((previous, delta)) => {
+                self.extend(disk, (previous, next), (state, outline), delta)?
+            }
             None => None,
         };
         let (packing, files) = match extended {
@@ -102,7 +132,9 @@ impl Packer {
         };
         disk::sync_folder(disk, PIECES)?;
         let files = Arc::new(files);
-        self.sound.retain(|file| files.contains(file));
+        let is_next = |file: &_| self.next.iter().any(|next| next.files.contains(file));
+        self.sound
+            .retain(|file| files.contains(file) || is_next(file));
         self.previous = Some(packing.clone());
         self.staged.retain(|files| files.strong_count() > 0);
         self.staged.push(Arc::downgrade(&files));
@@ -115,7 +147,7 @@ impl Packer {
 
     /// Publishes a staged snapshot with the receipt for its evidence, then thins the older ones.
     pub fn publish(&mut self, disk: &dyn Disk, staged: Staged, receipt: &Receipt) -> Result<()> {
-        let seqno = staged.evidence.seqno;
+        let Evidence { after, seqno, .. } = staged.evidence;
         if leaf::body(receipt.leaf()) != staged.evidence.encode() {
             let reason = format!("the receipt is not for this node's evidence of seqno {seqno}");
             return Err(Error::OutOfOrder(reason));
@@ -133,63 +165,111 @@ impl Packer {
         }
         let staged: Vec<_> = self.staged.iter().filter_map(Weak::upgrade).collect();
         let staged = staged.iter().flat_map(|files| files.iter());
-        retention::thin(disk, seqno, staged.chain(&self.sound).copied())
+        let next = self.next.iter().flat_map(|next| &next.files);
+        let in_use = staged.chain(next).chain(&self.sound).copied();
+        let mut unneeded = retention::thin(disk, seqno, in_use)?;
+        unneeded.truncate(REMOVALS_PER_SEGMENT.max(unneeded.len() / 8));
+        self.unneeded = Some(Trickle::new(unneeded, seqno, within(seqno.0 - after.0)));
+        Ok(())
     }
 
-    /// Stacks `delta` on `previous`, unless a file of that is bad or a new base is due. It is due
-    /// once the deltas have cost as much as it would, which is within twice the best schedule.
+    /// Writes and removes the files that are due now that the ledger has reached `seqno`.
+    /// Call it often: most calls find nothing to do. After an error nothing is lost.
+    pub fn tend(&mut self, disk: &dyn Disk, seqno: Seqno) -> Result<()> {
+        for name in self.unneeded.iter_mut().flat_map(|all| all.take_due(seqno)) {
+            retention::remove(disk, &name)?;
+        }
+        if let Some(mut next) = self.next.take() {
+            self.write(disk, next.unwritten.take_due(seqno))?;
+            self.next = Some(next);
+        }
+        Ok(())
+    }
+
+    /// Stacks `delta` on `packing`, or on the `next` base if that is whole. Gives `None` if a file
+    /// to build on is bad.
     fn extend(
         &mut self,
         disk: &dyn Disk,
-        previous: Packing,
-        outline: &Outline,
+        (mut packing, mut next): (Packing, Option<NextBase>),
+        (state, outline): (&State, &Outline),
         delta: &[u8],
     ) -> Result<Option<(Packing, BTreeSet<PieceFile>)>> {
-        let Ok(base) = previous.read_outline(&[disk]) else {
-            self.sound.retain(|file| *file != previous.outline);
+        if let Some(whole) = next.take_if(|next| next.unwritten.is_done()) {
+            packing.outline = whole.outline;
+            packing.deltas.drain(..whole.replaces);
+        }
+        let Ok(base) = packing.read_outline(&[disk]) else {
+            self.sound.retain(|file| *file != packing.outline);
             return Ok(None);
         };
-        let mut files: BTreeSet<_> = previous.files(&base).collect();
-        let delta_file = PieceFile::of(delta);
-        let mut packing = previous;
-        packing.deltas.push(delta_file);
-        packing.end = outline.frontier.clone();
-        let changed = PieceFile::all_in(outline).filter(|file| !files.contains(file));
-        let is_due = cost(packing.deltas.iter().copied()) > cost(changed) + FILE_COST;
-        if is_due || packing.deltas.len() > REBASE_AFTER || !self.lacking(disk, &files).is_empty() {
+        let mut files: BTreeSet<_> = packing.files(&base).collect();
+        if packing.deltas.len() >= MOST_DELTAS || !self.lacking(disk, &files).is_empty() {
             return Ok(None);
         }
+        let delta_file = PieceFile::of(delta);
         delta_file.write(disk, delta)?;
         self.sound.push_back(delta_file);
         files.insert(delta_file);
+        packing.deltas.push(delta_file);
+        packing.end = outline.frontier.clone();
+        self.next = next.or_else(|| {
+            let changed = PieceFile::all_in(outline).filter(|file| !files.contains(file));
+            let span = span_if_due(&packing, &base, cost(changed))?;
+            let (outline, files, unwritten) = self.as_base(disk, state, outline);
+            Some(NextBase {
+                outline,
+                files,
+                unwritten: Trickle::new(unwritten, state.seqno(), span),
+                replaces: packing.deltas.len(),
+            })
+        });
         Ok(Some((packing, files)))
     }
 
-    /// Makes `state` the base, writing the pieces that the disk lacks.
+    /// Makes `state` the base at once.
     fn rebase(
         &mut self,
         disk: &dyn Disk,
         state: &State,
         outline: &Outline,
     ) -> Result<(Packing, BTreeSet<PieceFile>)> {
-        let encoded = Bytes::from(outline.encode());
+        let (outline, files, unwritten) = self.as_base(disk, state, outline);
+        self.write(disk, unwritten)?;
         let packing = Packing {
-            outline: PieceFile::of(&encoded),
+            outline,
             deltas: Vec::new(),
-            end: outline.frontier.clone(),
+            end: state.frontier().clone(),
         };
-        let files = packing.files(outline).collect();
-        let lacking = self.lacking(disk, &files);
+        Ok((packing, files))
+    }
+
+    /// The outline's file, all files of `state` as a base, and the bytes of those that the disk lacks.
+    fn as_base(
+        &mut self,
+        disk: &dyn Disk,
+        state: &State,
+        outline: &Outline,
+    ) -> (PieceFile, BTreeSet<PieceFile>, Vec<(PieceFile, Bytes)>) {
+        let encoded = Bytes::from(outline.encode());
+        let own = PieceFile::of(&encoded);
+        let files = PieceFile::all_in(outline).chain([own]).collect();
         let ids = outline.pieces.iter().map(|piece| piece.id);
         let ids: HashMap<_, _> = PieceFile::all_in(outline).zip(ids).collect();
-        piece::write_all(disk, &lacking, |file| {
-            Ok(match ids.get(file) {
-                Some(id) => state.piece(*id).expect("the outline is this state's"),
-                None => encoded.clone(),
-            })
-        })?;
-        self.sound.extend(lacking);
-        Ok((packing, files))
+        let with_bytes = |file| match ids.get(&file) {
+            Some(id) => (file, state.piece(*id).expect("the outline is this state's")),
+            None => (file, encoded.clone()),
+        };
+        let unwritten = self.lacking(disk, &files).into_iter().map(with_bytes);
+        (own, files, unwritten.collect())
+    }
+
+    fn write(&mut self, disk: &dyn Disk, pieces: Vec<(PieceFile, Bytes)>) -> Result<()> {
+        let files: BTreeSet<_> = pieces.iter().map(|(file, _)| *file).collect();
+        let bytes = HashMap::<_, _>::from_iter(pieces);
+        piece::write_all(disk, &files, |file| Ok(bytes[file].clone()))?;
+        self.sound.extend(files);
+        Ok(())
     }
 
     /// Those of `files` that the disk has no good copy of. Reads the ones not yet known.
@@ -211,6 +291,23 @@ impl Packer {
             bytes += file.size();
         }
     }
+}
+
+/// If a base that costs `price` is due, the transactions over which to write it.
+///
+/// It is due once the deltas have cost as much, which is within twice the best schedule, or in time
+/// to be whole before there are more than the usual deltas.
+fn span_if_due(packing: &Packing, base: &Outline, price: u64) -> Option<u64> {
+    let deltas = packing.deltas.len() as u64;
+    let segments = price.div_ceil(COST_PER_SEGMENT).clamp(1, USUAL_DELTAS / 2);
+    let is_paid_for = cost(packing.deltas.iter().copied()) > price + FILE_COST;
+    let segment = packing.end.size().saturating_sub(base.frontier.size()) / deltas;
+    (is_paid_for || deltas + segments > USUAL_DELTAS).then(|| within(segments * segment))
+}
+
+/// A little less than `span`, so that work ends before the cut even if segments differ in length.
+fn within(span: u64) -> u64 {
+    span - span / 16
 }
 
 fn cost(files: impl Iterator<Item = PieceFile>) -> u64 {

@@ -1,4 +1,4 @@
-//! Which snapshots a node keeps, and the removal of pieces that none of them needs.
+//! Which snapshots a node keeps, and which pieces none of them needs.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -24,13 +24,13 @@ pub enum Retention {
     KeepAll,
 }
 
-/// Thins the snapshots before `newest`, which has just been published from a verified state, then
-/// removes the pieces that neither the rest nor `in_use` name.
+/// Thins the snapshots before `newest`, which has just been published from a verified state.
+/// Gives the names of the pieces that neither the rest nor `in_use` name, which may now be removed.
 pub(super) fn thin(
     disk: &dyn Disk,
     newest: Seqno,
     in_use: impl Iterator<Item = PieceFile>,
-) -> Result<()> {
+) -> Result<Vec<String>> {
     let mut selection = Selection::new(newest);
     let mut kept = Vec::new();
     let listed = list(disk)?;
@@ -49,7 +49,7 @@ pub(super) fn thin(
     disk::sync_folder(disk, SNAPSHOTS)?;
     let mut needed = files_of(disk, &kept)?;
     needed.extend(in_use);
-    collect(disk, &needed)
+    unneeded(disk, &needed)
 }
 
 /// Picks the snapshots to keep for good, when shown all of them from the oldest on.
@@ -104,15 +104,14 @@ fn files_of(disk: &dyn Disk, packings: &[Packing]) -> Result<HashSet<PieceFile>>
     Ok(files)
 }
 
-fn collect(disk: &dyn Disk, needed: &HashSet<PieceFile>) -> Result<()> {
+fn unneeded(disk: &dyn Disk, needed: &HashSet<PieceFile>) -> Result<Vec<String>> {
     let needed: HashSet<_> = needed.iter().map(|file| file.hash).collect();
-    for (name, _) in disk.list(PIECES).in_file(PIECES)? {
-        let hash = shelf::split(&name).1.parse();
-        if hash.is_ok_and(|hash| !needed.contains(&hash)) {
-            remove(disk, &name)?;
-        }
-    }
-    Ok(())
+    let is_unneeded = |name: &String| {
+        let hash = shelf::split(name).1.parse();
+        hash.is_ok_and(|hash| !needed.contains(&hash))
+    };
+    let files = disk.list(PIECES).in_file(PIECES)?.into_iter();
+    Ok(files.map(|(name, _)| name).filter(is_unneeded).collect())
 }
 
 /// A damaged file protects no pieces. Any other failure to read it stops the collection, since
@@ -124,6 +123,6 @@ fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
     }
 }
 
-fn remove(disk: &dyn Disk, name: &str) -> Result<()> {
+pub(super) fn remove(disk: &dyn Disk, name: &str) -> Result<()> {
     if_present(disk.remove(name).in_file(name)).map(drop)
 }

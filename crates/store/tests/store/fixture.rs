@@ -219,6 +219,7 @@ impl Node {
             self.log.append(std::slice::from_ref(entry))?;
             cut = self.sealer.feed(entry, committed.as_ref());
             self.followed += 1;
+            self.sealer.tend(&*self.disk)?;
         }
         self.log.sync()?;
         Ok(cut)

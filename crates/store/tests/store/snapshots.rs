@@ -1,5 +1,7 @@
 //! Snapshots cost what changed, survive crashes and full disks, and are thinned safely.
 
+use std::collections::BTreeSet;
+
 use kedge_books::State;
 use kedge_store::{
     Disk, Error, MemoryDisk, PIECES, Retention, SNAPSHOTS, Sealer, Shelf,
@@ -67,6 +69,32 @@ fn a_snapshot_costs_what_changed_and_its_deltas_stay_few() {
 }
 
 #[test]
+fn pieces_come_and_go_a_few_at_a_time_and_a_cut_adds_only_its_delta() {
+    let disk = MemoryDisk::new(0);
+    let mut node = Node::new(disk.clone(), Ledger::new(1, MANY, 80));
+    let mut newest = node.snapshot().unwrap();
+    let mut pieces = BTreeSet::from_iter(disk.list(PIECES).unwrap());
+    let mut changes = || {
+        let now = BTreeSet::from_iter(disk.list(PIECES).unwrap());
+        (&std::mem::replace(&mut pieces, now) ^ &pieces).len()
+    };
+    let mut bases = BTreeSet::new();
+    for _ in 0..2400 {
+        node.ledger.pay(2);
+        let cut = node.follow().unwrap();
+        assert!(changes() <= 1);
+        if let Some(cut) = cut {
+            let staged = node.sealer.stage(&disk, &cut).unwrap();
+            newest = node.publish(staged).unwrap();
+            assert_eq!(changes(), 1);
+            bases.insert(read(&disk, newest.seqno).packing.outline);
+        }
+    }
+    assert!(bases.len() > 3);
+    assert_verifies(&disk.power_loss(), newest);
+}
+
+#[test]
 fn thinning_keeps_the_recent_ones_and_each_epochs_first() {
     let disk = MemoryDisk::new(0);
     let mut node = node(&disk, 10);
@@ -83,7 +111,11 @@ fn thinning_keeps_the_recent_ones_and_each_epochs_first() {
     assert!(kept.iter().any(|seqno| all[281..292].contains(seqno)));
     assert_eq!(disk.list(SNAPSHOTS).unwrap().len(), 2 * kept.len());
     assert_all_verify(&disk, "thinned");
-    let mut needed: Vec<_> = kept
+    // Pieces go during the next segment, in which no base is under way if one was just finished.
+    let has_new_base = |cut: Evidence| read(&disk, cut.seqno).packing.deltas.len() == 1;
+    assert!((0..20).any(|_| has_new_base(node.snapshot().unwrap())));
+    node.cut().unwrap();
+    let mut needed: Vec<_> = seqnos(&disk)
         .iter()
         .flat_map(|seqno| files_of(&disk, *seqno))
         .collect();
