@@ -13,6 +13,7 @@ mod locate;
 mod page;
 mod rack;
 mod recent;
+mod vetted;
 
 use std::sync::Arc;
 
@@ -25,6 +26,7 @@ use kedge_trust::{Chain, Endorsement, Hash, Link, Receipt, Seqno, Sidecar};
 pub(crate) use library::Library;
 pub use page::Page;
 pub(crate) use rack::{Holding, Origin};
+pub use vetted::Vetted;
 
 use crate::Error;
 
@@ -54,9 +56,18 @@ impl History {
         open: OpenPart,
     ) -> Self {
         History {
-            library: Arc::new(Library::new(disk, archive)),
+            library: Arc::new(Library::new(disk, archive, Vetted::default())),
             chain: Arc::new(chain),
             open: Arc::new(open),
+        }
+    }
+
+    /// The same history with nothing read yet, which shares what is in `vetted`.
+    pub fn sharing(self, vetted: Vetted) -> Self {
+        let Library { disk, archive, .. } = &*self.library;
+        History {
+            library: Arc::new(Library::new(disk.clone(), archive.clone(), vetted)),
+            ..self
         }
     }
 

@@ -43,7 +43,7 @@ pub use collect::collect_chain;
 pub use custody::{Custodian, Custody, Share, Step};
 pub use error::Error;
 pub use finished::{Finished, Installed};
-pub use history::{History, Page};
+pub use history::{History, Page, Vetted};
 pub use identities::{Identity, identities, own_log};
 pub use inspect::{Gap, Inspection, Reason, Reign, SnapshotVerdict, Standing, Verdict, inspect};
 pub use opening::{Opening, Succession};

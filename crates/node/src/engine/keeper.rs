@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::{Committed, State};
+use kedge_restore::Vetted;
 use kedge_store::snapshot::Staged;
 use kedge_store::{Cut, Entry, Index, OpenPart, Reach, Sealer, SegmentFile};
 use kedge_trust::{Evidence, Receipt, Seqno, leaf};
@@ -40,6 +41,8 @@ pub struct Kept {
     pub unattested: Vec<Evidence>,
     /// The newest snapshot that it published or started from, and its size.
     pub snapshot: Option<(Evidence, u64)>,
+    /// Learns of each segment before `open` moves past it.
+    pub vetted: Vetted,
     /// The furthest that any reader has waited for.
     wanted: watch::Sender<Seqno>,
 }
@@ -115,6 +118,7 @@ impl Keeper {
             open,
             unattested: Vec::new(),
             snapshot,
+            vetted: Vetted::default(),
             wanted: watch::Sender::default(),
         });
         let feed = Feed {
@@ -229,6 +233,7 @@ impl Keeper {
             .write()
             .seal(closing.id, seqno, segment);
         drop(evicted);
+        (self.kept.borrow().vetted).add_own(cut.name(), cut.segment().stripes());
         self.report();
         Ok(())
     }

@@ -36,6 +36,7 @@ impl Custody {
         let (setup, kept) = (&replica.host.setup, engine.kept.clone());
         let (chain, open) = (Chain::clone(&engine.core.chain), kept.borrow().open.clone());
         let history = History::new(setup.disk.clone(), setup.archive.clone(), chain, open);
+        let history = history.sharing(kept.borrow().vetted.clone());
         let (report, status) = watch::channel(Default::default());
         let (stopping, task) = (CancellationToken::new(), TaskTracker::new());
         let upkeep = Upkeep {

@@ -107,7 +107,8 @@ impl<'a> Work<'a> {
     /// Checks the local copy, and the archive's if it is in this replica's share or in doubt. A bad
     /// one is replaced.
     pub fn scrub(&mut self, in_share: bool) -> Result<(), Error> {
-        let own = (self.segment.local || self.segment.local_damaged)
+        let is_fresh = self.library().vetted.take_fresh(self.segment.name) && !self.segment.doubted;
+        let own = ((self.segment.local && !is_fresh) || self.segment.local_damaged)
             .then(|| self.good_local())
             .transpose()?;
         if self.segment.archived && (in_share || self.segment.doubted) {
@@ -193,7 +194,7 @@ impl<'a> Work<'a> {
     fn check(&mut self, holding: &Holding, bytes: Bytes) -> Result<Bytes, Error> {
         self.bytes += bytes.len() as u64;
         let index = check_whole(holding, &bytes, self.segment, self.history.chain())?;
-        self.library().vet(self.segment.name, &index.stripes);
+        self.library().vetted.add(self.segment.name, &index.stripes);
         Ok(bytes)
     }
 

@@ -3,15 +3,16 @@
 //! Nothing here is verified. Shelves are asked in order and listed only when reached, so a read that
 //! the node's own disk can answer never waits for the archive or a peer.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use kedge_store::{Archive, Disk, Sealed, SegmentIndex, SegmentName, Shelf, Stripes};
-use kedge_trust::{Hash, Seqno};
+use kedge_store::{Archive, Disk, Sealed, SegmentIndex, SegmentName, Shelf};
+use kedge_trust::Seqno;
 use parking_lot::{Mutex, RwLock};
 
 use super::rack::{Holding, Origin, Rack};
 use super::recent::Recent;
+use super::vetted::Vetted;
 use crate::Error;
 
 const SUMMARIES_KEPT: usize = 256;
@@ -28,12 +29,11 @@ pub(crate) struct Library {
     indexes: Recent<SegmentIndex>,
     /// Segments of which a copy failed a read.
     suspects: Mutex<HashSet<SegmentName>>,
-    /// For each segment that has been checked whole, the hash of its true stripes.
-    vetted: Mutex<HashMap<SegmentName, Hash>>,
+    pub vetted: Vetted,
 }
 
 impl Library {
-    pub fn new(disk: Arc<dyn Disk>, archive: Option<Arc<Archive>>) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, archive: Option<Arc<Archive>>, vetted: Vetted) -> Self {
         let archived = archive
             .clone()
             .map(|archive| Rack::new(Origin::Archive, archive));
@@ -48,7 +48,7 @@ impl Library {
             summaries: Recent::new(SUMMARIES_KEPT),
             indexes: Recent::new(INDEXES_KEPT),
             suspects: Mutex::default(),
-            vetted: Mutex::default(),
+            vetted,
         }
     }
 
@@ -179,18 +179,4 @@ impl Library {
     pub fn take_suspects(&self) -> HashSet<SegmentName> {
         std::mem::take(&mut self.suspects.lock())
     }
-
-    /// Records that `stripes` tell the truth about which banks the segment concerns.
-    pub fn vet(&self, name: SegmentName, stripes: &Stripes) {
-        self.vetted.lock().insert(name, hash_of(stripes));
-    }
-
-    pub fn is_vetted(&self, name: SegmentName, stripes: &Stripes) -> bool {
-        let vetted = self.vetted.lock().get(&name).copied();
-        vetted.is_some_and(|hash| hash == hash_of(stripes))
-    }
-}
-
-fn hash_of(stripes: &Stripes) -> Hash {
-    Hash::sha256(&postcard::to_stdvec(stripes).expect("stripes always encode"))
 }

@@ -108,7 +108,8 @@ impl Scan<'_> {
         let vetted = self.bank.filter(|_| {
             segment
                 .library
-                .is_vetted(segment.holding.copy.file.name, &index.stripes)
+                .vetted
+                .has(segment.holding.copy.file.name, &index.stripes)
         });
         let last = segment.sealed.last();
         while self.next <= last && !self.is_done() {

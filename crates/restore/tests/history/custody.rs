@@ -2,8 +2,8 @@
 
 use std::sync::atomic::Ordering;
 
-use kedge_restore::{Custodian, Custody, History, Share, Step};
-use kedge_store::{Disk, snapshot, write_atomic};
+use kedge_restore::{Custodian, Custody, History, Share, Step, Vetted};
+use kedge_store::{Disk, SegmentName, snapshot, write_atomic};
 
 use crate::fixture::{FORGERY, LEDGER, Ledger, Probe, all_pages};
 
@@ -117,6 +117,22 @@ fn a_later_scrub_finds_a_segment_that_was_deleted() {
     disk.remove(&LEDGER.files[3].0).unwrap();
     custodian.scrub_again(&history);
     assert!(settle(&mut custodian, &history).history_complete && disk.files() == LEDGER.files);
+}
+
+#[test]
+fn a_segment_sealed_here_is_first_read_back_by_the_next_scrub() {
+    let (disk, vetted, own) = (LEDGER.disk(|_| true), Vetted::default(), LEDGER.sealed(3));
+    let name = SegmentName::sealed(own.head(), own.end());
+    vetted.add_own(name, &own.index(&*disk).unwrap().stripes);
+    write_atomic(&*disk, &LEDGER.files[3].0, &LEDGER.with_false_payments(3)).unwrap();
+    let history = LEDGER.history(&disk, None).sharing(vetted);
+    history.set_peers(vec![LEDGER.disk(|_| true)]);
+    let mut custodian = Custodian::new(None);
+    let first = settle(&mut custodian, &history);
+    assert_eq!((first.repaired, first.scrubbing), (0, false));
+    custodian.scrub_again(&history);
+    assert_eq!(settle(&mut custodian, &history).repaired, 1);
+    assert!(disk.files() == LEDGER.files);
 }
 
 #[test]
