@@ -17,7 +17,7 @@ use rand::{Rng, SeedableRng};
 use crate::runner::for_seeds;
 use crate::world::{PATIENCE, SECOND, Shape, TICK, World};
 use faults::FAULTS;
-use latecomers::Latecomers;
+pub use latecomers::Latecomers;
 
 /// While the members change, this many machines are never removed.
 const STAYING: usize = 3;

@@ -4,6 +4,7 @@
 mod corruption;
 mod every_write;
 mod forgetful_disks;
+mod latecomers;
 mod power;
 mod rivals;
 
