@@ -9,8 +9,13 @@ use serde::{Deserialize, Serialize};
 use crate::cache;
 use crate::wire::{self, Malformed, Put, Reader};
 
-/// Bytes of leaves that are worth waking another thread for.
-const TASK_BYTES: usize = 48 << 10;
+/// The tree is hashed, and a segment's index keeps it, in aligned runs of this many leaves.
+pub const TILE: u64 = 256;
+/// Bytes of leaves that are worth waking other threads for.
+const LARGE_BYTES: usize = 96 << 10;
+
+/// A block's leaf hashes, and its part of each tile.
+type Hashed = (Vec<Hash>, Vec<CompactRange>);
 
 /// Transactions with the leader's signature over the tree that they end. Cloning is cheap.
 ///
@@ -51,35 +56,29 @@ impl Block {
 
     /// Whether the block is worth more than one thread.
     pub(crate) fn is_large(&self) -> bool {
-        self.leaves.len() >= 2 * TASK_BYTES
+        self.leaves.len() >= LARGE_BYTES
     }
 
-    /// Adds the leaves to `tree`, and returns their hashes. Works in parallel if there are enough.
-    pub(crate) fn grow(&self, tree: &mut Frontier) -> Vec<Hash> {
+    /// Adds the leaves to `tree`. Works in parallel if there are enough.
+    pub(crate) fn grow(&self, tree: &mut Frontier) -> Hashed {
         cache::stream(&self.leaves);
         let leaves: Vec<_> = self.leaves().collect();
-        let mut hashes = vec![Hash([0; 32]); leaves.len()];
-        let size = tree.size();
-        let per_task = (leaves.len() * TASK_BYTES / self.leaves.len().max(1)).max(1);
-        let hash = |(task, (leaves, hashes)): (usize, (&[&[u8]], &mut [Hash]))| {
-            hashes
-                .iter_mut()
-                .zip(leaves)
-                .for_each(|(hash, leaf)| *hash = merkle::leaf_hash(leaf));
-            CompactRange::of_leaves(size + (task * per_task) as u64, hashes)
+        let (start, end) = (tree.size(), tree.size() + leaves.len() as u64);
+        let hash = |tile: u64| {
+            let (from, to) = (start.max(tile * TILE), end.min((tile + 1) * TILE));
+            let own = &leaves[(from - start) as usize..(to - start) as usize];
+            let hashes: Vec<_> = own.iter().map(|leaf| merkle::leaf_hash(leaf)).collect();
+            (CompactRange::of_leaves(from, &hashes), hashes)
         };
-        let ranges = if self.is_large() {
-            let tasks = leaves
-                .par_chunks(per_task)
-                .zip(hashes.par_chunks_mut(per_task));
-            tasks.enumerate().map(hash).collect()
-        } else {
-            vec![hash((0, (&leaves, &mut hashes)))]
+        let tiles = start / TILE..end.div_ceil(TILE);
+        let (tiles, hashes): (Vec<_>, Vec<_>) = match self.is_large() {
+            true => tiles.into_par_iter().map(hash).unzip(),
+            false => tiles.map(hash).unzip(),
         };
-        for range in &ranges {
-            tree.append(range).expect("the ranges are consecutive");
+        for tile in &tiles {
+            tree.append(tile).expect("the tiles are consecutive");
         }
-        hashes
+        (hashes.concat(), tiles)
     }
 
     /// How many bytes [`Block::encode`] appends.

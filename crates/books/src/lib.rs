@@ -28,7 +28,7 @@ mod wire;
 
 pub use account::{Account, AccountOutcome, NewAccount};
 pub use batch::Batch;
-pub use block::{Block, Leaves};
+pub use block::{Block, Leaves, TILE};
 pub use directory::{Change, Directory, Member, Principal};
 pub use effects::Effects;
 pub use executor::{Committed, Divergence, Executor, Signer, View};

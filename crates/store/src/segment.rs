@@ -14,6 +14,7 @@ mod shared_vec;
 pub use builder::{OpenPart, SegmentBuilder};
 pub use head::Head;
 pub(crate) use head::Position;
-pub use index::{SegmentIndex, Stripe, Stripes, TILE};
+pub use index::{SegmentIndex, Stripe, Stripes};
+pub use kedge_books::TILE;
 pub use name::{Prefix, SegmentFile, SegmentName};
 pub use sealed::{EvidenceLeaf, Offsets, Parts, Sealed, Summary};

@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kedge_trust::leaf::{self, Kind};
-use kedge_trust::merkle::Frontier;
+use kedge_trust::merkle::{CompactRange, Frontier};
 use kedge_trust::{BlockHeader, Epoch, Hash, LedgerId, Seqno, ServiceKey, Term};
 
 pub use self::replay::Divergence;
@@ -40,6 +40,8 @@ pub struct Signer {
 pub struct Committed {
     pub block: Block,
     pub leaf_hashes: Vec<Hash>,
+    /// The subtree hashes of the block's part of each [`crate::TILE`].
+    pub tiles: Vec<CompactRange>,
     pub effects: Effects,
 }
 
@@ -131,7 +133,7 @@ impl Executor {
         let commit = self.committed().seqno();
         let mut effects = self.journal(requests.iter().map(Request::items).sum());
         let (mut block, replies) = execute::execute(&mut self.books, requests, &mut effects);
-        let leaf_hashes = block.grow(&mut effects.frontier);
+        let (leaf_hashes, tiles) = block.grow(&mut effects.frontier);
         let header = BlockHeader {
             ledger: signer.ledger,
             epoch: signer.epoch,
@@ -145,6 +147,7 @@ impl Executor {
         self.push(Committed {
             block: block.clone(),
             leaf_hashes,
+            tiles,
             effects,
         });
         (block, replies)
@@ -160,7 +163,7 @@ impl Executor {
         let mut effects = self.journal(block.leaves().count());
         let mut tree = effects.frontier.clone();
         let mut settle = || replay::replay(&mut self.books, block, &mut effects);
-        let (settled, leaf_hashes) = match block.is_large() {
+        let (settled, (leaf_hashes, tiles)) = match block.is_large() {
             true => rayon::join(settle, || block.grow(&mut tree)),
             false => (settle(), block.grow(&mut tree)),
         };
@@ -178,6 +181,7 @@ impl Executor {
             Ok(()) => self.push(Committed {
                 block: block.clone(),
                 leaf_hashes,
+                tiles,
                 effects,
             }),
             Err(_) => self.books.undo(effects),

@@ -78,25 +78,27 @@ impl SegmentBuilder {
         self.stripes.push(stripe, banks);
         self.entries.extend(slice::from_ref(entry));
         if let Some(block) = entry.block() {
-            let evidence = committed.into_iter().flat_map(Committed::evidence);
-            self.evidence.extend(evidence.map(Bytes::copy_from_slice));
-            self.push_block(block, committed.map_or(&[], |done| &done.leaf_hashes));
+            self.signature = block.signature.clone();
+            committed
+                .into_iter()
+                .for_each(|done| self.push_hashes(done));
+            let hashed = self.last_tile.end();
+            assert_eq!(hashed, block.last().0, "a block comes with its hashes");
         }
     }
 
-    fn push_block(&mut self, block: &Block, leaf_hashes: &[Hash]) {
-        self.signature = block.signature.clone();
-        self.leaf_hashes.extend(leaf_hashes);
-        for hash in leaf_hashes {
-            self.last_tile.push(*hash);
+    fn push_hashes(&mut self, committed: &Committed) {
+        let evidence = committed.evidence().map(Bytes::copy_from_slice);
+        self.evidence.extend(evidence);
+        self.leaf_hashes.extend(&committed.leaf_hashes);
+        for part in &committed.tiles {
+            self.last_tile.merge(part).expect("blocks are adjacent");
             if self.last_tile.end().is_multiple_of(TILE) {
                 self.tiled = self.range();
                 self.full_tiles.extend(slice::from_ref(&self.last_tile));
                 self.last_tile = CompactRange::new(self.tiled.end());
             }
         }
-        let hashed = self.last_tile.end();
-        assert_eq!(hashed, block.last().0, "a block comes with its leaf hashes");
     }
 
     pub fn head(&self) -> &Head {

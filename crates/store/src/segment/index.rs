@@ -8,8 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::Index;
 
-/// A tile covers this many leaves, aligned in the whole tree, less any that lie in other segments.
-pub const TILE: u64 = 256;
 /// A stripe ends with the entry that takes it past this many bytes.
 const STRIPE_BYTES: u64 = 32 << 10;
 
