@@ -71,7 +71,7 @@ impl Replica {
         let parse = |pem: String| Anchor::from_pem(pem.as_bytes());
         match step {
             Step::Look { anchor } => {
-                offload(move || reply(Ok(replica.survey(&parse(anchor)?)))).boxed()
+                offload(move || reply(Ok(replica.survey(&parse(anchor)?).0))).boxed()
             }
             Step::Watch => done(reply(Ok(self.restore_progress()))),
             Step::Rehearse {
@@ -153,6 +153,8 @@ impl Replica {
 pub struct Recovery {
     /// The anchor that the replica had when it was fenced.
     anchor_then: Option<Fingerprint>,
+    /// The log as it was read behind the fence, after which nothing appends to it.
+    fenced_log: Option<Tail>,
     restored: Option<(Ballot, Finished)>,
     installed: Option<Loaded>,
 }
@@ -183,12 +185,14 @@ impl Recovery {
                 };
                 replica.host.introduce(everyone);
                 let replica = replica.clone();
-                offload(move || {
+                let (survey, log) = offload(move || {
                     change_fence(&replica.host, identity, |fence| fence.raise(ballot))?;
                     replica.is_held.store(false, Ordering::SeqCst);
-                    reply(Ok(replica.survey(&Anchor::from_pem(anchor.as_bytes())?)))
+                    Ok::<_, Refusal>(replica.survey(&Anchor::from_pem(anchor.as_bytes())?))
                 })
-                .await
+                .await?;
+                self.fenced_log = log;
+                reply(Ok(survey))
             }
             Step::Prepare(prepare) => reply(self.prepare(replica, prepare, job).await),
             Step::Mint {
@@ -289,14 +293,17 @@ impl Recovery {
             ..choices.into_options()
         };
         let (host, own) = (replica.host.clone(), replica.offered());
+        let fenced_log = self.fenced_log.take();
         let finished = offload(move || {
             // Two logs that end in the same entry are the same log.
+            let is_chosen = |tail: &Tail| tail.head().key == anchor.key() && tail.last_id() == last;
             let chosen = |shelf: &Arc<dyn Shelf>| {
                 Tail::read(&**shelf, &anchor.fingerprint())
                     .ok()?
-                    .filter(|tail| tail.last_id() == last)
+                    .filter(is_chosen)
             };
-            let own = chosen(&own);
+            // A replica that has restarted since its fence must read its log again.
+            let own = fenced_log.map_or_else(|| chosen(&own), |log| Some(log).filter(is_chosen));
             let needs_peer = own.is_none();
             let tail = own
                 .or_else(|| peers.iter().find_map(chosen))

@@ -1,13 +1,12 @@
 //! What a replica tells a recovery about its disk. Nothing here changes anything.
 
 use kedge_restore::{Options, Report, Sources, own_log, restore};
-use kedge_store::{EntryId, Membership, Tail};
+use kedge_store::{EntryId, Tail};
 use kedge_trust::Anchor;
 
 use super::Replica;
 use crate::Refusal;
 use crate::protocol::{Choices, Survey};
-use crate::rules::disks::Holding;
 
 impl Choices {
     pub(super) fn into_options(self) -> Options {
@@ -26,43 +25,16 @@ impl Choices {
 }
 
 impl Replica {
-    /// Blocks.
-    pub(super) fn survey(&self, anchor: &Anchor) -> Survey {
+    /// Also gives the log, if it had to be read from the disk. Blocks.
+    pub(super) fn survey(&self, anchor: &Anchor) -> (Survey, Option<Tail>) {
         let (identity, standing) = (anchor.fingerprint(), self.host.standing.get());
-        let (log, trouble) = match (standing.check_current(&identity), self.engine(&identity)) {
+        let engine = self.engine(&identity);
+        let (tail, trouble) = match (standing.check_current(&identity), &engine) {
             (Err(stale), _) => (None, Some(stale)),
-            (_, Some(engine)) => (Some((engine.holding(), engine.membership())), None),
+            (_, Some(_)) => (None, None),
             (_, None) => self.read_log(anchor),
         };
-        let (holding, membership) = log.unzip();
-        Survey {
-            start: self.host.start,
-            holding,
-            members: membership
-                .unwrap_or_default()
-                .members
-                .into_values()
-                .collect(),
-            fence: standing.fences.get(&identity).cloned(),
-            trouble,
-        }
-    }
-
-    /// A damaged log still offers the part before the damage, but does not count.
-    fn read_log(&self, anchor: &Anchor) -> (Option<(Holding, Membership)>, Option<Refusal>) {
-        let (shelf, identity) = (self.offered(), anchor.fingerprint());
-        let (tail, trouble) = match own_log(&*shelf, anchor).map_err(Refusal::from) {
-            Ok(tail) => (Some(tail), None),
-            Err(damage) if damage.is("ledger_damaged") => {
-                (Tail::read(&*shelf, &identity).ok().flatten(), Some(damage))
-            }
-            Err(failure) if failure.is("storage_failed") => {
-                let message = format!("{} {failure}", self.host.setup.name);
-                (None, Some(Refusal { message, ..failure }))
-            }
-            Err(trouble) => (None, Some(trouble)),
-        };
-        let describe = |tail: Tail| {
+        let describe = |tail: &Tail| {
             let (_, membership) = tail.membership()?;
             let mut holding = self.host.holding(
                 &identity,
@@ -73,7 +45,39 @@ impl Replica {
             holding.counts &= trouble.is_none();
             Some((holding, membership))
         };
-        (tail.and_then(describe), trouble)
+        let running = engine.filter(|_| trouble.is_none());
+        let (holding, membership) = running
+            .map(|engine| (engine.holding(), engine.membership()))
+            .or_else(|| describe(tail.as_ref()?))
+            .unzip();
+        let survey = Survey {
+            start: self.host.start,
+            holding,
+            members: membership
+                .unwrap_or_default()
+                .members
+                .into_values()
+                .collect(),
+            fence: standing.fences.get(&identity).cloned(),
+            trouble,
+        };
+        (survey, tail)
+    }
+
+    /// A damaged log still offers the part before the damage, but does not count.
+    fn read_log(&self, anchor: &Anchor) -> (Option<Tail>, Option<Refusal>) {
+        let (shelf, identity) = (self.offered(), anchor.fingerprint());
+        match own_log(&*shelf, anchor).map_err(Refusal::from) {
+            Ok(tail) => (Some(tail), None),
+            Err(damage) if damage.is("ledger_damaged") => {
+                (Tail::read(&*shelf, &identity).ok().flatten(), Some(damage))
+            }
+            Err(failure) if failure.is("storage_failed") => {
+                let message = format!("{} {failure}", self.host.setup.name);
+                (None, Some(Refusal { message, ..failure }))
+            }
+            Err(trouble) => (None, Some(trouble)),
+        }
     }
 
     /// Restores this replica's own log as a recovery would. Blocks.
