@@ -33,6 +33,32 @@ Wrong guess: dropping every packet in one direction makes a one-way partition. O
 other direction too, for want of acknowledgements, as the partition's own test showed. Bare
 acknowledgements now pass.
 
+## Judging at the design load
+
+The first checker kept every payment as a Python object, twice, and offered a few thousand a second.
+So no fault had met full blocks, or a cut every second. Ten minutes at 30,000 a second are 18 million
+payments, which that design cannot hold.
+
+| option | why not |
+| --- | --- |
+| run `kedge bench payments` beside the checker, and skip its payments | most payments would be judged by the product's own code |
+| judge a sample | a lost block is a few hundred payments among millions |
+| **keep a checksum of each request's payments and outcomes, and stream the ledger** | chosen |
+
+The judge executes the ledger once, keeps each balance's history in two arrays, and takes the same
+checksums. Reads fetch their few transactions from the file. On a busy machine that pass took 20.5 s
+for 2.18 million transactions, and all the checks after it 3 s. The price is poorer evidence: a
+violation names the request, not the payment in it. Nine nodes' ledgers cost little more to compare than
+one costs to read, because pages with the same bytes are parsed once.
+
+## Power losses on one machine
+
+A kill keeps the page cache, so only virtual machines had tested `fsync`, and they could not always be
+had. Each node now runs on ext4 in an image file, and `EXT4_IOC_SHUTDOWN` without a log flush drops what
+was not synced. A FUSE file system or a preloaded library would have been our own idea of what a
+kernel does; neither was built. ext4 is kinder than the format pages assume: any sync commits all
+changes of names, and no write is torn. Those cases stay with the simulation's disk.
+
 ## What it found
 
 - **Payments lost to a damaged archive.** An emptied replica did not fetch segments that the archive
@@ -54,6 +80,10 @@ acknowledgements now pass.
 - When a run stalled before the ledger was read, it reported every payment as lost. It now says that
   those checks did not run, and fails.
 
+- Once crashes were power losses, it reported a recovery that went ahead on four disks. The endorsement
+  said seven. The checker had emptied three disks without a sync, and the next power loss brought their
+  files back.
+
 ## Planted bugs
 
 The results are in [the promises](../docs/promises.md#what-the-checker-measured). Each was a line or
@@ -73,5 +103,7 @@ The two chain bugs gave no wrong state, because a snapshot is also checked again
 checker sees them only because the report says where the chain came from.
 
 A second reader of the narrowed `chains` check found that it excused any snapshot of the anchor's epoch
-or a later one. It now excuses the anchor's own epoch only. It still goes by the reported epoch and not by
-the receipt's signer, so a rival's snapshot of that same epoch would pass unless its state differed.
+or a later one. It now excuses the anchor's own epoch only. That still went by the epoch that
+the report claimed. The checker now reads the signer from the snapshot's receipt and the anchor from the
+certificate, and a drill must reject a snapshot with a forged chain whatever the report says of its chain.
+Both chain bugs and the early acknowledgement were planted again, and caught.

@@ -68,6 +68,11 @@ for a roll call, so the service waited and said for whom, as it should; the test
 open by itself unless a disk was lost. Making a removal wait for such a margin would stop an operator
 from replacing dead replicas, so the test now lets the operator recover in that case.
 
+At first it did so in any seed with spare machines in which some voter had not been seen open, which
+would have hidden a stuck roll call there. It now takes a recovery, a removal under that identity, and
+fewer voters with counting disks than a roll call needs. That held in none of the next 3,000 seeds, which
+all passed, so two stories stage the case and its opposite.
+
 Another seed stalled. A corrupted leader's block was disputed by one follower of two, while the
 other was suspect. That is too few to refute the block, and the suspect one waits for a commit that
 never comes. A leader whose block stays disputed and uncommitted for 3 s now rebuilds its state.

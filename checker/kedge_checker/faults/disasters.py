@@ -6,7 +6,7 @@ import subprocess
 import time
 from collections.abc import Callable, Sequence
 
-from kedge_checker.faults import disks, episodes, signers, tampering
+from kedge_checker.faults import episodes, signers, tampering
 from kedge_checker.faults.network import between
 from kedge_checker.faults.stage import Stage
 from kedge_checker.program import Stalled, finish
@@ -83,7 +83,7 @@ class Disasters:
         found, *lost = self._stage.some_replicas(self._cluster.minority + 1)
         self._stage.back_up(found)
         for node in (found, *lost):
-            disks.empty(node.data)
+            self._stage.empty(node)
         self._must_refuse("too_few_ledgers")
         self._stage.crash(self._cluster.nodes)
         self._stage.roll_back(found)

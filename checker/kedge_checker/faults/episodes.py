@@ -148,7 +148,7 @@ def storm(stage: Stage) -> None:
 
 
 def empty_minority(stage: Stage) -> None:
-    _restart_after(stage, "empty disks", stage.minority(), lambda node: disks.empty(node.data))
+    _restart_after(stage, "empty disks", stage.minority(), stage.empty)
 
 
 def roll_back_minority(stage: Stage) -> None:
@@ -214,7 +214,7 @@ def forgetful_voter(stage: Stage) -> None:
 def spoil(stage: Stage, node: Node) -> None:
     """Empties a stopped node's disk, or rolls it back."""
     if stage.rng.random() < 0.4:
-        disks.empty(node.data)
+        stage.empty(node)
     else:
         stage.roll_back(node)
 

@@ -115,5 +115,13 @@ class Stage:
 
     def roll_back(self, node: Node) -> None:
         disks.replace(node.data, self.backup(node))
+        self._make_lasting(node)
+
+    def empty(self, node: Node) -> None:
+        disks.empty(node.data)
+        self._make_lasting(node)
+
+    def _make_lasting(self, node: Node) -> None:
+        """Or the next power loss could undo the harm."""
         if self._volumes:
             self.volume(node).sync()
