@@ -21,7 +21,7 @@ use crate::peer::{self, Stream};
 const PIECE_SEATS: usize = 2 * ACTIVE_NEIGHBOURS + 4;
 const CALL_SEATS: usize = 256;
 /// In a storm a peer may come a moment before this mirror knows of it, or has a feed to give.
-const EARLY: Duration = Duration::from_secs(4);
+const EARLY: Duration = Duration::from_secs(8);
 
 /// What a mirror knows of the others.
 #[derive(Clone)]

@@ -17,6 +17,7 @@ mod host;
 mod packing;
 mod pieces;
 mod position;
+mod race;
 mod reads;
 mod rejoin;
 mod relay;

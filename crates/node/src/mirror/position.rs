@@ -90,6 +90,11 @@ impl Position {
         Self::of(key, directory.mirrors(), directory.replicas())
     }
 
+    /// How many mirrors lie between this one and a replica while the tree is whole.
+    pub fn depth(&self) -> u32 {
+        std::iter::successors(parent(self.place), |&above| parent(above)).count() as u32
+    }
+
     /// Whether a position that came from a peer could be one that [`Position::of`] made.
     pub fn is_plausible(&self) -> bool {
         self.place < self.fleet

@@ -3,6 +3,7 @@
 //! It keeps one connection, and moves to the next node when that fails. Mirrors start at different
 //! nodes, so the load is even. A reply made under another identity is never used.
 
+use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,12 +14,15 @@ use kedge_trust::{Fingerprint, Seqno};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::race::Race;
 use super::wire::{self, Call, Introduction, Opening, Replied, Reply};
 use crate::Refusal;
 use crate::api::query::{Answer, Query};
-use crate::peer::{CallError, Caller, Network, Stream};
+use crate::peer::{Caller, Network, Stream};
 
-/// A replica may first have to load a snapshot, and a first packet to it can take seconds.
+/// How long a node has to accept a connection before the next is tried as well.
+const HEAD_START: Duration = Duration::from_secs(2);
+/// A replica may first have to load a snapshot.
 const INTRODUCE_WITHIN: Duration = Duration::from_secs(6);
 const CONFIRM_WITHIN: Duration = Duration::from_secs(2);
 const ANSWER_WITHIN: Duration = Duration::from_secs(20);
@@ -31,22 +35,32 @@ pub struct Uplink {
     /// Spreads the fleet over the nodes.
     offset: usize,
     current: Mutex<Current>,
+    /// Held while a connection is being made.
+    connecting: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
 struct Current {
     caller: Option<Arc<Caller<Call, Replied>>>,
-    failures: usize,
+    /// How many nodes the mirror has moved past.
+    moves: usize,
     last_failure: Option<Instant>,
 }
 
-/// Opens every stream as one for calls.
-struct ForCalls(Arc<dyn Network>);
+/// Hands over a stream that is already open, and opens any later ones for calls too.
+struct ForCalls {
+    network: Arc<dyn Network>,
+    first: Mutex<Option<Stream>>,
+}
 
 #[async_trait]
 impl Network for ForCalls {
     async fn connect(&self, peer: &Member) -> io::Result<Stream> {
-        wire::open(&*self.0, peer, Opening::Calls).await
+        let first = self.first.lock().take();
+        match first {
+            Some(stream) => Ok(stream),
+            None => wire::open(&*self.network, peer, Opening::Calls).await,
+        }
     }
 }
 
@@ -54,10 +68,11 @@ impl Uplink {
     pub fn new(network: Arc<dyn Network>, identity: Fingerprint, me: &Fingerprint) -> Self {
         let offset = usize::from(u16::from_be_bytes([me.0[30], me.0[31]]));
         Self {
-            network: Arc::new(ForCalls(network)),
+            network,
             identity,
             offset,
             current: Mutex::default(),
+            connecting: tokio::sync::Mutex::default(),
         }
     }
 
@@ -130,17 +145,11 @@ impl Uplink {
         call: &Call,
         patience: Duration,
     ) -> Result<(Fingerprint, Reply), Refusal> {
-        let mut refusal =
-            Refusal::catching_up("this mirror knows of no replica; list some under `peers`");
+        let mut refusal = no_replica();
         for _ in 0..attempts.min(nodes.len()) {
-            let caller = self.caller(nodes);
+            let caller = self.caller(nodes, attempts).await?;
             let name = &caller.peer().name;
-            let mut replied = caller.call(call, patience).await;
-            // When a whole fleet starts, a path to the next node would be as slow to open.
-            if matches!((call, &replied), (Call::Introduce { .. }, Err(CallError::NotSent(error))) if error.kind() == io::ErrorKind::TimedOut)
-            {
-                replied = caller.call(call, patience).await;
-            }
+            let replied = caller.call(call, patience).await;
             let answered = replied.is_ok();
             refusal = match replied {
                 Ok(Ok((identity, reply))) if identity == self.identity => {
@@ -152,9 +161,7 @@ impl Uplink {
                     self.identity
                 )),
                 Ok(Err(refusal)) => refusal,
-                Err(error) => Refusal::catching_up(format!(
-                    "{name} does not answer this mirror ({error}); check that it runs, and that the mirror is admitted"
-                )),
+                Err(error) => no_answer(caller.peer(), error),
             };
             if answered && !self.is_worth_moving(call, &refusal) {
                 break;
@@ -164,16 +171,45 @@ impl Uplink {
         Err(refusal)
     }
 
-    fn caller(&self, nodes: &[Member]) -> Arc<Caller<Call, Replied>> {
-        let mut current = self.current.lock();
-        let next = &nodes[(self.offset + current.failures) % nodes.len()];
-        let kept = current
-            .caller
-            .take()
-            .filter(|caller| nodes.contains(caller.peer()));
-        let caller =
-            kept.unwrap_or_else(|| Arc::new(Caller::new(self.network.clone(), next.clone())));
-        current.caller.insert(caller).clone()
+    /// The connection that is kept, or else one to the first of the next `tries` nodes to accept.
+    async fn caller(
+        &self,
+        nodes: &[Member],
+        tries: usize,
+    ) -> Result<Arc<Caller<Call, Replied>>, Refusal> {
+        let _turn = self.connecting.lock().await;
+        let (kept, from) = {
+            let current = self.current.lock();
+            (current.caller.clone(), current.moves)
+        };
+        if let Some(kept) = kept.filter(|kept| nodes.contains(kept.peer())) {
+            return Ok(kept);
+        }
+        let open = |moves: usize| async move {
+            let node = &nodes[(self.offset + moves) % nodes.len()];
+            let opened = wire::open(&*self.network, node, Opening::Calls).await;
+            (moves, node, opened)
+        };
+        let mut turns = from..from + tries.min(nodes.len());
+        let mut race = Race::new(HEAD_START);
+        let mut refusal = no_replica();
+        while let Some((moves, node, opened)) = race.next(|| turns.next().map(open)).await {
+            match opened {
+                Ok(stream) => {
+                    let network = Arc::new(ForCalls {
+                        network: self.network.clone(),
+                        first: Mutex::new(Some(stream)),
+                    });
+                    let mut current = self.current.lock();
+                    current.moves = moves;
+                    let caller = Arc::new(Caller::new(network, node.clone()));
+                    return Ok(current.caller.insert(caller).clone());
+                }
+                Err(error) => refusal = no_answer(node, error),
+            }
+        }
+        self.current.lock().moves = turns.end;
+        Err(refusal)
     }
 
     fn give_up_on(&self, caller: &Arc<Caller<Call, Replied>>) {
@@ -183,7 +219,7 @@ impl Uplink {
             .take_if(|kept| Arc::ptr_eq(kept, caller))
             .is_some()
         {
-            current.failures += 1;
+            current.moves += 1;
             current.last_failure = Some(Instant::now());
         }
     }
@@ -198,6 +234,17 @@ impl Uplink {
         let settled = moved.is_none_or(|at| at.elapsed() > CONFIRM_WITHIN);
         about_the_node && (settled || matches!(call, Call::Introduce { .. }))
     }
+}
+
+fn no_replica() -> Refusal {
+    Refusal::catching_up("this mirror knows of no replica; list some under `peers`")
+}
+
+fn no_answer(node: &Member, error: impl Display) -> Refusal {
+    Refusal::catching_up(format!(
+        "{} does not answer this mirror ({error}); check that it runs, and that the mirror is admitted",
+        node.name
+    ))
 }
 
 fn unexpected() -> Refusal {

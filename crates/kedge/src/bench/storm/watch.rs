@@ -1,7 +1,7 @@
 //! Measures one storm through the public API, with payments flowing before and during it.
 //!
-//! Each mirror reports when it opened, by its own clock. So the watcher asks few at a time, and
-//! adds nothing to the storm.
+//! Each mirror reports when it opened, by its own clock. So the watcher asks only a few until those
+//! are open, and adds nothing to the storm.
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -27,7 +27,10 @@ const QUIET: usize = 8;
 pub const LEAD_IN: Duration = Duration::from_secs((WARM_UP + QUIET) as u64);
 const GIVE_UP: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(100);
-const ASKED_AT_ONCE: usize = 32;
+/// Mirrors that are asked while the storm is at its height.
+const SAMPLE: usize = 8;
+/// Enough that paths which take seconds to open do not add up.
+const ASKED_AT_ONCE: usize = 256;
 
 pub struct Watcher {
     pub service: Service,
@@ -80,9 +83,10 @@ impl Watcher {
         let first_second = payments.started().elapsed().as_secs_f64().round() as usize;
         strike.await?;
 
-        let opened = self
-            .until_all("open", |mirror| mirror.state == Readiness::Open)
-            .await?;
+        let is_open = |mirror: &Status| mirror.state == Readiness::Open;
+        let sample = &self.mirrors[self.mirrors.len().saturating_sub(SAMPLE)..];
+        self.until_all(sample, "open", is_open).await?;
+        let opened = self.until_all(&self.mirrors, "open", is_open).await?;
         let after = self.replica_statuses().await;
         let began = at.duration_since(UNIX_EPOCH)?.as_secs_f64();
         let seconds = Spread::of(
@@ -97,7 +101,9 @@ impl Watcher {
 
         let start = before.iter().map(|replica| replica.commit).max();
         let executed = self
-            .until_all("past a new cut", |mirror| mirror.snapshot_seqno > start)
+            .until_all(&self.mirrors, "past a new cut", |mirror| {
+                mirror.snapshot_seqno > start
+            })
             .await?;
         check::digests(&self.service.operator, &executed).await?;
         let lags = check::fresh_reads(self).await?;
@@ -170,13 +176,13 @@ impl Watcher {
 
     async fn until_all(
         &self,
+        mirrors: &[Member],
         what: &str,
         holds: impl Fn(&Status) -> bool,
     ) -> anyhow::Result<Vec<Status>> {
-        let waits = self
-            .mirrors
+        let waits = mirrors
             .iter()
-            .map(|mirror| self.until(mirror, what, &holds, POLL));
+            .map(|mirror| self.until(mirror, what, &holds, POLL * 5));
         stream::iter(waits)
             .buffer_unordered(ASKED_AT_ONCE)
             .try_collect()
@@ -210,10 +216,10 @@ impl Watcher {
 
 /// What one of the load's payments takes in a block, on average.
 fn bytes_per_payment(traffic: &Traffic) -> anyhow::Result<f64> {
-    const SAMPLE: usize = 4096;
+    const DRAWN: usize = 4096;
     let traffic = workload::Traffic::new(traffic.accounts, traffic.skew, traffic.references);
     let batch = traffic
-        .draw(&mut rand::rng(), 0, SAMPLE)
+        .draw(&mut rand::rng(), 0, DRAWN)
         .batch("bench-0", 1)?;
-    Ok(batch.weight() as f64 / SAMPLE as f64)
+    Ok(batch.weight() as f64 / DRAWN as f64)
 }

@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout};
 use super::holding::Checked;
 use super::link::{Event, Links};
 use super::picker::{Picker, Share, SourceId};
-use super::{Cache, Holding, Stock, Verified};
+use super::{Cache, Holding, PieceNumber, Stock, Verified};
 use crate::mirror::backoff::Backoff;
 use crate::mirror::position::{ACTIVE_NEIGHBOURS, GATEWAYS, Position};
 use crate::mirror::wire::{Offer, is_lie};
@@ -27,8 +27,10 @@ use crate::peer::Network;
 const TICK: Duration = Duration::from_millis(100);
 /// With nothing arriving for this long, a mirror turns to every neighbour that it has.
 const HUNGRY: Duration = Duration::from_secs(2);
-/// How long a later replica's offer waits for an earlier replica to make one.
+/// How long a later replica's offer waits for an earlier replica to make one. It waits longer the
+/// longer most replicas took to answer, since gateways that choose differently split the fleet.
 const EARLIER_REPLICA: Duration = Duration::from_millis(1500);
+const EARLIER_REPLICA_AT_MOST: Duration = Duration::from_secs(10);
 /// With nothing arriving and nothing asked for this long, nobody has the snapshot any more.
 const HOPELESS: Duration = Duration::from_secs(15);
 /// The same, while sources owe pieces and merely keep their streams alive.
@@ -114,25 +116,34 @@ impl Swarm {
 impl Fetch<'_> {
     /// Waits for an offer that verifies and is not older than `floor`.
     pub async fn choose(&mut self, floor: Seqno) -> Result<Verified, Unavailable> {
-        let mut from_replicas: BTreeMap<usize, (Verified, Instant)> = BTreeMap::new();
+        let began = Instant::now();
+        let mut from_replicas: BTreeMap<usize, Verified> = BTreeMap::new();
+        let mut patience = EARLIER_REPLICA_AT_MOST;
         let mut absent = BTreeSet::new();
         while self.hunger() < HOPELESS {
             match self.next_event().await {
                 Some((id, Event::Offered(offer))) => match (id, self.verify(offer, floor)) {
                     (SourceId::Mirror(_), Some(verified)) => return Ok(verified),
                     (SourceId::Replica(index), Some(verified)) => {
-                        from_replicas.insert(index, (verified, Instant::now()));
+                        from_replicas.insert(index, verified);
                     }
                     (_, None) => drop(absent.insert(id)),
                 },
                 Some((id, Event::Lost)) => drop(absent.insert(id)),
                 _ => {}
             }
+            let replicas = self.position.replicas.len();
+            let is_heard = |index: &usize| {
+                from_replicas.contains_key(index) || absent.contains(&SourceId::Replica(*index))
+            };
+            if 2 * (0..replicas).filter(is_heard).count() > replicas {
+                patience = patience.min(EARLIER_REPLICA + began.elapsed() * 3);
+            }
             if let Some(first) = from_replicas.first_entry() {
                 let none_earlier =
                     (0..*first.key()).all(|index| absent.contains(&SourceId::Replica(index)));
-                if none_earlier || first.get().1.elapsed() > EARLIER_REPLICA {
-                    return Ok(first.remove().0);
+                if none_earlier || began.elapsed() > patience {
+                    return Ok(first.remove());
                 }
             }
         }
@@ -142,6 +153,8 @@ impl Fetch<'_> {
     /// Fetches every piece of `holding` that the disk lacks, and serves it meanwhile.
     pub async fn complete(mut self, holding: &Arc<Holding>) -> Result<Fetched, Unavailable> {
         self.swarm.stock.add(holding.clone());
+        // A neighbour that comes late is offered this one too, although the mirror has gone on.
+        self.swarm.stock.hold(holding.seqno()).await;
         self.chosen.send_replace(Some(holding.clone()));
         let share = Share::new(self.position.place, self.position.fleet.min(GATEWAYS));
         let mut picker = Picker::new(
@@ -165,7 +178,10 @@ impl Fetch<'_> {
                 },
                 event = self.next_event() => match event {
                     Some((id, Event::Joined(sender))) => drop(requests.insert(id, sender)),
-                    Some((id, Event::Has(pieces))) => picker.offered(id, &pieces, Instant::now()),
+                    Some((id, Event::Has(pieces))) => {
+                        picker.offered(id, &pieces, Instant::now());
+                        self.shed(&picker, holding, &pieces);
+                    }
                     Some((id, Event::Piece(piece))) => self.accept(&mut picker, holding, Some(id), piece),
                     Some((id, Event::Lost)) => picker.lost(id),
                     Some((_, Event::Offered(_))) | None => {}
@@ -205,7 +221,18 @@ impl Fetch<'_> {
             }
             self.fetched.pieces.push(holding.insert(piece));
             self.fed.send_replace(Instant::now());
+            self.shed(picker, holding, &[number]);
         }
+    }
+
+    /// Frees the packed copies of those `pieces` that the neighbours all have. A mirror that is
+    /// slower than they are thus keeps none, and touches that much less new memory.
+    fn shed(&self, picker: &Picker, holding: &Holding, pieces: &[PieceNumber]) {
+        let neighbours = ACTIVE_NEIGHBOURS.min(self.position.neighbours.len());
+        pieces
+            .iter()
+            .filter(|&&number| picker.holders(number) >= neighbours)
+            .for_each(|&number| holding.shed(number));
     }
 
     fn verify(&self, offer: Offer, floor: Seqno) -> Option<Verified> {

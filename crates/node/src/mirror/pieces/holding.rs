@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kedge_books::{Outline, Piece, PieceEntry, State, StateError, Unverified};
+use kedge_books::{Outline, Piece, PieceEntry, PieceId, State, StateError, Unverified};
 use kedge_store::snapshot::PieceFile;
 use kedge_trust::{Anchor, Hash, ProvenEvidence, Receipt, Seqno};
 use parking_lot::RwLock;
@@ -34,11 +34,18 @@ pub fn proven_evidence(receipt: &[u8], anchor: &Anchor) -> Result<ProvenEvidence
 }
 
 enum Content {
-    Fetched(RwLock<Vec<Option<Form>>>),
+    Fetched(RwLock<Vec<Option<Kept>>>),
     State(State),
 }
 
-/// A piece is kept in the form in which it came.
+#[derive(Clone)]
+struct Kept {
+    /// At first, the form in which the piece came.
+    form: Form,
+    /// Its plain bytes, if the state holds them anyway.
+    shared: Option<Bytes>,
+}
+
 #[derive(Clone)]
 pub enum Form {
     Plain(Bytes),
@@ -165,7 +172,7 @@ impl Holding {
 
     fn form(&self, number: PieceNumber) -> Option<Form> {
         match &self.content {
-            Content::Fetched(pieces) => pieces.read().get(number)?.clone(),
+            Content::Fetched(pieces) => Some(pieces.read().get(number)?.as_ref()?.form.clone()),
             Content::State(state) => state.piece(self.entry(number)?.id).map(Form::Plain),
         }
     }
@@ -205,21 +212,32 @@ impl Holding {
     }
 
     /// Makes a piece available to peers, and returns it for [`Verified::load`].
-    pub fn insert(
-        &self,
-        Checked {
+    pub fn insert(&self, checked: Checked) -> Piece {
+        let Checked {
             number,
             form,
+            bytes,
             piece,
-            ..
-        }: Checked,
-    ) -> Piece {
+        } = checked;
+        let shared = matches!(piece.entry().id, PieceId::Accounts(_)).then_some(bytes);
         if let Content::Fetched(pieces) = &self.content
-            && pieces.write()[number].replace(form).is_none()
+            && pieces.write()[number]
+                .replace(Kept { form, shared })
+                .is_none()
         {
             self.arrivals.send_modify(|held| held.push(number));
         }
         piece
+    }
+
+    /// Frees a piece's packed copy, if it can be packed again from the state's own bytes.
+    pub fn shed(&self, number: PieceNumber) {
+        if let Content::Fetched(pieces) = &self.content
+            && let Some(kept) = &mut pieces.write()[number]
+            && let Some(bytes) = kept.shared.take()
+        {
+            kept.form = Form::Plain(bytes);
+        }
     }
 }
 

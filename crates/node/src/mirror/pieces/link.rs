@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kedge_books::Member;
 use kedge_trust::Fingerprint;
@@ -14,6 +15,9 @@ use super::picker::SourceId;
 use super::{Holding, PieceNumber};
 use crate::mirror::wire::{self, Ask, Give, HEARTBEAT, Offer, Opening, Reader, Writer, lie};
 use crate::peer::Network;
+
+/// If no snapshot is chosen by then, the source is asked again: it may have a newer one to offer.
+const OFFER_STANDS: Duration = Duration::from_secs(2);
 
 /// What happened at a source.
 pub enum Event {
@@ -58,11 +62,9 @@ impl Links {
             return Err(lie("the stream did not begin with an offer"));
         };
         self.report(id, Event::Offered(offer)).await;
-        let chosen = self
-            .chosen
-            .clone()
-            .wait_for(Option::is_some)
-            .await
+        let mut chosen = self.chosen.clone();
+        let chosen = timeout(OFFER_STANDS, chosen.wait_for(Option::is_some))
+            .await?
             .map(|chosen| chosen.clone());
         let holding = chosen.ok().flatten().ok_or(io::ErrorKind::Interrupted)?;
         writer.send(&Ask::Hold(holding.seqno())).await?;

@@ -124,6 +124,11 @@ impl Picker {
         self.sources.values().any(|source| !source.owed.is_empty())
     }
 
+    /// How many mirrors offer the piece.
+    pub fn holders(&self, piece: PieceNumber) -> usize {
+        self.pieces[piece].holders as usize
+    }
+
     /// The piece is on this mirror's disk, so nobody is asked unless it is [released](Self::release).
     pub fn reserve(&mut self, piece: PieceNumber) {
         self.pieces[piece].progress = Progress::Coming;

@@ -20,6 +20,8 @@ const RALLY: Duration = Duration::from_secs(15);
 
 struct Stocked {
     holding: Arc<Holding>,
+    /// The snapshot before it.
+    previous: Option<Seqno>,
     first_used: Option<Instant>,
 }
 
@@ -38,8 +40,11 @@ impl Stock {
     pub fn add(&self, holding: Arc<Holding>) {
         self.0.send_modify(|all| {
             all.retain(|stocked| stocked.holding.seqno() != holding.seqno());
+            let seqnos = all.iter().map(|stocked| stocked.holding.seqno());
+            let previous = seqnos.filter(|seqno| *seqno < holding.seqno()).max();
             all.push(Stocked {
                 holding,
+                previous,
                 first_used: None,
             });
             all.sort_by_key(|stocked| stocked.holding.seqno());
@@ -77,26 +82,28 @@ impl Stock {
             .map(|stocked| stocked.holding.seqno())
     }
 
-    /// The oldest snapshot that is still worth starting on.
+    /// The oldest snapshot that is still worth starting on. Another node may have rallied a moment
+    /// before this one, to the previous snapshot, so that will do too.
     pub fn floor(&self) -> Option<Seqno> {
         let all = self.0.borrow();
-        let fresh = |(age, stocked): &(usize, &Stocked)| *age < NEWEST || stocked.rallies();
-        all.iter()
-            .rev()
-            .enumerate()
-            .filter(fresh)
-            .map(|(_, stocked)| stocked.holding.seqno())
-            .min()
+        let worth = |(age, stocked): (usize, &Stocked)| {
+            let own = stocked.holding.seqno();
+            match stocked.rallies() {
+                true => stocked.previous.or(Some(own)),
+                false => (age < NEWEST).then_some(own),
+            }
+        };
+        all.iter().rev().enumerate().filter_map(worth).min()
+    }
+
+    /// Settles on the snapshot to offer, because a fetch is about to begin somewhere.
+    pub fn rally(&self) {
+        self.take_now(recommend);
     }
 
     /// The snapshot to offer, once there is one.
     pub async fn recommended(&self) -> Arc<Holding> {
-        self.take(|all| {
-            all.iter()
-                .rposition(Stocked::rallies)
-                .or(all.len().checked_sub(1))
-        })
-        .await
+        self.take(recommend).await
     }
 
     /// That snapshot, once it is in stock.
@@ -111,20 +118,30 @@ impl Stock {
     async fn take(&self, choose: impl Fn(&[Stocked]) -> Option<usize>) -> Arc<Holding> {
         let mut changes = self.0.subscribe();
         loop {
-            let mut taken = None;
-            self.0.send_if_modified(|all| {
-                if let Some(index) = choose(all) {
-                    all[index].first_used.get_or_insert_with(Instant::now);
-                    taken = Some(all[index].holding.clone());
-                }
-                false
-            });
-            match taken {
+            match self.take_now(&choose) {
                 Some(holding) => return holding,
                 None => changes.changed().await.expect("the sender is self"),
             }
         }
     }
+
+    fn take_now(&self, choose: impl Fn(&[Stocked]) -> Option<usize>) -> Option<Arc<Holding>> {
+        let mut taken = None;
+        self.0.send_if_modified(|all| {
+            if let Some(index) = choose(all) {
+                all[index].first_used.get_or_insert_with(Instant::now);
+                taken = Some(all[index].holding.clone());
+            }
+            false
+        });
+        taken
+    }
+}
+
+fn recommend(all: &[Stocked]) -> Option<usize> {
+    all.iter()
+        .rposition(Stocked::rallies)
+        .or(all.len().checked_sub(1))
 }
 
 fn thin(all: &mut Vec<Stocked>, newest: usize) {

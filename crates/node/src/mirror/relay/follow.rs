@@ -9,20 +9,25 @@ use bytes::Bytes;
 use kedge_books::Member;
 use kedge_trust::{Anchor, Fingerprint, Seqno};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::search::{Candidate, Search};
 use super::{Gone, Relay, Run, Span};
 use crate::mirror::backoff::{Backoff, jittered};
 use crate::mirror::pieces::proven_evidence;
 use crate::mirror::position::Position;
+use crate::mirror::race::Race;
 use crate::mirror::wire::{self, Feed, Opening, Reader, is_lie, lie};
 use crate::peer::Network;
 
 /// A parent that misses three heartbeats is left.
 const QUIET: Duration = Duration::from_secs(3);
-/// How long a candidate may take to answer. A first packet to a new peer can take seconds.
-const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+/// How long a candidate has to answer before the next is asked as well.
+const HEAD_START: Duration = Duration::from_secs(4);
+const ANSWER_WITHIN: Duration = Duration::from_secs(15);
+/// At its start, a mirror leaves the replicas alone this long for each level of the tree above it.
+/// Its parents may be about to start too, and each seat that changes hands costs a replica a backlog.
+const DEFERENCE: Duration = Duration::from_millis(300);
 /// How often an orphan asks whether its own parent is back.
 const HOMESICK: Duration = Duration::from_secs(10);
 
@@ -44,19 +49,37 @@ enum Answer {
     Gone,
 }
 
+/// Why a mirror left a parent.
+enum Parting {
+    /// It lied, or withheld blocks.
+    Failed,
+    Silent,
+    Closed,
+}
+
 impl Follower {
     /// Follows the ledger until a replica says that the backlog's end is too far behind.
     pub async fn follow(&self, position: &Locate<'_>) -> Gone {
         let mut shunned = BTreeSet::new();
+        // A search does not wait for these again, though an orphan still asks after its own parent.
+        let mut silent = BTreeSet::new();
         let mut backoff = Backoff::up_to(Duration::from_secs(4));
+        let began = Instant::now();
         loop {
-            let here = position();
-            match self.search(&here, &shunned).await {
+            let mut here = position();
+            if began.elapsed() < DEFERENCE * here.depth() {
+                Arc::make_mut(&mut here).replicas.clear();
+            }
+            match self.search(&here, &(&shunned | &silent)).await {
                 Err(gone) => return gone,
-                Ok(None) => shunned.clear(),
+                Ok(None) => (shunned, silent) = Default::default(),
                 Ok(Some((parent, reader))) => {
                     let before = self.end();
-                    shunned.extend(self.stay(parent, reader, position, &shunned).await);
+                    match self.stay(parent, reader, position, &shunned).await {
+                        (key, Parting::Failed) => shunned.insert(key),
+                        (key, Parting::Silent) => silent.insert(key),
+                        (key, Parting::Closed) => silent.remove(&key),
+                    };
                     if self.end() > before {
                         backoff = Backoff::up_to(Duration::from_secs(4));
                     }
@@ -77,8 +100,10 @@ impl Follower {
         shunned: &BTreeSet<Fingerprint>,
     ) -> Result<Option<(Member, Reader)>, Gone> {
         let mut search = Search::new(position, shunned);
-        while let Some(candidate) = search.next() {
-            match self.ask(&candidate).await {
+        let mut race = Race::new(HEAD_START);
+        let ask = |candidate| async move { (self.ask(&candidate).await, candidate) };
+        while let Some((answer, candidate)) = race.next(|| search.next().map(ask)).await {
+            match answer {
                 Ok(Answer::Seated(reader)) => return Ok(Some((candidate.member, reader))),
                 Ok(Answer::Full(others)) => search.referred(&candidate.member, others),
                 Ok(Answer::Gone) if position.replicas.contains(&candidate.member) => {
@@ -111,25 +136,30 @@ impl Follower {
     }
 
     /// Listens to `parent`, or to the mirror's own parent once that has a seat, until the stream
-    /// fails. Returns the key of a parent that is not to be followed again.
+    /// fails. Returns the key of the last parent.
     async fn stay(
         &self,
         mut parent: Member,
         mut reader: Reader,
         position: &Locate<'_>,
         shunned: &BTreeSet<Fingerprint>,
-    ) -> Option<Fingerprint> {
+    ) -> (Fingerprint, Parting) {
         loop {
             tracing::info!("following {}", parent.name);
             (parent, reader) = tokio::select! {
                 home = self.go_home(&parent, position, shunned) => home,
                 () = self.starved.notified() => {
                     tracing::warn!("leaving {}, which does not keep up with the ledger", parent.name);
-                    return Some(parent.key);
+                    return (parent.key, Parting::Failed);
                 }
                 Err(error) = self.listen(reader) => {
                     tracing::info!("lost the feed from {}: {error}", parent.name);
-                    return is_lie(&error).then_some(parent.key);
+                    let parting = match error.kind() {
+                        _ if is_lie(&error) => Parting::Failed,
+                        io::ErrorKind::TimedOut => Parting::Silent,
+                        _ => Parting::Closed,
+                    };
+                    return (parent.key, parting);
                 }
             };
         }

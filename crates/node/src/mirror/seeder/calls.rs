@@ -68,6 +68,7 @@ impl Visit {
         let certificate =
             certificate.map_err(|error| Refusal::new(error.code(), error.to_string()))?;
         self.stock_up().await;
+        self.seeder.stock.rally();
         let as_of = self.seeder.relay.borrow().end();
         Ok(Introduction {
             position,

@@ -141,7 +141,7 @@ impl Seeder {
         self.unpublished.store(0, Ordering::Relaxed);
         self.relay.send_modify(|relayed| {
             relayed.publish(holding.seqno(), holding.offer().receipt.clone());
-            relayed.trim(self.stock.oldest());
+            relayed.trim(self.stock.oldest().min(self.stock.floor()));
         });
     }
 

@@ -11,6 +11,8 @@ use futures::future::BoxFuture;
 use kedge_books::Member;
 use kedge_trust::Fingerprint;
 use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
@@ -77,9 +79,37 @@ pub struct Wires {
     ports: Arc<Mutex<BTreeMap<Fingerprint, Arc<Port>>>>,
     /// Whether serving any stream has panicked.
     panicked: Arc<AtomicBool>,
+    cold: Arc<Mutex<Option<ColdPaths>>>,
+}
+
+/// Paths that must be set up before their first packet, as in some overlay networks.
+struct ColdPaths {
+    longest: Duration,
+    random: StdRng,
+    ready: BTreeMap<(Fingerprint, Fingerprint), Instant>,
 }
 
 impl Wires {
+    /// From now on, the first packet from one node to another waits for up to `longest`.
+    pub fn delay_first_packets(&self, longest: Duration, seed: u64) {
+        *self.cold.lock() = Some(ColdPaths {
+            longest,
+            random: StdRng::seed_from_u64(seed),
+            ready: BTreeMap::new(),
+        });
+    }
+
+    async fn first_packet(&self, from: Fingerprint, to: Fingerprint) {
+        let ready = self.cold.lock().as_mut().map(|cold| {
+            let delay = cold.longest.mul_f64(cold.random.random());
+            let ready = cold.ready.entry((from, to));
+            *ready.or_insert_with(|| Instant::now() + delay)
+        });
+        if let Some(ready) = ready {
+            sleep_until(ready).await;
+        }
+    }
+
     pub fn has_panicked(&self) -> bool {
         self.panicked.load(Ordering::Relaxed)
     }
@@ -120,6 +150,8 @@ impl Port {
 impl Network for Arc<Port> {
     async fn connect(&self, peer: &Member) -> io::Result<Stream> {
         sleep(Duration::from_millis(2)).await;
+        self.wires.first_packet(self.key, peer.key).await;
+        self.wires.first_packet(peer.key, self.key).await;
         let far = self
             .wires
             .ports

@@ -1,5 +1,6 @@
 //! Fetching snapshots, alone and in crowds, while things go wrong.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -43,6 +44,30 @@ async fn a_storm_ends_although_the_gateways_the_roots_and_a_replica_die_in_it() 
     running.drain(..8);
     fleet.seeders[0].1.kill();
     fleet.all_current(&running, seconds(40)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fleet_fetches_one_snapshot_although_first_packets_take_seconds() {
+    // The storms begin at different times before a cut.
+    for seed in 3..7 {
+        let fleet = Fleet::new(7, 40);
+        let _flow = fleet.flow(seconds(7));
+        sleep(seconds(14 + seed)).await;
+        fleet.wires.delay_first_packets(seconds(4), seed);
+        let running = fleet.start_all();
+        let mut chosen = BTreeMap::new();
+        until(seconds(20), &format!("seed {seed}: all open"), || {
+            for (number, one) in running.iter().enumerate() {
+                let first = chosen.entry(number).or_insert(None);
+                *first = first.or(one.mirror.swarm.stock.oldest());
+            }
+            running.iter().all(Running::is_open)
+        })
+        .await;
+        assert!(chosen.values().all(|one| *one == chosen[&0]), "seed {seed}");
+        assert!(fleet.snapshot_bytes_seeded() <= 3 * fleet.ledger.snapshot_bytes());
+        fleet.all_current(&running, seconds(1)).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
