@@ -147,6 +147,7 @@ impl Mirror {
                     anchor: anchor.clone(),
                     relay: Relay::default(),
                     starved: Notify::new(),
+                    awaited: 0.into(),
                 },
                 swarm: Swarm {
                     network,

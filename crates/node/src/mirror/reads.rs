@@ -4,6 +4,7 @@
 //! so it passes reads of history to a replica.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
@@ -124,6 +125,7 @@ impl Mirror {
         self.books.applied().ok_or_else(not_ready)?;
         let reached = async {
             let point = self.confirmation.call().await?;
+            self.follower.awaited.fetch_max(point.0, Ordering::Relaxed);
             self.books.reached(point).await.ok_or_else(not_ready)
         };
         let reached = timeout(READ_PATIENCE, reached).await;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,6 +23,8 @@ use crate::peer::Network;
 
 /// A parent that misses three heartbeats is left.
 const QUIET: Duration = Duration::from_secs(3);
+/// While a read waits for blocks, a parent that misses one is, so that the read can still succeed.
+const QUIET_FOR_A_READ: Duration = Duration::from_millis(1200);
 /// How long a candidate has to answer before the next is asked as well.
 const HEAD_START: Duration = Duration::from_secs(4);
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
@@ -38,6 +41,8 @@ pub struct Follower {
     pub relay: Relay<Run>,
     /// Says that the ledger has gone on and the parent has not passed it down.
     pub starved: Notify,
+    /// The highest commit point that a read has waited for.
+    pub awaited: AtomicU64,
 }
 
 /// Tells the mirror's position, which changes with the ledger's list of mirrors.
@@ -190,7 +195,12 @@ impl Follower {
 
     async fn listen(&self, mut reader: Reader) -> io::Result<std::convert::Infallible> {
         loop {
-            match timeout(QUIET, reader.message()).await?? {
+            let message = tokio::select! {
+                biased;
+                message = timeout(QUIET, reader.message()) => message??,
+                () = self.keeps_a_read_waiting() => return Err(io::ErrorKind::TimedOut.into()),
+            };
+            match message {
                 Feed::Seated => {}
                 Feed::Run(signed) => {
                     self.keep(Run::receive(signed, &mut reader, &self.anchor).await?)?
@@ -198,6 +208,13 @@ impl Follower {
                 Feed::Published(receipt) => self.note(receipt)?,
                 Feed::Gone | Feed::Full(_) => return Err(io::ErrorKind::NotFound.into()),
             }
+        }
+    }
+
+    async fn keeps_a_read_waiting(&self) {
+        sleep(QUIET_FOR_A_READ).await;
+        while self.awaited.load(Ordering::Relaxed) <= self.end().0 {
+            sleep(QUIET_FOR_A_READ / 10).await;
         }
     }
 

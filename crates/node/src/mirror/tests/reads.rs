@@ -39,6 +39,15 @@ async fn the_tree_mends_when_relays_die_or_freeze() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_read_succeeds_although_the_mirrors_parent_has_just_frozen() {
+    let fleet = Fleet::new(3, 14);
+    let running = fleet.start_all();
+    fleet.all_current(&running, seconds(20)).await;
+    running[4].port.up.limit(0);
+    fleet.all_current(&running[12..], seconds(0)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_revoked_mirror_gets_nothing_more_from_anyone() {
     let fleet = Fleet::new(3, 8);
     let mut running = fleet.start_all();
