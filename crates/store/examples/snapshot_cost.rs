@@ -82,7 +82,7 @@ impl Ledger {
         (self.sealer).feed(&Entry { id, payload }, Some(&self.executor.commit()))
     }
 
-    fn pay_until_cut(&mut self, pick: &mut dyn FnMut() -> u64) -> Result<Cut> {
+    fn pay_until_cut(&mut self, disk: &dyn Disk, pick: &mut dyn FnMut() -> u64) -> Result<Cut> {
         loop {
             let payments = (0..BATCH).map(|_| Payment {
                 from: account(pick()),
@@ -96,6 +96,7 @@ impl Ledger {
             if let Some(cut) = self.commit(Request::Payments(batch)) {
                 return Ok(cut);
             }
+            self.sealer.tend(disk)?;
         }
     }
 
@@ -177,17 +178,18 @@ fn main() -> Result<()> {
         Some("uniform") => Box::new(|| random.random_range(0..ACCOUNTS)),
         _ => bail!("usage: snapshot_cost skewed|uniform [SNAPSHOTS]"),
     };
-    let snapshots = arguments.next().map_or(Ok(65), |count| count.parse())?;
+    let snapshots = arguments.next().map_or(Ok(66), |count| count.parse())?;
     let folder = tempfile::tempdir()?;
     let (disk, mut ledger) = (LocalDisk::new(folder.path()), Ledger::new()?);
-    let first = ledger.pay_until_cut(&mut pick)?;
+    let first = ledger.pay_until_cut(&disk, &mut pick)?;
     ledger.snapshot(&disk, &first)?;
     println!("state: {} MB", ledger.sealer.snapshot_bytes() / 1_000_000);
 
     let [mut bytes, mut writes, mut syncs, mut loads] = [const { Vec::new() }; 4];
     for number in 1..=snapshots {
-        let cut = ledger.pay_until_cut(&mut pick)?;
-        let (start, before) = (Instant::now(), bytes_written_by_this_thread()?);
+        let before = bytes_written_by_this_thread()?;
+        let cut = ledger.pay_until_cut(&disk, &mut pick)?;
+        let start = Instant::now();
         beside_a_log(&disk, &mut syncs, || ledger.snapshot(&disk, &cut))??;
         writes.push(start.elapsed().as_secs_f64());
         bytes.push(bytes_written_by_this_thread()? - before);
@@ -198,8 +200,8 @@ fn main() -> Result<()> {
     let kept: u64 = disk.list(PIECES)?.iter().map(|(_, length)| length).sum();
     let count = snapshot::list(&disk)?.len();
     println!("kept: {count} snapshots in {} MB", kept / 1_000_000);
-    report("written, MB", 1e-6, bytes);
-    report("writing, ms", 1e3, writes);
+    report("written for each segment, MB", 1e-6, bytes);
+    report("writing at the cut, ms", 1e3, writes);
     report("a log's sync meanwhile, ms", 1e3, syncs);
     report("loading, ms", 1e3, loads);
     Ok(())

@@ -160,7 +160,8 @@ impl Executor {
         let diverges = |detail: &str| Divergence::at(block.first, detail);
         let header = BlockHeader::peek(&block.signature)
             .map_err(|_| diverges("the block's header is unreadable"))?;
-        let mut effects = self.journal(block.leaves().count());
+        // The count is unchecked as yet, and every leaf takes two bytes at least.
+        let mut effects = self.journal((block.count as usize).min(block.leaves.len() / 2));
         let mut tree = effects.frontier.clone();
         let mut settle = || replay::replay(&mut self.books, block, &mut effects);
         let (settled, (leaf_hashes, tiles)) = match block.is_large() {
