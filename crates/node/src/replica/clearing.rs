@@ -16,6 +16,7 @@ use crate::engine::{Ending, Engine};
 use crate::protocol::{Call, Roll, ServiceCall};
 use crate::recovery::gather;
 use crate::rules::clearance::{Candidacy, Clearance};
+use crate::rules::disks;
 use crate::rules::roll_call::{self, Verdict};
 use crate::tasks::offload;
 
@@ -29,6 +30,8 @@ const ROLL_PATIENCE: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A replica that lags by more transactions than this restores instead of following the log.
 const FAR_BEHIND: u64 = 4_000_000;
+
+const WAY_ON: &str = "Start them; if their disks are lost, run a recovery";
 
 pub type Rolls = BTreeMap<ReplicaId, (Member, Roll)>;
 
@@ -245,9 +248,7 @@ impl Clearing<'_> {
                 return true;
             }
             Verdict::Fenced => fenced(&self.identity),
-            Verdict::NotNeeded => {
-                Refusal::catching_up("this replica is waiting for a leader to vouch for it")
-            }
+            Verdict::NotNeeded => self.waiting_for_leader(&rolls),
             Verdict::WaitFor(missing) => self.waiting_for(&missing),
         };
         self.replica.wait_because(reason);
@@ -255,17 +256,35 @@ impl Clearing<'_> {
     }
 
     fn waiting_for(&self, missing: &BTreeSet<ReplicaId>) -> Refusal {
+        Refusal::recovering(format!(
+            "the roll call needs one more than a majority with their disks, and waits for: {}. \
+             {WAY_ON}",
+            self.names_of(missing)
+        ))
+    }
+
+    /// Silent replicas are presumed to be electing a leader, but in the worst disasters they are gone.
+    fn waiting_for_leader(&self, rolls: &Rolls) -> Refusal {
+        let voters = self.engine.membership().voters;
+        let answers = |id: &ReplicaId| *id == self.replica.host.id || rolls.contains_key(id);
+        if disks::is_majority(&voters, answers) {
+            return Refusal::catching_up("this replica is waiting for a leader to vouch for it");
+        }
+        let silent = voters.into_iter().flatten().filter(|id| !answers(id));
+        Refusal::catching_up(format!(
+            "no leader is possible among the replicas that answer, so this one waits for: {}. {WAY_ON}",
+            self.names_of(&silent.collect())
+        ))
+    }
+
+    fn names_of(&self, ids: &BTreeSet<ReplicaId>) -> String {
         let members = self.engine.membership().members;
-        let mut names: Vec<_> = missing
+        let mut names: Vec<_> = ids
             .iter()
             .filter_map(|id| Some(members.get(id)?.name.as_str()))
             .collect();
         names.sort_unstable();
-        Refusal::recovering(format!(
-            "the roll call needs one more than a majority with their disks, and waits for: {}. \
-             Start them; if their disks are lost, run a recovery",
-            names.join(", ")
-        ))
+        names.join(", ")
     }
 
     /// Asks the leader to commit an entry without this replica.

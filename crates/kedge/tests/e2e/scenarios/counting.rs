@@ -1,7 +1,7 @@
 //! How many disks a recovery needs, and what the operator must attest with fewer.
 
 use super::busy_cluster;
-use crate::harness::{Cluster, Witness};
+use crate::harness::{Cluster, Witness, eventually};
 
 fn lose(cluster: &Cluster, disks: usize) {
     for node in &cluster.replicas()[..disks] {
@@ -77,4 +77,16 @@ fn three_disks_need_the_operator_to_repeat_the_last_seqno() {
         .command(&format!("recover --accept-loss-after {last}"))
         .ok();
     assert_recovered(&cluster, &witness, "loss_accepted");
+}
+
+#[test]
+fn a_lone_survivor_names_the_replicas_that_it_waits_for() {
+    let cluster = Cluster::up("--replicas 3 --banks 0");
+    cluster.crash();
+    let survivor = &cluster.replicas()[..1];
+    cluster.start(survivor);
+    eventually("the way on", || {
+        let message = cluster.status(&survivor[0])?["message"].to_string();
+        (message.contains("replica2, replica3") && message.contains("run a recovery")).then_some(())
+    });
 }
