@@ -19,6 +19,20 @@ pub enum Claim {
     /// The node is the mirror's own parent in the tree.
     Child,
     Stranger,
+    /// A stranger that has others to ask. It unseats nobody.
+    Passing,
+}
+
+impl Claim {
+    /// A replica sends its whole backlog to each mirror that it seats, so its seats change hands
+    /// only for a mirror that nobody else would take.
+    pub fn at_replica(insists: bool) -> Self {
+        if insists {
+            Self::Stranger
+        } else {
+            Self::Passing
+        }
+    }
 }
 
 struct Occupant {
@@ -69,6 +83,10 @@ impl Seats {
         occupants
             .drain(kept..)
             .for_each(|unseated| unseated.vacated.cancel());
+        // Once seated, it is a stranger like any other.
+        for occupant in occupants.iter_mut() {
+            occupant.claim = occupant.claim.min(Claim::Stranger);
+        }
         if vacated.is_cancelled() {
             return Err(occupants
                 .iter()
@@ -130,6 +148,16 @@ mod tests {
         assert!(stranger.is_lost() && !child.is_lost());
         drop(senior);
         assert!(seats.take(&fleet[9], Claim::Stranger, 2).is_ok());
+    }
+
+    #[test]
+    fn a_mirror_with_others_to_ask_takes_only_a_free_seat() {
+        let (seats, fleet) = (Seats::default(), members("mirror", 12));
+        let seated = seats.take(&fleet[5], Claim::Passing, 1).unwrap();
+        assert!(seats.take(&fleet[1], Claim::Passing, 1).is_err());
+        assert!(seats.take(&fleet[9], Claim::Stranger, 1).is_err());
+        assert!(!seated.is_lost());
+        assert!(seats.take(&fleet[1], Claim::Stranger, 1).is_ok());
     }
 
     #[test]

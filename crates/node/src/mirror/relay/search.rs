@@ -18,7 +18,7 @@ const MOST_REFERRALS: usize = 48;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Candidate {
     pub member: Member,
-    /// Everyone else has been asked, so a leader should accept too.
+    /// Everyone else has been asked, so a leader should accept too, and a replica make room.
     pub insist: bool,
 }
 
@@ -140,18 +140,20 @@ mod tests {
             for position in living.iter() {
                 let mut search = Search::new(position, &BTreeSet::new());
                 while !upstream.contains_key(&position.me.key) {
-                    let Some(Candidate { member, .. }) = search.next() else {
+                    let Some(Candidate { member, insist }) = search.next() else {
                         break;
                     };
                     let Some((seats, capacity)) = nodes.get(&member.key) else {
                         continue;
                     };
-                    let own = position.parents.first() == Some(&member);
-                    match seats.take(
-                        &position.me,
-                        if own { Claim::Child } else { Claim::Stranger },
-                        *capacity,
-                    ) {
+                    let claim = if position.replicas.contains(&member) {
+                        Claim::at_replica(insist)
+                    } else if position.parents.first() == Some(&member) {
+                        Claim::Child
+                    } else {
+                        Claim::Stranger
+                    };
+                    match seats.take(&position.me, claim, *capacity) {
                         Ok(seat) => drop(upstream.insert(position.me.key, (member, seat))),
                         Err(others) => search.referred(&member, others),
                     }

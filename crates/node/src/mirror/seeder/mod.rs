@@ -201,8 +201,9 @@ impl Visit {
                 Ok(())
             }
             Opening::Pieces { .. } => self.seed(wire::split(stream, meter)).await,
-            Opening::Feed { after, .. } => {
-                self.feed(wire::split(stream, meter).1, after, replicas)
+            Opening::Feed { after, insist, .. } => {
+                let claim = Claim::at_replica(insist);
+                self.feed(wire::split(stream, meter).1, after, claim, replicas)
                     .await
             }
         }
@@ -217,14 +218,20 @@ impl Visit {
             .await
     }
 
-    async fn feed(&self, mut writer: Writer, after: Seqno, replicas: usize) -> io::Result<()> {
+    async fn feed(
+        &self,
+        mut writer: Writer,
+        after: Seqno,
+        claim: Claim,
+        replicas: usize,
+    ) -> io::Result<()> {
         if !self.reaches_back_to(after) {
             return writer.send(&Feed::Gone).await;
         }
         match self
             .seeder
             .feed_seats
-            .take(&self.mirror, Claim::Stranger, (FEEDS / replicas).max(1))
+            .take(&self.mirror, claim, (FEEDS / replicas).max(1))
         {
             Ok(seat) => {
                 seat.while_held(relay::serve(writer, after, &self.seeder.relay, self))
