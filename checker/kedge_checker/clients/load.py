@@ -17,6 +17,7 @@ from kedge_checker.clients.site import Site
 from kedge_checker.record import OPERATOR, Opened, Stall, Writer
 
 PAYERS_A_REPLICA = 4
+BULK_PROCESSES = 3
 MOST_ACCOUNTS = 400
 
 Job = Callable[[], None]
@@ -47,11 +48,14 @@ def record(site: Site, directory: Path, load: Load, seconds: float | None) -> No
 
     # Bulk payers use the busy accounts too, so that the readers see what they do.
     bulk_accounts += [account for account in session.accounts if account.currency == "EUR"]
-    bulk_session = Session(site, Writer(directory, "bulk"), session.trusted, accounts=bulk_accounts)
-    bulk = multiprocessing.get_context("fork").Process(
-        target=_pay_in_bulk, args=(bulk_session, load)
-    )
-    bulk.start()
+    fork = multiprocessing.get_context("fork")
+    bulk = []
+    for part in range(BULK_PROCESSES):
+        own = Session(
+            site, Writer(directory, f"bulk{part}"), session.trusted, accounts=bulk_accounts
+        )
+        bulk.append(fork.Process(target=_pay_in_bulk, args=(own, load, part)))
+        bulk[-1].start()
     jobs = [
         *_payers(session, workload.AWKWARD, load.rate, load.seed),
         *(Reader(session, node, load.seed).run for node in site.nodes),
@@ -63,17 +67,19 @@ def record(site: Site, directory: Path, load: Load, seconds: float | None) -> No
         session.trust_current_identity()
         time.sleep(0.02)
     session.stop.set()
-    bulk.terminate()
-    bulk.join()
+    for process in bulk:
+        process.terminate()
+    for process in bulk:
+        process.join()
     for thread in threads:
         thread.join()
 
 
-def _pay_in_bulk(session: Session, load: Load) -> None:
-    """Runs in a process of its own, since one interpreter cannot carry both kinds of load."""
+def _pay_in_bulk(session: Session, load: Load, part: int) -> None:
+    """Runs in a process of its own, since one interpreter cannot carry the whole load."""
     _stop_on_signals(session)
     payers = _payers(session, workload.BULK, load.bulk_rate, load.seed)
-    for thread in [_start(session, payer) for payer in payers]:
+    for thread in [_start(session, payer) for payer in payers[part::BULK_PROCESSES]]:
         thread.join()
 
 
