@@ -20,10 +20,13 @@ pub enum Crew {
     Blocks,
     /// Seals segments and makes snapshots, at a low priority.
     Snapshots,
+    /// Restores a replica while the others serve, at a lower priority still.
+    Rejoining,
 }
 
 static BLOCKS: LazyLock<ThreadPool> = LazyLock::new(|| pool("blocks", 4, 0));
 static SNAPSHOTS: LazyLock<ThreadPool> = LazyLock::new(|| pool("snapshots", 2, 5));
+static REJOINING: LazyLock<ThreadPool> = LazyLock::new(|| pool("rejoining", 4, 10));
 
 impl Crew {
     /// Like [`offload`], with any parallel part of `work` kept to this crew.
@@ -34,6 +37,7 @@ impl Crew {
         let pool = match self {
             Self::Blocks => &BLOCKS,
             Self::Snapshots => &SNAPSHOTS,
+            Self::Rejoining => &REJOINING,
         };
         let (done, result) = oneshot::channel();
         let runtime = Handle::current();

@@ -3,6 +3,7 @@
 //! A file's bytes are durable after [`DiskFile::sync`], and its name after [`Disk::sync_folder`].
 //! A rename is atomic. Nothing else is assumed, and in particular no order among unsynced changes.
 
+mod gentle;
 mod local;
 #[cfg(feature = "faults")]
 mod memory;
@@ -12,6 +13,7 @@ use std::{
     sync::atomic::{AtomicU64, Ordering},
 };
 
+pub use gentle::Gentle;
 pub use local::LocalDisk;
 #[cfg(feature = "faults")]
 pub use memory::MemoryDisk;

@@ -30,7 +30,7 @@ pub use archive::{Archive, S3Settings};
 pub use cut::Cut;
 #[cfg(feature = "faults")]
 pub use disk::MemoryDisk;
-pub use disk::{Disk, DiskFile, LocalDisk, remove_partial_files, write_atomic};
+pub use disk::{Disk, DiskFile, Gentle, LocalDisk, remove_partial_files, write_atomic};
 pub use entry::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
 pub use error::{Error, InFile, Result};
 pub use frame::FrameError;

@@ -32,8 +32,8 @@ use crate::output::{Output, Refusal};
 const HANDOVER: Duration = Duration::from_secs(3);
 /// Room for every mirror and bank to reconnect at once.
 const BACKLOG: u32 = 4096;
-/// Threads for sockets and consensus. More spend their time waking each other.
-const MOST_WORKERS: usize = 8;
+/// Threads for consensus and peers. More spend their time waking each other.
+const MOST_WORKERS: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {

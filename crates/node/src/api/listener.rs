@@ -1,5 +1,6 @@
 //! The node's one port: accepts connections and hands each to the peer protocol or to HTTP.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,12 +16,14 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::server::TlsStream;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::caller::ProvenKey;
 use super::shares::Shares;
 use super::{Api, routes};
+use crate::lanes;
 use crate::service::Service;
-use crate::tls::{Accepted, Acceptor, NodeKey};
+use crate::tls::{Accepted, Acceptor, NodeKey, Socket};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How soon connections close after the certificate that they were made under is replaced.
@@ -91,8 +94,10 @@ impl Listener {
                 let Some(_place) = self.connections.take(holder, 1) else {
                     return;
                 };
-                let served = retired.run_until_cancelled(self.http(key, stream)).await;
-                if let Some(Err(error)) = served {
+                let serving = retired.run_until_cancelled_owned(self.http(key, stream));
+                if let Ok(Some(Err(error))) =
+                    AbortOnDropHandle::new(lanes::next().spawn(serving)).await
+                {
                     tracing::debug!(%error, "an HTTPS connection failed");
                 }
             }
@@ -102,16 +107,17 @@ impl Listener {
     }
 
     async fn http(
-        &self,
+        self: Arc<Self>,
         key: Option<Fingerprint>,
-        stream: TlsStream<TcpStream>,
-    ) -> hyper::Result<()> {
+        mut stream: TlsStream<Socket>,
+    ) -> io::Result<()> {
+        lanes::adopt(stream.get_mut().0.get_mut())?;
         let router = TowerToHyperService::new(self.router.clone());
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(ProvenKey(key));
             router.call(request)
         });
-        if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
+        let served = if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
             http2::Builder::new(TokioExecutor::new())
                 .timer(TokioTimer::new())
                 .keep_alive_interval(PING_GAP)
@@ -128,6 +134,7 @@ impl Listener {
                 .header_read_timeout(IDLE_TIMEOUT)
                 .serve_connection(TokioIo::new(stream), service)
                 .await
-        }
+        };
+        served.map_err(io::Error::other)
     }
 }

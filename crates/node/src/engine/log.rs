@@ -5,10 +5,11 @@ use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
-use kedge_store::{Entry, Index, Shelf};
+use kedge_store::{Entry, EntryId, Index, Shelf};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
 
 use super::types::{self, LogId, RaftEntry, RaftVote, Types};
 use super::window::Window;
@@ -23,6 +24,8 @@ const MESSAGE_BYTES: usize = 4 << 20;
 pub struct RaftLog {
     pub window: Arc<RwLock<Window>>,
     pub writer: Writer,
+    /// The last entry that Raft has appended in this run of the engine.
+    pub appended: watch::Sender<Option<EntryId>>,
     vote: Arc<Mutex<Vote>>,
     /// Where sealed segments lie: the disk, then the archive.
     shelves: Arc<[Arc<dyn Shelf>]>,
@@ -36,6 +39,7 @@ impl RaftLog {
         Self {
             window,
             writer,
+            appended: watch::Sender::new(None),
             vote,
             shelves: shelves.into(),
             reread: Arc::default(),
@@ -150,6 +154,7 @@ impl RaftLogStorage<Types> for RaftLog {
         let entries: Vec<_> = entries.into_iter().map(types::entry).collect();
         let mut window = self.window.write();
         entries.iter().for_each(|entry| window.push(entry.clone()));
+        self.appended.send_replace(window.last());
         self.writer.append(entries, durable)
     }
 

@@ -18,6 +18,7 @@ mod members;
 mod outbound;
 mod pace;
 mod requests;
+mod rota;
 mod sealed;
 mod sequencer;
 mod start;
@@ -36,7 +37,7 @@ use kedge_trust::{Chain, Fingerprint, Seqno, Term};
 use openraft::ServerState;
 use openraft::async_runtime::watch::WatchReceiver;
 use parking_lot::Mutex;
-use tokio::sync::{RwLock, mpsc, watch};
+use tokio::sync::{Notify, RwLock, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
@@ -91,6 +92,7 @@ pub struct Core {
     /// When a leader was last heard from.
     contact: Mutex<Option<Instant>>,
     dispute: Mutex<Option<Dispute>>,
+    rota: Mutex<rota::Rota>,
 }
 
 /// An own block that followers cannot reproduce.
@@ -152,6 +154,8 @@ pub struct Engine {
     pub kept: watch::Receiver<Kept>,
     raft: types::Raft,
     proposals: mpsc::Sender<sequencer::Proposal>,
+    /// Tells the sequencer that a request is waiting which is worth a block by itself.
+    bulk_proposed: Notify,
     pace: Mutex<pace::Pace>,
     commit_points: Batched<EntryId>,
     /// Held from the check of the clearance until Raft has taken the vote.

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use kedge_books::Member;
+use kedge_store::EntryId;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
 use openraft::raft::{
@@ -14,6 +15,7 @@ use openraft::raft::{
     VoteResponse,
 };
 use openraft::type_config::alias::SnapshotOf;
+use tokio::time::{sleep, timeout};
 
 use super::Core;
 use super::types::{self, RaftVote, Types};
@@ -24,6 +26,10 @@ use crate::protocol::{Append, Appended, Call, Link, ServiceCall, VoteAsked, Vote
 const PIPELINE: usize = 8;
 /// Long enough for a follower to execute and sync a full pipeline on a slow disk.
 const ENTRIES_PATIENCE: Duration = Duration::from_secs(5);
+/// News of a commit waits this long for an entry to travel with.
+const COMMIT_NEWS: Duration = Duration::from_millis(3);
+/// How long the followers that are not needed for a commit wait for those that are.
+const HEAD_START: Duration = Duration::from_millis(3);
 const BRIEF: Duration = Duration::from_secs(2);
 
 pub struct Outbound(pub Arc<Core>);
@@ -64,10 +70,11 @@ impl Peer {
         &self,
         request: AppendEntriesRequest<Types>,
     ) -> impl Future<Output = Result<AppendResult<Types>, RPCError<Types>>> {
-        let patience = if request.entries.is_empty() {
-            BRIEF
-        } else {
+        let carries_entries = !request.entries.is_empty();
+        let patience = if carries_entries {
             ENTRIES_PATIENCE
+        } else {
+            BRIEF
         };
         let append = Append {
             leader: types::vote(request.vote),
@@ -80,7 +87,13 @@ impl Peer {
             .send(&self.call(ServiceCall::Append(append)), patience)
             .await;
         async move {
-            Ok(match reply.await.map_err(unreachable)? {
+            let answer = reply.await.map_err(unreachable)?;
+            if let Appended::Matched(last) = answer
+                && carries_entries
+            {
+                self.core.rota.lock().note(self.own.id(), last);
+            }
+            Ok(match answer {
                 Appended::Matched(last) => Ok(last.map(types::log_id)),
                 Appended::HigherVote(vote) => Err(AppendError::HigherVote(types::raft_vote(vote))),
                 Appended::Conflict { previous, hint } => Err(AppendError::Conflict {
@@ -96,6 +109,21 @@ impl Peer {
                     )))?
                 }
             })
+        }
+    }
+
+    /// Holds back the message after the entry `sent`, in the hope that it will carry more.
+    async fn wait_for_turn(&self, sent: EntryId) {
+        let mut appended = self.core.log.appended.subscribe();
+        let more = appended.wait_for(|last| *last > Some(sent));
+        let _ = timeout(COMMIT_NEWS, more).await;
+    }
+
+    /// Lets the followers that make a majority with the leader go first.
+    async fn give_way(&self) {
+        let needed = (self.core.directory.load().replicas().len() / 2);
+        if !self.core.rota.lock().is_among_first(needed, self.own.id()) {
+            sleep(HEAD_START).await;
         }
     }
 
@@ -147,7 +175,18 @@ impl RaftNetworkV2<Types> for Peer {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let peer = &*self;
-        let answers = requests
+        let paced = stream::unfold((requests, None), move |(mut requests, sent)| async move {
+            if let Some(sent) = sent {
+                peer.wait_for_turn(sent).await;
+                peer.give_way().await;
+            }
+            // Raft puts into a request all that there is when it is asked for one.
+            let request = requests.next().await?;
+            let last = request.entries.last().map(|entry| entry.log_id);
+            let sent = last.or(request.prev_log_id).map(types::entry_id);
+            Some((request, (requests, sent)))
+        });
+        let answers = paced
             .then(move |request| peer.send(request))
             .buffered(PIPELINE);
         futures::future::ok(answers.boxed()).boxed()

@@ -15,8 +15,9 @@ const FLOOR: f64 = 30_000.0;
 const TIMES_THE_OTHERS: f64 = 1.25;
 /// Below this many payments a second the other banks count as idle.
 const IDLE: f64 = 0.5;
-/// How far a bank may run ahead of its rate without waiting: more than the largest request.
-const BURST: Duration = Duration::from_millis(500);
+/// How far a bank may run ahead of its rate without waiting. All of that can arrive at once,
+/// and delay everyone.
+const BURST: Duration = Duration::from_millis(150);
 /// A request that would wait longer is refused instead.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 

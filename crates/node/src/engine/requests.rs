@@ -72,12 +72,17 @@ impl Engine {
             return Err(Refusal::no_leader());
         }
         let (responder, reply) = oneshot::channel();
+        let proposal = proposal(responder);
+        let is_bulk = proposal.is_bulk();
         self.proposals
-            .try_send(proposal(responder))
+            .try_send(proposal)
             .map_err(|error| match error {
                 mpsc::error::TrySendError::Full(_) => Refusal::overloaded(),
                 mpsc::error::TrySendError::Closed(_) => Refusal::no_leader(),
             })?;
+        if is_bulk {
+            self.bulk_proposed.notify_waiters();
+        }
         match timeout(COMMIT_PATIENCE, reply).await {
             Ok(Ok(reply)) => reply,
             _ => Err(Refusal::outcome_unknown()),

@@ -47,6 +47,10 @@ pub enum Proposal {
 }
 
 impl Proposal {
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Request(_, request, _) if request.weight() >= SMALL_BYTES)
+    }
+
     fn refuse(self) {
         if let Self::Request(_, _, responder) | Self::Barrier(responder) = self {
             let _ = responder.send(Err(Refusal::no_leader()));
@@ -67,12 +71,13 @@ impl Batch {
     /// Takes `first` and whatever else is waiting, until the batch is full.
     fn gather(
         &mut self,
-        first: Option<Proposal>,
+        mut first: Option<Proposal>,
         proposals: &mut mpsc::Receiver<Proposal>,
         directory: &Directory,
     ) {
-        let waiting = std::iter::from_fn(|| proposals.try_recv().ok());
-        for proposal in first.into_iter().chain(waiting) {
+        while self.bytes < BLOCK_BYTES
+            && let Some(proposal) = first.take().or_else(|| proposals.try_recv().ok())
+        {
             match proposal {
                 // The replica that took the request may not have heard of a revocation yet.
                 Proposal::Request(Some(key), _, responder)
@@ -89,9 +94,6 @@ impl Batch {
                 }
                 Proposal::Barrier(responder) => self.barriers.push(responder),
                 Proposal::Members(edit) => self.edit = Some(edit),
-            }
-            if self.bytes >= BLOCK_BYTES {
-                break;
             }
         }
     }
@@ -179,6 +181,8 @@ async fn lead(
                 false => return None,
             },
         };
+        let bulk_proposed = engine.bulk_proposed.notified();
+        tokio::pin!(bulk_proposed);
         let mut batch = Batch::default();
         batch.gather(first, proposals, &engine.core.directory.load());
         while batch.bytes < SMALL_BYTES && !in_flight.is_empty() {
@@ -189,9 +193,10 @@ async fn lead(
                     return None;
                 },
                 () = sleep_until(last_made + SPACING) => break,
-                Some(next) = proposals.recv() => batch.gather(Some(next), proposals, &engine.core.directory.load()),
+                () = &mut bulk_proposed => break,
             }
         }
+        batch.gather(None, proposals, &engine.core.directory.load());
         last_made = Instant::now();
         let (edit, batch_bytes) = (batch.edit.take(), batch.bytes);
         let id = EntryId {

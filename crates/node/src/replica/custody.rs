@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kedge_books::Member;
 use kedge_restore::{Custodian, History, Share, Sources, Step, own_log, write_sidecars};
-use kedge_store::ReplicaId;
+use kedge_store::{Gentle, ReplicaId};
 use kedge_trust::{Chain, Seqno};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -35,7 +35,7 @@ impl Custody {
     pub fn start(replica: &Arc<Replica>, engine: &Arc<Engine>) -> Self {
         let (setup, kept) = (&replica.host.setup, engine.kept.clone());
         let (chain, open) = (Chain::clone(&engine.core.chain), kept.borrow().open.clone());
-        let history = History::new(setup.disk.clone(), setup.archive.clone(), chain, open);
+        let history = History::new(Arc::new(Gentle(setup.disk.clone())), setup.archive.clone(), chain, open);
         let history = history.sharing(kept.borrow().vetted.clone());
         let (report, status) = watch::channel(Default::default());
         let (stopping, task) = (CancellationToken::new(), TaskTracker::new());

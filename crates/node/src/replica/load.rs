@@ -9,6 +9,7 @@ use std::time::Duration;
 use kedge_books::Member;
 use kedge_restore::{Finished, Options, Restored, Sources, own_log, restore};
 use kedge_store::snapshot::SnapshotFile;
+use kedge_store::{Disk, Gentle};
 use kedge_store::{Entry, EntryId, Log, Shelf, Tail, snapshot};
 use kedge_trust::{
     Anchor, BlockHeader, Chain, Epoch, Evidence, Fingerprint, Seqno, ServiceKey, leaf,
@@ -19,6 +20,7 @@ use super::standing::stale;
 use super::supervisor::Job;
 use super::{Host, Replica};
 use crate::Refusal;
+use crate::crew::Crew;
 use crate::engine::Loaded;
 use crate::protocol::{Call, Link};
 use crate::recovery::gather;
@@ -35,6 +37,8 @@ pub struct Supply {
     pub peers: Vec<Arc<dyn Shelf>>,
     /// Whether the first peer is asked from the start, and not only after a failure.
     pub needs_peer: bool,
+    /// Where what was read from them is kept.
+    pub keep_on: Arc<dyn Disk>,
 }
 
 /// The log that a recovery restores.
@@ -98,7 +102,7 @@ impl Supply {
             }
             restored => restored?,
         };
-        restored.keep(&*host.setup.disk, host.archive_shelf().as_slice())?;
+        restored.keep(&*self.keep_on, host.archive_shelf().as_slice())?;
         Ok(restored)
     }
 
@@ -267,13 +271,14 @@ impl Replica {
                 .map(|peer| self.shelf_of(peer, &job.cancelled))
                 .collect(),
             needs_peer: donor.is_some(),
+            keep_on: Arc::new(Gentle(self.host.setup.disk.clone())),
         };
         let options = Options {
             progress: job.progress.clone(),
             ..Options::default()
         };
         let (host, anchor) = (self.host.clone(), anchor.clone());
-        offload(move || {
+        let work = move || {
             let tail = match own {
                 Ok(tail) if donor.is_none() => tail,
                 _ => copy_of_log(&*supply.peers[0], &anchor, own.ok().as_ref())?,
@@ -297,8 +302,12 @@ impl Replica {
                 cut: None,
                 snapshot,
             })
-        })
-        .await
+        };
+        // With a donor the service is open, and its payments matter more than this replica's return.
+        match donor {
+            Some(_) => Crew::Rejoining.run(work).await,
+            None => offload(work).await,
+        }
     }
 
     /// A current replica whose sealed ledger ends beyond `own`, a follower if there is one.

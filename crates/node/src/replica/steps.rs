@@ -321,6 +321,7 @@ impl Recovery {
                 near,
                 peers,
                 needs_peer,
+                keep_on: host.setup.disk.clone(),
             };
             supply.finish(
                 &host,

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::handshakes::Handshakes;
 use super::verify::{HoldsKey, proven_key};
-use super::{NodeKey, PEER_PROTOCOL};
+use super::{NodeKey, PEER_PROTOCOL, Socket, socket};
 
 /// Room for every mirror and bank to reconnect at once.
 const MOST_HANDSHAKES: usize = 4096;
@@ -41,11 +41,11 @@ struct Https {
 pub(crate) enum Accepted {
     Peer {
         key: Fingerprint,
-        stream: TlsStream<TcpStream>,
+        stream: TlsStream<Socket>,
     },
     Https {
         key: Option<Fingerprint>,
-        stream: TlsStream<TcpStream>,
+        stream: TlsStream<Socket>,
         /// Fires when the certificate that the caller verified is no longer the node's.
         retired: CancellationToken,
     },
@@ -87,7 +87,7 @@ impl Acceptor {
     }
 
     async fn shake_hands(&self, socket: TcpStream) -> io::Result<Accepted> {
-        socket.set_nodelay(true)?;
+        let socket = socket::prepare(socket)?;
         let start = LazyConfigAcceptor::new(Default::default(), socket).await?;
         let is_peer = start
             .client_hello()

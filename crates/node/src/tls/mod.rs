@@ -9,11 +9,13 @@ mod acceptor;
 mod handshakes;
 mod key;
 mod network;
+mod socket;
 mod verify;
 
 pub(crate) use acceptor::{Accepted, Acceptor};
 pub use key::{KeyError, NodeKey};
 pub use network::{TlsNetwork, host_and_port};
+pub(crate) use socket::Socket;
 
 /// The ALPN name that selects the node-to-node protocol rather than HTTPS.
 const PEER_PROTOCOL: &[u8] = b"kedge-peer/1";

@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use super::verify::{HoldsKey, proven_key};
-use super::{NodeKey, PEER_PROTOCOL};
+use super::{NodeKey, PEER_PROTOCOL, socket};
 use crate::peer::{Network, Stream};
 
 /// A paused node accepts a connection and then says nothing.
@@ -44,9 +44,11 @@ impl TlsNetwork {
     async fn dial(&self, member: &Member) -> io::Result<Stream> {
         let (host, port) = host_and_port(&member.url)?;
         let socket = TcpStream::connect((host.as_str(), port)).await?;
-        socket.set_nodelay(true)?;
         let name = ServerName::from(socket.peer_addr()?.ip());
-        let stream = self.connector.connect(name, socket).await?;
+        let stream = self
+            .connector
+            .connect(name, socket::prepare(socket)?)
+            .await?;
         match proven_key(stream.get_ref().1)? {
             Some(key) if key == member.key => Ok(Box::new(stream)),
             found => Err(io::Error::new(

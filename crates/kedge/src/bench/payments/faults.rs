@@ -14,7 +14,7 @@ use tokio::time::{sleep, sleep_until};
 
 use super::Service;
 use super::audit::Checksum;
-use super::load::{Pace, Sender};
+use super::load::Pace;
 use crate::cluster::{Cluster, Launch, Node};
 use crate::machine::recover::Flags;
 use crate::synth::workload::account_id;
@@ -176,7 +176,7 @@ async fn greedy_bank(service: &Service, until: Instant) -> anyhow::Result<Effect
     let client = &service.banks[0];
     let rate = GREED * f64::from(service.traffic.rate) / service.banks.len() as f64;
     let running = service.load(
-        vec![Sender::new(client, 0, GREEDY_CHANNELS).await?],
+        vec![service.sender(0, GREEDY_CHANNELS).await?],
         Pace::UpTo(rate),
     );
     let pollers =

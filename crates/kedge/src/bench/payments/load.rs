@@ -33,12 +33,18 @@ pub enum Pace {
 /// One bank's channels. A request that finds them all busy waits, and the wait counts as latency.
 pub struct Sender {
     bank: usize,
+    thread: &'static Handle,
     idle: Mutex<Vec<Channel>>,
     turns: Semaphore,
 }
 
 impl Sender {
-    pub async fn new(client: &Client, bank: usize, channels: usize) -> anyhow::Result<Self> {
+    pub async fn new(
+        client: Client,
+        bank: usize,
+        thread: &'static Handle,
+        channels: usize,
+    ) -> anyhow::Result<Self> {
         let used = client.channels().await?;
         let open = |number| {
             let name = format!("bench-{number}");
@@ -51,6 +57,7 @@ impl Sender {
         let idle = Mutex::new((0..channels).rev().map(open).collect());
         Ok(Self {
             bank,
+            thread,
             idle,
             turns: Semaphore::new(channels),
         })
@@ -136,7 +143,8 @@ impl Load {
             .take_while(|_| !self.stopped.load(Ordering::Relaxed))
         {
             std::thread::sleep(order.due.saturating_duration_since(Instant::now()));
-            requests.spawn(self.clone().send(order));
+            let thread = self.senders[order.sender].thread;
+            requests.spawn_on(self.clone().send(order), thread);
             while let Some(finished) = requests.try_join_next() {
                 finished??;
             }
@@ -160,19 +168,20 @@ impl Load {
 
     async fn closed_loop(self: Arc<Self>, rate: f64, mut random: SmallRng) -> anyhow::Result<()> {
         let senders = self.senders.iter().enumerate();
-        let lanes: Vec<_> = senders
+        let channels: Vec<_> = senders
             .flat_map(|(index, sender)| vec![index; sender.idle.lock().len()])
             .collect();
-        let gap = Duration::from_secs_f64(self.batch.mean() * lanes.len() as f64 / rate);
-        let lane = |sender| {
-            self.clone()
-                .lane(sender, gap, SmallRng::from_rng(&mut random))
-        };
-        let lanes: JoinSet<_> = lanes.into_iter().map(lane).collect();
-        lanes.join_all().await.into_iter().collect()
+        let gap = Duration::from_secs_f64(self.batch.mean() * channels.len() as f64 / rate);
+        let mut loops = JoinSet::new();
+        for sender in channels {
+            let random = SmallRng::from_rng(&mut random);
+            let sending = self.clone().one_by_one(sender, gap, random);
+            loops.spawn_on(sending, self.senders[sender].thread);
+        }
+        loops.join_all().await.into_iter().collect()
     }
 
-    async fn lane(
+    async fn one_by_one(
         self: Arc<Self>,
         sender: usize,
         gap: Duration,

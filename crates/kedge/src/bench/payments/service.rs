@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use kedge_client::Client;
 use kedge_client::wire::{AccountResult, MAX_ITEMS};
 use kedge_trust::Seqno;
+use tokio::runtime::Handle;
 
 use super::audit::{self, Checksum};
 use super::batch::Batch;
@@ -47,6 +48,8 @@ pub struct Traffic {
 pub struct Service {
     pub operator: Client,
     pub banks: Vec<Client>,
+    /// A thread for each bank's connections and requests, as if it had a machine to itself.
+    lanes: Vec<&'static Handle>,
     pub traffic: Traffic,
     /// The last transaction before this run's payments.
     pub before: Seqno,
@@ -74,12 +77,15 @@ impl Service {
         open_accounts(&operator, traffic.accounts).await?;
         let before = operator.directory().await?.as_of;
         let mut audit_from = before.next();
-        for bank in &banks {
-            audit_from = audit_from.min(first_payment(bank).await?.unwrap_or(audit_from));
+        let lanes: Vec<_> = banks.iter().map(|_| kedge_node::lanes::next()).collect();
+        for (bank, lane) in banks.iter().zip(&lanes) {
+            let first = lane.spawn(first_payment(bank.clone())).await??;
+            audit_from = audit_from.min(first.unwrap_or(audit_from));
         }
         Ok(Self {
             operator,
             banks,
+            lanes,
             traffic: traffic.clone(),
             before,
             audit_from,
@@ -96,14 +102,20 @@ impl Service {
         } = self.traffic;
         let channels = channels.unwrap_or(if peak { 1 } else { 256 });
         let mut senders = Vec::new();
-        for (bank, client) in self.banks.iter().enumerate().skip(skipped) {
-            senders.push(Sender::new(client, bank, channels.into()).await?);
+        for bank in skipped..self.banks.len() {
+            senders.push(self.sender(bank, channels.into()).await?);
         }
         let pace = match peak {
             true => Pace::UpTo(f64::INFINITY),
             false => Pace::Open(f64::from(rate) * senders.len() as f64 / self.banks.len() as f64),
         };
         Ok(self.load(senders, pace))
+    }
+
+    pub(super) async fn sender(&self, bank: usize, channels: usize) -> anyhow::Result<Sender> {
+        let lane = self.lanes[bank];
+        let opening = Sender::new(self.banks[bank].clone(), bank, lane, channels);
+        lane.spawn(opening).await?
     }
 
     pub(super) fn load(&self, senders: Vec<Sender>, pace: Pace) -> Running {
@@ -136,7 +148,7 @@ impl Service {
     }
 }
 
-async fn first_payment(bank: &Client) -> anyhow::Result<Option<Seqno>> {
+async fn first_payment(bank: Client) -> anyhow::Result<Option<Seqno>> {
     let mut next = Some(Seqno(1));
     while let Some(from) = next {
         let page = bank.transactions(from, 1).await?;

@@ -1,0 +1,40 @@
+//! The threads that carry HTTPS connections.
+//!
+//! A connection stays on one thread with all its requests, so they share a cache, need wake no
+//! other thread, and their replies leave in one write. Consensus runs elsewhere, and never queues
+//! behind callers.
+
+use std::io;
+use std::num::NonZero;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Handle, Runtime};
+
+const MOST_LANES: usize = 16;
+
+/// The lane for the next connection. Each starts when it is first needed.
+pub fn next() -> &'static Handle {
+    static LANES: [OnceLock<Runtime>; MOST_LANES] = [const { OnceLock::new() }; MOST_LANES];
+    static COUNT: OnceLock<usize> = OnceLock::new();
+    static TURN: AtomicUsize = AtomicUsize::new(0);
+    let count = COUNT.get_or_init(|| {
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        cores.div_ceil(2).min(MOST_LANES)
+    });
+    let start = || {
+        let mut lane = Builder::new_multi_thread();
+        let lane = lane.worker_threads(1).thread_name("https").enable_all();
+        lane.build().expect("the system can start a few threads")
+    };
+    let lane = &LANES[TURN.fetch_add(1, Ordering::Relaxed) % count];
+    lane.get_or_init(start).handle()
+}
+
+/// Has the current lane watch a socket that another thread accepted.
+pub(crate) fn adopt(socket: &mut TcpStream) -> io::Result<()> {
+    let copy = std::os::fd::AsFd::as_fd(socket).try_clone_to_owned()?;
+    *socket = TcpStream::from_std(copy.into())?;
+    Ok(())
+}

@@ -1,0 +1,79 @@
+//! A disk for bulk writes that run beside a log.
+//!
+//! A log's sync waits for whatever the device was given before it. So each small step is synced
+//! before the next is written, and the log never waits for more than one.
+
+use std::{io, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+
+use super::{Disk, DiskFile};
+use crate::shelf::Shelf;
+
+const STEP: usize = 512 << 10;
+
+/// The same files as another disk's, with new ones written in small synced steps.
+pub struct Gentle(pub Arc<dyn Disk>);
+
+impl Shelf for Gentle {
+    fn label(&self) -> String {
+        self.0.label()
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        self.0.list(folder)
+    }
+
+    fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        self.0.read(name, range)
+    }
+}
+
+impl Disk for Gentle {
+    fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        Ok(Box::new(Stepped(self.0.create(name)?)))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        self.0.open(name)
+    }
+
+    fn length(&self, name: &str) -> io::Result<u64> {
+        self.0.length(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync_folder(&self, folder: &str) -> io::Result<()> {
+        self.0.sync_folder(folder)
+    }
+
+    fn uncache(&self, name: &str) {
+        self.0.uncache(name);
+    }
+}
+
+struct Stepped(Box<dyn DiskFile>);
+
+impl DiskFile for Stepped {
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        bytes.chunks(STEP).try_for_each(|step| {
+            self.0.append(step)?;
+            self.0.sync()
+        })
+    }
+
+    fn truncate(&mut self, length: u64) -> io::Result<()> {
+        self.0.truncate(length)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
