@@ -226,13 +226,11 @@ impl Keeper {
             length: disk.length(&cut.name().to_string())?,
         };
         let segment = OwnSegment::new(file, cut.segment().entries_from(Index(0)));
-        let evicted = self
-            .core
+        self.core
             .log
             .window
             .write()
             .seal(closing.id, seqno, segment);
-        drop(evicted);
         (self.kept.borrow().vetted).add_own(cut.name(), cut.segment().stripes());
         self.report();
         Ok(())

@@ -121,7 +121,7 @@ impl Peer {
 
     /// Lets the followers that make a majority with the leader go first.
     async fn give_way(&self) {
-        let needed = (self.core.directory.load().replicas().len() / 2);
+        let needed = self.core.directory.load().replicas().len() / 2;
         if !self.core.rota.lock().is_among_first(needed, self.own.id()) {
             sleep(HEAD_START).await;
         }

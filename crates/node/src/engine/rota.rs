@@ -28,3 +28,34 @@ impl Rota {
         self.0.len() < count || self.0[..count].iter().any(|(id, _)| *id == follower)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kedge_store::Index;
+    use kedge_trust::Term;
+
+    use super::*;
+
+    fn first_two_after(answers: &[(u64, u64)]) -> Vec<u64> {
+        let mut rota = Rota::default();
+        for &(follower, index) in answers {
+            let (term, index) = (Term(1), Index(index));
+            rota.note(ReplicaId(follower), Some(EntryId { term, index }));
+        }
+        let is_first = |follower: &u64| rota.is_among_first(2, ReplicaId(*follower));
+        (1..=4).filter(is_first).collect()
+    }
+
+    #[test]
+    fn nobody_waits_until_enough_have_answered() {
+        assert_eq!(first_two_after(&[(3, 1)]), [1, 2, 3, 4]);
+    }
+
+    #[test]
+    fn the_quickest_keep_their_place_until_one_is_overtaken() {
+        let level = [(3, 1), (2, 1), (1, 1), (4, 1), (3, 1)];
+        assert_eq!(first_two_after(&level), [2, 3]);
+        let overtaken = [&level[..], &[(2, 2), (4, 2)]].concat();
+        assert_eq!(first_two_after(&overtaken), [2, 4]);
+    }
+}

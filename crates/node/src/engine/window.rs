@@ -8,8 +8,8 @@ use kedge_trust::{Fingerprint, Seqno};
 
 use super::sealed::OwnSegment;
 
-/// Sealed entries stay in memory up to this many bytes, for followers that lag a little.
-const SEALED_BYTES: usize = 96 << 20;
+/// Sealed entries stay in memory until all come to this many bytes, for followers that lag a little.
+const KEPT_BYTES: usize = 96 << 20;
 
 pub struct Window {
     /// The entry before the first that this run of the engine can supply.
@@ -97,6 +97,15 @@ impl Window {
         }
         self.bytes += entry.encoded_len();
         self.entries.push_back(entry);
+        // One by one, so that the next entries reuse their memory. Freed a segment at a time, it
+        // would go back to the kernel, and every block would wait for new pages.
+        let sealed_end = self.sealed.last().map(|(last, _)| *last);
+        let is_sealed = |entry: &mut Entry| Some(entry.id.index) < sealed_end;
+        while self.bytes > KEPT_BYTES
+            && let Some(entry) = self.entries.pop_front_if(is_sealed)
+        {
+            self.bytes -= entry.encoded_len();
+        }
     }
 
     pub fn truncate_after(&mut self, last: Option<Index>) {
@@ -109,19 +118,9 @@ impl Window {
         self.memberships.retain(|(id, _)| Some(id.index) <= last);
     }
 
-    /// Notes that the entries up to `last` are now in `segment`, and lets the oldest go.
-    pub fn seal(&mut self, last: EntryId, seqno: Seqno, segment: OwnSegment) -> Vec<Entry> {
+    /// Notes that the entries up to `last` are now in `segment`, and so may leave memory.
+    pub fn seal(&mut self, last: EntryId, seqno: Seqno, segment: OwnSegment) {
         self.sealed.push((last.index, segment));
         self.sealed_end = Some((last, seqno));
-        let mut evicted = Vec::new();
-        while self.bytes > SEALED_BYTES
-            && let Some(entry) = self
-                .entries
-                .pop_front_if(|entry| entry.id.index < last.index)
-        {
-            self.bytes -= entry.encoded_len();
-            evicted.push(entry);
-        }
-        evicted
     }
 }

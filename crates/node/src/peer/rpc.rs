@@ -11,16 +11,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{SinkExt, StreamExt};
+use futures::StreamExt;
 use kedge_books::Member;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Network, Stream};
@@ -68,9 +68,13 @@ fn codec() -> LengthDelimitedCodec {
         .new_codec()
 }
 
+/// A whole frame, with its length, so that writing it takes no further copy.
 fn encode(number: u64, value: &impl Serialize) -> Bytes {
-    let frame = postcard::to_stdvec(&(VERSION, number, value));
-    frame.expect("messages have a postcard form").into()
+    let mut frame = vec![0; size_of::<u32>()];
+    postcard::to_io(&(VERSION, number, value), &mut frame).expect("messages have a postcard form");
+    let (length, rest) = frame.split_at_mut(size_of::<u32>());
+    length.copy_from_slice(&u32::try_from(rest.len()).unwrap_or(u32::MAX).to_be_bytes());
+    frame.into()
 }
 
 fn split(frame: &[u8]) -> io::Result<(u64, &[u8])> {
@@ -93,13 +97,13 @@ pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<(u64, T)> {
 
 /// Writes frames as they come, flushing once for all that are waiting.
 async fn pump(mut frames: mpsc::Receiver<Bytes>, to: impl AsyncWrite + Unpin) -> io::Result<()> {
-    let mut sink = FramedWrite::new(to, codec());
+    let mut sink = BufWriter::new(to);
     let mut batch = Vec::new();
     while frames.recv_many(&mut batch, 256).await > 0 {
         for frame in batch.drain(..) {
-            sink.feed(frame).await?;
+            sink.write_all(&frame).await?;
         }
-        SinkExt::<Bytes>::flush(&mut sink).await?;
+        sink.flush().await?;
     }
     Ok(())
 }
@@ -166,9 +170,8 @@ async fn counted(frame: Bytes, room: Arc<Semaphore>) -> Bytes {
 pub async fn turn_away(mut stream: Stream, reply: &(impl Serialize + Sync)) {
     let refusing = async {
         stream.read_u8().await?;
-        FramedWrite::new(&mut stream, codec())
-            .send(encode(0, reply))
-            .await?;
+        stream.write_all(&encode(0, reply)).await?;
+        stream.flush().await?;
         // Closing with bytes unread would reset the connection before the reply is read.
         tokio::io::copy(&mut stream.take(64 << 10), &mut tokio::io::sink()).await
     };
@@ -333,9 +336,12 @@ mod tests {
             ready(ready(reply.clone()))
         }));
 
-        let mut peer = tokio_util::codec::Framed::new(near, codec());
+        let mut peer = FramedRead::new(near, codec());
         for number in 0..CALLS {
-            peer.send(encode(number, &())).await.unwrap();
+            peer.get_mut()
+                .write_all(&encode(number, &()))
+                .await
+                .unwrap();
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         let unread = answered.load(Ordering::Relaxed);

@@ -15,9 +15,10 @@ pub struct Vote {
 pub struct Append {
     pub leader: Vote,
     pub previous: Option<EntryId>,
-    /// Each is a checksummed frame, as on disk.
-    pub entries: Vec<Entry>,
     pub commit: Option<EntryId>,
+    /// Each is a checksummed frame, as on disk. Any field after them would make the encoder grow
+    /// its buffer, and copy them once more.
+    pub entries: Vec<Entry>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -35,7 +35,12 @@ impl Custody {
     pub fn start(replica: &Arc<Replica>, engine: &Arc<Engine>) -> Self {
         let (setup, kept) = (&replica.host.setup, engine.kept.clone());
         let (chain, open) = (Chain::clone(&engine.core.chain), kept.borrow().open.clone());
-        let history = History::new(Arc::new(Gentle(setup.disk.clone())), setup.archive.clone(), chain, open);
+        let history = History::new(
+            Arc::new(Gentle(setup.disk.clone())),
+            setup.archive.clone(),
+            chain,
+            open,
+        );
         let history = history.sharing(kept.borrow().vetted.clone());
         let (report, status) = watch::channel(Default::default());
         let (stopping, task) = (CancellationToken::new(), TaskTracker::new());
