@@ -92,7 +92,7 @@ pub struct Core {
     /// When a leader was last heard from.
     contact: Mutex<Option<Instant>>,
     dispute: Mutex<Option<Dispute>>,
-    rota: Mutex<rota::Rota>,
+    rota: watch::Sender<rota::Rota>,
 }
 
 /// An own block that followers cannot reproduce.

@@ -15,7 +15,7 @@ use openraft::raft::{
     VoteResponse,
 };
 use openraft::type_config::alias::SnapshotOf;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Core;
 use super::types::{self, RaftVote, Types};
@@ -91,7 +91,10 @@ impl Peer {
             if let Appended::Matched(last) = answer
                 && carries_entries
             {
-                self.core.rota.lock().note(self.own.id(), last);
+                let (needed, id) = (self.followers_needed(), self.own.id());
+                self.core
+                    .rota
+                    .send_if_modified(|rota| rota.note(needed, id, last));
             }
             Ok(match answer {
                 Appended::Matched(last) => Ok(last.map(types::log_id)),
@@ -121,10 +124,13 @@ impl Peer {
 
     /// Lets the followers that make a majority with the leader go first.
     async fn give_way(&self) {
-        let needed = self.core.directory.load().replicas().len() / 2;
-        if !self.core.rota.lock().is_among_first(needed, self.own.id()) {
-            sleep(HEAD_START).await;
-        }
+        let (needed, mut rota) = (self.followers_needed(), self.core.rota.subscribe());
+        let promoted = rota.wait_for(|rota| rota.is_among_first(needed, self.own.id()));
+        let _ = timeout(HEAD_START, promoted).await;
+    }
+
+    fn followers_needed(&self) -> usize {
+        self.core.directory.load().replicas().len() / 2
     }
 
     async fn ask_vote(

@@ -30,8 +30,8 @@ pub struct Pace {
 #[derive(Default)]
 struct Bank {
     rate: Rate,
-    /// When the payments admitted so far will have been paid for at the bank's allowed rate.
-    clear_at: Option<Instant>,
+    /// By how many payments the bank was ahead of its allowed rate, and when.
+    ahead: Option<(f64, Instant)>,
 }
 
 impl Pace {
@@ -45,12 +45,14 @@ impl Pace {
         let mut wait = Duration::ZERO;
         if others >= IDLE {
             let allowed = FLOOR.max(TIMES_THE_OTHERS * others);
-            let start = bank.clear_at.map_or(now, |at| at.max(now));
-            wait = (start - now).saturating_sub(BURST);
+            let ahead = bank.ahead.map_or(0.0, |(ahead, then)| {
+                (ahead - allowed * (now - then).as_secs_f64()).max(0.0)
+            });
+            wait = Duration::from_secs_f64(ahead / allowed).saturating_sub(BURST);
             if wait > LONGEST_WAIT {
                 return None;
             }
-            bank.clear_at = Some(start + Duration::from_secs_f64(payments as f64 / allowed));
+            bank.ahead = Some((ahead + payments as f64, now));
         }
         self.all.add(payments, now);
         bank.rate.add(payments, now);

@@ -14,13 +14,16 @@ use kedge_store::{EntryId, ReplicaId};
 pub struct Rota(Vec<(ReplicaId, Option<EntryId>)>);
 
 impl Rota {
-    /// Notes that `follower` holds the log up to `last`.
-    pub fn note(&mut self, follower: ReplicaId, last: Option<EntryId>) {
+    /// Notes that `follower` holds the log up to `last`, and says whether that made it one of the
+    /// first `count`.
+    pub fn note(&mut self, count: usize, follower: ReplicaId, last: Option<EntryId>) -> bool {
+        let was_first = self.is_among_first(count, follower);
         if !self.0.contains(&(follower, last)) {
             self.0.retain(|(known, _)| *known != follower);
             self.0.push((follower, last));
             self.0.sort_by_key(|(_, last)| Reverse(*last));
         }
+        !was_first && self.is_among_first(count, follower)
     }
 
     /// Whether `follower` is one of the first `count`, or there are not yet so many.
@@ -40,7 +43,7 @@ mod tests {
         let mut rota = Rota::default();
         for &(follower, index) in answers {
             let (term, index) = (Term(1), Index(index));
-            rota.note(ReplicaId(follower), Some(EntryId { term, index }));
+            rota.note(2, ReplicaId(follower), Some(EntryId { term, index }));
         }
         let is_first = |follower: &u64| rota.is_among_first(2, ReplicaId(*follower));
         (1..=4).filter(is_first).collect()
