@@ -13,8 +13,15 @@ use crate::world::{PATIENCE, Shape, World};
 /// The one world whose writes are counted.
 const WORLD: u64 = 1;
 
-fn for_every_write(most: u64, story: impl Fn(u64) -> bool + Sync) {
-    let reached = for_seeds(0..most, |writes| (writes, story(writes)));
+/// Tries the first `usual` writes, and more for as long as the procedure reaches them: how many it
+/// has depends on how the world's timing divides payments into blocks and segments.
+fn for_every_write(usual: u64, story: impl Fn(u64) -> bool + Sync) {
+    let tell = |seeds| for_seeds(seeds, |writes| (writes, story(writes)));
+    let (mut reached, mut most) = (tell(0..usual), usual);
+    while reached.contains(&(most - 1, true)) && most < 2 * usual {
+        reached.extend(tell(most..most + 10));
+        most += 10;
+    }
     let count = reached
         .iter()
         .filter(|(_, was_reached)| *was_reached)
