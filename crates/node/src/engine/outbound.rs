@@ -189,7 +189,8 @@ impl RaftNetworkV2<Types> for Peer {
             // Raft puts into a request all that there is when it is asked for one.
             let request = requests.next().await?;
             let last = request.entries.last().map(|entry| entry.log_id);
-            let sent = last.or(request.prev_log_id).map(types::entry_id);
+            // A heartbeat's stream carries no entry, and is never held back: reads wait for it.
+            let sent = last.map(types::entry_id).or(sent);
             Some((request, (requests, sent)))
         });
         let answers = paced
