@@ -22,7 +22,9 @@ A bound on memory does not protect latency. A bank that keeps 128 MiB in flight 
 - The allowed rate follows the other banks' combined rate, with a floor of the whole design load. A fixed rate would cap the peak, and a purely relative one would let a trickle starve a busy bank.
 - A request waits before it is refused. A closed-loop sender then slows down by itself, with no storm of retries.
 
-The first factor was twice the others' rate. On 200 accounts at 30,000 a second the flooding bank then got 60,479 a second of the 214,286 that it tried, which tripled the load, and the others' p99 went from 17.8 to 41.7 ms. It is now 1.25, and the others' p99 still rises about threefold (`docs/performance/payments.md`). What remains has not been separated: the flood's first half second, which the burst allowance lets through, its polling, or simply a load two and a half times as high.
+The first factor was twice the others' rate. On 200 accounts at 30,000 a second the flooding bank then got 60,479 a second of the 214,286 that it tried, which tripled the load, and the others' p99 went from 17.8 to 41.7 ms. At 1.25 it still rose threefold. The cause was the allowance for bursts: half a second at the allowed rate let about 17,000 payments through in one instant. With 150 ms, and each bank's connection on a thread of its own, a trial went from 6.8 to 9.4 ms.
+
+A shorter allowance first held back 14 equal banks that started together, since the first of them was charged at the floor rate before the others had been seen. A bank's lead is therefore counted in payments, which drain at whatever rate is allowed by then.
 
 The cost: while any other bank pays at all, a bulk sender with no equal gets 30,000 a second rather than all that the disks allow.
 

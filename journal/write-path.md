@@ -40,6 +40,52 @@ Waiting helps single payments and hurts batches, which are worth a block as they
 
 On 10 million accounts both runs stood still for about a second. Every 64 snapshots each replica writes a whole new base, which took 2.3 s with seven sharing a busy disk, and the 256 MiB that may queue behind the snapshot thread ran out. That queue is now 512 MiB. Writing the base on a thread of its own would be better, and was not built.
 
+## Where the milliseconds went
+
+After all of the above, ten minutes of single payments still had a p99 of 11 ms and a p99.9 of 88. Profiles were flat, so every process was made to log the time at each stage of each block. One request of 1,000 payments on an idle service took 9.0 ms:
+
+| stage | ms |
+| --- | --- |
+| the bank writes JSON, and it reaches the handler | 1.5 |
+| parsing | 1.0 |
+| the leader executes and signs | 1.1 |
+| to a follower | 1.1 |
+| the follower executes | 1.0 |
+| writing and syncing, with six others on the same disk | 2.2 |
+| the commit, and the reply | 1.0 |
+
+No stage dominated. And 30,000 single payments a second kept 10.7 cores busy, mostly waking threads and missing the cache. So the work was to do less, and to take things off the path.
+
+**The disk was the wrong guess.** Seven writers at once, milliseconds for a write and its sync at the median:
+
+| | 9 KB | 200 KB | 2 MB |
+| --- | --- | --- | --- |
+| appending (kept) | 0.74 | 1.45 | 6.5 |
+| into allocated space | 0.73 | 1.53 | 6.5 |
+| over zeros written before | 0.41 | 1.08 | 6.2 |
+| appending, direct I/O | 0.64 | 1.63 | 10.0 |
+
+Writing zeros first would save a third of a millisecond, write every byte twice, and blur the line between a torn end and damage. It was not built.
+
+**Callers got threads of their own.** On one shared runtime a request's tasks hopped between cores, and Raft's messages queued behind them: with two threads, a commit waited 1.2 ms at the median just to be noticed. Now a connection stays on one thread, and consensus has three to itself. The sequencer also no longer wakes for each request while it spaces blocks, and news of a commit waits up to 3 ms for an entry to travel with, where it used to double the messages. On 200 accounts, 12 s each:
+
+| threads for consensus | followers that get a block at once | single payments | mixed |
+| --- | --- | --- | --- |
+| 8 | 6 | 5.0 / 12.0 | 5.4 / 13.4 |
+| 3 | 6 | 4.6 / 7.9 | 4.7 / 12.0 |
+| 3 | 3 | 4.9 / 8.5 | 5.5 / 12.6 |
+| 2 | 3 | 4.6 / 9.5 | 5.4 / 13.4 |
+
+**A majority first.** Sending to three followers first gains nothing on loopback, as the table shows. It was kept for the leader's network, where six copies of a large block queue behind each other, and because a slow replica then changes little: the p99 went from 7.4 to 7.6 ms, against 5.6 to 8.6 when all got each block at once. Its first version let a follower sleep through its own promotion, which showed as 3 to 5 ms on the way to a follower. It also held back heartbeats, which the Raft library sends through the same call: a read took 6 ms instead of 0.6. No test noticed; the benchmark's reads did.
+
+**Freed memory.** Entries left memory a segment at a time. The allocator returned those 60 MB to the kernel a second later, and every block then waited for new pages. With returning switched off, a block of 1,000 took 3.9 ms instead of 4.4. Entries now leave one by one, so their memory is reused.
+
+**A rebuilding replica** wrote its snapshot and history in bursts of tens of megabytes, and the others' syncs waited up to 90 ms. It also restored on all 32 cores. With a sync every 512 KiB and four threads at a low priority, the p99 went from 7.9 to 9.9 ms while it rebuilt, where it had risen up to tenfold, and it was open again in 3.2 s, as before.
+
+**Link-time optimisation** (thin) gave 6.5 / 19.7, 5.6 / 13.4 and 4.5 / 8.4, against 6.0 / 14.5, 4.8 / 12.4 and 4.7 / 8.5 without it, for mixed on 10 million, mixed on 200 and single on 10 million. It is off.
+
+**Not built: writing a block while executing it.** That would take a millisecond off a large block. But a block that no follower can reproduce could then reach a majority of disks, and Raft would be right to commit it.
+
 ## Separate machines
 
 Spacing made no clear difference there. Single payments cost far more than on loopback: the client sent about two packets for each that it received, through a tunnel in user space. Holding back a busy connection's writes for a millisecond should cut the packets, at the price of that millisecond everywhere else. It was not tried.
