@@ -57,8 +57,15 @@ impl Mirror {
 
     async fn go_round(self: &Arc<Self>) {
         let mut backoff = Backoff::up_to(Duration::from_secs(3));
+        let mut least = Seqno(0);
         for round in 0_u64.. {
-            let Err(setback) = self.round(round == 0).await;
+            let Err(setback) = self.round(round == 0, least).await;
+            // A replica that has just restarted may go on offering the snapshot that would not do.
+            least = match (&setback, self.books.applied()) {
+                (Setback::Behind, Some(applied)) => applied.seqno.next(),
+                (Setback::Behind, None) => self.follower.end().next(),
+                _ => Seqno(0),
+            };
             self.books.close();
             self.follower
                 .relay
@@ -85,10 +92,18 @@ impl Mirror {
         condition.message = Some(message);
     }
 
-    async fn round(self: &Arc<Self>, first: bool) -> Result<std::convert::Infallible, Setback> {
+    /// Takes no snapshot from before `least`.
+    async fn round(
+        self: &Arc<Self>,
+        first: bool,
+        least: Seqno,
+    ) -> Result<std::convert::Infallible, Setback> {
         let asked = Instant::now();
         let (state, following) = match self.introduce(&self.introducers()).await {
-            Ok(introduction) => self.join(introduction, asked.elapsed()).await?,
+            Ok(mut introduction) => {
+                introduction.floor = introduction.floor.map(|floor| floor.max(least));
+                self.join(introduction, asked.elapsed()).await?
+            }
             Err(refusal) if first => self.resume_alone().await.ok_or(refusal)?,
             Err(refusal) => return Err(refusal.into()),
         };

@@ -58,8 +58,12 @@ impl Links {
         )
         .await?;
         let (mut reader, mut writer) = wire::split(stream, Arc::default());
-        let Give::Offer(offer) = reader.message().await? else {
-            return Err(lie("the stream did not begin with an offer"));
+        let offer = match (reader.message().await, id) {
+            (Ok(Give::Offer(offer)), _) => offer,
+            // One that is still starting refuses the stream in the replicas' own protocol.
+            (_, SourceId::Replica(_)) => return Err(io::Error::other("it makes no offer yet")),
+            (Ok(_), _) => return Err(lie("the stream did not begin with an offer")),
+            (Err(error), _) => return Err(error),
         };
         self.report(id, Event::Offered(offer)).await;
         let mut chosen = self.chosen.clone();

@@ -8,7 +8,9 @@ use kedge_store::{MemoryDisk, PIECES, Shelf};
 use tokio::time::sleep;
 
 use super::fleet::{Fleet, Running, until};
+use super::ledger::SNAPSHOT_EVERY;
 use super::seconds;
+use crate::mirror::{Seeder, Source};
 use crate::service::Service;
 
 #[tokio::test(start_paused = true)]
@@ -171,6 +173,22 @@ async fn a_snapshot_twenty_identities_old_spares_the_pieces_that_still_serve() {
     let new = [fleet.restart(0, old)];
     fleet.all_current(&new, seconds(20)).await;
     assert!(new[0].port.down.carried() < fleet.ledger.snapshot_bytes() / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_proved_too_old_is_not_taken_again() {
+    let fleet = Fleet::new(3, 2);
+    // The first replica has restarted from an old snapshot, and offers that.
+    let (stale, ledger) = (Seeder::new(), fleet.ledger.clone());
+    stale.published(ledger.load_snapshot().unwrap());
+    (0..4).for_each(|_| ledger.pay(SNAPSHOT_EVERY));
+    fleet.seeders[0].1.listen(move |key, stream| {
+        let (stale, ledger) = (stale.clone(), ledger.clone());
+        async move { stale.serve(ledger, key, stream).await }
+    });
+    let disk = Arc::new(MemoryDisk::new(0));
+    let running = fleet.start_with(1, disk, fleet.replicas[..1].to_vec());
+    fleet.all_current(&[running], seconds(10)).await;
 }
 
 #[tokio::test(start_paused = true)]
