@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use kedge_trust::Code;
 use kedge_wire::Problem;
 
 #[derive(Debug, thiserror::Error)]
@@ -28,13 +29,13 @@ pub enum Error {
 
 impl Error {
     /// A stable name for scripts: the service's own code, if it gave one.
-    pub fn code(&self) -> &str {
+    pub fn code(&self) -> Code {
         match self {
-            Self::Refused { problem, .. } => &problem.code,
-            Self::Unavailable { .. } => "unavailable",
-            Self::OutcomeUnknown { .. } | Self::Unresolved { .. } => "outcome_unknown",
-            Self::BadReply(_) => "bad_reply",
-            Self::File { .. } | Self::Settings(_) => "bad_settings",
+            Self::Refused { problem, .. } => Code::named(&problem.code),
+            Self::Unavailable { .. } => Code::Unavailable,
+            Self::OutcomeUnknown { .. } | Self::Unresolved { .. } => Code::OutcomeUnknown,
+            Self::BadReply(_) => Code::BadReply,
+            Self::File { .. } | Self::Settings(_) => Code::BadSettings,
         }
     }
 }

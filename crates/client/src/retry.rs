@@ -10,6 +10,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use kedge_trust::Code;
 use tokio::time::{sleep, timeout};
 
 use crate::route::{self, Node};
@@ -50,7 +51,7 @@ impl Client {
                 Failure::Answered { status, problem } => {
                     mirrors_met = if status == 405 { mirrors_met + 1 } else { 0 };
                     match status {
-                        503 => overloaded = problem.code == "overloaded",
+                        503 => overloaded = problem.code == Code::Overloaded.name(),
                         504 => in_doubt |= body.is_some(),
                         405 if mirrors_met < self.route.nodes() => {}
                         // This no says nothing about the earlier attempt.

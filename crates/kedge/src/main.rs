@@ -18,6 +18,7 @@ use std::io::Write;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use clap_complete::Shell;
+use kedge_trust::Code;
 use serde_json::json;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
@@ -142,7 +143,7 @@ fn interruption() -> std::io::Result<impl Future<Output = ()>> {
 /// Turns an interruption of `work` into an error, so that the caller can clean up.
 async fn unless_interrupted<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     tokio::select! {
-        () = interruption()? => Err(Refusal::new("interrupted", "interrupted").into()),
+        () = interruption()? => Err(Refusal::new(Code::Interrupted, "interrupted").into()),
         result = work => result,
     }
 }

@@ -9,6 +9,7 @@ use std::io::{self, IsTerminal, Write};
 pub use kedge_node::Refusal;
 use kedge_node::config::ConfigError;
 use kedge_node::tls::KeyError;
+use kedge_trust::Code;
 use serde::Serialize;
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
@@ -76,20 +77,20 @@ impl Output {
 
 /// The whole story of an error, under the code of its outermost cause that has one.
 fn refusal_of(error: &anyhow::Error) -> Refusal {
-    let code = error.chain().find_map(code_of).unwrap_or("failed");
+    let code = error.chain().find_map(code_of).unwrap_or(Code::Failed);
     Refusal::new(code, format!("{error:#}"))
 }
 
 /// The error types that carry a code, so that commands can pass them up with `?`.
-fn code_of<'a>(cause: &'a (dyn std::error::Error + 'static)) -> Option<&'a str> {
-    let own = || Some(cause.downcast_ref::<Refusal>()?.code.as_str());
+fn code_of(cause: &(dyn std::error::Error + 'static)) -> Option<Code> {
+    let own = || Some(cause.downcast_ref::<Refusal>()?.code);
     own()
         .or_else(|| Some(cause.downcast_ref::<kedge_client::Error>()?.code()))
         .or_else(|| Some(cause.downcast_ref::<kedge_restore::Error>()?.code()))
         .or_else(|| Some(cause.downcast_ref::<kedge_trust::Error>()?.code()))
-        .or_else(|| cause.is::<ConfigError>().then_some("bad_settings"))
-        .or_else(|| cause.is::<KeyError>().then_some("bad_settings"))
-        .or_else(|| cause.is::<io::Error>().then_some("io_error"))
+        .or_else(|| cause.is::<ConfigError>().then_some(Code::BadSettings))
+        .or_else(|| cause.is::<KeyError>().then_some(Code::BadSettings))
+        .or_else(|| cause.is::<io::Error>().then_some(Code::IoError))
 }
 
 /// Reports arguments that did not parse, or the help that they asked for.
@@ -99,7 +100,7 @@ pub fn usage(error: &clap::Error) -> Exit {
         .any(|argument| argument == "--json");
     let text = error.render().to_string();
     match (json, error.use_stderr()) {
-        (true, true) => Output::new(true).refuse(&Refusal::new("usage", text.trim_end())),
+        (true, true) => Output::new(true).refuse(&Refusal::new(Code::Usage, text.trim_end())),
         (true, false) => drop(write_line(io::stdout(), json!({ "text": text }))),
         (false, _) => drop(error.print()),
     }

@@ -1,37 +1,38 @@
 //! Why a node will not do what was asked: a code for programs and a message for people.
 
+use kedge_trust::Code;
 use serde::{Deserialize, Serialize};
 
 /// A refused or failed request. The message says what was found and what to do next.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct Refusal {
-    pub code: String,
+    pub code: Code,
     pub message: String,
 }
 
 impl Refusal {
-    pub fn new(code: &str, message: impl Into<String>) -> Self {
+    pub fn new(code: Code, message: impl Into<String>) -> Self {
         Self {
-            code: code.into(),
+            code,
             message: message.into(),
         }
     }
 
     /// The service is closed for a recovery or a roll call. The request will never be applied.
     pub fn recovering(message: impl Into<String>) -> Self {
-        Self::new("recovering", message)
+        Self::new(Code::Recovering, message)
     }
 
     /// This node is not yet current. The request will never be applied.
     pub fn catching_up(message: impl Into<String>) -> Self {
-        Self::new("catching_up", message)
+        Self::new(Code::CatchingUp, message)
     }
 
     /// No leader could be reached. The request will never be applied.
     pub fn no_leader() -> Self {
         Self::new(
-            "no_leader",
+            Code::NoLeader,
             "no leader is in touch with a majority; try again shortly",
         )
     }
@@ -39,7 +40,7 @@ impl Refusal {
     /// A queue is full. The request will never be applied.
     pub fn overloaded() -> Self {
         Self::new(
-            "overloaded",
+            Code::Overloaded,
             "too many requests are waiting; try again shortly",
         )
     }
@@ -47,7 +48,7 @@ impl Refusal {
     /// The request may or may not have been applied.
     pub fn outcome_unknown() -> Self {
         Self::new(
-            "outcome_unknown",
+            Code::OutcomeUnknown,
             "the outcome is not known; send the same request again",
         )
     }
@@ -56,22 +57,22 @@ impl Refusal {
     pub fn superseded() -> Self {
         let message =
             "another recovery has taken over from this one; let it finish, or run this one again";
-        Self::new("recovery_superseded", message)
+        Self::new(Code::RecoverySuperseded, message)
     }
 
     /// Whether a peer gave no answer at all, as opposed to refusing.
     pub fn is_silence(&self) -> bool {
-        self.is("unreachable") || self.is("no_reply")
+        self.is(Code::Unreachable) || self.is(Code::NoReply)
     }
 
-    pub fn is(&self, code: &str) -> bool {
+    pub fn is(&self, code: Code) -> bool {
         self.code == code
     }
 }
 
 impl From<std::io::Error> for Refusal {
     fn from(error: std::io::Error) -> Self {
-        Self::new("io_error", error.to_string())
+        Self::new(Code::IoError, error.to_string())
     }
 }
 
@@ -88,7 +89,11 @@ impl From<kedge_store::Error> for Refusal {
             kedge_store::Error::Io { .. } | kedge_store::Error::Poisoned
         );
         Self::new(
-            if is_io { "io_error" } else { "ledger_damaged" },
+            if is_io {
+                Code::IoError
+            } else {
+                Code::LedgerDamaged
+            },
             error.to_string(),
         )
     }

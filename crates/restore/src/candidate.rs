@@ -7,7 +7,9 @@ use std::sync::Arc;
 use kedge_books::State;
 use kedge_store::snapshot::{self, SnapshotFile};
 use kedge_store::{LocalDisk, Shelf};
-use kedge_trust::{Anchor, Evidence, ProvenEvidence, ProvenLeaf, Receipt, Seqno, Sidecar, leaf};
+use kedge_trust::{
+    Anchor, Code, Evidence, ProvenEvidence, ProvenLeaf, Receipt, Seqno, Sidecar, leaf,
+};
 
 use crate::ledger::Ledger;
 use crate::prefetch::read_all;
@@ -15,9 +17,6 @@ use crate::progress::{Phase, Progress};
 use crate::report::{ChainFrom, Rejected, SnapshotUsed};
 use crate::sources::place;
 use crate::{Error, Sources};
-
-const SNAPSHOT_DAMAGED: &str = "snapshot_damaged";
-const NOT_ENDORSED: &str = "not_endorsed";
 
 /// A snapshot file on a shelf, with its sidecar beside it.
 #[derive(Clone)]
@@ -148,19 +147,19 @@ impl Candidate {
         let proven = verify_receipt(&file.receipt, anchor, sidecar.or_else(|| self.sidecar()));
         let evidence = self.evidence(proven)?;
         let state = snapshot::load(&[&*self.home], &file.packing, &evidence)
-            .map_err(|error| self.reject(SNAPSHOT_DAMAGED, error))?;
+            .map_err(|error| self.reject(Code::SnapshotDamaged, error))?;
         Ok((file.receipt, evidence, state))
     }
 
     /// Reads the file, and the cut that its receipt claims.
     pub(crate) fn read(&self) -> Result<(SnapshotFile, Seqno), Rejected> {
         let file = SnapshotFile::read(&*self.shelf, &self.name)
-            .map_err(|error| self.reject(SNAPSHOT_DAMAGED, error))?;
+            .map_err(|error| self.reject(Code::SnapshotDamaged, error))?;
         let claimed = Evidence::decode(leaf::body(file.receipt.leaf()));
         let cut = claimed.map_err(|_| self.not_for_evidence())?.seqno;
         if self.named_for.is_some_and(|named| named != cut) {
             return Err(self.reject(
-                SNAPSHOT_DAMAGED,
+                Code::SnapshotDamaged,
                 format!("it has been renamed: its receipt is for seqno {cut}"),
             ));
         }
@@ -208,7 +207,7 @@ impl Candidate {
         if !ledger.has_cut_at(state.frontier()) {
             return Err(self
                 .reject(
-                    NOT_ENDORSED,
+                    Code::NotEndorsed,
                     format!("this ledger has no such cut at seqno {cut}"),
                 )
                 .into());
@@ -233,7 +232,7 @@ impl Candidate {
     ) -> Result<(Sidecar, ProvenEvidence), Rejected> {
         let sidecar = ledger.sidecar(receipt.seqno(), receipt.leaf()).ok_or_else(|| {
             let (seqno, anchor) = (receipt.seqno(), ledger.anchor.fingerprint());
-            self.reject(NOT_ENDORSED, format!("the ledger of identity {anchor} does not endorse its evidence at seqno {seqno}"))
+            self.reject(Code::NotEndorsed, format!("the ledger of identity {anchor} does not endorse its evidence at seqno {seqno}"))
         })?;
         let evidence = self.evidence(receipt.verify_with_chain(&ledger.chain, &sidecar.path))?;
         Ok((sidecar, evidence))
@@ -245,7 +244,7 @@ impl Candidate {
         }
         let top = ledger.top.size();
         self.reject(
-            NOT_ENDORSED,
+            Code::NotEndorsed,
             format!("it is of seqno {cut}, and the sealed ledger ends at seqno {top}"),
         )
         .into()
@@ -270,15 +269,15 @@ impl Candidate {
 
     fn not_for_evidence(&self) -> Rejected {
         self.reject(
-            "receipt_invalid",
+            Code::ReceiptInvalid,
             "its receipt is not for an evidence record",
         )
     }
 
-    pub(crate) fn reject(&self, code: &str, message: impl ToString) -> Rejected {
+    pub(crate) fn reject(&self, code: Code, message: impl ToString) -> Rejected {
         Rejected {
             file: self.file(),
-            code: code.to_owned(),
+            code,
             message: message.to_string(),
         }
     }
@@ -337,7 +336,7 @@ impl<'a> Pieces<'a> {
         if let Err(kedge_store::Error::Damaged { file, .. }) = &loaded {
             self.bad.insert(file.clone());
         }
-        loaded.map_err(|error| candidate.reject(SNAPSHOT_DAMAGED, error))
+        loaded.map_err(|error| candidate.reject(Code::SnapshotDamaged, error))
     }
 
     /// Reads first any file of the snapshot that was bad before. The same name may come with

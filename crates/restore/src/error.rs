@@ -1,7 +1,7 @@
 //! Why a restore refuses. Each message says what was found, what was expected and what to do.
 
 use kedge_store::Shelf;
-use kedge_trust::{Epoch, Fingerprint, Seqno};
+use kedge_trust::{Code, Epoch, Fingerprint, Seqno};
 
 use crate::Rejected;
 use crate::sources::place;
@@ -110,22 +110,22 @@ pub enum Error {
 
 impl Error {
     /// The refusal's code, for scripts.
-    pub fn code(&self) -> &'static str {
+    pub fn code(&self) -> Code {
         match self {
-            Error::UnknownIdentity { .. } => "unknown_identity",
-            Error::StaleIdentity { .. } => "stale_identity",
+            Error::UnknownIdentity { .. } => Code::UnknownIdentity,
+            Error::StaleIdentity { .. } => Code::StaleIdentity,
             Error::Damaged { .. }
             | Error::Missing { .. }
             | Error::NotHeld { .. }
             | Error::NoLog { .. }
-            | Error::CutShort { .. } => "ledger_damaged",
-            Error::Diverged { .. } => "ledger_damaged",
+            | Error::CutShort { .. } => Code::LedgerDamaged,
+            Error::Diverged { .. } => Code::LedgerDamaged,
             Error::NoSnapshot { cause, .. } => cause.code(),
-            Error::ReceiptNotInLedger { .. } => "receipt_not_in_ledger",
-            Error::ReceiptInvalid { .. } => "receipt_invalid",
-            Error::BadOpening(_) => "opening_invalid",
-            Error::Storage { .. } => "storage_failed",
-            Error::Cancelled => "cancelled",
+            Error::ReceiptNotInLedger { .. } => Code::ReceiptNotInLedger,
+            Error::ReceiptInvalid { .. } => Code::ReceiptInvalid,
+            Error::BadOpening(_) => Code::OpeningInvalid,
+            Error::Storage { .. } => Code::StorageFailed,
+            Error::Cancelled => Code::Cancelled,
         }
     }
 

@@ -7,7 +7,7 @@ mod gaps;
 mod lineage;
 
 use kedge_store::{Shelf, Tail};
-use kedge_trust::{Anchor, Epoch, Fingerprint, LedgerId, Seqno};
+use kedge_trust::{Anchor, Code, Epoch, Fingerprint, LedgerId, Seqno};
 use serde::Serialize;
 
 pub use gaps::Gap;
@@ -40,7 +40,7 @@ pub struct Inspection {
 /// Why something would not be used.
 #[derive(Clone, Debug, Serialize)]
 pub struct Reason {
-    pub code: String,
+    pub code: Code,
     pub message: String,
 }
 
@@ -189,7 +189,7 @@ impl From<Rejected> for Verdict {
 impl From<&Error> for Reason {
     fn from(error: &Error) -> Self {
         Reason {
-            code: error.code().to_owned(),
+            code: error.code(),
             message: error.to_string(),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use kedge_trust::{Epoch, Hash, Seqno};
+use kedge_trust::{Code, Epoch, Hash, Seqno};
 use serde::{Deserialize, Serialize};
 
 /// `seqno`, `epoch` and `state_digest` are those of the recovered state, before a new identity
@@ -54,7 +54,7 @@ pub enum ChainFrom {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rejected {
     pub file: String,
-    pub code: String,
+    pub code: Code,
     pub message: String,
 }
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kedge_books::State;
 use kedge_store::Tail;
-use kedge_trust::{Anchor, Seqno};
+use kedge_trust::{Anchor, Code, Seqno};
 
 use crate::candidate::{Candidate, Loaded, Pieces, Sidecars, Unused};
 
@@ -118,7 +118,7 @@ impl Search<'_> {
             replay(self.ledger, state, Mode::Deltas, self.progress).inspect_err(|error| {
                 if matches!(error, Error::Diverged { .. }) {
                     self.rejected
-                        .push(candidate.reject("snapshot_damaged", error));
+                        .push(candidate.reject(Code::SnapshotDamaged, error));
                 }
             })?;
         let snapshot = Some(Snapshot {

@@ -1,6 +1,6 @@
 //! Why something was not believed.
 
-use crate::{Fingerprint, Seqno};
+use crate::{Code, Fingerprint, Seqno};
 
 /// The result of a check.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -85,24 +85,24 @@ pub enum Error {
 
 impl Error {
     /// The name of this error in reports and on the wire.
-    pub fn code(&self) -> &'static str {
+    pub fn code(&self) -> Code {
         match self {
-            Self::Certificate(_) => "certificate_invalid",
-            Self::PrivateKey(_) => "key_invalid",
-            Self::NotAnIdentity(_) => "unknown_identity",
+            Self::Certificate(_) => Code::CertificateInvalid,
+            Self::PrivateKey(_) => Code::KeyInvalid,
+            Self::NotAnIdentity(_) => Code::UnknownIdentity,
             Self::BlockInvalid(_) | Self::RootMismatch(_) | Self::EvidenceInvalid => {
-                "ledger_damaged"
+                Code::LedgerDamaged
             }
-            Self::ReceiptInvalid(_) => "receipt_invalid",
-            Self::SidecarDamaged(_) => "sidecar_damaged",
-            Self::SidecarForeign { .. } => "sidecar_foreign",
+            Self::ReceiptInvalid(_) => Code::ReceiptInvalid,
+            Self::SidecarDamaged(_) => Code::SidecarDamaged,
+            Self::SidecarForeign { .. } => Code::SidecarForeign,
             Self::ChainMissing { .. } | Self::ChainShort { .. } | Self::NotEndorsed(_) => {
-                "not_endorsed"
+                Code::NotEndorsed
             }
-            Self::ChainForged(_) => "chain_forged",
-            Self::ChainReordered(_) => "chain_reordered",
-            Self::ChainGapped(_) => "chain_gapped",
-            Self::ChainAmbiguous(_) => "chain_ambiguous",
+            Self::ChainForged(_) => Code::ChainForged,
+            Self::ChainReordered(_) => Code::ChainReordered,
+            Self::ChainGapped(_) => Code::ChainGapped,
+            Self::ChainAmbiguous(_) => Code::ChainAmbiguous,
         }
     }
 

@@ -19,6 +19,7 @@
 mod block;
 mod certificate;
 mod chain;
+mod code;
 mod dispatch;
 mod envelope;
 mod error;
@@ -38,6 +39,7 @@ pub use certificate::{
     generate_credentials, read_pem, without_byte_order_mark,
 };
 pub use chain::Chain;
+pub use code::Code;
 pub use dispatch::Dispatch;
 pub use error::{Error, Result};
 pub use evidence::Evidence;

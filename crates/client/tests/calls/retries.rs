@@ -55,7 +55,7 @@ async fn a_revocation_does_not_hide_that_an_earlier_attempt_may_have_paid() {
     let stage = Stage::new(1).await;
     let refusals = [
         Refusal::outcome_unknown(),
-        Refusal::new("unknown_key", "revoked"),
+        Refusal::new(kedge_trust::Code::UnknownKey, "revoked"),
     ];
     stage.nodes[0].script.lock().refusals = refusals.into();
     let result = stage.bank("a").pay("gw", 1, &payments(1, 0)).await;

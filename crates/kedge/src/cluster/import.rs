@@ -13,6 +13,7 @@ use anyhow::{Context, bail};
 use kedge_node::config::{ClusterConfig, OperatorConfig};
 use kedge_restore::Report;
 use kedge_store::{Archive, LEDGER, LocalDisk, PIECES, SNAPSHOTS, SegmentName, Shelf};
+use kedge_trust::Code;
 use rayon::prelude::*;
 
 use super::{Cluster, Launch, Shape};
@@ -67,7 +68,7 @@ impl Cluster {
             let dir = self.folder.path().display();
             let message =
                 format!("{dir} holds part of another history; remove it, or choose another folder");
-            bail!(Refusal::new("already_initialised", message));
+            bail!(Refusal::new(Code::AlreadyInitialised, message));
         }
 
         let description = ClusterConfig::load(&self.description())?;

@@ -21,6 +21,7 @@ pub use import::Source;
 use kedge_books::Member;
 use kedge_client::{Client, Settings};
 use kedge_node::config::{ClusterConfig, Machine, NodeConfig, NodeRole};
+use kedge_trust::Code;
 pub use listing::{Listing, Node};
 pub use process::Launch;
 
@@ -126,7 +127,7 @@ impl Cluster {
             let dir = self.folder.path().display();
             let message =
                 format!("{dir} holds no cluster.json; `kedge cluster up` makes a cluster");
-            bail!(Refusal::new("no_cluster", message));
+            bail!(Refusal::new(Code::NoCluster, message));
         }
         Listing::read(&self.folder)
     }
@@ -193,7 +194,7 @@ impl Cluster {
             mirrors: machines(NodeRole::Mirror, shape.mirrors),
         };
         let checked = description.checked(&std::env::current_dir()?);
-        Ok(checked.map_err(|problem| Refusal::new("bad_settings", problem))?)
+        Ok(checked.map_err(|problem| Refusal::new(Code::BadSettings, problem))?)
     }
 
     /// Adds prepared nodes to `cluster.json`, whose first writing completes a cluster's creation.

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use futures::future::{join_all, try_join_all};
 use kedge_node::config::NodeRole;
+use kedge_trust::Code;
 use rustix::process::{Signal, kill_process};
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::time::sleep;
@@ -174,7 +175,7 @@ impl Cluster {
                     node.name,
                     self.last_words(&node.name)
                 );
-                bail!(Refusal::new("node_failed", message));
+                bail!(Refusal::new(Code::NodeFailed, message));
             }
             sleep(POLL).await;
         }
@@ -248,7 +249,7 @@ fn check_names(listing: &Listing, names: &[String]) -> Result<(), Refusal> {
     match names.iter().find(|name| !known.contains(name)) {
         None => Ok(()),
         Some(name) => Err(Refusal::new(
-            "unknown_node",
+            Code::UnknownNode,
             format!(
                 "this cluster has no node {name:?}; its nodes are {}",
                 known.join(", ")

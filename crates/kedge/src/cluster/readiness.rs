@@ -7,6 +7,7 @@ use futures::future::{join_all, select_ok};
 use kedge_client::Client;
 use kedge_client::wire::{Readiness, Role, Status};
 use kedge_node::config::NodeRole;
+use kedge_trust::Code;
 use tokio::time::{sleep, timeout};
 
 use super::{Cluster, Node};
@@ -57,7 +58,7 @@ impl Cluster {
         let leader = match select_ok(watches).await {
             Ok((leader, _)) => leader,
             Err(reason) => bail!(Refusal::new(
-                "not_open",
+                Code::NotOpen,
                 format!("the service did not open; {reason}")
             )),
         };

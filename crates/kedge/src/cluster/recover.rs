@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kedge_node::config::{NodeRole, OperatorConfig};
 use kedge_restore::Report;
+use kedge_trust::Code;
 
 use super::{Cluster, Launch};
 use crate::machine::recover::{Flags, Recovery};
@@ -40,7 +41,7 @@ impl Cluster {
                 Err(refusal) => refusal,
             };
             // The nodes that this command started may be serving a rival by now.
-            if refusal.is("recovery_superseded") || recovery.identity_changed() {
+            if refusal.is(Code::RecoverySuperseded) || recovery.identity_changed() {
                 return Err(refusal.into());
             }
             if replicas.iter().all(|name| self.is_running(name)) || retries.next().is_none() {

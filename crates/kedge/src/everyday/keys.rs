@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use kedge_client::Change;
-use kedge_trust::Fingerprint;
+use kedge_trust::{Code, Fingerprint};
 use serde_json::json;
 
 use super::connection::Connection;
@@ -98,7 +98,7 @@ impl Key {
                         .contains_key(name)
                 {
                     let message = format!("there is no bank {name}; `kedge bank add` adds one");
-                    return Err(Refusal::new("unknown_bank", message).into());
+                    return Err(Refusal::new(Code::UnknownBank, message).into());
                 }
                 apply(
                     &connection,
@@ -174,7 +174,7 @@ async fn holder(connection: &Connection, key: Fingerprint) -> anyhow::Result<Opt
         .find(|(_, keys)| keys.contains(&key));
     if bank.is_none() && !listing.operator.contains(&key) {
         let message = format!("no bank or operator holds the key {key}; see `kedge directory`");
-        return Err(Refusal::new("not_found", message).into());
+        return Err(Refusal::new(Code::NotFound, message).into());
     }
     Ok(bank.map(|(name, _)| name))
 }

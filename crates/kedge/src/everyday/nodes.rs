@@ -10,6 +10,7 @@ use anyhow::Context;
 use futures::future::join_all;
 use kedge_client::wire::{Readiness, Role};
 use kedge_client::{Change, Client, Member};
+use kedge_trust::Code;
 use serde_json::json;
 
 use super::connection::Connection;
@@ -195,6 +196,6 @@ fn find(nodes: &[Member], name: &str) -> Result<Member, Refusal> {
                 "no such node is called {name}; `kedge directory` lists the service's nodes, and \
              operator.toml those that `kedge init` has prepared"
             );
-            Refusal::new("not_found", message)
+            Refusal::new(Code::NotFound, message)
         })
 }

@@ -71,7 +71,7 @@ impl Status {
                 .all(|node| matches!(node.answer, Answer::Failed { .. }))
         {
             bail!(Refusal::new(
-                &error.code,
+                error.code,
                 format!("no node gave its status: {error}")
             ));
         }

@@ -244,11 +244,11 @@ pub fn verdict_of<'a>(
                 "; with no other way left, it would be used with the ledger's own chain";
             (
                 Tone::Warning,
-                &reason.code,
+                reason.code.name(),
                 reason.message.clone() + last_resort,
             )
         }
-        Verdict::Rejected(reason) => (Tone::Bad, &reason.code, reason.message.clone()),
+        Verdict::Rejected(reason) => (Tone::Bad, reason.code.name(), reason.message.clone()),
         Verdict::Ahead => (
             Tone::Harmless,
             "ahead",

@@ -12,7 +12,7 @@ use kedge_node::config::{ClusterConfig, Machine, NodeConfig, NodeRole, OperatorC
 use kedge_node::replica::{self, KeyFolder};
 use kedge_restore::Opening;
 use kedge_store::{LocalDisk, Membership};
-use kedge_trust::{Anchor, Epoch, LedgerId, ServiceKey};
+use kedge_trust::{Anchor, Code, Epoch, LedgerId, ServiceKey};
 use rayon::prelude::*;
 use serde::Serialize;
 use serde_json::json;
@@ -74,7 +74,7 @@ pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<M
              (or, for new nodes of that service, use `kedge init --add`)",
             taken.display()
         );
-        bail!(Refusal::new("already_initialised", message));
+        bail!(Refusal::new(Code::AlreadyInitialised, message));
     }
     folder.operator().generate("operator")?;
     cluster
@@ -215,7 +215,7 @@ fn new_machines<'a>(
             None => new.push((role, machine)),
             Some(known) if known.url == machine.url => {}
             Some(known) => bail!(Refusal::new(
-                "bad_settings",
+                Code::BadSettings,
                 format!(
                     "{} was prepared for {}, not {}; give a new machine a new name",
                     known.name, known.url, machine.url
@@ -226,7 +226,7 @@ fn new_machines<'a>(
     if new.is_empty() {
         let message =
             "every node in the file is prepared already; add the new one, under a new name";
-        bail!(Refusal::new("bad_settings", message));
+        bail!(Refusal::new(Code::BadSettings, message));
     }
     Ok(new)
 }

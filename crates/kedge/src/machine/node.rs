@@ -18,6 +18,7 @@ use kedge_node::replica::{self, KeyFolder, Replica};
 use kedge_node::service::{Readiness, Service};
 use kedge_node::tls::{NodeKey, TlsNetwork, host_and_port};
 use kedge_store::{Archive, LocalDisk};
+use kedge_trust::Code;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde_json::json;
 use tokio::net::{TcpListener, TcpSocket};
@@ -113,7 +114,7 @@ impl Node {
         if config.role == NodeRole::Mirror {
             if arguments.hold {
                 bail!(Refusal::new(
-                    "bad_settings",
+                    Code::BadSettings,
                     "a mirror takes no part in a recovery; drop --hold"
                 ));
             }
@@ -225,7 +226,10 @@ async fn patiently<T>(claim: impl Fn() -> Result<T, Refusal>) -> Result<T, Refus
     let since = Instant::now();
     loop {
         match claim() {
-            Err(refusal) if refusal.code.ends_with("_in_use") && since.elapsed() < HANDOVER => {
+            Err(refusal)
+                if matches!(refusal.code, Code::DataInUse | Code::PortInUse)
+                    && since.elapsed() < HANDOVER =>
+            {
                 tokio::time::sleep(Duration::from_millis(5)).await;
             }
             claimed => return claimed,
@@ -237,7 +241,7 @@ async fn patiently<T>(claim: impl Fn() -> Result<T, Refusal>) -> Result<T, Refus
 fn lock_data(data: &Path) -> Result<File, Refusal> {
     let failed = |error| {
         Refusal::new(
-            "io_error",
+            Code::IoError,
             format!("cannot use {}: {error}", data.display()),
         )
     };
@@ -248,7 +252,7 @@ fn lock_data(data: &Path) -> Result<File, Refusal> {
         Ok(()) => Ok(directory),
         Err(TryLockError::Error(error)) => Err(failed(error)),
         Err(TryLockError::WouldBlock) => Err(Refusal::new(
-            "data_in_use",
+            Code::DataInUse,
             format!(
                 "another node is running on {}; stop it first",
                 data.display()
@@ -271,8 +275,8 @@ fn listen(config: &NodeConfig) -> Result<TcpListener, Refusal> {
     };
     bind().map_err(|error: io::Error| {
         let (code, next) = match error.kind() {
-            io::ErrorKind::AddrInUse => ("port_in_use", "stop the program that listens there"),
-            _ => ("io_error", "check `listen` in the node's settings"),
+            io::ErrorKind::AddrInUse => (Code::PortInUse, "stop the program that listens there"),
+            _ => (Code::IoError, "check `listen` in the node's settings"),
         };
         Refusal::new(code, format!("cannot listen on {address}: {error}; {next}"))
     })

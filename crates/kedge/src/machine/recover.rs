@@ -9,7 +9,7 @@ use kedge_node::config::{ClusterConfig, OperatorConfig};
 use kedge_node::recovery::{self, AnchorFile, AnchorPath, Attestation, Choices, Milestone, Plan};
 use kedge_node::tls::{NodeKey, TlsNetwork};
 use kedge_restore::Report;
-use kedge_trust::{Anchor, Fingerprint, Seqno};
+use kedge_trust::{Anchor, Code, Fingerprint, Seqno};
 use parking_lot::Mutex;
 use rustix::process::{Signal, getpid, kill_process};
 
@@ -148,7 +148,7 @@ impl Recovery {
             // Disks that have moved on to a rival's identity no longer count for this one. The
             // operator must not be advised to accept a loss for that.
             Err(refusal)
-                if (refusal.is("too_few_ledgers") || refusal.is("ledger_damaged"))
+                if (refusal.is(Code::TooFewLedgers) || refusal.is(Code::LedgerDamaged))
                     && self.published.is_a_rivals() =>
             {
                 Err(Refusal::superseded())
@@ -184,7 +184,7 @@ fn named(replicas: &[Member], names: &[String]) -> anyhow::Result<Vec<Member>> {
         .find(|name| !replicas.iter().any(|known| known.name == **name))
     {
         let message = format!("no replica {name:?} has been prepared; see `kedge init --add`");
-        bail!(Refusal::new("unknown_node", message));
+        bail!(Refusal::new(Code::UnknownNode, message));
     }
     Ok(replicas
         .iter()
@@ -223,7 +223,7 @@ impl AnchorFile for Published {
                 .replace(&[parents, self.held.as_slice()].concat(), successor);
         }
         folder::replace(&self.file.0, successor.pem())
-            .map_err(|error| Refusal::new("io_error", format!("{error:#}")))
+            .map_err(|error| Refusal::new(Code::IoError, format!("{error:#}")))
     }
 }
 

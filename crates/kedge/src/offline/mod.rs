@@ -161,7 +161,7 @@ fn audit(ledger: &Ledger, out: Output) -> anyhow::Result<()> {
             "{sound}, but {count} of its snapshots do not verify, the newest being {newest}; run \
              `kedge sidecars` if a chain is at fault, and otherwise remove them"
         );
-        return Err(Refusal::new(&newest.code, message).into());
+        return Err(Refusal::new(newest.code, message).into());
     }
     out.print(
         &audit,

@@ -72,7 +72,7 @@ fn snapshot(
     let verdict = Candidate::at(path).verify(anchor, chain);
     let (receipt, evidence, state) = verdict.map_err(|rejected| {
         Refusal::new(
-            &rejected.code,
+            rejected.code,
             format!("{} does not verify: {}", rejected.file, rejected.message),
         )
     })?;

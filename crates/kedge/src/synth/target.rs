@@ -12,6 +12,7 @@ use kedge_restore::{Progress, Sources, own_log, write_sidecars};
 use kedge_store::{
     Archive, Cut, Disk, Index, LEDGER, LocalDisk, Log, OpenPart, Reach, Shelf, write_atomic,
 };
+use kedge_trust::Code;
 
 use super::Settings;
 use super::service::Ending;
@@ -33,7 +34,7 @@ impl Target {
     pub fn prepare(settings: &Settings) -> anyhow::Result<Self> {
         let taken = |place: String| {
             Refusal::new(
-                "already_initialised",
+                Code::AlreadyInitialised,
                 format!("{place}; choose another place, or remove what is there"),
             )
         };

@@ -8,6 +8,7 @@ use axum::http::request::Parts;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
+use kedge_trust::Code;
 use kedge_wire::MAX_BODY_BYTES;
 use tokio::time::timeout;
 
@@ -32,7 +33,7 @@ pub(super) async fn read(body: &mut Body, caller: &mut Caller) -> Result<Vec<u8>
     };
     timeout(READ_TIMEOUT, receive).await.map_err(|_| {
         let message = format!("the body did not arrive within {READ_TIMEOUT:?}");
-        ApiError::new("body_too_slow", message)
+        ApiError::new(Code::BodyTooSlow, message)
     })??;
     Ok(bytes)
 }
@@ -66,7 +67,7 @@ async fn next_piece(body: &mut Body) -> Result<Option<Bytes>, ApiError> {
 fn make_room(caller: &mut Caller, bytes: usize) -> Result<(), ApiError> {
     if bytes > MAX_BODY_BYTES {
         let message = format!("a request is at most {MAX_BODY_BYTES} bytes; split this one");
-        return Err(ApiError::new("too_large", message));
+        return Err(ApiError::new(Code::TooLarge, message));
     }
     caller.reserve(bytes)
 }

@@ -6,7 +6,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use bytes::Bytes;
 use kedge_books::Principal;
-use kedge_trust::Fingerprint;
+use kedge_trust::{Code, Fingerprint};
 
 use super::Api;
 use super::error::ApiError;
@@ -28,7 +28,7 @@ impl ProvenKey {
             .and_then(|key| key.0)
             .ok_or_else(|| {
                 let message = "show your client certificate (with curl: --cert FILE --key FILE)";
-                ApiError::new("certificate_required", message)
+                ApiError::new(Code::CertificateRequired, message)
             })
     }
 }
@@ -129,7 +129,7 @@ async fn identify(api: &Api, key: Fingerprint) -> Result<Option<Principal>, ApiE
 
 fn unknown(key: Fingerprint) -> ApiError {
     let message = format!("the key {key} is unknown or revoked; the operator can add it");
-    ApiError::new("unknown_key", message)
+    ApiError::new(Code::UnknownKey, message)
 }
 
 fn over_share() -> ApiError {

@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use kedge_trust::Code;
 use kedge_wire::{Problem, ProblemBody};
 
 use crate::Refusal;
@@ -15,7 +16,7 @@ const MAX_MESSAGE_BYTES: usize = 1024;
 pub(super) struct ApiError(pub(super) Problem);
 
 impl ApiError {
-    pub(super) fn new(code: &str, message: impl Into<String>) -> Self {
+    pub(super) fn new(code: Code, message: impl Into<String>) -> Self {
         Refusal::new(code, message).into()
     }
 
@@ -28,20 +29,22 @@ impl ApiError {
                 message.floor_char_boundary(keep)..message.ceil_char_boundary(message.len() - keep);
             message.replace_range(cut, " ... ");
         }
-        Self::new("bad_request", message)
+        Self::new(Code::BadRequest, message)
     }
 
     fn status(&self) -> StatusCode {
-        match self.0.code.as_str() {
-            "bad_request" | "too_many_channels" | "change_refused" => StatusCode::BAD_REQUEST,
-            "certificate_required" => StatusCode::UNAUTHORIZED,
-            "unknown_key" | "forbidden" => StatusCode::FORBIDDEN,
-            "not_found" => StatusCode::NOT_FOUND,
-            "read_only" | "method_not_allowed" => StatusCode::METHOD_NOT_ALLOWED,
-            "body_too_slow" => StatusCode::REQUEST_TIMEOUT,
-            "sequence_conflict" => StatusCode::CONFLICT,
-            "too_large" => StatusCode::PAYLOAD_TOO_LARGE,
-            "outcome_unknown" => StatusCode::GATEWAY_TIMEOUT,
+        match Code::named(&self.0.code) {
+            Code::BadRequest | Code::TooManyChannels | Code::ChangeRefused => {
+                StatusCode::BAD_REQUEST
+            }
+            Code::CertificateRequired => StatusCode::UNAUTHORIZED,
+            Code::UnknownKey | Code::Forbidden => StatusCode::FORBIDDEN,
+            Code::NotFound => StatusCode::NOT_FOUND,
+            Code::ReadOnly | Code::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            Code::BodyTooSlow => StatusCode::REQUEST_TIMEOUT,
+            Code::SequenceConflict => StatusCode::CONFLICT,
+            Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Code::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
             // Whatever else a node refuses is its own trouble, which another may not share.
             _ => StatusCode::SERVICE_UNAVAILABLE,
         }
@@ -51,7 +54,7 @@ impl ApiError {
 impl From<Refusal> for ApiError {
     fn from(Refusal { code, message }: Refusal) -> Self {
         Self(Problem {
-            code,
+            code: code.to_string(),
             message,
             expected: None,
         })

@@ -8,7 +8,7 @@
 use bytes::Bytes;
 use kedge_books::{Principal, Signer, Transaction, View, parties};
 use kedge_restore::History;
-use kedge_trust::Seqno;
+use kedge_trust::{Code, Seqno};
 use kedge_wire::{Account, ChannelPosition, Channels, Listing, MAX_PAGE, NamedChannel, Page};
 use serde::{Deserialize, Serialize};
 
@@ -102,14 +102,14 @@ pub(super) fn only_bank(caller: &Principal) -> Result<Option<&str>, Refusal> {
 
 pub(super) fn forbidden(caller: &Principal, who_may: &str) -> Refusal {
     Refusal::new(
-        "forbidden",
+        Code::Forbidden,
         format!("this is for {who_may}, and the key is that of {caller}"),
     )
 }
 
 fn not_found(what: std::fmt::Arguments) -> Refusal {
     Refusal::new(
-        "not_found",
+        Code::NotFound,
         format!("there is no {what} that this key may read"),
     )
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::http::{Method, Uri};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
+use kedge_trust::Code;
 use kedge_wire::ProblemBody;
 use utoipa::openapi::security::{SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
@@ -45,7 +46,7 @@ pub(super) fn router(api: Arc<Api>) -> Router {
 
 async fn wrong_method(method: Method, uri: Uri) -> ApiError {
     ApiError::new(
-        "method_not_allowed",
+        Code::MethodNotAllowed,
         format!("{} does not take {method}", uri.path()),
     )
 }
@@ -55,7 +56,7 @@ async fn no_such_path(uri: Uri) -> ApiError {
         "there is no {}; /v1/openapi.json lists the paths",
         uri.path()
     );
-    ApiError::new("not_found", message)
+    ApiError::new(Code::NotFound, message)
 }
 
 /// The API's OpenAPI description.

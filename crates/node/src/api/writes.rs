@@ -12,7 +12,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use kedge_books::limits::MAX_CHANNELS;
 use kedge_books::{Batch, Change, Principal, Reply, Request};
-use kedge_trust::Seqno;
+use kedge_trust::{Code, Seqno};
 use kedge_wire::{
     AccountResult, AccountsRequest, Applied, ChangesRequest, PaymentResult, PaymentsRequest,
     Results, from_json,
@@ -126,7 +126,7 @@ async fn receive(
 ) -> Result<(Caller, Vec<u8>), ApiError> {
     if api.read_only {
         return Err(ApiError::new(
-            "read_only",
+            Code::ReadOnly,
             "this node is a mirror; send writes to a replica",
         ));
     }
@@ -158,22 +158,22 @@ fn respond(api: &Api, reply: Reply, items: usize) -> Result<Response, ApiError> 
         Reply::Changes(Ok(())) | Reply::Recorded => {
             Ok(Json(Applied { applied: items }).into_response())
         }
-        Reply::Changes(Err(why)) => Err(ApiError::new("change_refused", why)),
+        Reply::Changes(Err(why)) => Err(ApiError::new(Code::ChangeRefused, why)),
         Reply::SequenceConflict { expected } => {
             let message = format!(
                 "the next request on this channel is number {expected}; only the last may be sent \
                  again, and only with the same payments"
             );
-            let mut error = ApiError::new("sequence_conflict", message);
+            let mut error = ApiError::new(Code::SequenceConflict, message);
             error.0.expected = Some(expected);
             Err(error)
         }
         Reply::TooManyChannels => {
             let message = format!("a bank may have {MAX_CHANNELS} channels; use one that exists");
-            Err(ApiError::new("too_many_channels", message))
+            Err(ApiError::new(Code::TooManyChannels, message))
         }
         Reply::UnknownBank => Err(ApiError::new(
-            "unknown_key",
+            Code::UnknownKey,
             "the directory does not list this bank",
         )),
     }

@@ -8,6 +8,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use kedge_books::Member;
 use kedge_store::EntryId;
+use kedge_trust::Code;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
 use openraft::raft::{
@@ -107,7 +108,7 @@ impl Peer {
                 Appended::Disputed(entry) => {
                     self.core.note_dispute(entry, self.own.id());
                     Err(unreachable(Refusal::new(
-                        "disputed",
+                        Code::Failed,
                         "the follower computes another result",
                     )))?
                 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kedge_books::{Reply, Request};
 use kedge_store::EntryId;
-use kedge_trust::Fingerprint;
+use kedge_trust::{Code, Fingerprint};
 use openraft::ReadPolicy;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
@@ -30,9 +30,9 @@ impl Engine {
         }
         self.ask_leader(ServiceCall::Submit(key, request), COMMIT_PATIENCE)
             .await
-            .map_err(|refusal| match refusal.code.as_str() {
-                "no_reply" => Refusal::outcome_unknown(),
-                "outcome_unknown" | "overloaded" | "unknown_key" => refusal,
+            .map_err(|refusal| match refusal.code {
+                Code::NoReply => Refusal::outcome_unknown(),
+                Code::OutcomeUnknown | Code::Overloaded | Code::UnknownKey => refusal,
                 _ => Refusal::no_leader(),
             })
     }

@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kedge_books::{Directory, Request};
 use kedge_store::{EntryId, Payload};
-use kedge_trust::{Fingerprint, Seqno};
+use kedge_trust::{Code, Fingerprint, Seqno};
 use openraft::impls::ProgressResponder;
 use openraft::raft::WriteOption;
 use tokio::sync::mpsc;
@@ -84,7 +84,7 @@ impl Batch {
                     if directory.principal(&key).is_none() =>
                 {
                     let refusal =
-                        Refusal::new("unknown_key", format!("key {key} has been revoked"));
+                        Refusal::new(Code::UnknownKey, format!("key {key} has been revoked"));
                     let _ = responder.send(Err(refusal));
                 }
                 Proposal::Request(_, request, responder) => {

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use arc_swap::ArcSwap;
 use kedge_books::{Executor, Signer};
 use kedge_store::{Cut, Log, Reach, ReplicaId, Sealer, Tail};
-use kedge_trust::{Chain, Evidence, ServiceKey, Term};
+use kedge_trust::{Chain, Code, Evidence, ServiceKey, Term};
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::{Config, SnapshotPolicy};
 use tokio::sync::{RwLock, mpsc, watch};
@@ -118,7 +118,7 @@ impl Engine {
         let raft = Seeded::scope(core.host.start.0, raft)
             .await
             .map_err(|error| {
-                Refusal::new("ledger_damaged", format!("the log is unusable: {error}"))
+                Refusal::new(Code::LedgerDamaged, format!("the log is unusable: {error}"))
             })?;
         let writing = TaskTracker::new();
         writing.spawn(keeper.run(cut));

@@ -9,7 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use kedge_books::{Principal, Reply, Request};
-use kedge_trust::{Fingerprint, Seqno};
+use kedge_trust::{Code, Fingerprint, Seqno};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Mirror;
@@ -193,7 +193,7 @@ impl Service for Mirror {
 
     async fn submit(&self, _key: Fingerprint, _request: Request) -> Result<Reply, Refusal> {
         Err(Refusal::new(
-            "read_only",
+            Code::ReadOnly,
             "this node is a mirror; send writes to a replica",
         ))
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use kedge_books::{Member, Principal};
-use kedge_trust::{Fingerprint, Seqno};
+use kedge_trust::{Code, Fingerprint, Seqno};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -227,9 +227,8 @@ impl Uplink {
     /// Whether to try another node after this refusal. In an election or a recovery none would
     /// answer, and a fleet that kept going round them would bury them in handshakes.
     fn is_worth_moving(&self, call: &Call, refusal: &Refusal) -> bool {
-        let about_the_node = ["recovering", "catching_up", "no_leader"]
-            .iter()
-            .any(|code| refusal.is(code));
+        let about_the_node =
+            [Code::Recovering, Code::CatchingUp, Code::NoLeader].contains(&refusal.code);
         let moved = self.current.lock().last_failure;
         let settled = moved.is_none_or(|at| at.elapsed() > CONFIRM_WITHIN);
         about_the_node && (settled || matches!(call, Call::Introduce { .. }))

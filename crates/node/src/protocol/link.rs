@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use kedge_books::Member;
 use kedge_store::ReplicaId;
+use kedge_trust::Code;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -60,15 +61,15 @@ impl Link {
 fn open<T: DeserializeOwned>(name: &str, reply: Result<Reply, CallError>) -> Result<T, Refusal> {
     let bytes = reply.map_err(|error| {
         let code = if matches!(error, CallError::NotSent(_)) {
-            "unreachable"
+            Code::Unreachable
         } else {
-            "no_reply"
+            Code::NoReply
         };
         Refusal::new(code, format!("{name}: {error}"))
     })??;
     postcard::from_bytes(&bytes).map_err(|error| {
         Refusal::new(
-            "no_reply",
+            Code::NoReply,
             format!("{name} sent a malformed reply: {error}"),
         )
     })

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kedge_books::{Change, Member};
 use kedge_restore::Opening;
 use kedge_store::EntryId;
-use kedge_trust::Completeness;
+use kedge_trust::{Code, Completeness};
 use serde::{Deserialize, Serialize};
 
 use super::Start;
@@ -82,7 +82,7 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn has_trouble(&self, code: &str) -> bool {
+    pub fn has_trouble(&self, code: Code) -> bool {
         self.trouble
             .as_ref()
             .is_some_and(|trouble| trouble.is(code))

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 
-use kedge_trust::{Anchor, Fingerprint, read_pem};
+use kedge_trust::{Anchor, Code, Fingerprint, read_pem};
 
 use crate::Refusal;
 use crate::files::{self, Readers};
@@ -33,13 +33,13 @@ impl AnchorFile for AnchorPath {
     fn read(&self) -> Result<Anchor, Refusal> {
         let pem = File::open(&self.0)
             .and_then(read_pem)
-            .map_err(|error| Refusal::new("io_error", self.failed("read", &error)))?;
+            .map_err(|error| Refusal::new(Code::IoError, self.failed("read", &error)))?;
         Anchor::from_pem(&pem)
             .map_err(|error| Refusal::new(error.code(), self.failed("use", &error)))
     }
 
     fn replace(&self, parents: &[Fingerprint], successor: &Anchor) -> Result<(), Refusal> {
-        let failed = |error: io::Error| Refusal::new("io_error", self.failed("replace", &error));
+        let failed = |error: io::Error| Refusal::new(Code::IoError, self.failed("replace", &error));
         let path = fs::canonicalize(&self.0).map_err(failed)?;
         // The folder is what is locked, since the file itself is replaced.
         let folder = File::open(path.parent().unwrap_or(&path)).map_err(failed)?;
@@ -54,7 +54,7 @@ impl AnchorFile for AnchorPath {
                  check the service's status before you recover again",
                 self.0.display()
             );
-            return Err(Refusal::new("recovery_superseded", message));
+            return Err(Refusal::new(Code::RecoverySuperseded, message));
         }
         files::replace(&path, successor.pem().as_bytes(), Readers::Anyone).map_err(failed)
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kedge_restore::Report;
 use kedge_store::ReplicaId;
-use kedge_trust::Anchor;
+use kedge_trust::{Anchor, Code};
 use tracing::info;
 
 use super::census::{self, Choice, Surveys};
@@ -79,7 +79,14 @@ async fn look(roster: &mut Roster<'_>) -> Result<Ballot, Refusal> {
         };
         // Any other failure may be this one disk's, which the others can make up for.
         match roster.ask_long::<Report>(choice.holder, step).await.1 {
-            Err(refusal) if refusal.code.starts_with("receipt_") => return Err(refusal),
+            Err(refusal)
+                if matches!(
+                    refusal.code,
+                    Code::ReceiptInvalid | Code::ReceiptNotInLedger
+                ) =>
+            {
+                return Err(refusal);
+            }
             _ => {}
         }
     }
@@ -134,7 +141,7 @@ async fn confirm_fences(
         let answer = roster.call::<Roll>(id, &call).await.1.and_then(|roll| {
             let restarted = || {
                 Refusal::new(
-                    "no_reply",
+                    Code::NoReply,
                     format!("{} has restarted", roster.member(id).name),
                 )
             };
@@ -189,13 +196,13 @@ async fn adoptable(
     if has_opened
         || surveys
             .values()
-            .any(|survey| survey.has_trouble("stale_identity"))
+            .any(|survey| survey.has_trouble(Code::StaleIdentity))
     {
         let message = format!(
             "identity {} was succeeded by {identity}, which has opened; recover with the newest certificate",
             roster.plan.anchor.fingerprint()
         );
-        return Err(Refusal::new("stale_identity", message));
+        return Err(Refusal::new(Code::StaleIdentity, message));
     }
     let written_off = holdings.is_empty() && roster.plan.attestation.accept_loss_after.is_some();
     Ok((!written_off).then(|| successor.clone()))

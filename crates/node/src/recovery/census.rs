@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_books::Member;
 use kedge_store::ReplicaId;
-use kedge_trust::Completeness;
+use kedge_trust::{Code, Completeness};
 
 use super::Plan;
 use crate::Refusal;
@@ -50,17 +50,17 @@ pub fn choose(plan: &Plan, surveys: &Surveys, silence: &[Refusal]) -> Result<Cho
             .find(|trouble| trouble.is(code))
             .cloned()
     };
-    if let Some(stale) = trouble("stale_identity") {
+    if let Some(stale) = trouble(Code::StaleIdentity) {
         return Err(stale);
     }
     let holdings = holdings(surveys);
     let Some((holder, log)) = disks::best(&holdings) else {
         // Empty disks know no identity, so any other trouble says more.
         let causes = [
-            "ledger_damaged",
-            "storage_failed",
-            "not_admitted",
-            "unknown_identity",
+            Code::LedgerDamaged,
+            Code::StorageFailed,
+            Code::NotAdmitted,
+            Code::UnknownIdentity,
         ];
         let explained = causes.into_iter().find_map(trouble);
         return Err(explained.unwrap_or_else(|| no_ledger(plan, surveys, silence)));
@@ -73,7 +73,7 @@ pub fn choose(plan: &Plan, surveys: &Surveys, silence: &[Refusal]) -> Result<Cho
         None => disks::completeness(&holdings, log, plan.attestation).map_err(|found| {
             let short = too_few(plan, found, surveys, &surveys[&holder].members);
             // A replica that turned the key away still has its disk, which is no loss to accept.
-            match trouble("not_admitted") {
+            match trouble(Code::NotAdmitted) {
                 Some(refusal) => Refusal {
                     message: format!("{refusal}. Until then, {short}"),
                     ..refusal
@@ -112,7 +112,7 @@ fn no_ledger(plan: &Plan, surveys: &Surveys, silence: &[Refusal]) -> Refusal {
         surveys.len(),
         plan.anchor.fingerprint()
     );
-    Refusal::new("too_few_ledgers", message)
+    Refusal::new(Code::TooFewLedgers, message)
 }
 
 fn too_few(plan: &Plan, found: TooFew, surveys: &Surveys, members: &[Member]) -> Refusal {
@@ -146,12 +146,12 @@ fn too_few(plan: &Plan, found: TooFew, surveys: &Surveys, members: &[Member]) ->
     let all_damaged = disks == 0
         && surveys
             .values()
-            .any(|survey| survey.has_trouble("ledger_damaged"));
+            .any(|survey| survey.has_trouble(Code::LedgerDamaged));
     Refusal::new(
         if all_damaged {
-            "ledger_damaged"
+            Code::LedgerDamaged
         } else {
-            "too_few_ledgers"
+            Code::TooFewLedgers
         },
         message,
     )

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kedge_store::ReplicaId;
+use kedge_trust::Code;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Refusal;
@@ -35,7 +36,7 @@ impl<T> Gathered<T> {
             self.answers.len(),
             reasons.join("; ")
         );
-        Refusal::new("too_few_replicas", message)
+        Refusal::new(Code::TooFewReplicas, message)
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kedge_books::Member;
 use kedge_restore::Report;
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Completeness};
+use kedge_trust::{Anchor, Code, Completeness};
 use tokio::time::{Instant, sleep};
 
 use super::census::{Choice, Surveys};
@@ -82,7 +82,7 @@ impl<'a> Heirs<'a> {
             self.members.len(),
             reasons.join("; ")
         );
-        Err(Refusal::new("too_few_replicas", message))
+        Err(Refusal::new(Code::TooFewReplicas, message))
     }
 
     /// Restores the chosen log until enough agree on the state. Returns one of them, with its report.
@@ -185,12 +185,12 @@ impl<'a> Heirs<'a> {
             match self.roster.call::<Roll>(id, &roll).await.1 {
                 Ok(answer) if answer.presence.fenced => return Ok(Opening::Fenced),
                 Ok(answer) if answer.is_cleared() => return Ok(Opening::Done),
-                Err(refusal) if !refusal.is("catching_up") => return Err(refusal),
+                Err(refusal) if !refusal.is(Code::CatchingUp) => return Err(refusal),
                 _ => sleep(Duration::from_millis(5) + began.elapsed() / 20).await,
             }
         }
         Err(Refusal::new(
-            "no_reply",
+            Code::NoReply,
             format!("{} did not open", self.roster.member(id).name),
         ))
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use kedge_books::Principal;
-use kedge_trust::{Fingerprint, Term};
+use kedge_trust::{Code, Fingerprint, Term};
 
 use super::{Replica, files};
 use crate::Refusal;
@@ -67,7 +67,7 @@ impl Replica {
              operator.pem and restart it",
             self.host.setup.name
         );
-        Refusal::new("not_admitted", message)
+        Refusal::new(Code::NotAdmitted, message)
     }
 
     /// Takes one call, in the order of its connection, and returns the rest of the work.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use kedge_books::Member;
 use kedge_store::{LEDGER, PIECES, SNAPSHOTS, Shelf};
+use kedge_trust::Code;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
@@ -28,7 +29,7 @@ fn check_folder(folder: &str) -> Result<(), Refusal> {
     let is_shared = [LEDGER, SNAPSHOTS, PIECES].contains(&folder);
     is_shared
         .then_some(())
-        .ok_or_else(|| Refusal::new("not_found", format!("{folder} is not shared")))
+        .ok_or_else(|| Refusal::new(Code::NotFound, format!("{folder} is not shared")))
 }
 
 pub fn list(shelf: &dyn Shelf, folder: &str) -> Result<Vec<(String, u64)>, Refusal> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use kedge_books::{Directory, Principal, Reply, Request};
 use kedge_restore::Phase;
-use kedge_trust::Fingerprint;
+use kedge_trust::{Code, Fingerprint};
 
 use super::{Replica, Running};
 use crate::Refusal;
@@ -78,7 +78,7 @@ impl Replica {
         running
             .filter(|running| running.engine.core.clearance() == Clearance::Cleared)
             .ok_or_else(|| match self.outlook.lock().waiting.clone() {
-                Some(reason) if reason.is("recovering") => reason,
+                Some(reason) if reason.is(Code::Recovering) => reason,
                 Some(reason) => Refusal::catching_up(reason.message),
                 None => Refusal::catching_up("this replica is starting"),
             })
@@ -126,7 +126,9 @@ impl Service for Replica {
         }
         (status.state, status.message) = match self.open() {
             Ok(_) => (Readiness::Open, None),
-            Err(reason) if reason.is("recovering") => (Readiness::Recovering, Some(reason.message)),
+            Err(reason) if reason.is(Code::Recovering) => {
+                (Readiness::Recovering, Some(reason.message))
+            }
             Err(reason) => (Readiness::CatchingUp, Some(reason.message)),
         };
         status

@@ -12,7 +12,7 @@ use kedge_store::snapshot::SnapshotFile;
 use kedge_store::{Disk, Gentle};
 use kedge_store::{Entry, EntryId, Log, Shelf, Tail, snapshot};
 use kedge_trust::{
-    Anchor, BlockHeader, Chain, Epoch, Evidence, Fingerprint, Seqno, ServiceKey, leaf,
+    Anchor, BlockHeader, Chain, Code, Epoch, Evidence, Fingerprint, Seqno, ServiceKey, leaf,
 };
 
 use super::clearing::Rolls;
@@ -96,7 +96,7 @@ impl Supply {
             check_descent(&restored.chain, host.standing.get().opened).map(|()| restored)
         };
         let restored = match attempt(&self.peers[..first]) {
-            Err(error) if error.is("ledger_damaged") && first < self.peers.len() => {
+            Err(error) if error.is(Code::LedgerDamaged) && first < self.peers.len() => {
                 tracing::warn!("{error}; asking the other replicas");
                 attempt(&self.peers)?
             }
@@ -123,7 +123,7 @@ impl Supply {
             shared,
         } = chosen;
         let restored = match self.restore(host, anchor, &tail, options) {
-            Err(error) if error.is("ledger_damaged") && self.extend_back(&mut tail, anchor) => {
+            Err(error) if error.is(Code::LedgerDamaged) && self.extend_back(&mut tail, anchor) => {
                 self.restore(host, anchor, &tail, options)?
             }
             restored => restored?,
@@ -184,7 +184,7 @@ fn check_descent(chain: &Chain, opened: Option<Fingerprint>) -> Result<(), Refus
         "the segments that would show whether identity {anchor} descends from identity {opened} \
          are missing; start the replicas that hold them"
     );
-    Err(Refusal::new("ledger_damaged", message))
+    Err(Refusal::new(Code::LedgerDamaged, message))
 }
 
 impl Replica {
@@ -345,7 +345,7 @@ fn read_own_log(host: &Host, anchor: &Anchor) -> Result<Result<Tail, Refusal>, R
     host.standing.remove_partial_files()?;
     let trouble = match own_log(&*host.setup.disk, anchor).map_err(Refusal::from) {
         Ok(tail) => return Ok(Ok(tail)),
-        Err(stale) if stale.is("stale_identity") => return Err(stale),
+        Err(stale) if stale.is(Code::StaleIdentity) => return Err(stale),
         Err(trouble) => trouble,
     };
     host.change_clearance(identity, |_| Clearance::Suspect);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use kedge_store::{Disk, read_note, write_note};
-use kedge_trust::Fingerprint;
+use kedge_trust::{Code, Fingerprint};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -79,7 +79,7 @@ pub fn stale(supplied: &Fingerprint, found: &Fingerprint) -> Refusal {
         "the certificate supplied is identity {supplied}, but identity {found} has opened and is not \
          its ancestor; going on would drop payments, so supply the newest certificate"
     );
-    Refusal::new("stale_identity", message)
+    Refusal::new(Code::StaleIdentity, message)
 }
 
 /// The note on disk, and a copy in memory that is never ahead of it.

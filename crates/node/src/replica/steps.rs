@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use kedge_restore::{Finished, Options, Report};
 use kedge_store::{Shelf, Tail};
-use kedge_trust::{Anchor, Fingerprint};
+use kedge_trust::{Anchor, Code, Fingerprint};
 use tokio::sync::oneshot;
 
 use super::calls::done;
@@ -36,7 +36,7 @@ fn interrupted(host: &Host) -> Refusal {
         "{} restarted during the recovery; run the same command again",
         host.setup.name
     );
-    Refusal::new("no_reply", message)
+    Refusal::new(Code::NoReply, message)
 }
 
 fn admit(standing: &Standing, identity: &Fingerprint, ballot: Ballot) -> Result<(), Refusal> {
@@ -309,7 +309,7 @@ impl Recovery {
                 .or_else(|| peers.iter().find_map(chosen))
                 .ok_or_else(|| {
                     Refusal::new(
-                        "no_reply",
+                        Code::NoReply,
                         format!("{} cannot read the log of {}", host.setup.name, holder.name),
                     )
                 })?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_restore::Progress;
-use kedge_trust::{Anchor, Fingerprint, ServiceKey};
+use kedge_trust::{Anchor, Code, Fingerprint, ServiceKey};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -158,7 +158,7 @@ impl Replica {
                 Ok(ending) => (is_behind, wait) = (self.note_ending(anchor, ending), INTERVAL),
                 Err(_) if job.cancelled.is_cancelled() => {}
                 Err(refusal) => {
-                    let was_cheap = refusal.is("catching_up");
+                    let was_cheap = refusal.is(Code::CatchingUp);
                     self.wait_because(refusal);
                     job.cancelled.run_until_cancelled(sleep(wait)).await;
                     wait = if was_cheap {

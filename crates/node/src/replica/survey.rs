@@ -2,7 +2,7 @@
 
 use kedge_restore::{Options, Report, Sources, own_log, restore};
 use kedge_store::{EntryId, Tail};
-use kedge_trust::Anchor;
+use kedge_trust::{Anchor, Code};
 
 use super::Replica;
 use crate::Refusal;
@@ -69,10 +69,10 @@ impl Replica {
         let (shelf, identity) = (self.offered(), anchor.fingerprint());
         match own_log(&*shelf, anchor).map_err(Refusal::from) {
             Ok(tail) => (Some(tail), None),
-            Err(damage) if damage.is("ledger_damaged") => {
+            Err(damage) if damage.is(Code::LedgerDamaged) => {
                 (Tail::read(&*shelf, &identity).ok().flatten(), Some(damage))
             }
-            Err(failure) if failure.is("storage_failed") => {
+            Err(failure) if failure.is(Code::StorageFailed) => {
                 let message = format!("{} {failure}", self.host.setup.name);
                 (None, Some(Refusal { message, ..failure }))
             }

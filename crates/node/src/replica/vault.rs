@@ -6,7 +6,7 @@ use std::io;
 use std::path::PathBuf;
 
 use kedge_store::{LocalDisk, read_note, write_note};
-use kedge_trust::{Fingerprint, ServiceKey};
+use kedge_trust::{Code, Fingerprint, ServiceKey};
 
 use super::OperatorsNote;
 use crate::Refusal;
@@ -79,7 +79,7 @@ impl Vault for KeyFolder {
                 "{error}. Check that operator.pem is the operator's current certificate, then remove {}",
                 self.0.join(OPERATORS).display()
             );
-            Refusal::new("io_error", message)
+            Refusal::new(Code::IoError, message)
         })
     }
 

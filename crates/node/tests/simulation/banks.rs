@@ -12,7 +12,7 @@ use kedge_books::{
 use kedge_node::Refusal;
 use kedge_node::api::query::{Answer, HistoryQuery, Query, StateQuery};
 use kedge_node::service::Service;
-use kedge_trust::{Fingerprint, Seqno};
+use kedge_trust::{Code, Fingerprint, Seqno};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -220,11 +220,16 @@ impl Payer {
     }
 
     fn take(&mut self, reply: Result<Reply, Refusal>, record: &mut Record) {
-        const NEVER_APPLIED: [&str; 4] = ["recovering", "no_leader", "catching_up", "overloaded"];
+        const NEVER_APPLIED: [Code; 4] = [
+            Code::Recovering,
+            Code::NoLeader,
+            Code::CatchingUp,
+            Code::Overloaded,
+        ];
         let (first, outcomes) = match reply {
             Ok(Reply::Payments { first, outcomes }) => (first, outcomes),
-            Err(refusal) if refusal.is("outcome_unknown") => return self.is_in_doubt = true,
-            Err(refusal) if NEVER_APPLIED.contains(&&*refusal.code) => return,
+            Err(refusal) if refusal.is(Code::OutcomeUnknown) => return self.is_in_doubt = true,
+            Err(refusal) if NEVER_APPLIED.contains(&refusal.code) => return,
             other => panic!(
                 "P1 or P4: bank {} after request {}: {other:?}",
                 self.bank, self.sequence
@@ -276,7 +281,7 @@ impl Reader {
             let answer = replica.query(Principal::Operator, query).await;
             let is_denied = answer
                 .as_ref()
-                .is_err_and(|refusal| refusal.is("not_found"));
+                .is_err_and(|refusal| refusal.is(Code::NotFound));
             assert!(!is_denied, "P4: {answer:?}");
             answer
         });

@@ -127,7 +127,10 @@ fn false_payments_with_sound_checksums_are_never_served() {
         LEDGER.history(&disk, Some(&archive)),
         LEDGER.sealed(5).last(),
     );
-    assert_eq!(history.leaf(seqno).unwrap_err().code(), "ledger_damaged");
+    assert_eq!(
+        history.leaf(seqno).unwrap_err().code().name(),
+        "ledger_damaged"
+    );
     assert!(history.blocks_from(seqno, 1).is_err() && all_pages(&history, 500, None).is_err());
     history.set_peers(vec![LEDGER.disk(|number| number == 5)]);
     assert!(all_pages(&history, 500, None).unwrap() == LEDGER.leaves);

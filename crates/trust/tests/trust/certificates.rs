@@ -65,7 +65,8 @@ fn a_service_key_survives_its_file_and_never_prints_its_secret() {
     assert_eq!(
         ServiceKey::from_pem(generate_credentials("node").key_pem)
             .unwrap_err()
-            .code(),
+            .code()
+            .name(),
         "key_invalid"
     );
 }

@@ -42,8 +42,10 @@ fn every_golden_file_gets_its_listed_verdict() {
             &read(&case["receipt"]).unwrap(),
             read(&case["chain"]).as_deref(),
         );
-        let found =
-            verdict.map_or_else(|error| (error.code(), None), |seqno| ("ok", Some(seqno.0)));
+        let found = verdict.map_or_else(
+            |error| (error.code().name(), None),
+            |seqno| ("ok", Some(seqno.0)),
+        );
         assert_eq!(
             found,
             (case["verdict"].as_str().unwrap(), case["seqno"].as_u64()),

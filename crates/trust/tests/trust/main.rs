@@ -1,6 +1,7 @@
 //! Tests of what may be believed, through the crate's public interface.
 
 mod certificates;
+mod codes;
 mod golden;
 mod history;
 mod merkle;

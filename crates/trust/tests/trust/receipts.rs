@@ -102,7 +102,7 @@ fn an_abandoned_identity_is_not_accepted_as_a_signer_even_of_the_truth() {
     let verdict = history
         .receipt_by(&key(8, 0), 1, 3, 8)
         .verify(&history.anchor(), Some(&sidecar));
-    assert_eq!(verdict.unwrap_err().code(), "not_endorsed");
+    assert_eq!(verdict.unwrap_err().code().name(), "not_endorsed");
 }
 
 #[test]
@@ -112,7 +112,7 @@ fn no_damaged_receipt_sidecar_link_or_header_is_accepted() {
     for bytes in damaged(&history.receipt(0, 5).to_bytes()) {
         let verdict =
             Receipt::from_bytes(&bytes).and_then(|receipt| receipt.verify(&anchor, Some(&sidecar)));
-        assert_eq!(verdict.unwrap_err().code(), "receipt_invalid");
+        assert_eq!(verdict.unwrap_err().code().name(), "receipt_invalid");
     }
     for bytes in damaged(&sidecar.to_bytes()) {
         assert!(Sidecar::from_bytes(&bytes).unwrap_err().wants_collection());

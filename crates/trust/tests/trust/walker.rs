@@ -13,7 +13,7 @@ fn walk(anchor: &Anchor, links: &[Link], seqno: u64) -> Verdict {
     let chain = Chain::walk_to_seqno(anchor, links, Seqno(seqno));
     chain
         .map(|chain| chain.links().to_vec())
-        .map_err(|error| error.code())
+        .map_err(|error| error.code().name())
 }
 
 /// The rules of `docs/formats/signed.md` at their plainest: it searches the list for everything,

@@ -91,7 +91,10 @@ fn an_opening_that_endorses_another_ledger_end_or_is_another_keys_writes_nothing
         let refusal = finished(&history)
             .install(&fresh, &successor, &opening)
             .err();
-        assert_eq!(refusal.map(|error| error.code()), Some("opening_invalid"));
+        assert_eq!(
+            refusal.map(|error| error.code().name()),
+            Some("opening_invalid")
+        );
     }
     assert!(fresh.list("ledger").unwrap().is_empty());
 }

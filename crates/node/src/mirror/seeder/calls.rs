@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::atomic::Ordering;
 
-use kedge_trust::Fingerprint;
+use kedge_trust::{Code, Fingerprint};
 
 use super::{CALL_SEATS, Standing, Visit};
 use crate::Refusal;
@@ -57,7 +57,12 @@ impl Visit {
     /// The certificate is for the key that the stream proved and the host that the operator
     /// admitted, so a mirror can pass for nobody else.
     async fn introduce(&self, standing: &Standing, spki: &[u8]) -> Result<Introduction, Refusal> {
-        let unknown = || Refusal::new("unknown_key", "the key is not that of an admitted mirror");
+        let unknown = || {
+            Refusal::new(
+                Code::UnknownKey,
+                "the key is not that of an admitted mirror",
+            )
+        };
         if Fingerprint::of_spki(spki) != self.mirror.key {
             return Err(unknown());
         }

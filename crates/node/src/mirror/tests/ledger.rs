@@ -9,7 +9,7 @@ use kedge_books::{
 };
 use kedge_trust::merkle::Nodes;
 use kedge_trust::{
-    Anchor, Epoch, Evidence, Fingerprint, Hash, LedgerId, Receipt, Seqno, ServiceKey, Term,
+    Anchor, Code, Epoch, Evidence, Fingerprint, Hash, LedgerId, Receipt, Seqno, ServiceKey, Term,
 };
 use parking_lot::Mutex;
 
@@ -256,6 +256,6 @@ impl Source for Ledger {
     }
 
     async fn query(&self, _caller: Principal, _query: Query) -> Result<Answer, Refusal> {
-        Err(Refusal::new("not_found", "this ledger keeps no history"))
+        Err(Refusal::new(Code::NotFound, "this ledger keeps no history"))
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use kedge_store::{MemoryDisk, PIECES, Shelf};
+use kedge_trust::Code;
 use tokio::time::sleep;
 
 use super::fleet::{Fleet, Running, until};
@@ -167,7 +168,7 @@ async fn a_snapshot_twenty_identities_old_spares_the_pieces_that_still_serve() {
 
     let refusal = old.balance("any").await.unwrap_err();
     assert!(
-        refusal.is("recovering") && refusal.message.contains("new certificate"),
+        refusal.is(Code::Recovering) && refusal.message.contains("new certificate"),
         "{refusal}"
     );
     let new = [fleet.restart(0, old)];

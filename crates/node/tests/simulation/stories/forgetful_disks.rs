@@ -1,6 +1,7 @@
 //! Disks that hold less than they did, or more than their snapshots show.
 
 use kedge_store::{Disk, SegmentFile, SegmentName, snapshot};
+use kedge_trust::Code;
 
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;
@@ -59,7 +60,7 @@ fn a_recovery_finds_the_payments_although_one_holder_was_rolled_back() {
         world.machines[holders[0]].swap_disk(backups[holders[0]].clone());
         world.net.heal();
         world.start(lagging.into_iter().chain([holders[0]]));
-        assert_eq!(world.recover(|_| {}).unwrap_err().code, "too_few_ledgers");
+        assert_eq!(world.recover(|_| {}).unwrap_err().code, Code::TooFewLedgers);
 
         world.start([holders[1]]);
         world.recover(|_| {}).unwrap();

@@ -1,5 +1,6 @@
 //! At most one service acknowledges, and no acknowledgement from either side is lost.
 
+use kedge_trust::Code;
 use rand::Rng;
 
 use super::{SEEDS, busy};
@@ -32,7 +33,7 @@ fn a_recovery_on_the_smaller_side_refuses_and_stops_nothing() {
         let (ranks, anchor) = (world.by_rank(), world.anchor());
         world.isolate(&ranks[..4]);
         let refusal = world.recover(|plan| plan.attestation.disks_intact = true);
-        assert_eq!(refusal.unwrap_err().code, "too_few_ledgers");
+        assert_eq!(refusal.unwrap_err().code, Code::TooFewLedgers);
         world.until_acknowledged(20);
         world.audit();
         assert_eq!(world.anchor(), anchor);

@@ -6,7 +6,7 @@ use std::io;
 use kedge_node::Refusal;
 use kedge_node::recovery::AnchorFile;
 use kedge_node::replica::{OperatorsNote, Vault};
-use kedge_trust::{Anchor, Fingerprint, ServiceKey};
+use kedge_trust::{Anchor, Code, Fingerprint, ServiceKey};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -81,7 +81,10 @@ impl AnchorFile for Certificate {
     fn replace(&self, parents: &[Fingerprint], successor: &Anchor) -> Result<(), Refusal> {
         let mut held = self.0.lock();
         if *held != *successor && !parents.contains(&held.fingerprint()) {
-            return Err(Refusal::new("recovery_superseded", "the file has moved on"));
+            return Err(Refusal::new(
+                Code::RecoverySuperseded,
+                "the file has moved on",
+            ));
         }
         *held = successor.clone();
         Ok(())

@@ -8,7 +8,7 @@ use kedge_node::Refusal;
 use kedge_node::replica::{Replica, Setup};
 use kedge_node::service::{Readiness, Service, Status};
 use kedge_store::{Archive, MemoryDisk};
-use kedge_trust::Anchor;
+use kedge_trust::{Anchor, Code};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::mpsc;
@@ -183,7 +183,7 @@ impl Machine {
             tracing::info!("the power fails in mid-write");
             self.lose_power();
         } else if let Outcome::Done(failure) = running.exit.outcome() {
-            let is_disk_fault = |failure: &Refusal| failure.is("io_error");
+            let is_disk_fault = |failure: &Refusal| failure.is(Code::IoError);
             assert!(
                 failure.as_ref().is_none_or(is_disk_fault),
                 "{}: {failure:?}",

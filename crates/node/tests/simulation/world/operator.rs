@@ -6,7 +6,7 @@ use kedge_books::Member;
 use kedge_node::Refusal;
 use kedge_node::recovery::{self, Attestation, Choices, Milestone, Plan};
 use kedge_restore::Report;
-use kedge_trust::Anchor;
+use kedge_trust::{Anchor, Code};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -139,7 +139,12 @@ impl Command {
         process.run_for(TICK);
         if let Outcome::Done(result) = task.outcome() {
             tracing::info!("ends: {:?}", result.as_ref().map(|report| report.seqno));
-            let is_denied = |refusal: &Refusal| refusal.code.starts_with("receipt_");
+            let is_denied = |refusal: &Refusal| {
+                matches!(
+                    refusal.code,
+                    Code::ReceiptInvalid | Code::ReceiptNotInLedger
+                )
+            };
             assert!(!result.as_ref().is_err_and(is_denied), "P1: {result:?}");
             let is_settled = result.is_ok() && !self.has_rival;
             (self.running, self.result) = (None, Some(result));

@@ -1,0 +1,103 @@
+//! The stable name of every refusal, for programs. `docs/refusals.md` gives each one's next step.
+
+use serde::{Deserialize, Serialize};
+use strum::{Display, EnumString, IntoStaticStr, VariantArray};
+
+/// Shown and sent as its name in snake case, so the order here is no part of any format.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    Display,
+    EnumString,
+    IntoStaticStr,
+    VariantArray,
+)]
+#[serde(into = "&'static str", from = "String")]
+#[strum(serialize_all = "snake_case")]
+pub enum Code {
+    // Replies of the HTTPS API.
+    BadRequest,
+    TooManyChannels,
+    ChangeRefused,
+    CertificateRequired,
+    UnknownKey,
+    Forbidden,
+    NotFound,
+    ReadOnly,
+    MethodNotAllowed,
+    BodyTooSlow,
+    SequenceConflict,
+    TooLarge,
+    Recovering,
+    NoLeader,
+    CatchingUp,
+    Overloaded,
+    OutcomeUnknown,
+
+    // Recovery and drills.
+    StaleIdentity,
+    UnknownIdentity,
+    TooFewLedgers,
+    TooFewReplicas,
+    ReceiptNotInLedger,
+    LedgerDamaged,
+    RecoverySuperseded,
+    NoReply,
+    Unreachable,
+    NotAdmitted,
+    OpeningInvalid,
+    StorageFailed,
+    Cancelled,
+    Interrupted,
+
+    // Snapshots and receipts.
+    SnapshotDamaged,
+    ReceiptInvalid,
+    NotEndorsed,
+    ChainForged,
+    ChainReordered,
+    ChainGapped,
+    ChainAmbiguous,
+    SidecarDamaged,
+    SidecarForeign,
+
+    // Files, nodes and local clusters.
+    Usage,
+    BadSettings,
+    CertificateInvalid,
+    KeyInvalid,
+    AlreadyInitialised,
+    UnknownNode,
+    UnknownBank,
+    DataInUse,
+    PortInUse,
+    IoError,
+    NoCluster,
+    NodeFailed,
+    NotOpen,
+    Unavailable,
+    BadReply,
+    Failed,
+}
+
+impl Code {
+    /// The code of that name. One from a later release reads as [`Code::Failed`].
+    pub fn named(name: &str) -> Self {
+        name.parse().unwrap_or(Self::Failed)
+    }
+
+    pub fn name(self) -> &'static str {
+        self.into()
+    }
+}
+
+impl From<String> for Code {
+    fn from(name: String) -> Self {
+        Self::named(&name)
+    }
+}
