@@ -5,6 +5,7 @@ pub mod config;
 mod crew;
 mod engine;
 pub mod files;
+pub mod host;
 pub mod lanes;
 pub mod mirror;
 pub mod peer;

@@ -81,7 +81,7 @@ impl Ledger {
             .map(|(end, copies)| (end, copies[0].clone()))
             .collect();
         progress.begin(Phase::ProvingSegments, likely.len() as u64);
-        let window = Windows::of(likely.iter().map(|(_, copy)| copy)).summaries;
+        let window = Windows::of(likely.iter().map(|(_, copy)| &*copy.shelf)).summaries;
         let open = |(_, copy): &(End, Shelved)| copy.open();
         prefetch(
             &likely,

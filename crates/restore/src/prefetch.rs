@@ -7,9 +7,8 @@
 use std::collections::BTreeMap;
 use std::thread;
 
+use kedge_store::Shelf;
 use parking_lot::{Condvar, Mutex};
-
-use crate::catalogue::Shelved;
 
 /// How far reading may run ahead of its consumer.
 #[derive(Clone, Copy, Debug)]
@@ -48,9 +47,9 @@ impl Windows {
         bodies: Window::new(32, 2 << 30),
     };
 
-    /// The windows for reading `copies`.
-    pub fn of<'a>(mut copies: impl Iterator<Item = &'a Shelved>) -> Self {
-        if copies.any(|copy| copy.shelf.is_spread()) {
+    /// The windows for reading from `shelves`.
+    pub fn of<'a>(mut shelves: impl Iterator<Item = &'a dyn Shelf>) -> Self {
+        if shelves.any(Shelf::is_spread) {
             Self::SPREAD
         } else {
             Self::NEAR

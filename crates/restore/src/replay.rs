@@ -16,7 +16,7 @@ use crate::progress::{Phase, Progress};
 const BATCH_BYTES: u64 = 48 << 20;
 
 fn windows(segments: &[&Segment]) -> Windows {
-    Windows::of(segments.iter().map(|segment| &segment.copy))
+    Windows::of(segments.iter().map(|segment| &*segment.copy.shelf))
 }
 
 /// Runs `read`, which reads a whole segment, ahead of `consume`.

@@ -12,9 +12,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use kedge_node::api;
 use kedge_node::config::{NodeConfig, NodeRole};
+use kedge_node::host::{self, KeyFolder};
 use kedge_node::mirror::{self, MirrorNode};
 use kedge_node::recovery::AnchorPath;
-use kedge_node::replica::{self, KeyFolder, Replica};
+use kedge_node::replica::Replica;
 use kedge_node::service::{Readiness, Service};
 use kedge_node::tls::{NodeKey, TlsNetwork, host_and_port};
 use kedge_store::{Archive, LocalDisk};
@@ -135,7 +136,7 @@ impl Node {
             .key
             .parent()
             .context("the key's path has no folder")?;
-        Ok(Self::Replica(Replica::start(replica::Setup {
+        Ok(Self::Replica(Replica::start(host::Setup {
             name,
             key: key.fingerprint(),
             spki: key.spki(),

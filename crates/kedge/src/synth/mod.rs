@@ -132,7 +132,7 @@ pub fn synthesize(settings: &Settings, out: Output) -> anyhow::Result<Summary> {
         let written = sealing::join(thread)?;
         anyhow::Ok((ending?, written))
     })?;
-    target.finish(&ending)?;
+    target.finish(&ending.anchor, ending.seqno)?;
     Ok(Summary {
         seqno: ending.seqno,
         epoch: ending.epoch,

@@ -12,10 +12,9 @@ use kedge_restore::{Progress, Sources, own_log, write_sidecars};
 use kedge_store::{
     Archive, Cut, Disk, Index, LEDGER, LocalDisk, Log, OpenPart, Reach, Shelf, write_atomic,
 };
-use kedge_trust::Code;
+use kedge_trust::{Anchor, Code, Seqno};
 
 use super::Settings;
-use super::service::Ending;
 use crate::output::Refusal;
 
 const DATA: &str = "data";
@@ -127,10 +126,10 @@ impl Target {
     }
 
     /// Writes the sidecars, the note of the ledger's reach, and last the certificate.
-    pub fn finish(&self, Ending { anchor, seqno, .. }: &Ending) -> anyhow::Result<()> {
+    pub fn finish(&self, anchor: &Anchor, seqno: Seqno) -> anyhow::Result<()> {
         Reach {
             identity: anchor.fingerprint(),
-            seqno: *seqno,
+            seqno,
         }
         .write(self.disk())?;
         let mut sources = Sources::one(self.disk.clone());

@@ -45,8 +45,8 @@ use tokio_util::task::TaskTracker;
 pub use keeper::Kept;
 pub use start::Loaded;
 
+use crate::host::Host;
 use crate::mirror::Seeder;
-use crate::replica::Host;
 use crate::rules::clearance::{Candidacy, Clearance};
 use crate::rules::disks::{self, Holding};
 use crate::tasks::Batched;

@@ -21,9 +21,9 @@ use super::window::Window;
 use super::writer::Writer;
 use super::{Applied, Core, Ending, Engine, attest, members, sequencer};
 use crate::Refusal;
+use crate::host::Host;
 use crate::mirror::Seeder;
 use crate::protocol::Vote;
-use crate::replica::Host;
 use crate::rules::clearance::Candidacy;
 use crate::tasks::{Batched, offload};
 

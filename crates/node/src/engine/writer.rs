@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::types::Types;
 use crate::Refusal;
-use crate::replica::Host;
+use crate::host::Host;
 use crate::rules::clearance::Candidacy;
 use crate::tasks::offload;
 

@@ -15,13 +15,14 @@ use kedge_trust::{
     Anchor, BlockHeader, Chain, Code, Epoch, Evidence, Fingerprint, Seqno, ServiceKey, leaf,
 };
 
+use super::Replica;
 use super::clearing::Rolls;
-use super::standing::stale;
 use super::supervisor::Job;
-use super::{Host, Replica};
 use crate::Refusal;
 use crate::crew::Crew;
 use crate::engine::Loaded;
+use crate::host::Host;
+use crate::host::standing::stale;
 use crate::protocol::{Call, Link};
 use crate::recovery::gather;
 use crate::rules::clearance::Clearance;

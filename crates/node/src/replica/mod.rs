@@ -9,16 +9,13 @@ mod clearing;
 mod custody;
 mod files;
 mod front;
-mod host;
 mod load;
 mod operators;
 mod seeding;
-mod standing;
 mod steps;
 mod succession;
 mod supervisor;
 mod survey;
-mod vault;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -27,53 +24,20 @@ use std::sync::{Arc, Weak};
 use arc_swap::{ArcSwap, ArcSwapOption};
 use kedge_books::Member;
 use kedge_restore::Opening;
-use kedge_store::{Archive, Disk, Shelf};
+use kedge_store::{Disk, Shelf};
 use kedge_trust::{Anchor, Fingerprint, ServiceKey};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-pub(crate) use host::Host;
-pub use operators::OperatorsNote;
-pub use vault::{KeyFolder, Vault};
-
 use crate::Refusal;
 use crate::engine::Engine;
+use crate::host::standing::StandingFile;
+use crate::host::{Host, Setup, Vault};
 use crate::mirror::Served;
-use crate::peer::Network;
-use crate::recovery::AnchorFile;
 use custody::Custody;
-use operators::Operators;
-use standing::StandingFile;
 use supervisor::{Job, Order};
-
-/// All that a replica is given.
-pub struct Setup {
-    pub name: String,
-    /// The fingerprint of the node's own key.
-    pub key: Fingerprint,
-    /// That key's SubjectPublicKeyInfo, and the host that its HTTPS certificate names.
-    pub spki: Vec<u8>,
-    pub host: String,
-    /// The operator's key, which is trusted until a ledger says who the operator is.
-    pub operator: Fingerprint,
-    /// The other replicas, likewise.
-    pub peers: Vec<Member>,
-    pub disk: Arc<dyn Disk>,
-    pub archive: Option<Arc<Archive>>,
-    /// Archived segments are dropped from the disk beyond this many bytes.
-    pub disk_budget: Option<u64>,
-    /// A one-member history to offer to a recovery. It is never changed.
-    pub import: Option<Arc<dyn Shelf>>,
-    /// Do and write nothing until a recovery fences this replica.
-    pub hold: bool,
-    pub anchor: Arc<dyn AnchorFile>,
-    pub vault: Arc<dyn Vault>,
-    pub network: Arc<dyn Network>,
-    /// A random number, new at every start.
-    pub start: u64,
-}
 
 /// A running engine, with what reads and tends the history behind it.
 struct Running {
@@ -95,7 +59,6 @@ struct Outlook {
 pub struct Replica {
     this: Weak<Self>,
     host: Arc<Host>,
-    operators: Arc<Operators>,
     anchor: ArcSwap<Anchor>,
     running: ArcSwapOption<Running>,
     /// The directory that was last verified, which outlives its engine.
@@ -117,11 +80,9 @@ impl Replica {
     /// Starts a replica on the current runtime. It restores and joins in the background.
     pub fn start(setup: Setup) -> Result<Arc<Self>, Refusal> {
         let (orders, queue) = mpsc::channel(64);
-        let operators = Arc::new(Operators::read(setup.vault.clone(), setup.operator)?);
         let (anchor, host) = (setup.anchor.read()?, Arc::new(Host::new(setup)?));
         let replica = Arc::new_cyclic(|this| Self {
             this: this.clone(),
-            operators,
             anchor: ArcSwap::from_pointee(anchor),
             running: ArcSwapOption::empty(),
             directory: ArcSwapOption::empty(),

@@ -13,14 +13,15 @@ use kedge_store::{Shelf, Tail};
 use kedge_trust::{Anchor, Code, Fingerprint};
 use tokio::sync::oneshot;
 
+use super::Replica;
 use super::calls::done;
 use super::load::{Chosen, Supply};
-use super::standing::Standing;
 use super::succession::{install, mint, opening_changes};
 use super::supervisor::{Handover, Job, Order};
-use super::{Host, Replica};
 use crate::Refusal;
 use crate::engine::Loaded;
+use crate::host::Host;
+use crate::host::standing::Standing;
 use crate::protocol::{Prepare, Reply, Start, Step, Successor, reply};
 use crate::rules::fence::{Ballot, Fence, Outbid};
 use crate::tasks::offload;

@@ -7,9 +7,9 @@ use kedge_restore::Finished;
 use kedge_store::Membership;
 use kedge_trust::{Anchor, Completeness, Epoch, Fingerprint};
 
-use super::Host;
 use crate::Refusal;
 use crate::engine::Loaded;
+use crate::host::Host;
 use crate::protocol::Minted;
 
 /// The changes that make the directory name exactly `replicas`, around the operator's own.

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use kedge_books::Member;
 use kedge_node::Refusal;
-use kedge_node::replica::{Replica, Setup};
+use kedge_node::host::Setup;
+use kedge_node::replica::Replica;
 use kedge_node::service::{Readiness, Service, Status};
 use kedge_store::{Archive, MemoryDisk};
 use kedge_trust::{Anchor, Code};

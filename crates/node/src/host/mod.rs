@@ -1,4 +1,10 @@
-//! What lasts as long as a replica's process, whichever identity it serves.
+//! What lasts as long as a replica's process, whichever identity it serves. The replica and its
+//! engines share it, and it knows of neither.
+
+mod operators;
+mod setup;
+pub(crate) mod standing;
+mod vault;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,20 +15,25 @@ use kedge_trust::{Fingerprint, Seqno};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::Setup;
-use super::standing::StandingFile;
+pub use operators::OperatorsNote;
+pub use setup::Setup;
+pub use vault::{KeyFolder, Vault};
+
 use crate::Refusal;
 use crate::protocol::{Link, Links, Start};
 use crate::rules::clearance::Clearance;
 use crate::rules::disks::Holding;
+use operators::Operators;
+use standing::StandingFile;
 
 const ALARMS_KEPT: usize = 32;
 
-pub struct Host {
+pub(crate) struct Host {
     pub setup: Setup,
     pub id: ReplicaId,
     pub start: Start,
     pub standing: StandingFile,
+    pub operators: Operators,
     pub links: Links,
     /// Forwarded requests travel apart, so that a brief call neither waits behind them nor, by
     /// running out of patience, ends their connection.
@@ -32,15 +43,16 @@ pub struct Host {
     /// The clearance under the one identity that has any.
     clearance: Mutex<Option<(Fingerprint, Clearance)>>,
     alarms: Mutex<Vec<String>>,
-    pub(super) failure: watch::Sender<Option<Refusal>>,
+    pub failure: watch::Sender<Option<Refusal>>,
 }
 
 impl Host {
-    pub(super) fn new(setup: Setup) -> Result<Self, Refusal> {
+    pub fn new(setup: Setup) -> Result<Self, Refusal> {
         Ok(Self {
             id: ReplicaId::of(&setup.key),
             start: Start(setup.start),
             standing: StandingFile::read(setup.disk.clone(), setup.key)?,
+            operators: Operators::read(setup.vault.clone(), setup.operator)?,
             links: Links::new(setup.network.clone()),
             forwarding: Links::new(setup.network.clone()),
             introduced: Mutex::default(),

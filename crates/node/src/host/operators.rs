@@ -1,0 +1,148 @@
+//! Who may recover a replica while it has no current ledger to ask.
+//!
+//! Whoever spoke last decides. That is usually the ledger: an open replica notes its operators
+//! beside its own key, so a revocation outlasts a restart and an emptied or rolled-back disk. It is
+//! the machine's administrator if there is no such note, or the configured key has changed since.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arc_swap::ArcSwapOption;
+use kedge_books::{Directory, Principal};
+use kedge_trust::{Fingerprint, Seqno};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::Vault;
+use crate::Refusal;
+
+/// What a current ledger last said.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct OperatorsNote {
+    /// The key that the configuration named then, and that this note overrules.
+    configured: Fingerprint,
+    identity: Fingerprint,
+    seqno: Seqno,
+    keys: BTreeSet<Fingerprint>,
+}
+
+pub struct Operators {
+    configured: Fingerprint,
+    vault: Arc<dyn Vault>,
+    /// Never ahead of the vault's.
+    note: ArcSwapOption<OperatorsNote>,
+    writing: Mutex<()>,
+}
+
+impl Operators {
+    pub fn read(vault: Arc<dyn Vault>, configured: Fingerprint) -> Result<Self, Refusal> {
+        let note = vault.operators()?;
+        let note = note.filter(|note| note.configured == configured);
+        Ok(Self {
+            configured,
+            vault,
+            note: ArcSwapOption::from_pointee(note),
+            writing: Mutex::new(()),
+        })
+    }
+
+    pub fn admits(&self, key: &Fingerprint) -> bool {
+        let note = self.note.load();
+        note.as_ref()
+            .map_or(*key == self.configured, |note| note.keys.contains(key))
+    }
+
+    pub fn agrees_with(&self, directory: &Directory) -> bool {
+        let note = self.note.load();
+        let listed = directory.keys_of(&Principal::Operator);
+        note.as_ref()
+            .is_some_and(|note| listed.eq(note.keys.iter().copied()))
+    }
+
+    /// Whether the note is from later than `seqno`. A cleared replica that restarts its engine
+    /// passes through older directories again.
+    pub fn is_after(&self, identity: &Fingerprint, seqno: Seqno) -> bool {
+        let note = self.note.load();
+        note.as_ref()
+            .is_some_and(|note| note.identity == *identity && note.seqno > seqno)
+    }
+
+    /// Blocks.
+    pub fn note(
+        &self,
+        identity: Fingerprint,
+        seqno: Seqno,
+        directory: &Directory,
+    ) -> Result<(), Refusal> {
+        let _one_at_a_time = self.writing.lock();
+        let keys: BTreeSet<_> = directory.keys_of(&Principal::Operator).collect();
+        // Before its first commit the ledger names nobody.
+        if keys.is_empty() || self.is_after(&identity, seqno) {
+            return Ok(());
+        }
+        let note = OperatorsNote {
+            configured: self.configured,
+            identity,
+            seqno,
+            keys,
+        };
+        self.vault.put_operators(&note)?;
+        self.note.store(Some(Arc::new(note)));
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use kedge_books::Change;
+
+    use super::*;
+    use crate::host::KeyFolder;
+
+    const GOLDEN: &[u8] = include_bytes!("../../tests/golden/v1/operators");
+    const IDENTITY: Fingerprint = Fingerprint([9; 32]);
+    const KEYS: [Fingerprint; 3] = [
+        Fingerprint([1; 32]),
+        Fingerprint([2; 32]),
+        Fingerprint([3; 32]),
+    ];
+
+    fn start(folder: &Path, configured: Fingerprint) -> Result<Operators, Refusal> {
+        Operators::read(Arc::new(KeyFolder(folder.into())), configured)
+    }
+
+    fn note(operators: &Operators, seqno: u64, key: Fingerprint) {
+        let mut directory = Directory::default();
+        directory.apply(&Change::AddOperator { key }).unwrap();
+        operators.note(IDENTITY, Seqno(seqno), &directory).unwrap();
+    }
+
+    fn admitted(operators: &Operators) -> [bool; 3] {
+        KEYS.map(|key| operators.admits(&key))
+    }
+
+    #[test]
+    fn the_ledger_overrules_the_configured_key_until_that_is_changed() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = |key| start(folder.path(), key).unwrap();
+        let operators = start(KEYS[0]);
+        assert_eq!(admitted(&operators), [true, false, false]);
+        note(&operators, 300, KEYS[1]);
+        note(&operators, 299, KEYS[0]);
+        assert_eq!(admitted(&operators), [false, true, false]);
+        assert_eq!(admitted(&start(KEYS[0])), [false, true, false]);
+        assert_eq!(admitted(&start(KEYS[2])), [false, false, true]);
+        let written = std::fs::read(folder.path().join("operators")).unwrap();
+        assert_eq!(written, GOLDEN);
+    }
+
+    #[test]
+    fn a_damaged_note_never_brings_a_revoked_key_back() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join("operators"), &GOLDEN[..40]).unwrap();
+        let refusal = start(folder.path(), KEYS[0]).err().unwrap();
+        assert!(refusal.message.contains("operator.pem"), "{refusal}");
+    }
+}

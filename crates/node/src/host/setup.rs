@@ -1,0 +1,37 @@
+//! All that a replica is given, and so all that a test must fake.
+
+use std::sync::Arc;
+
+use kedge_books::Member;
+use kedge_store::{Archive, Disk, Shelf};
+use kedge_trust::Fingerprint;
+
+use super::Vault;
+use crate::peer::Network;
+use crate::recovery::AnchorFile;
+
+pub struct Setup {
+    pub name: String,
+    /// The fingerprint of the node's own key.
+    pub key: Fingerprint,
+    /// That key's SubjectPublicKeyInfo, and the host that its HTTPS certificate names.
+    pub spki: Vec<u8>,
+    pub host: String,
+    /// The operator's key, which is trusted until a ledger says who the operator is.
+    pub operator: Fingerprint,
+    /// The other replicas, likewise.
+    pub peers: Vec<Member>,
+    pub disk: Arc<dyn Disk>,
+    pub archive: Option<Arc<Archive>>,
+    /// Archived segments are dropped from the disk beyond this many bytes.
+    pub disk_budget: Option<u64>,
+    /// A one-member history to offer to a recovery. It is never changed.
+    pub import: Option<Arc<dyn Shelf>>,
+    /// Do and write nothing until a recovery fences this replica.
+    pub hold: bool,
+    pub anchor: Arc<dyn AnchorFile>,
+    pub vault: Arc<dyn Vault>,
+    pub network: Arc<dyn Network>,
+    /// A random number, new at every start.
+    pub start: u64,
+}
