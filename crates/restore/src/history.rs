@@ -25,7 +25,7 @@ use kedge_trust::{Chain, Endorsement, Hash, Link, Receipt, Seqno, Sidecar};
 
 pub(crate) use library::Library;
 pub use page::Page;
-pub(crate) use rack::{Holding, Origin};
+pub(crate) use rack::{Origin, Stocked};
 pub use vetted::Vetted;
 
 use crate::Error;

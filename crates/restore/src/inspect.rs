@@ -11,7 +11,7 @@ use kedge_trust::{Anchor, Code, Epoch, Fingerprint, LedgerId, Seqno};
 use serde::Serialize;
 
 pub use gaps::Gap;
-pub use lineage::{Reign, Standing};
+pub use lineage::{Kinship, Reign};
 
 use crate::candidate::{Candidate, Pieces, Sidecars, Unused};
 use crate::ledger::Ledger;

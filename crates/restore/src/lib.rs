@@ -45,7 +45,7 @@ pub use error::Error;
 pub use finished::{Finished, Installed};
 pub use history::{History, Page, Vetted};
 pub use identities::{Identity, identities, own_log};
-pub use inspect::{Gap, Inspection, Reason, Reign, SnapshotVerdict, Standing, Verdict, inspect};
+pub use inspect::{Gap, Inspection, Kinship, Reason, Reign, SnapshotVerdict, Verdict, inspect};
 pub use opening::{Opening, Succession};
 pub use progress::{Phase, Progress, Reading};
 pub use report::{ChainFrom, Path, Rejected, Report, SnapshotUsed};

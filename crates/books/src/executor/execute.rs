@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use kedge_trust::leaf::Kind;
 
-use super::rules::{Books, Plan, Sent, Standing};
+use super::rules::{Books, Plan, Sent, Turn};
 use crate::account::{AccountOutcome, NewAccount};
 use crate::batch::Batch;
 use crate::block::{Block, LeafWriter};
@@ -109,20 +109,20 @@ impl Draft<'_> {
     ) -> Reply {
         let origin = batch.origin();
         match self.books.standing(bank, origin.channel, origin.sequence) {
-            Standing::Next => {}
-            Standing::Repeat(last) if last.digest == *batch.digest() => {
+            Turn::Next => {}
+            Turn::Repeat(last) if last.digest == *batch.digest() => {
                 return Reply::Payments {
                     first: last.first,
                     outcomes: last.outcomes.clone(),
                 };
             }
-            Standing::Repeat(last) => {
+            Turn::Repeat(last) => {
                 return Reply::SequenceConflict {
                     expected: last.sequence + 1,
                 };
             }
-            Standing::Conflict { expected } => return Reply::SequenceConflict { expected },
-            Standing::TooManyChannels => return Reply::TooManyChannels,
+            Turn::Conflict { expected } => return Reply::SequenceConflict { expected },
+            Turn::TooManyChannels => return Reply::TooManyChannels,
         }
         let first = self.leaves.next();
         let mut outcomes = Vec::with_capacity(own.len());

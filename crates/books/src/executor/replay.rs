@@ -6,7 +6,7 @@
 use kedge_trust::leaf::Kind;
 use kedge_trust::{Hash, Seqno};
 
-use super::rules::{Books, Plan, Sent, Standing};
+use super::rules::{Books, Plan, Sent, Turn};
 use crate::account::AccountOutcome;
 use crate::batch::Origin;
 use crate::block::Block;
@@ -300,7 +300,7 @@ pub(super) fn admit(books: &Books, origin: &Origin<'_>) -> Result<BankNumber, &'
         .bank_number(origin.bank)
         .ok_or("the request's bank is unknown")?;
     match books.standing(bank, origin.channel, origin.sequence) {
-        Standing::Next => Ok(bank),
+        Turn::Next => Ok(bank),
         _ => Err("the request is not the next on its channel"),
     }
 }

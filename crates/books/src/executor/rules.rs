@@ -51,7 +51,7 @@ pub(super) struct Sent<'a> {
 }
 
 /// Where a request stands on its channel.
-pub(super) enum Standing<'a> {
+pub(super) enum Turn<'a> {
     Next,
     /// It bears the number of the last request, which is given.
     Repeat(&'a Channel),
@@ -184,14 +184,14 @@ impl Books {
         }
     }
 
-    pub fn standing(&self, bank: BankNumber, channel: &[u8], sequence: u64) -> Standing<'_> {
+    pub fn standing(&self, bank: BankNumber, channel: &[u8], sequence: u64) -> Turn<'_> {
         let last = self.state.channels.get(bank, channel);
         let expected = last.map_or(1, |last| last.sequence + 1);
         match last {
-            Some(last) if sequence == last.sequence => Standing::Repeat(last),
-            _ if sequence != expected => Standing::Conflict { expected },
-            None if self.state.channels.count(bank) >= MAX_CHANNELS => Standing::TooManyChannels,
-            _ => Standing::Next,
+            Some(last) if sequence == last.sequence => Turn::Repeat(last),
+            _ if sequence != expected => Turn::Conflict { expected },
+            None if self.state.channels.count(bank) >= MAX_CHANNELS => Turn::TooManyChannels,
+            _ => Turn::Next,
         }
     }
 

@@ -1,6 +1,6 @@
 //! The ledger from genesis to its end as a drawing, with seqnos running left to right.
 
-use kedge_restore::{Inspection, Reign, Standing};
+use kedge_restore::{Inspection, Kinship, Reign};
 use kedge_trust::Seqno;
 use maud::{Markup, html};
 
@@ -21,7 +21,7 @@ pub fn draw(found: &Inspection) -> Markup {
     let (dangling, reigns): (Vec<_>, Vec<_>) = found
         .identities
         .iter()
-        .partition(|reign| reign.standing == Standing::Dangling);
+        .partition(|reign| reign.standing == Kinship::Dangling);
     let lanes = [
         html! { @for reign in reigns { (scale.reign(reign)) } },
         html! { @for reign in dangling { (scale.branch(reign)) } },

@@ -1,6 +1,6 @@
 //! An inspection in words and tables, the same for the terminal and the page.
 
-use kedge_restore::{ChainFrom, Inspection, Reign, SnapshotVerdict, Standing, Verdict};
+use kedge_restore::{ChainFrom, Inspection, Kinship, Reign, SnapshotVerdict, Verdict};
 use kedge_trust::{Completeness, Seqno};
 
 use super::Record;
@@ -97,7 +97,7 @@ pub fn recovery(found: &Inspection) -> Vec<String> {
 }
 
 pub fn identities(found: &Inspection) -> Table<5> {
-    let count = |standings: &[Standing]| {
+    let count = |standings: &[Kinship]| {
         found
             .identities
             .iter()
@@ -108,9 +108,9 @@ pub fn identities(found: &Inspection) -> Table<5> {
         title: "Identities",
         summary: format!(
             "{} on the chain of the identity supplied, {} dangling, {} that it does not vouch for",
-            count(&[Standing::Anchor, Standing::Endorsed]),
-            count(&[Standing::Dangling]),
-            count(&[Standing::Unendorsed]),
+            count(&[Kinship::Anchor, Kinship::Endorsed]),
+            count(&[Kinship::Dangling]),
+            count(&[Kinship::Unendorsed]),
         ),
         header: ["epoch", "identity", "seqnos", "standing", "began"],
         rows: found
@@ -123,10 +123,10 @@ pub fn identities(found: &Inspection) -> Table<5> {
 
 fn identity_row(reign: &Reign) -> [String; 5] {
     let (twig, standing) = match reign.standing {
-        Standing::Anchor => ("●", "supplied"),
-        Standing::Endorsed => ("○", "endorsed"),
-        Standing::Dangling => ("├─╴", "dangling: never opened"),
-        Standing::Unendorsed => ("?", "opened, but not endorsed"),
+        Kinship::Anchor => ("●", "supplied"),
+        Kinship::Endorsed => ("○", "endorsed"),
+        Kinship::Dangling => ("├─╴", "dangling: never opened"),
+        Kinship::Unendorsed => ("?", "opened, but not endorsed"),
     };
     let began = match (reign.parent, reign.completeness) {
         (Some(parent), Some(completeness)) => {
@@ -161,11 +161,11 @@ fn disks(completeness: Completeness) -> String {
 
 pub fn tone_of_reign(reign: &Reign) -> Tone {
     match (reign.standing, reign.completeness) {
-        (Standing::Dangling, _) => Tone::Harmless,
-        (Standing::Unendorsed, _) => Tone::Bad,
+        (Kinship::Dangling, _) => Tone::Harmless,
+        (Kinship::Unendorsed, _) => Tone::Bad,
         (_, Some(Completeness::LossAccepted { .. })) => Tone::Warning,
-        (Standing::Anchor, _) => Tone::Chosen,
-        (Standing::Endorsed, _) => Tone::Plain,
+        (Kinship::Anchor, _) => Tone::Chosen,
+        (Kinship::Endorsed, _) => Tone::Plain,
     }
 }
 

@@ -26,7 +26,7 @@ use serde::Serialize;
 
 use self::script::Script;
 use self::sealing::Sealing;
-use self::service::{Ending, Service};
+use self::service::{Service, Tip};
 use self::snapshots::Keep;
 use self::target::Target;
 use self::workload::Skew;
@@ -120,9 +120,9 @@ impl Command {
 pub fn synthesize(settings: &Settings, out: Output) -> anyhow::Result<Summary> {
     let started = Instant::now();
     let (target, script) = (Target::prepare(settings)?, Script::new(settings));
-    let (ending, written) = std::thread::scope(|scope| {
+    let (tip, written) = std::thread::scope(|scope| {
         let (sealing, thread) = Sealing::start(scope, &target, settings.snapshots);
-        let ending = play(
+        let tip = play(
             script.steps(scope),
             Service::new(settings, &target, sealing),
             &script,
@@ -130,14 +130,14 @@ pub fn synthesize(settings: &Settings, out: Output) -> anyhow::Result<Summary> {
         );
         // A stage that fails stops those before it, so the last error is the cause.
         let written = sealing::join(thread)?;
-        anyhow::Ok((ending?, written))
+        anyhow::Ok((tip?, written))
     })?;
-    target.finish(&ending.anchor, ending.seqno)?;
+    target.finish(&tip.anchor, tip.seqno)?;
     Ok(Summary {
-        seqno: ending.seqno,
-        epoch: ending.epoch,
-        state_digest: ending.state_digest,
-        fingerprint: ending.anchor.fingerprint(),
+        seqno: tip.seqno,
+        epoch: tip.epoch,
+        state_digest: tip.state_digest,
+        fingerprint: tip.anchor.fingerprint(),
         accounts: script.accounts(),
         snapshots: written.snapshots,
         ledger_bytes: written.ledger_bytes,
@@ -150,7 +150,7 @@ fn play(
     service: anyhow::Result<Service<'_>>,
     script: &Script,
     out: Output,
-) -> anyhow::Result<Ending> {
+) -> anyhow::Result<Tip> {
     let (mut service, mut reported) = (service?, Instant::now());
     for step in steps {
         if reported.elapsed() >= PROGRESS_EVERY {

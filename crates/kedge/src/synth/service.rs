@@ -26,7 +26,7 @@ const TERM: Term = Term(1);
 const EVIDENCE_LAG: u32 = 8;
 
 /// Where the history stops.
-pub struct Ending {
+pub struct Tip {
     pub anchor: Anchor,
     pub epoch: Epoch,
     pub seqno: Seqno,
@@ -100,14 +100,14 @@ impl<'a> Service<'a> {
     }
 
     /// Stops cleanly, as an idle service does, and then lets some recoveries die.
-    pub fn stop(mut self, crashed: u32) -> anyhow::Result<Ending> {
+    pub fn stop(mut self, crashed: u32) -> anyhow::Result<Tip> {
         self.record_evidence(0)?;
         self.commit(&[])?;
         self.sealing.feed(Feed::Stop)?;
         let evidence = self.sealing.evidence()?;
         self.crash(crashed, evidence)?;
         let Signer { key, ledger, epoch } = &self.signer;
-        Ok(Ending {
+        Ok(Tip {
             anchor: key.anchor(*ledger, *epoch),
             epoch: *epoch,
             seqno: evidence.seqno,

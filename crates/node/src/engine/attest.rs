@@ -72,7 +72,7 @@ async fn agreed(engine: &Engine, own: Evidence) -> Option<Evidence> {
     let call = Call::Service(engine.core.identity, ServiceCall::Evidence(own.seqno));
     let others = membership.members.iter().filter(|(id, _)| **id != host.id);
     let mut answers: FuturesUnordered<_> = others
-        .map(|(id, member)| async { (*id, host.link(member).ask(&call, PATIENCE).await) })
+        .map(|(id, member)| async { (*id, host.connection(member).ask(&call, PATIENCE).await) })
         .collect();
     let mut computed = BTreeMap::<ReplicaId, Evidence>::from([(host.id, own)]);
     let mut newest = own;

@@ -124,7 +124,7 @@ async fn is_cleared(engine: &Engine, member: &Member) -> bool {
         return true;
     }
     let roll = host
-        .link(member)
+        .connection(member)
         .ask::<Roll>(&Call::Roll(engine.core.identity), PATIENCE)
         .await;
     roll.is_ok_and(|roll| roll.is_cleared())

@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use super::Core;
 use super::types::{self, RaftVote, Types};
 use crate::Refusal;
-use crate::protocol::{Append, Appended, Call, Link, ServiceCall, VoteAsked, VoteGiven};
+use crate::protocol::{Append, Appended, Call, Connection, ServiceCall, VoteAsked, VoteGiven};
 
 /// Messages in flight to one follower.
 const PIPELINE: usize = 8;
@@ -42,19 +42,19 @@ impl RaftNetworkFactory<Types> for Outbound {
     /// Entries and heartbeats each get their own, so that neither waits behind the other.
     async fn new_client(&mut self, _: u64, member: &Member) -> Peer {
         let member = self.0.host.address_of(member);
-        let own = Link::new(self.0.host.setup.network.clone(), member.clone());
+        let own = Connection::new(self.0.host.setup.network.clone(), member.clone());
         Peer {
             core: self.0.clone(),
             own,
-            shared: self.0.host.links.to(&member),
+            shared: self.0.host.connections.to(&member),
         }
     }
 }
 
 pub struct Peer {
     core: Arc<Core>,
-    own: Link,
-    shared: Arc<Link>,
+    own: Connection,
+    shared: Arc<Connection>,
 }
 
 fn unreachable(refusal: Refusal) -> Unreachable<Types> {

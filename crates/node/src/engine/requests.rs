@@ -136,15 +136,15 @@ impl Engine {
         patience: Duration,
     ) -> Result<T, Refusal> {
         let leader = self.leader().ok_or_else(Refusal::no_leader)?;
-        let link = match call {
-            ServiceCall::Submit(..) => self.core.host.forwarding_link(&leader),
-            _ => self.core.host.link(&leader),
+        let connection = match call {
+            ServiceCall::Submit(..) => self.core.host.forwarding_connection(&leader),
+            _ => self.core.host.connection(&leader),
         };
         let call = Call::Service(self.core.identity, call);
         tokio::select! {
             biased;
-            reply = link.ask(&call, patience) => reply,
-            () = self.until_leader(|now| now != Some(link.id())) => Err(Refusal::outcome_unknown()),
+            reply = connection.ask(&call, patience) => reply,
+            () = self.until_leader(|now| now != Some(connection.id())) => Err(Refusal::outcome_unknown()),
         }
     }
 }

@@ -20,7 +20,7 @@ pub use setup::Setup;
 pub use vault::{KeyFolder, Vault};
 
 use crate::Refusal;
-use crate::protocol::{Link, Links, Start};
+use crate::protocol::{Connection, Connections, Start};
 use crate::rules::clearance::Clearance;
 use crate::rules::disks::Holding;
 use operators::Operators;
@@ -34,10 +34,10 @@ pub(crate) struct Host {
     pub start: Start,
     pub standing: StandingFile,
     pub operators: Operators,
-    pub links: Links,
+    pub connections: Connections,
     /// Forwarded requests travel apart, so that a brief call neither waits behind them nor, by
     /// running out of patience, ends their connection.
-    forwarding: Links,
+    forwarding: Connections,
     /// Replicas that the operator or a known replica has named, and this one's ledger may not.
     introduced: Mutex<BTreeMap<Fingerprint, Member>>,
     /// The clearance under the one identity that has any.
@@ -53,8 +53,8 @@ impl Host {
             start: Start(setup.start),
             standing: StandingFile::read(setup.disk.clone(), setup.key)?,
             operators: Operators::read(setup.vault.clone(), setup.operator)?,
-            links: Links::new(setup.network.clone()),
-            forwarding: Links::new(setup.network.clone()),
+            connections: Connections::new(setup.network.clone()),
+            forwarding: Connections::new(setup.network.clone()),
             introduced: Mutex::default(),
             clearance: Mutex::default(),
             alarms: Mutex::default(),
@@ -119,11 +119,11 @@ impl Host {
             .clone()
     }
 
-    pub fn link(&self, member: &Member) -> Arc<Link> {
-        self.links.to(&self.address_of(member))
+    pub fn connection(&self, member: &Member) -> Arc<Connection> {
+        self.connections.to(&self.address_of(member))
     }
 
-    pub fn forwarding_link(&self, leader: &Member) -> Arc<Link> {
+    pub fn forwarding_connection(&self, leader: &Member) -> Arc<Connection> {
         self.forwarding.to(&self.address_of(leader))
     }
 

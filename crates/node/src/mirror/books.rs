@@ -16,7 +16,7 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
 use super::Mirror;
-use super::pieces::{Holding, Stock, proven_evidence};
+use super::pieces::{HeldSnapshot, Stock, proven_evidence};
 use super::relay::{RUN_BYTES, Run, Span};
 use super::rounds::Setback;
 use crate::tasks::offload;
@@ -145,7 +145,7 @@ impl Mirror {
         state.check(&evidence).map_err(Setback::diverged)?;
         self.swarm
             .stock
-            .add(Arc::new(Holding::of_state(receipt, state)));
+            .add(Arc::new(HeldSnapshot::of_state(receipt, state)));
         self.follower
             .relay
             .send_modify(|relayed| relayed.trim(self.swarm.stock.oldest()));

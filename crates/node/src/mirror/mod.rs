@@ -41,7 +41,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 pub use rejoin::MirrorNode;
-pub use seeder::{Seeder, Served, Snapshot, Source, Standing};
+pub use seeder::{Seeder, Served, Situation, Snapshot, Source};
 
 use self::books::Books;
 use self::host::Fleet;

@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Mirror;
 use super::backoff::Backoff;
 use super::host::Fleet;
-use super::pieces::{Fetched, Holding, Unavailable};
+use super::pieces::{Fetched, HeldSnapshot, Unavailable};
 use super::relay::{Backlog, Gone};
 use super::wire::Introduction;
 use crate::Refusal;
@@ -173,7 +173,7 @@ impl Mirror {
             .send_replace(Some(Fleet::listed(&self.key, state.directory().clone())?));
         self.swarm
             .stock
-            .add(Arc::new(Holding::of_state(receipt, state.clone())));
+            .add(Arc::new(HeldSnapshot::of_state(receipt, state.clone())));
         let following = self.follow_from(state.seqno());
         Some((state, following))
     }

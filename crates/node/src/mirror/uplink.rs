@@ -18,7 +18,7 @@ use super::race::Race;
 use super::wire::{self, Call, Introduction, Opening, Replied, Reply};
 use crate::Refusal;
 use crate::api::query::{Answer, Query};
-use crate::peer::{Caller, Network, Stream};
+use crate::peer::{Dialer, Network, Stream};
 
 /// How long a node has to accept a connection before the next is tried as well.
 const HEAD_START: Duration = Duration::from_secs(2);
@@ -41,7 +41,7 @@ pub struct Uplink {
 
 #[derive(Default)]
 struct Current {
-    caller: Option<Arc<Caller<Call, Replied>>>,
+    caller: Option<Arc<Dialer<Call, Replied>>>,
     /// How many nodes the mirror has moved past.
     moves: usize,
     last_failure: Option<Instant>,
@@ -176,7 +176,7 @@ impl Uplink {
         &self,
         nodes: &[Member],
         tries: usize,
-    ) -> Result<Arc<Caller<Call, Replied>>, Refusal> {
+    ) -> Result<Arc<Dialer<Call, Replied>>, Refusal> {
         let _turn = self.connecting.lock().await;
         let (kept, from) = {
             let current = self.current.lock();
@@ -202,7 +202,7 @@ impl Uplink {
                     });
                     let mut current = self.current.lock();
                     current.moves = moves;
-                    let caller = Arc::new(Caller::new(network, node.clone()));
+                    let caller = Arc::new(Dialer::new(network, node.clone()));
                     return Ok(current.caller.insert(caller).clone());
                 }
                 Err(error) => refusal = no_answer(node, error),
@@ -212,7 +212,7 @@ impl Uplink {
         Err(refusal)
     }
 
-    fn give_up_on(&self, caller: &Arc<Caller<Call, Replied>>) {
+    fn give_up_on(&self, caller: &Arc<Dialer<Call, Replied>>) {
         let mut current = self.current.lock();
         if current
             .caller

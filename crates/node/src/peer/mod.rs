@@ -10,7 +10,7 @@ use kedge_books::Member;
 use kedge_store::Shelf;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub use rpc::{CallError, Caller, Limits, Pending, decode, serve, turn_away};
+pub use rpc::{CallError, Dialer, Limits, Pending, decode, serve, turn_away};
 
 pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}

@@ -224,14 +224,14 @@ impl Connection {
 }
 
 /// Calls one peer, over a connection that is made on first use and again after a failure.
-pub struct Caller<C, R> {
+pub struct Dialer<C, R> {
     network: Arc<dyn Network>,
     peer: Member,
     connection: tokio::sync::Mutex<Option<Arc<Connection>>>,
     protocol: PhantomData<fn(C) -> R>,
 }
 
-impl<C: Serialize + Sync, R: DeserializeOwned> Caller<C, R> {
+impl<C: Serialize + Sync, R: DeserializeOwned> Dialer<C, R> {
     pub fn new(network: Arc<dyn Network>, peer: Member) -> Self {
         Self {
             network,

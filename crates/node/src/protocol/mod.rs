@@ -2,8 +2,8 @@
 //!
 //! Each call names the type of its reply. Every reply can also be a [`Refusal`].
 
+mod connection;
 mod consensus;
-mod link;
 mod steps;
 
 use bytes::Bytes;
@@ -12,8 +12,8 @@ use kedge_store::EntryId;
 use kedge_trust::{Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
 
+pub use connection::{Connection, Connections, reply};
 pub use consensus::{Append, Appended, Vote, VoteAsked, VoteGiven};
-pub use link::{Link, Links, reply};
 pub use steps::{Choices, Minted, Prepare, Step, Successor, Survey};
 
 use crate::Refusal;

@@ -18,7 +18,7 @@ use crate::protocol::{Call, Roll, Step, Successor, Survey};
 use crate::rules::disks;
 use crate::rules::fence::{self, Ballot};
 
-pub enum Ending {
+pub enum Conclusion {
     Opened(Box<Report>),
     /// An earlier attempt's successor is now published, and must be recovered in turn.
     Adopted(Successor),
@@ -31,7 +31,10 @@ struct Fenced {
     choice: Choice,
 }
 
-pub async fn run(mut roster: Roster<'_>, published: &dyn AnchorFile) -> Result<Ending, Refusal> {
+pub async fn run(
+    mut roster: Roster<'_>,
+    published: &dyn AnchorFile,
+) -> Result<Conclusion, Refusal> {
     let passed = &roster.plan.passed;
     let ballot = look(&mut roster).await?;
     let fenced = fence(&mut roster, ballot).await?;
@@ -39,7 +42,7 @@ pub async fn run(mut roster: Roster<'_>, published: &dyn AnchorFile) -> Result<E
     if let Some(successor) = adoptable(&mut roster, &fenced.surveys).await? {
         info!("finishing an earlier recovery, which stopped after recording its identity");
         conclude(&roster, &fenced, &successor, published).await?;
-        return Ok(Ending::Adopted(successor));
+        return Ok(Conclusion::Adopted(successor));
     }
     let heirs = Heirs::new(&roster, &fenced.choice);
     let (minter, report) = heirs
@@ -56,7 +59,7 @@ pub async fn run(mut roster: Roster<'_>, published: &dyn AnchorFile) -> Result<E
     };
     let anchor = conclude(&roster, &fenced, &successor, published).await?;
     heirs.open(&anchor, first).await?;
-    Ok(Ending::Opened(Box::new(report)))
+    Ok(Conclusion::Opened(Box::new(report)))
 }
 
 /// Refuses here whatever can be refused without stopping a service that may be healthy.

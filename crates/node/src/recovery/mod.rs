@@ -34,7 +34,7 @@ pub use crate::rules::disks::Attestation;
 
 use crate::Refusal;
 use crate::peer::Network;
-use attempt::Ending;
+use attempt::Conclusion;
 use roster::Roster;
 
 /// What the operator asks for.
@@ -79,8 +79,8 @@ pub async fn recover(
 ) -> Result<Report, Refusal> {
     loop {
         match attempt::run(Roster::new(&plan, network.clone()), published).await? {
-            Ending::Opened(report) => return Ok(*report),
-            Ending::Adopted(successor) => {
+            Conclusion::Opened(report) => return Ok(*report),
+            Conclusion::Adopted(successor) => {
                 plan.anchor = Anchor::from_pem(successor.certificate.as_bytes())?;
                 plan.contacts.extend(successor.replicas);
             }

@@ -15,7 +15,7 @@ use super::census::{self, Surveys};
 use super::gather::{Gathered, gather};
 use crate::Refusal;
 use crate::peer::Network;
-use crate::protocol::{Call, Link, Links, Step, Survey};
+use crate::protocol::{Call, Connection, Connections, Step, Survey};
 use crate::rules::disks;
 use crate::service::Progress;
 
@@ -36,7 +36,7 @@ pub fn id_of(member: &Member) -> ReplicaId {
 pub struct Roster<'a> {
     pub plan: &'a Plan,
     network: Arc<dyn Network>,
-    links: Links,
+    connections: Connections,
     /// The operator's address for a replica overrides the ledger's.
     known: BTreeMap<ReplicaId, Member>,
     /// When progress was last told.
@@ -45,11 +45,14 @@ pub struct Roster<'a> {
 
 impl<'a> Roster<'a> {
     pub fn new(plan: &'a Plan, network: Arc<dyn Network>) -> Self {
-        let (links, told) = (Links::new(network.clone()), Mutex::new(Instant::now()));
+        let (connections, told) = (
+            Connections::new(network.clone()),
+            Mutex::new(Instant::now()),
+        );
         let mut roster = Self {
             plan,
             network,
-            links,
+            connections,
             known: BTreeMap::new(),
             told,
         };
@@ -75,7 +78,13 @@ impl<'a> Roster<'a> {
     }
 
     pub async fn call<T: DeserializeOwned>(&self, id: ReplicaId, call: &Call) -> Answered<T> {
-        (id, self.links.to(self.member(id)).ask(call, PATIENCE).await)
+        (
+            id,
+            self.connections
+                .to(self.member(id))
+                .ask(call, PATIENCE)
+                .await,
+        )
     }
 
     pub async fn ask<T: DeserializeOwned>(&self, id: ReplicaId, step: Step) -> Answered<T> {
@@ -84,10 +93,10 @@ impl<'a> Roster<'a> {
 
     /// Asks for a step that includes a restore, or may be queued behind one.
     pub async fn ask_long<T: DeserializeOwned>(&self, id: ReplicaId, step: Step) -> Answered<T> {
-        let (link, call) = (self.links.to(self.member(id)), self.for_anchor(step));
+        let (connection, call) = (self.connections.to(self.member(id)), self.for_anchor(step));
         tokio::select! {
             biased;
-            answer = link.ask(&call, ENDLESS) => (id, answer),
+            answer = connection.ask(&call, ENDLESS) => (id, answer),
             silence = self.watch(id) => (id, Err(silence)),
         }
     }
@@ -95,11 +104,11 @@ impl<'a> Roster<'a> {
     /// Tells the operator how far a replica has come, until it falls silent.
     async fn watch(&self, id: ReplicaId) -> Refusal {
         // A connection of its own, since a late reply would end the one that the step is on.
-        let link = Link::new(self.network.clone(), self.member(id).clone());
+        let connection = Connection::new(self.network.clone(), self.member(id).clone());
         let (watch, mut heard) = (self.for_anchor(Step::Watch), Instant::now());
         loop {
             sleep(WATCH_INTERVAL).await;
-            match link.ask::<Option<Progress>>(&watch, PATIENCE).await {
+            match connection.ask::<Option<Progress>>(&watch, PATIENCE).await {
                 Ok(progress) => {
                     heard = Instant::now();
                     progress.inspect(|progress| self.tell(id, progress));

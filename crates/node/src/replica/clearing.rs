@@ -61,10 +61,11 @@ impl Replica {
     ) -> Rolls {
         let call = &Call::Roll(identity);
         let ask = async |member: Member| {
-            let link = self.host.link(&member);
+            let connection = self.host.connection(&member);
             (
-                link.id(),
-                link.ask(call, ROLL_PATIENCE)
+                connection.id(),
+                connection
+                    .ask(call, ROLL_PATIENCE)
                     .await
                     .map(|roll| (member, roll)),
             )
@@ -178,8 +179,11 @@ impl Clearing<'_> {
         let Some(leader) = leader.filter(|_| checked.elapsed() > SILENCE) else {
             return false;
         };
-        let (link, call) = (self.replica.host.link(&leader), Call::Roll(self.identity));
-        let roll = link.ask::<Roll>(&call, ROLL_PATIENCE).await;
+        let (connection, call) = (
+            self.replica.host.connection(&leader),
+            Call::Roll(self.identity),
+        );
+        let roll = connection.ask::<Roll>(&call, ROLL_PATIENCE).await;
         let is_misled = roll.is_ok_and(|roll| !roll.leading);
         if !is_misled {
             *checked = Instant::now();
@@ -299,7 +303,13 @@ impl Clearing<'_> {
             return;
         }
         let call = Call::Service(self.identity, ServiceCall::Vouch);
-        match self.replica.host.link(leader).ask(&call, PATIENCE).await {
+        match self
+            .replica
+            .host
+            .connection(leader)
+            .ask(&call, PATIENCE)
+            .await
+        {
             Ok(barrier) => {
                 self.change(|clearance| clearance.vouch(barrier));
                 self.replica.wait_because(Refusal::catching_up(
@@ -323,7 +333,9 @@ impl Clearing<'_> {
             let call = Call::Service(self.identity, call);
             (
                 *id,
-                host.link(&rolls[id].0).ask::<()>(&call, PATIENCE).await,
+                host.connection(&rolls[id].0)
+                    .ask::<()>(&call, PATIENCE)
+                    .await,
             )
         };
         let enough = |others: &BTreeMap<ReplicaId, ()>| {

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Replica;
 use crate::Refusal;
-use crate::protocol::{Call, Link};
+use crate::protocol::{Call, Connection};
 
 /// The most that one call reads.
 const CHUNK: u64 = 4 << 20;
@@ -65,7 +65,7 @@ impl Replica {
         let (network, peer) = (&self.host.setup.network, self.host.address_of(peer));
         network.shelf(&peer).unwrap_or_else(|| {
             Arc::new(PeerShelf {
-                link: Link::new(network.clone(), peer),
+                connection: Connection::new(network.clone(), peer),
                 runtime: Handle::current(),
                 cancelled: cancelled.clone(),
                 silent_since: Mutex::default(),
@@ -75,7 +75,7 @@ impl Replica {
 }
 
 struct PeerShelf {
-    link: Link,
+    connection: Connection,
     runtime: Handle,
     cancelled: CancellationToken,
     silent_since: Mutex<Option<Instant>>,
@@ -95,7 +95,7 @@ impl PeerShelf {
         }
         let asking = self
             .cancelled
-            .run_until_cancelled(self.link.ask(call, PATIENCE));
+            .run_until_cancelled(self.connection.ask(call, PATIENCE));
         let answer = self
             .runtime
             .block_on(asking)
@@ -109,7 +109,7 @@ impl PeerShelf {
 
 impl Shelf for PeerShelf {
     fn label(&self) -> String {
-        self.link.peer().name.clone()
+        self.connection.peer().name.clone()
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {

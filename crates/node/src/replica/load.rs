@@ -23,7 +23,7 @@ use crate::crew::Crew;
 use crate::engine::Loaded;
 use crate::host::Host;
 use crate::host::standing::stale;
-use crate::protocol::{Call, Link};
+use crate::protocol::{Call, Connection};
 use crate::recovery::gather;
 use crate::rules::clearance::Clearance;
 use crate::tasks::offload;
@@ -202,15 +202,15 @@ impl Replica {
         }
         let ask = async |holder: &Member| {
             // A recovery asks only once, and an older connection may have been turned away.
-            let link = Link::new(
+            let connection = Connection::new(
                 self.host.setup.network.clone(),
                 self.host.address_of(holder),
             );
-            let pem = link
+            let pem = connection
                 .ask::<String>(&Call::Key(*identity), KEY_PATIENCE)
                 .await;
             (
-                link.id(),
+                connection.id(),
                 pem.and_then(|pem| Ok(ServiceKey::from_pem(pem)?)),
             )
         };

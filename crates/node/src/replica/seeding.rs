@@ -8,7 +8,7 @@ use kedge_trust::{Seqno, leaf};
 use super::Running;
 use crate::Refusal;
 use crate::api::query::{Answer, Query};
-use crate::mirror::{Snapshot, Source, Standing};
+use crate::mirror::{Situation, Snapshot, Source};
 use crate::rules::clearance::Clearance;
 
 /// How many bytes of old blocks are read for a mirror at a time.
@@ -41,9 +41,9 @@ impl Running {
 
 #[async_trait]
 impl Source for Running {
-    fn standing(&self) -> Option<Standing> {
+    fn situation(&self) -> Option<Situation> {
         let core = &self.engine.core;
-        Some(Standing {
+        Some(Situation {
             signer: core.signer.clone(),
             directory: core.directory.load_full(),
             leading: self.engine.is_leading(),

@@ -151,7 +151,7 @@ impl Replica {
 
 /// What one attempt has built in this replica's memory so far.
 #[derive(Default)]
-pub struct Recovery {
+pub struct Attempt {
     /// The anchor that the replica had when it was fenced.
     anchor_then: Option<Fingerprint>,
     /// The log as it was read behind the fence, after which nothing appends to it.
@@ -160,7 +160,7 @@ pub struct Recovery {
     installed: Option<Loaded>,
 }
 
-impl Recovery {
+impl Attempt {
     /// Runs one queued step. No engine is running.
     pub async fn step(
         &mut self,

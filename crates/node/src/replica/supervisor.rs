@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::custody::Custody;
-use super::steps::Recovery;
+use super::steps::Attempt;
 use super::{Replica, Running, clearing};
 use crate::Refusal;
 use crate::engine::{Ending, Engine, Loaded};
@@ -57,7 +57,7 @@ pub struct Handover {
 }
 
 pub async fn run(replica: Arc<Replica>, mut orders: mpsc::Receiver<Order>) {
-    let mut recovery = Recovery::default();
+    let mut recovery = Attempt::default();
     let mut handover = Handover::default();
     loop {
         // The job and the queue change together, so that no cancellation misses or hits wrongly.
@@ -100,7 +100,7 @@ pub async fn run(replica: Arc<Replica>, mut orders: mpsc::Receiver<Order>) {
 
 impl Replica {
     /// Calls off `job` if the operator supplies another anchor.
-    async fn watch_anchor(&self, anchor: &Anchor, job: &Job, recovery: &mut Recovery) {
+    async fn watch_anchor(&self, anchor: &Anchor, job: &Job, recovery: &mut Attempt) {
         while job
             .cancelled
             .run_until_cancelled(sleep(INTERVAL))
@@ -116,7 +116,7 @@ impl Replica {
                     supplied.fingerprint()
                 );
                 self.set_anchor(supplied);
-                *recovery = Recovery::default();
+                *recovery = Attempt::default();
                 job.cancel();
             }
         }

@@ -11,14 +11,14 @@ use kedge_trust::{BlockHeader, Chain, PublicKey, Seqno};
 
 use super::survey::Segment;
 use crate::Error;
-use crate::history::{Holding, Origin};
+use crate::history::{Origin, Stocked};
 
 /// Where a copy goes wrong, and how.
 type Fault = (Seqno, String);
 
 /// Returns the copy's index, which is then known to be true.
 pub(super) fn check_whole(
-    holding: &Holding,
+    holding: &Stocked,
     file: &Bytes,
     segment: &Segment,
     chain: &Chain,

@@ -7,7 +7,7 @@ use super::check::check_whole;
 use super::survey::Segment;
 use crate::Error;
 use crate::catalogue::Shelved;
-use crate::history::{History, Holding, Library, Origin};
+use crate::history::{History, Library, Origin, Stocked};
 
 pub(super) struct Work<'a> {
     pub history: &'a History,
@@ -174,7 +174,7 @@ impl<'a> Work<'a> {
             length: bytes.len() as u64,
         };
         match self.check(
-            &Holding {
+            &Stocked {
                 origin,
                 copy: Shelved { shelf, file },
             },
@@ -191,7 +191,7 @@ impl<'a> Work<'a> {
         }
     }
 
-    fn check(&mut self, holding: &Holding, bytes: Bytes) -> Result<Bytes, Error> {
+    fn check(&mut self, holding: &Stocked, bytes: Bytes) -> Result<Bytes, Error> {
         self.bytes += bytes.len() as u64;
         let index = check_whole(holding, &bytes, self.segment, self.history.chain())?;
         self.library().vetted.add(self.segment.name, &index.stripes);

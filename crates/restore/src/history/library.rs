@@ -10,7 +10,7 @@ use kedge_store::{Archive, Disk, Sealed, SegmentIndex, SegmentName, Shelf};
 use kedge_trust::Seqno;
 use parking_lot::{Mutex, RwLock};
 
-use super::rack::{Holding, Origin, Rack};
+use super::rack::{Origin, Rack, Stocked};
 use super::recent::Recent;
 use super::vetted::Vetted;
 use crate::Error;
@@ -79,7 +79,7 @@ impl Library {
     pub fn first_good<T>(
         &self,
         seqno: Seqno,
-        attempt: impl FnMut(&Holding) -> Result<T, Error>,
+        attempt: impl FnMut(&Stocked) -> Result<T, Error>,
     ) -> Result<T, Error> {
         self.first_good_in(
             &[Origin::Disk, Origin::Archive, Origin::Peer],
@@ -93,13 +93,13 @@ impl Library {
         &self,
         origins: &[Origin],
         seqno: Seqno,
-        mut attempt: impl FnMut(&Holding) -> Result<T, Error>,
+        mut attempt: impl FnMut(&Stocked) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let racks: Vec<_> = origins
             .iter()
             .flat_map(|origin| self.racks_of(*origin))
             .collect();
-        let (mut tried, mut failure) = (Vec::<Holding>::new(), None);
+        let (mut tried, mut failure) = (Vec::<Stocked>::new(), None);
         for relist in [false, true] {
             for holding in racks.iter().flat_map(|rack| rack.holding(seqno, relist)) {
                 if tried.iter().any(|other| holding.copy.is(&other.copy)) {
@@ -124,7 +124,7 @@ impl Library {
     }
 
     /// The copy of the segment `name` on the disk or in the archive, as last listed or noted.
-    pub fn find(&self, origin: Origin, name: SegmentName) -> Option<Holding> {
+    pub fn find(&self, origin: Origin, name: SegmentName) -> Option<Stocked> {
         let rack = self.racks_of(origin).pop()?;
         rack.holding(name.first(), false)
             .into_iter()
@@ -155,13 +155,13 @@ impl Library {
             .collect()
     }
 
-    pub fn summary(&self, holding: &Holding) -> Result<Arc<Sealed>, Error> {
+    pub fn summary(&self, holding: &Stocked) -> Result<Arc<Sealed>, Error> {
         self.summaries.get(holding, || holding.copy.open())
     }
 
     pub fn index(
         &self,
-        holding: &Holding,
+        holding: &Stocked,
         read: impl FnOnce() -> Result<SegmentIndex, Error>,
     ) -> Result<Arc<SegmentIndex>, Error> {
         self.indexes.get(holding, read)

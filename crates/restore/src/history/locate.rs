@@ -11,13 +11,13 @@ use kedge_store::Sealed;
 use kedge_trust::Seqno;
 use kedge_trust::merkle::{CompactRange, Frontier, Nodes};
 
-use super::{Holding, Library};
+use super::{Library, Stocked};
 use crate::Error;
 
 /// A copy of a segment whose start and range are under the committed root. Its body is unread.
 pub(crate) struct Located<'a> {
     pub library: &'a Library,
-    pub holding: &'a Holding,
+    pub holding: &'a Stocked,
     pub sealed: Arc<Sealed>,
     /// Verified nodes that cover the whole tree, the segment's start and range among them.
     pub nodes: Nodes,
@@ -38,7 +38,7 @@ impl Library {
     fn with_copy<T>(
         &self,
         top: &Frontier,
-        holding: &Holding,
+        holding: &Stocked,
         read: impl FnOnce(Located<'_>) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let sealed = self
@@ -106,7 +106,7 @@ fn leading(range: &CompactRange, size: u64) -> CompactRange {
     CompactRange::from_parts(range.start(), end, hashes).expect("a range's first nodes are a range")
 }
 
-fn not_in_ledger(holding: &Holding, sealed: &Sealed) -> Error {
+fn not_in_ledger(holding: &Stocked, sealed: &Sealed) -> Error {
     holding.copy.damaged(
         sealed.first(),
         "it is not a segment of the committed ledger",

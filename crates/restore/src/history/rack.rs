@@ -25,7 +25,7 @@ pub(crate) enum Origin {
 
 /// One copy of a sealed segment.
 #[derive(Clone)]
-pub(crate) struct Holding {
+pub(crate) struct Stocked {
     pub origin: Origin,
     pub copy: Shelved,
 }
@@ -47,7 +47,7 @@ impl Rack {
     }
 
     /// The copies whose names say that they hold `seqno`.
-    pub fn holding(&self, seqno: Seqno, relist: bool) -> Vec<Holding> {
+    pub fn holding(&self, seqno: Seqno, relist: bool) -> Vec<Stocked> {
         let mut listing = self.listing.lock();
         let own = self.origin == Origin::Disk;
         // New segments appear on the disk at its end, as they are sealed.
@@ -60,7 +60,7 @@ impl Rack {
         if listing.listed_at.is_none_or(due) {
             listing.refresh(&*self.shelf);
         }
-        let copy = |file| Holding {
+        let copy = |file| Stocked {
             origin: self.origin,
             copy: Shelved {
                 shelf: self.shelf.clone(),

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use kedge_store::SegmentName;
 use parking_lot::Mutex;
 
-use super::Holding;
+use super::Stocked;
 use crate::Error;
 
 /// The last few things read, most recently used last.
 pub(super) struct Recent<T> {
-    items: Mutex<VecDeque<(Holding, Arc<T>)>>,
+    items: Mutex<VecDeque<(Stocked, Arc<T>)>>,
     capacity: usize,
 }
 
@@ -25,7 +25,7 @@ impl<T> Recent<T> {
 
     pub fn get(
         &self,
-        holding: &Holding,
+        holding: &Stocked,
         read: impl FnOnce() -> Result<T, Error>,
     ) -> Result<Arc<T>, Error> {
         {

@@ -17,7 +17,7 @@ pub struct Reign {
     pub ledger: LedgerId,
     pub epoch: Epoch,
     pub parent: Option<Fingerprint>,
-    pub standing: Standing,
+    pub standing: Kinship,
     pub first: Seqno,
     /// `None` if neither its log nor a successor's endorsement is here.
     pub last: Option<Seqno>,
@@ -28,7 +28,7 @@ pub struct Reign {
 /// How an identity stands to the anchor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Standing {
+pub enum Kinship {
     /// The identity supplied.
     Anchor,
     /// On the anchor's verified chain.
@@ -39,9 +39,9 @@ pub enum Standing {
     Unendorsed,
 }
 
-impl Standing {
+impl Kinship {
     pub fn is_trusted(self) -> bool {
-        matches!(self, Standing::Anchor | Standing::Endorsed)
+        matches!(self, Kinship::Anchor | Kinship::Endorsed)
     }
 }
 
@@ -77,7 +77,7 @@ pub(super) fn reigns(
         let parent = reigns
             .entry(claims.previous)
             .or_insert_with(|| Reign::new(claims.previous, claims.ledger, None));
-        (parent.epoch, parent.standing) = (Epoch(claims.epoch.0 - 1), Standing::Endorsed);
+        (parent.epoch, parent.standing) = (Epoch(claims.epoch.0 - 1), Kinship::Endorsed);
         (parent.first, parent.last) = (claims.first, Some(claims.last));
         let last = reigns.get(&key).and_then(|reign| reign.last);
         reigns.insert(
@@ -90,12 +90,12 @@ pub(super) fn reigns(
     }
     reigns
         .entry(anchor.key())
-        .and_modify(|reign| reign.standing = Standing::Anchor);
+        .and_modify(|reign| reign.standing = Kinship::Anchor);
     let mut reigns: Vec<Reign> = reigns.into_values().collect();
     reigns.sort_by_key(|reign| {
         (
             reign.epoch,
-            reign.standing != Standing::Dangling,
+            reign.standing != Kinship::Dangling,
             reign.standing.is_trusted(),
         )
     });
@@ -116,9 +116,9 @@ fn claimed(own: &dyn Shelf, identity: &Identity, links: &[Link]) -> Reign {
     Reign {
         epoch: identity.epoch,
         standing: if opened {
-            Standing::Unendorsed
+            Kinship::Unendorsed
         } else {
-            Standing::Dangling
+            Kinship::Dangling
         },
         last: log.map(|log| log.last_seqno()).or(endorsed),
         ..Reign::new(identity.key, identity.ledger, identity.link.as_ref())
@@ -134,7 +134,7 @@ impl Reign {
             ledger,
             epoch: claims.map_or(Epoch(0), |claims| claims.epoch),
             parent: claims.map(|claims| claims.previous.fingerprint()),
-            standing: Standing::Unendorsed,
+            standing: Kinship::Unendorsed,
             first: claims.map_or(Seqno(1), |claims| claims.last.next()),
             last: None,
             completeness: claims.map(|claims| claims.completeness),

@@ -16,7 +16,7 @@ use kedge_trust::{Anchor, Receipt};
 use tokio::sync::mpsc;
 
 use super::holding::{Checked, Form};
-use super::{Holding, PieceNumber, proven_evidence};
+use super::{HeldSnapshot, PieceNumber, proven_evidence};
 use crate::tasks::offload;
 
 type Outcome<T = ()> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
@@ -31,7 +31,7 @@ const ON_THEIR_WAY: usize = 24;
 
 enum Job {
     Write(PieceFile, Bytes),
-    Save(Arc<Holding>),
+    Save(Arc<HeldSnapshot>),
 }
 
 pub struct Cache {
@@ -48,7 +48,10 @@ impl Cache {
     }
 
     /// The pieces of `holding` that the disk seems to have, and then each as it is read.
-    pub async fn read(&self, holding: &Arc<Holding>) -> (Vec<PieceNumber>, mpsc::Receiver<Stored>) {
+    pub async fn read(
+        &self,
+        holding: &Arc<HeldSnapshot>,
+    ) -> (Vec<PieceNumber>, mpsc::Receiver<Stored>) {
         let disk = self.disk.clone();
         let present = offload(move || present(&*disk)).await.unwrap_or_default();
         let files = PieceFile::all_in(holding.outline()).enumerate();
@@ -68,7 +71,7 @@ impl Cache {
     }
 
     /// Makes a whole snapshot the only one on the disk.
-    pub fn save(&self, holding: Arc<Holding>) {
+    pub fn save(&self, holding: Arc<HeldSnapshot>) {
         let _ = self.jobs.send(Job::Save(holding));
     }
 
@@ -94,7 +97,7 @@ impl Cache {
 
 async fn read_all(
     disk: Arc<dyn Disk>,
-    holding: Arc<Holding>,
+    holding: Arc<HeldSnapshot>,
     files: Vec<(PieceNumber, PieceFile)>,
     results: mpsc::Sender<Stored>,
 ) {
@@ -172,7 +175,7 @@ impl Writer {
         Ok(())
     }
 
-    fn save(&mut self, holding: &Holding) -> Outcome {
+    fn save(&mut self, holding: &HeldSnapshot) -> Outcome {
         let disk = self.disk.clone();
         let present = present(&*disk)?;
         for (number, file) in PieceFile::all_in(holding.outline()).enumerate() {

@@ -16,9 +16,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::holding::Checked;
-use super::link::{Event, Links};
+use super::link::{Event, Fetcher};
 use super::picker::{Picker, Share, SourceId};
-use super::{Cache, Holding, PieceNumber, Stock, Verified};
+use super::{Cache, HeldSnapshot, PieceNumber, Stock, Verified};
 use crate::mirror::backoff::Backoff;
 use crate::mirror::position::{ACTIVE_NEIGHBOURS, GATEWAYS, Position};
 use crate::mirror::wire::{Offer, is_lie};
@@ -70,8 +70,8 @@ pub struct Fetched {
 pub struct Fetch<'a> {
     swarm: &'a Swarm,
     position: &'a Position,
-    links: Links,
-    chosen: watch::Sender<Option<Arc<Holding>>>,
+    links: Fetcher,
+    chosen: watch::Sender<Option<Arc<HeldSnapshot>>>,
     events: mpsc::Receiver<(SourceId, Event)>,
     tasks: JoinSet<()>,
     /// Permits to be connected to a neighbour.
@@ -91,7 +91,7 @@ impl Swarm {
         let mut fetch = Fetch {
             swarm: self,
             position,
-            links: Links {
+            links: Fetcher {
                 identity: self.anchor.fingerprint(),
                 network: self.network.clone(),
                 events,
@@ -151,7 +151,7 @@ impl Fetch<'_> {
     }
 
     /// Fetches every piece of `holding` that the disk lacks, and serves it meanwhile.
-    pub async fn complete(mut self, holding: &Arc<Holding>) -> Result<Fetched, Unavailable> {
+    pub async fn complete(mut self, holding: &Arc<HeldSnapshot>) -> Result<Fetched, Unavailable> {
         self.swarm.stock.add(holding.clone());
         // A neighbour that comes late is offered this one too, although the mirror has gone on.
         self.swarm.stock.hold(holding.seqno()).await;
@@ -202,7 +202,7 @@ impl Fetch<'_> {
     fn accept(
         &mut self,
         picker: &mut Picker,
-        holding: &Arc<Holding>,
+        holding: &Arc<HeldSnapshot>,
         from: Option<SourceId>,
         piece: Checked,
     ) {
@@ -227,7 +227,7 @@ impl Fetch<'_> {
 
     /// Frees the packed copies of those `pieces` that the neighbours all have. A mirror that is
     /// slower than they are thus keeps none, and touches that much less new memory.
-    fn shed(&self, picker: &Picker, holding: &Holding, pieces: &[PieceNumber]) {
+    fn shed(&self, picker: &Picker, holding: &HeldSnapshot, pieces: &[PieceNumber]) {
         let neighbours = ACTIVE_NEIGHBOURS.min(self.position.neighbours.len());
         pieces
             .iter()

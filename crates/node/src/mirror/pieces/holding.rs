@@ -52,7 +52,7 @@ pub enum Form {
     Packed(Bytes),
 }
 
-pub struct Holding {
+pub struct HeldSnapshot {
     offer: Offer,
     outline: Outline,
     digest: Hash,
@@ -64,7 +64,7 @@ pub struct Holding {
 
 /// A snapshot to be fetched, whose outline the ledger's evidence vouches for.
 pub struct Verified {
-    pub holding: Arc<Holding>,
+    pub holding: Arc<HeldSnapshot>,
     evidence: ProvenEvidence,
 }
 
@@ -77,7 +77,12 @@ impl Verified {
         let outline = outline.ok_or(Unproven::Outline(evidence.seqno))?;
         let content = Content::Fetched(RwLock::new(vec![None; outline.pieces.len()]));
         Ok(Self {
-            holding: Arc::new(Holding::new(offer.receipt, outline, content, Vec::new())),
+            holding: Arc::new(HeldSnapshot::new(
+                offer.receipt,
+                outline,
+                content,
+                Vec::new(),
+            )),
             evidence,
         })
     }
@@ -89,7 +94,7 @@ impl Verified {
     }
 }
 
-impl Holding {
+impl HeldSnapshot {
     /// `receipt` is for the evidence of `state`.
     pub fn of_state(receipt: Bytes, mut state: State) -> Self {
         let outline = state.outline();

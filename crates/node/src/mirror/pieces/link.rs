@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::holding::{Checked, Form};
 use super::picker::SourceId;
-use super::{Holding, PieceNumber};
+use super::{HeldSnapshot, PieceNumber};
 use crate::mirror::wire::{self, Ask, Give, HEARTBEAT, Offer, Opening, Reader, Writer, lie};
 use crate::peer::Network;
 
@@ -32,14 +32,14 @@ pub enum Event {
 
 /// What every link of one fetch shares.
 #[derive(Clone)]
-pub struct Links {
+pub struct Fetcher {
     pub network: Arc<dyn Network>,
     pub identity: Fingerprint,
     pub events: mpsc::Sender<(SourceId, Event)>,
-    pub chosen: watch::Receiver<Option<Arc<Holding>>>,
+    pub chosen: watch::Receiver<Option<Arc<HeldSnapshot>>>,
 }
 
-impl Links {
+impl Fetcher {
     /// Fetches from `peer` until the stream fails.
     pub async fn run(&self, id: SourceId, peer: &Member, insist: bool) -> io::Error {
         let Err(error) = self.converse(id, peer, insist).await;
@@ -85,7 +85,7 @@ impl Links {
         &self,
         id: SourceId,
         mut reader: Reader,
-        holding: &Holding,
+        holding: &HeldSnapshot,
     ) -> io::Result<Infallible> {
         loop {
             let event = match reader.message().await? {

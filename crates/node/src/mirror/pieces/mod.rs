@@ -13,7 +13,7 @@ mod stock;
 
 pub use cache::Cache;
 pub use fetch::{Fetched, Swarm, Unavailable};
-pub use holding::{Holding, Verified, proven_evidence};
+pub use holding::{HeldSnapshot, Verified, proven_evidence};
 pub use picker::PieceNumber;
 pub use serve::{Gate, Ungated, serve};
 pub use stock::Stock;

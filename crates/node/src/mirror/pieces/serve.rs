@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use super::{Holding, PieceNumber, Stock};
+use super::{HeldSnapshot, PieceNumber, Stock};
 use crate::mirror::wire::{Ask, Give, HEARTBEAT, Reader, Writer, lie};
 
 /// News of pieces is gathered for this long, since a packet costs more than its bytes.
@@ -17,14 +17,14 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Decides when a piece may go.
 pub trait Gate: Sync {
-    fn pass(&self, bytes: u64, of: &Holding) -> impl Future<Output = ()> + Send;
+    fn pass(&self, bytes: u64, of: &HeldSnapshot) -> impl Future<Output = ()> + Send;
 }
 
 /// A mirror sends as fast as it can.
 pub struct Ungated;
 
 impl Gate for Ungated {
-    async fn pass(&self, _bytes: u64, _of: &Holding) {}
+    async fn pass(&self, _bytes: u64, _of: &HeldSnapshot) {}
 }
 
 /// Offers a snapshot, and then serves the one that the peer chooses until the stream ends.
@@ -61,7 +61,7 @@ async fn listen(mut reader: Reader, asks: mpsc::Sender<PieceNumber>) -> io::Resu
 
 async fn give(
     mut writer: Writer,
-    holding: &Holding,
+    holding: &HeldSnapshot,
     mut asked: mpsc::Receiver<PieceNumber>,
     gate: &impl Gate,
 ) -> io::Result<()> {
@@ -92,7 +92,7 @@ async fn give(
 
 async fn give_piece(
     writer: &mut Writer,
-    holding: &Holding,
+    holding: &HeldSnapshot,
     number: PieceNumber,
     news: Vec<PieceNumber>,
     gate: &impl Gate,

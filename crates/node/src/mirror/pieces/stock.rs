@@ -11,7 +11,7 @@ use kedge_trust::Seqno;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::Holding;
+use super::HeldSnapshot;
 
 /// Always kept, since a peer's newest may be this node's second newest.
 const NEWEST: usize = 2;
@@ -19,7 +19,7 @@ const NEWEST: usize = 2;
 const RALLY: Duration = Duration::from_secs(15);
 
 struct Stocked {
-    holding: Arc<Holding>,
+    holding: Arc<HeldSnapshot>,
     /// The snapshot before it.
     previous: Option<Seqno>,
     first_used: Option<Instant>,
@@ -37,7 +37,7 @@ pub struct Stock(watch::Sender<Vec<Stocked>>);
 
 impl Stock {
     /// Adds a snapshot, and lets go of those that nobody needs.
-    pub fn add(&self, holding: Arc<Holding>) {
+    pub fn add(&self, holding: Arc<HeldSnapshot>) {
         self.0.send_modify(|all| {
             all.retain(|stocked| stocked.holding.seqno() != holding.seqno());
             let seqnos = all.iter().map(|stocked| stocked.holding.seqno());
@@ -67,7 +67,7 @@ impl Stock {
         self.0.send_modify(Vec::clear);
     }
 
-    pub fn newest(&self) -> Option<Arc<Holding>> {
+    pub fn newest(&self) -> Option<Arc<HeldSnapshot>> {
         self.0
             .borrow()
             .last()
@@ -102,12 +102,12 @@ impl Stock {
     }
 
     /// The snapshot to offer, once there is one.
-    pub async fn recommended(&self) -> Arc<Holding> {
+    pub async fn recommended(&self) -> Arc<HeldSnapshot> {
         self.take(recommend).await
     }
 
     /// That snapshot, once it is in stock.
-    pub async fn hold(&self, seqno: Seqno) -> Arc<Holding> {
+    pub async fn hold(&self, seqno: Seqno) -> Arc<HeldSnapshot> {
         self.take(|all| {
             all.iter()
                 .position(|stocked| stocked.holding.seqno() == seqno)
@@ -115,7 +115,7 @@ impl Stock {
         .await
     }
 
-    async fn take(&self, choose: impl Fn(&[Stocked]) -> Option<usize>) -> Arc<Holding> {
+    async fn take(&self, choose: impl Fn(&[Stocked]) -> Option<usize>) -> Arc<HeldSnapshot> {
         let mut changes = self.0.subscribe();
         loop {
             match self.take_now(&choose) {
@@ -125,7 +125,7 @@ impl Stock {
         }
     }
 
-    fn take_now(&self, choose: impl Fn(&[Stocked]) -> Option<usize>) -> Option<Arc<Holding>> {
+    fn take_now(&self, choose: impl Fn(&[Stocked]) -> Option<usize>) -> Option<Arc<HeldSnapshot>> {
         let mut taken = None;
         self.0.send_if_modified(|all| {
             if let Some(index) = choose(all) {

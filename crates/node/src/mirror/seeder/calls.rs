@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use kedge_trust::{Code, Fingerprint};
 
-use super::{CALL_SEATS, Standing, Visit};
+use super::{CALL_SEATS, Situation, Visit};
 use crate::Refusal;
 use crate::mirror::position::Position;
 use crate::mirror::wire::{CALL_LIMITS, Call, Introduction, Replied, Reply};
@@ -34,12 +34,12 @@ impl Visit {
     }
 
     async fn answer(&self, call: Call) -> Replied {
-        let standing = self.source.standing();
-        let standing = standing
+        let situation = self.source.situation();
+        let situation = situation
             .ok_or_else(|| Refusal::catching_up("the replica has no verified ledger yet"))?;
         let reply = match call {
             Call::Introduce { spki } => {
-                Reply::Introduction(Box::new(self.introduce(&standing, &spki).await?))
+                Reply::Introduction(Box::new(self.introduce(&situation, &spki).await?))
             }
             Call::Confirm => Reply::Confirmed(self.source.confirm().await?),
             Call::Query(caller, query) => {
@@ -51,12 +51,12 @@ impl Visit {
                 Reply::Answer(self.source.query(caller, query).await?)
             }
         };
-        Ok((standing.signer.key.public().fingerprint(), reply))
+        Ok((situation.signer.key.public().fingerprint(), reply))
     }
 
     /// The certificate is for the key that the stream proved and the host that the operator
     /// admitted, so a mirror can pass for nobody else.
-    async fn introduce(&self, standing: &Standing, spki: &[u8]) -> Result<Introduction, Refusal> {
+    async fn introduce(&self, situation: &Situation, spki: &[u8]) -> Result<Introduction, Refusal> {
         let unknown = || {
             Refusal::new(
                 Code::UnknownKey,
@@ -67,9 +67,9 @@ impl Visit {
             return Err(unknown());
         }
         let position =
-            Position::in_directory(&self.mirror.key, &standing.directory).ok_or_else(unknown)?;
+            Position::in_directory(&self.mirror.key, &situation.directory).ok_or_else(unknown)?;
         let (host, _port) = host_and_port(&self.mirror.url)?;
-        let certificate = standing.signer.key.issue(spki, &[host]);
+        let certificate = situation.signer.key.issue(spki, &[host]);
         let certificate =
             certificate.map_err(|error| Refusal::new(error.code(), error.to_string()))?;
         self.stock_up().await;

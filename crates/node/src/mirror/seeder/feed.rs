@@ -49,7 +49,7 @@ impl Supply for Visit {
         if blocks.is_empty() {
             return Ok(Vec::new());
         }
-        let standing = self.source.standing().ok_or(Gone)?;
-        Ok(offload(move || runs_of(&blocks, &standing.signer)).await)
+        let situation = self.source.situation().ok_or(Gone)?;
+        Ok(offload(move || runs_of(&blocks, &situation.signer)).await)
     }
 }

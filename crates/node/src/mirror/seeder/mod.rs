@@ -21,10 +21,10 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-pub use source::{Snapshot, Source, Standing};
+pub use source::{Situation, Snapshot, Source};
 
 use self::budget::Budget;
-use super::pieces::{self, Gate, Holding, Stock};
+use super::pieces::{self, Gate, HeldSnapshot, Stock};
 use super::position::GATEWAYS;
 use super::relay::{self, Backlog, Relay, Span};
 use super::seats::{Claim, Seats};
@@ -133,7 +133,7 @@ impl Seeder {
 
     /// Takes each snapshot when it is published.
     pub fn published(&self, snapshot: Snapshot) {
-        let holding = Arc::new(Holding::of_state(
+        let holding = Arc::new(HeldSnapshot::of_state(
             snapshot.receipt.to_bytes().into(),
             snapshot.state,
         ));
@@ -163,7 +163,7 @@ impl Seeder {
     ) {
         let admitted = || {
             source
-                .standing()
+                .situation()
                 .and_then(|now| super::admitted(&now.directory, &key))
         };
         let Some(mirror) = admitted() else { return };
@@ -188,12 +188,12 @@ impl Seeder {
 impl Visit {
     async fn serve(&self, mut stream: Stream) -> io::Result<()> {
         let opening = wire::opening(&mut stream).await?;
-        let standing = self.source.standing().ok_or(io::ErrorKind::NotConnected)?;
-        let replicas = standing.directory.replicas().len().max(1);
-        let spared = standing.leading && replicas > 1;
+        let situation = self.source.situation().ok_or(io::ErrorKind::NotConnected)?;
+        let replicas = situation.directory.replicas().len().max(1);
+        let spared = situation.leading && replicas > 1;
         let meter = self.seeder.meter.clone();
         match opening {
-            opening if !opening.suits(&standing.signer.key.public().fingerprint()) => Ok(()),
+            opening if !opening.suits(&situation.signer.key.public().fingerprint()) => Ok(()),
             Opening::Calls => self.answer_calls(stream).await,
             Opening::Pieces { insist: false, .. } | Opening::Feed { insist: false, .. }
                 if spared =>
@@ -261,9 +261,9 @@ impl Visit {
 }
 
 impl Gate for Visit {
-    async fn pass(&self, bytes: u64, of: &Holding) {
+    async fn pass(&self, bytes: u64, of: &HeldSnapshot) {
         let replicas = loop {
-            match self.source.standing() {
+            match self.source.situation() {
                 Some(now) if !now.strained => break now.directory.replicas().len(),
                 _ => sleep(RECHECK).await,
             }

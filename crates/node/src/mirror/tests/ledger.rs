@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use crate::Refusal;
 use crate::api::query::{Answer, Query};
 use crate::mirror::packing::pack;
-use crate::mirror::{Seeder, Snapshot, Source, Standing};
+use crate::mirror::{Seeder, Situation, Snapshot, Source};
 
 /// Enough for 16 chunks, so 34 pieces.
 pub const ACCOUNTS: u64 = 256_000;
@@ -226,13 +226,13 @@ impl Books {
 
 #[async_trait]
 impl Source for Ledger {
-    fn standing(&self) -> Option<Standing> {
+    fn situation(&self) -> Option<Situation> {
         let books = self.books.lock();
         let (signer, directory) = (
             books.signer.clone(),
             books.executor.state().directory().clone(),
         );
-        Some(Standing {
+        Some(Situation {
             signer,
             directory,
             leading: false,

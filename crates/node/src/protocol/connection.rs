@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 
 use super::{Call, Reply};
 use crate::Refusal;
-use crate::peer::{CallError, Caller, Network};
+use crate::peer::{CallError, Dialer, Network};
 
 /// Encodes the answer to a call.
 pub fn reply<T: Serialize>(answer: Result<T, Refusal>) -> Reply {
@@ -24,11 +24,11 @@ pub fn reply<T: Serialize>(answer: Result<T, Refusal>) -> Reply {
 
 /// One connection to one replica. A call that it never saw fails with `unreachable`, and one that
 /// it may have seen with `no_reply`.
-pub struct Link(Caller<Call, Reply>);
+pub struct Connection(Dialer<Call, Reply>);
 
-impl Link {
+impl Connection {
     pub fn new(network: Arc<dyn Network>, peer: Member) -> Self {
-        Self(Caller::new(network, peer))
+        Self(Dialer::new(network, peer))
     }
 
     pub fn peer(&self) -> &Member {
@@ -75,13 +75,13 @@ fn open<T: DeserializeOwned>(name: &str, reply: Result<Reply, CallError>) -> Res
     })
 }
 
-/// A [`Link`] to each replica, made on first use.
-pub struct Links {
+/// A [`Connection`] to each replica, made on first use.
+pub struct Connections {
     network: Arc<dyn Network>,
-    open: Mutex<BTreeMap<ReplicaId, Arc<Link>>>,
+    open: Mutex<BTreeMap<ReplicaId, Arc<Connection>>>,
 }
 
-impl Links {
+impl Connections {
     pub fn new(network: Arc<dyn Network>) -> Self {
         Self {
             network,
@@ -89,14 +89,14 @@ impl Links {
         }
     }
 
-    pub fn to(&self, peer: &Member) -> Arc<Link> {
+    pub fn to(&self, peer: &Member) -> Arc<Connection> {
         let mut open = self.open.lock();
         let id = ReplicaId::of(&peer.key);
-        if let Some(link) = open.get(&id).filter(|link| link.peer() == peer) {
-            return link.clone();
+        if let Some(connection) = open.get(&id).filter(|connection| connection.peer() == peer) {
+            return connection.clone();
         }
-        let link = Arc::new(Link::new(self.network.clone(), peer.clone()));
-        open.insert(id, link.clone());
-        link
+        let connection = Arc::new(Connection::new(self.network.clone(), peer.clone()));
+        open.insert(id, connection.clone());
+        connection
     }
 }
