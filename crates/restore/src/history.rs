@@ -116,11 +116,7 @@ impl History {
             return Ok(None);
         }
         let (leaf, mut nodes) = match self.open_at(seqno) {
-            Some(part) => {
-                let mut nodes = part.nodes();
-                part.add_tile_leaves(&mut nodes, seqno);
-                (leaf_in(part, seqno), nodes)
-            }
+            Some(part) => (leaf_in(part, seqno), part.nodes_for(seqno)),
             None => self
                 .library
                 .with_segment(self.sealed_top(), seqno, |segment| segment.leaf(seqno))?,
@@ -131,24 +127,9 @@ impl History {
 
     /// A receipt for the transaction at `seqno`, signed now, which therefore needs no chain.
     pub fn receipt(&self, seqno: Seqno, signer: &Signer) -> Result<Option<Receipt>, Error> {
-        Ok(self.inclusion(seqno)?.map(
-            |Inclusion {
-                 leaf,
-                 size,
-                 root,
-                 path,
-             }| {
-                Receipt::sign(
-                    &signer.key,
-                    signer.ledger,
-                    signer.epoch,
-                    size,
-                    root,
-                    &leaf,
-                    path,
-                )
-            },
-        ))
+        let sign =
+            |found: Inclusion| signer.receipt(found.size, found.root, &found.leaf, found.path);
+        Ok(self.inclusion(seqno)?.map(sign))
     }
 
     /// What a receipt for `seqno` needs, if an earlier identity signed it, to verify under this one.

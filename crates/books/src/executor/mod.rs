@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::merkle::{CompactRange, Frontier};
-use kedge_trust::{BlockHeader, Epoch, Hash, LedgerId, Seqno, ServiceKey, Term};
+use kedge_trust::{BlockHeader, Epoch, Hash, LedgerId, Receipt, Seqno, ServiceKey, Term};
 
 pub use self::replay::Divergence;
 pub use self::view::View;
@@ -33,6 +33,13 @@ pub struct Signer {
     pub key: Arc<ServiceKey>,
     pub ledger: LedgerId,
     pub epoch: Epoch,
+}
+
+impl Signer {
+    /// Signs a receipt for `leaf`, whose proof under the committed `root` of `size` leaves is `path`.
+    pub fn receipt(&self, size: Seqno, root: Hash, leaf: &[u8], path: Vec<Hash>) -> Receipt {
+        Receipt::sign(&self.key, self.ledger, self.epoch, size, root, leaf, path)
+    }
 }
 
 /// A block with all that executing it produced.

@@ -219,16 +219,7 @@ impl<'a> Service<'a> {
         nodes.add_leaves(before.size(), &committed.leaf_hashes);
         let path = nodes.inclusion_proof(leaf::seqno(leaf)?.index(), after.size());
         let path = path.expect("the nodes cover the tree");
-        let Signer { key, ledger, epoch } = &self.signer;
-        Some(Receipt::sign(
-            key,
-            *ledger,
-            *epoch,
-            after.seqno(),
-            after.root(),
-            leaf,
-            path,
-        ))
+        Some(self.signer.receipt(after.seqno(), after.root(), leaf, path))
     }
 }
 

@@ -300,20 +300,13 @@ impl Keeper {
 
     fn receipt(&self, segment: &OpenPart, leaf: &[u8]) -> Receipt {
         let seqno = leaf::seqno(leaf).expect("an executed leaf has a seqno");
-        let (mut nodes, tree, signer) = (segment.nodes(), segment.frontier(), &self.core.signer);
-        segment.add_tile_leaves(&mut nodes, seqno);
+        let (mut nodes, tree) = (segment.nodes_for(seqno), segment.frontier());
         let path = nodes
-            .inclusion_proof(seqno.0 - 1, tree.size())
+            .inclusion_proof(seqno.index(), tree.size())
             .expect("the segment holds the leaf");
-        Receipt::sign(
-            &signer.key,
-            signer.ledger,
-            signer.epoch,
-            tree.seqno(),
-            tree.root(),
-            leaf,
-            path,
-        )
+        self.core
+            .signer
+            .receipt(tree.seqno(), tree.root(), leaf, path)
     }
 
     fn report(&self) {

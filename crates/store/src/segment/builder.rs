@@ -173,6 +173,13 @@ impl SegmentBuilder {
         nodes
     }
 
+    /// Enough for a proof of `seqno`.
+    pub fn nodes_for(&self, seqno: Seqno) -> Nodes {
+        let mut nodes = self.nodes();
+        self.add_tile_leaves(&mut nodes, seqno);
+        nodes
+    }
+
     /// Adds the leaf hashes that this segment holds of the tile around `seqno`.
     pub fn add_tile_leaves(&self, nodes: &mut Nodes, seqno: Seqno) {
         let (own_start, tile_start) = (self.head.start.size(), seqno.index() / TILE * TILE);

@@ -9,7 +9,7 @@ use kedge_books::{
 };
 use kedge_trust::merkle::Nodes;
 use kedge_trust::{
-    Anchor, Code, Epoch, Evidence, Fingerprint, Hash, LedgerId, Receipt, Seqno, ServiceKey, Term,
+    Anchor, Code, Epoch, Evidence, Fingerprint, Hash, LedgerId, Seqno, ServiceKey, Term,
 };
 use parking_lot::Mutex;
 
@@ -199,16 +199,9 @@ impl Books {
         })]);
         let (size, root) = (block.last(), self.executor.state().frontier().root());
         let path = self.tree.inclusion_proof(size.index(), size.0).unwrap();
-        let Signer { key, ledger, epoch } = &self.signer;
-        let receipt = Receipt::sign(
-            key,
-            *ledger,
-            *epoch,
-            size,
-            root,
-            block.leaf(size).unwrap(),
-            path,
-        );
+        let receipt = self
+            .signer
+            .receipt(size, root, block.leaf(size).unwrap(), path);
         self.newest = Some(Snapshot { receipt, state });
         self.digests.push((seqno, digest));
         self.seeders
