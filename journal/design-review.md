@@ -56,6 +56,20 @@ held to 4 KiB and 128 at once.
 
 `trust` showed no fault. Its five tokens have no public constructor and cannot be deserialised.
 
+## A second pass
+
+| what | now |
+| --- | --- |
+| refusal codes were strings, and some decide control flow | `trust::Code`. It lies in the lowest crate because that crate's errors have codes too. It travels by name, so replicas of two releases agree. A test holds it against the docs, and found one code with no next step |
+| `engine` and `replica` imported each other through `Host` | `host` lies below both, with the setup, the vault and the notes. Smaller circles in `restore` and `synth` went too |
+| `Link`, `Caller`, `Holding`, `Standing`, `Ending` and `Recovery` each named unrelated types | a link is an endorsement; the others are `Connection`, `Dialer`, `HeldSnapshot`, `Situation` and so on |
+| a recovery read a stopped replica's open segments three times | twice: the restore takes the log that the fence read. The look cannot be reused, since the count must follow the fence. Not timed |
+| four places spelled out the signing of a receipt, and two the nodes for its proof | `Signer::receipt` and `OpenPart::nodes_for`. The keeper still does not call `History::receipt`: it proves a leaf that no history holds yet |
+| TLS handshakes under way had no bound but time | [4,096](operator-keys.md#handshakes) |
+
+Putting bad input under a memory cap into a test found one fault. `kedge pay --file` parsed up to
+256 MiB of rows before anything counted them, and aborted under a cap of 1 GB on 26 million short ones.
+
 ## Left, and why
 
 - **`check_reach` still calls a disk short** when the reach is a successor's that never opened. Passing
@@ -64,11 +78,6 @@ held to 4 KiB and 128 at once.
   type says so. It is on the timed path.
 - **`custody/survey.rs` proves evidence itself**, not through `TrustedSpan`. Its root is the replica's
   own, from which `trust` rightly makes no token, and the result only decides a repair.
-- **Words.** `Link` is an endorsement, and also a connection in `protocol` and in `mirror`. `Holding`,
-  `Standing`, `Caller` and `Ending` each name unrelated things. The renames touch most of `node`.
-- **`engine` and `replica` import each other** through `Host`, which belongs below both.
-- **Refusal codes are strings**, and some decide control flow, so a misspelt one compiles.
-- **TLS handshakes under way are bounded by time only**, ten seconds each, and by the descriptor limit.
 - **Two framings and four backoffs stay.** Mirrors stream raw bodies after a message, which calls do
   not. The backoffs run on different things: time waited, jittered doubling, a restore's cost, and steps.
 - **`store` keeps its own atomic write**, since that one must go through the fakeable disk.
