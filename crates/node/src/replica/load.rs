@@ -17,7 +17,7 @@ use kedge_trust::{
 
 use super::Replica;
 use super::clearing::Rolls;
-use super::supervisor::Job;
+use super::job::Job;
 use crate::Refusal;
 use crate::crew::Crew;
 use crate::engine::Loaded;

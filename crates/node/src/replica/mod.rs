@@ -9,6 +9,7 @@ mod clearing;
 mod custody;
 mod files;
 mod front;
+mod job;
 mod load;
 mod operators;
 mod seeding;
@@ -37,7 +38,7 @@ use crate::host::standing::StandingFile;
 use crate::host::{Host, Setup, Vault};
 use crate::mirror::Served;
 use custody::Custody;
-use supervisor::{Job, Order};
+use job::{Job, Order};
 
 /// A running engine, with what reads and tends the history behind it.
 struct Running {

@@ -15,9 +15,9 @@ use tokio::sync::oneshot;
 
 use super::Replica;
 use super::calls::done;
+use super::job::{Handover, Job, Order};
 use super::load::{Chosen, Supply};
 use super::succession::{install, mint, opening_changes};
-use super::supervisor::{Handover, Job, Order};
 use crate::Refusal;
 use crate::engine::Loaded;
 use crate::host::Host;

@@ -3,18 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_restore::Progress;
 use kedge_trust::{Anchor, Code, Fingerprint, ServiceKey};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::time::sleep;
-use tokio_util::sync::CancellationToken;
 
 use super::custody::Custody;
+use super::job::{Handover, Job, Order};
 use super::steps::Attempt;
 use super::{Replica, Running, clearing};
 use crate::Refusal;
-use crate::engine::{Ending, Engine, Loaded};
-use crate::protocol::{Reply, Step};
+use crate::engine::{Ending, Engine};
 use crate::rules::clearance::Clearance;
 use crate::rules::fence::Outbid;
 use crate::tasks::offload;
@@ -23,38 +21,6 @@ use crate::tasks::offload;
 const INTERVAL: Duration = Duration::from_millis(250);
 /// The wait doubles up to this, since a failed restore can be costly.
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
-
-/// A recovery's step, which the supervisor runs even if its sender has gone.
-pub struct Order {
-    pub operator: Fingerprint,
-    pub identity: Fingerprint,
-    pub step: Step,
-    pub reply: oneshot::Sender<Reply>,
-}
-
-/// One piece of the supervisor's work, which others can call off.
-#[derive(Clone, Default)]
-pub struct Job {
-    /// A recovery's step gives way only to a new fence, and serving to any step.
-    pub is_step: bool,
-    pub progress: Arc<Progress>,
-    pub cancelled: CancellationToken,
-}
-
-impl Job {
-    pub fn cancel(&self) {
-        self.progress.cancel();
-        self.cancelled.cancel();
-    }
-}
-
-/// What a recovery hands on to the engine that it opens.
-#[derive(Default)]
-pub struct Handover {
-    pub loaded: Option<Loaded>,
-    /// Call the roll without waiting for stragglers.
-    pub first: bool,
-}
 
 pub async fn run(replica: Arc<Replica>, mut orders: mpsc::Receiver<Order>) {
     let mut recovery = Attempt::default();

@@ -1,0 +1,43 @@
+//! The pieces of work that a replica's supervisor does, one at a time.
+
+use std::sync::Arc;
+
+use kedge_restore::Progress;
+use kedge_trust::Fingerprint;
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use crate::engine::Loaded;
+use crate::protocol::{Reply, Step};
+
+/// A recovery's step, which the supervisor runs even if its sender has gone.
+pub struct Order {
+    pub operator: Fingerprint,
+    pub identity: Fingerprint,
+    pub step: Step,
+    pub reply: oneshot::Sender<Reply>,
+}
+
+/// One piece of the supervisor's work, which others can call off.
+#[derive(Clone, Default)]
+pub struct Job {
+    /// A recovery's step gives way only to a new fence, and serving to any step.
+    pub is_step: bool,
+    pub progress: Arc<Progress>,
+    pub cancelled: CancellationToken,
+}
+
+impl Job {
+    pub fn cancel(&self) {
+        self.progress.cancel();
+        self.cancelled.cancel();
+    }
+}
+
+/// What a recovery hands on to the engine that it opens.
+#[derive(Default)]
+pub struct Handover {
+    pub loaded: Option<Loaded>,
+    /// Call the roll without waiting for stragglers.
+    pub first: bool,
+}
