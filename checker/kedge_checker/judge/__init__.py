@@ -62,7 +62,7 @@ class Judgement:
         lines += [
             f"faults: {self.faults.total()} ({kinds})",
             *(f"skipped: {name}, because {why}" for name, why in self.skipped.items()),
-            f"crashes that were power losses: {self.power_losses}",
+            *[f"crashes that were power losses: {self.power_losses}"] * bool(self.power_losses),
             f"recoveries: {len(self.recoveries)}, of which {interrupted} were killed and repeated",
         ]
         if survival.examined:
