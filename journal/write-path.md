@@ -38,7 +38,7 @@ Waiting helps single payments and hurts batches, which are worth a block as they
 | 10 million | 4, 2 | 757,000 | 62% |
 | 10 million | 6, 4 | 875,000 | 54% |
 
-On 10 million accounts both runs stood still for about a second. Every 64 snapshots each replica writes a whole new base, which took 2.3 s with seven sharing a busy disk, and the 256 MiB that may queue behind the snapshot thread ran out. That queue is now 512 MiB. Writing the base on a thread of its own would be better, and was not built.
+On 10 million accounts both runs stood still for about a second. Every 64 snapshots each replica writes a whole new base, which took 2.3 s with seven sharing a busy disk, and the 256 MiB that may queue behind the snapshot thread ran out. That queue is now 512 MiB. Bases are now [written a little at a time](snapshot-layout.md).
 
 ## Where the milliseconds went
 
