@@ -41,3 +41,13 @@ Mirrors keep no ledger. They pass reads of history to a replica, which has to si
   In an election every replica refuses, so a fleet with reads waiting would have gone round them all
   without pause. A mirror now moves at most every two seconds on a refusal. This was found by
   reading, not measured.
+- **Seats that changed hands.** A storm of 500 processes once cost the replicas 8.7 copies of the
+  feed, although they have only seven seats. When mirrors start in a random order, those whose parents
+  are not up yet go to the replicas; each earlier one unseated a later one, and was sent the whole
+  backlog again. Now a mirror that has just started leaves the replicas alone for a moment, and unseats
+  another only after it has tried every referral. With 200 mirrors started over 8 s, in alternate
+  storms, the replicas seated 31, 36 and 33 before and sent 7.4, 6.7 and 6.1 feeds; afterwards they
+  seated 10, 10 and 6, and sent 3.8, 4.7 and 3.3. The limit is still on streams and not on bytes.
+- **The same old snapshot, again and again.** A replica that had restarted from an old snapshot
+  offered it for 15 s, and the others would not go on from it. The black-box checker saw a mirror
+  closed for 16 s. After falling behind, a mirror now takes only a newer snapshot.
