@@ -23,6 +23,7 @@
 
 mod calls;
 mod channel;
+mod convoy;
 mod error;
 mod retry;
 mod route;

@@ -11,20 +11,24 @@ use hyper::header::CONTENT_TYPE;
 use hyper::{Request, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
-use hyper_util::rt::{TokioExecutor, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use kedge_trust::{Anchor, certificate_from_pem, read_pem};
-use kedge_wire::{Problem, ProblemBody, without_byte_order_mark};
-use parking_lot::RwLock;
+use kedge_wire::{Gathered, Problem, ProblemBody, without_byte_order_mark};
+use parking_lot::{Mutex, RwLock};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore};
+use tokio::net::TcpStream;
+use tower::util::MapResponse;
 
+use crate::convoy::Convoy;
 use crate::{Error, Settings};
 
 /// hyper rather than a browser-like client, which would rewrite the path of an account named `..`.
-type Http = legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
+type Http = legacy::Client<HttpsConnector<MapResponse<HttpConnector, Gather>>, Full<Bytes>>;
+type Gather = fn(TokioIo<TcpStream>) -> TokioIo<Gathered<TcpStream>>;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection that answers no ping for this long is dropped, so that a new one can be made.
@@ -38,6 +42,7 @@ pub(crate) struct Transport {
     anchor_file: PathBuf,
     identity: Arc<SingleCertAndKey>,
     pool: RwLock<Pool>,
+    convoy: Mutex<Convoy>,
 }
 
 /// Connections that were verified against one anchor.
@@ -71,11 +76,17 @@ impl Transport {
             anchor_file: settings.anchor.clone(),
             identity,
             pool,
+            convoy: Mutex::default(),
         })
     }
 
     /// POSTs `body` if there is one, and otherwise GETs.
     pub(crate) async fn send(&self, url: Uri, body: Option<Bytes>) -> Result<Bytes, Failure> {
+        let departure = self.convoy.lock().join(Instant::now().into());
+        if let Some(departure) = departure {
+            tokio::time::sleep_until(departure).await;
+        }
+        let left = Instant::now();
         let request = match body {
             Some(_) => Request::post(url.clone()).header(CONTENT_TYPE, "application/json"),
             None => Request::get(url.clone()),
@@ -90,6 +101,7 @@ impl Transport {
             true => Failure::NotSent(self.explain(&url, &error)),
             false => Failure::Lost(self.explain(&url, &error)),
         })?;
+        self.convoy.lock().note_latency(left.elapsed());
         let status = response.status().as_u16();
         let body = response.into_body().collect().await;
         let body = body
@@ -152,6 +164,7 @@ fn connector(anchor: &[u8], identity: &Arc<SingleCertAndKey>) -> Result<Arc<Http
     tcp.set_nodelay(true);
     tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
     tcp.set_keepalive(Some(PING_TIMEOUT));
+    let gather: Gather = |socket| TokioIo::new(Gathered::new(socket.into_inner()));
     let https = HttpsConnectorBuilder::new()
         .with_tls_config(tls)
         .https_only()
@@ -163,7 +176,7 @@ fn connector(anchor: &[u8], identity: &Arc<SingleCertAndKey>) -> Result<Arc<Http
         .http2_initial_connection_window_size(WINDOW)
         .http2_keep_alive_interval(PING_TIMEOUT)
         .http2_keep_alive_timeout(PING_TIMEOUT)
-        .build(https.wrap_connector(tcp));
+        .build(https.wrap_connector(MapResponse::new(tcp, gather)));
     Ok(Arc::new(http))
 }
 

@@ -1,12 +1,14 @@
-//! The JSON bodies of the HTTPS API, written once for the node and the client.
+//! The JSON bodies and the streams of the HTTPS API, written once for the node and the client.
 //!
 //! Requests refuse unknown fields, so that a misspelt one is an error rather than a default.
 //! Replies allow them, so that a client keeps working with a later node.
 
+mod gathered;
 mod replies;
 mod requests;
 mod status;
 
+pub use gathered::Gathered;
 pub use kedge_books::limits::MAX_ITEMS;
 pub use kedge_trust::without_byte_order_mark;
 pub use replies::*;

@@ -12,6 +12,7 @@ use hyper::service::{Service as _, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use kedge_trust::Fingerprint;
+use kedge_wire::Gathered;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::server::TlsStream;
@@ -126,7 +127,7 @@ impl Listener {
                 .initial_stream_window_size(STREAM_WINDOW)
                 .initial_connection_window_size(CONNECTION_WINDOW)
                 .max_frame_size(MAX_FRAME)
-                .serve_connection(TokioIo::new(stream), service)
+                .serve_connection(TokioIo::new(Gathered::new(stream)), service)
                 .await
         } else {
             http1::Builder::new()
