@@ -55,8 +55,41 @@ three to publish and thin. The delta is written twice, in the segment and as a p
 They were left alone. The log makes as many syncs in a few hundredths of a second, and each one orders
 something that a crash test depends on.
 
+## What it gave
+
+| `examples/snapshot_cost.rs`, Zipf | before, worst of three | after, one run, not alternated |
+| --- | --- | --- |
+| time at the cut, worst | 839 ms | 49 ms |
+| most written for one segment | 80 MB | 11.5 MB |
+| mean written for a segment | 2.0 MB | 2.0 MB |
+
+Peak was timed alternately, 10 s a run, on a machine with slow processors and a contended host. The later
+commit also has a follower hash a block while it settles it, and forks blocks from 96 KiB rather than from
+2,048 leaves. These runs show no more than a likely gain.
+
+| payments a second | `ae597ab` | `6b4a795` |
+| --- | --- | --- |
+| 10 million accounts, 114 bytes | 390,000, 398,000 | 369,000, 519,000 |
+| 200 accounts, 299 bytes | 265,000 | 292,000 |
+
+On the faster machine, with the write path's other changes (`40cd5c6`), the longest time with no
+acknowledgement at peak on 10 million accounts was 69 to 189 ms, where it had been about a second.
+
+Reopening seven replicas on a 2 GB history, alternately, three times each:
+
+| seconds to the first payment | `ae597ab` | `40cd5c6` |
+| --- | --- | --- |
+| from the oldest snapshot | 0.52, 0.51, 0.55 | 0.51, 0.46, 0.59 |
+| from the newest | 0.41, 0.39, 0.41 | 0.27, 0.31, 0.46 |
+
+Why 300-byte payments are a third slower on 10 million accounts than on 200 was not found. The disk is
+the suspect: those runs also write the accounts and a 450 MB base seven times, and this disk gave 2.5 to
+3.0 GB/s for 6 GB but 1.8 for 26 GB.
+
 ## Wrong guesses
 
 - **Every base is 450 MB.** Only the first is. What hurt in the others was the number of files.
-- **Benchmarks on two machines of the same size compare.** One had older processors, and gave the same
-  commit 390,000 payments a second where another had given 1,100,000. Only alternate runs compare.
+- **Benchmarks on two machines of the same size compare.** One had older processors, and gave
+  390,000 payments a second where another had given the same write path 1,100,000. Only alternate runs compare.
+- **TigerBeetle's benchmark is lean by default.** It keeps each account's balance history unless told
+  `--no-history`. Kedge keeps none, so the comparison now turns it off.
