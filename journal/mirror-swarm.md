@@ -71,6 +71,28 @@ of all banks' traffic, and we judged that acceptable.
 **Putting off the disk writes** gained at most half a second, within the spread between runs, and
 would lose a killed mirror's progress. Pieces are written as they arrive.
 
+## A second look at memory
+
+Page clearing was still 51% of a mirror's samples on a large machine, and 56 to 59% on three one-core
+ones. Until it opened, a mirror touched about 1 GB. By where each 2 MiB was first touched, after the
+change below: about 510 MB of unpacked pieces, 170 of index, 34 of messages, and 32 of unpacked blocks.
+The state and its index alone need about 650.
+
+| tried | result |
+| --- | --- |
+| Free a piece's packed copy once all the neighbours have that piece (kept) | 949 to 974 MiB at the peak before and 921 to 958 after, on eight mirrors. On 33 machines, median and slowest: 7.4, 10.6 s before; 6.8, 9.1 and 6.9, 10.9 and 6.7, 8.9 after. We had expected 90 MB |
+| No huge pages | 7.1, 10.0 and 6.7, 8.5 s, against 7.3, 9.0 and 7.4, 9.4. Within the spread |
+| An allocator that never returns memory | 6.9, 9.4 and 7.2, 9.1 s. The same |
+| Kill the mirrors half a second before the storm, not 13, so that the host still backs their memory | 5.6, 7.1 s, and 2.1 s of system time a mirror in place of 3.7 to 4.1 |
+
+These ran with three one-core replicas at 5,000 payments a second, whose budget alone makes a fetch
+take 3.5 s, so they could not have shown a small gain. The last row shows that the cost is the
+host's, and that no setting of ours avoids it.
+
+Two designs were dropped on paper. Building the index while pieces arrive gains nothing on a core that
+is already busy. Keeping accounts packed until they are used gains nothing either, since a few seconds
+of payments reach every chunk.
+
 ## Agreeing on one snapshot
 
 A new one appears every 6.7 s, so two replicas asked a moment apart may offer different ones. We
