@@ -38,7 +38,7 @@ Waiting helps single payments and hurts batches, which are worth a block as they
 | 10 million | 4, 2 | 757,000 | 62% |
 | 10 million | 6, 4 | 875,000 | 54% |
 
-On 10 million accounts both runs stood still for about a second. Every 64 snapshots each replica writes a whole new base, which took 2.3 s with seven sharing a busy disk, and the 256 MiB that may queue behind the snapshot thread ran out. That queue is now 512 MiB. Bases are now [written a little at a time](snapshot-layout.md).
+On 10 million accounts both runs stood still for about a second. Every 64 snapshots each replica writes a whole new base, which took 2.3 s with seven sharing a busy disk, and the 256 MiB that may queue behind the snapshot thread ran out. That queue is now 512 MiB. Bases are now [written a little at a time](quiet-snapshots.md).
 
 ## Where the milliseconds went
 
@@ -88,7 +88,20 @@ Writing zeros first would save a third of a millisecond, write every byte twice,
 
 ## Separate machines
 
-Spacing made no clear difference there. Single payments cost far more than on loopback: the client sent about two packets for each that it received, through a tunnel in user space. Holding back a busy connection's writes for a millisecond should cut the packets, at the price of that millisecond everywhere else. It was not tried.
+On 4-core machines whose network is a tunnel in user space, 30,000 single payments a second left the leader's machine 18% idle, and it sent tens of thousands of packets a second. Spacing blocks made no clear difference there. Single payments on 10 million accounts, 10 to 12 s each:
+
+| | p50 / p99 |
+| --- | --- |
+| every request and reply is written as it comes | 317 / 1,081 |
+| a busy bank's requests are released together, every 2 ms | 223 / 635 |
+| writes that are ready together are gathered into one | 74 / 248 |
+| both (kept) | 28 / 108 |
+
+Releasing requests together was expected to be enough, and did little by itself: the HTTP/2 library flushes after every body of more than a few hundred bytes, so they still left one by one. Hence the gathering, which waits for no timer and made no clear difference on loopback (3.1 / 4.7 without, 3.1 / 5.1 with).
+
+Releasing together cost mixed traffic 2 ms at the median, where a bank sends too seldom to gain from it. It now applies only to a caller whose requests usually come closer than the gap.
+
+The goal of 20 ms is still far off for single payments there. The leader goes on sending more packets than replies would need if they were gathered well, probably because a thread that keeps up with the commit has only one reply ready at a time. A timer on the server would cure that, and cost every quick network a millisecond of a budget of ten. It was not built. Nagle's algorithm was ruled out without a trial, for its 40 ms stalls with delayed acknowledgements.
 
 ## Measuring
 
