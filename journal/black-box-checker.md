@@ -71,6 +71,9 @@ changes of names, and no write is torn. Those cases stay with the simulation's d
   after each fault had passed; the first two runs with the `storm` fault both hung.
 - **`kedge verify` read the sidecar too early.** It refused a receipt that the anchor had signed
   when a damaged chain was given too. The Python verifier, written from the format page, accepted it.
+- **A mirror stayed closed for 16 s** after all replicas restarted, some from an old snapshot. It took
+  that snapshot again and again, though the feed could not continue from it. No answer was wrong. It
+  now takes only a newer one.
 
 ## Where the checker was wrong
 
@@ -79,10 +82,26 @@ changes of names, and no write is torn. Those cases stay with the simulation's d
   still catches both planted chain bugs.
 - When a run stalled before the ledger was read, it reported every payment as lost. It now says that
   those checks did not run, and fails.
-
 - Once crashes were power losses, it reported a recovery that went ahead on four disks. The endorsement
   said seven. The checker had emptied three disks without a sync, and the next power loss brought their
   files back.
+
+## The runs at the design load
+
+The runs on the final code are in [the promises](../docs/promises.md#what-the-checker-measured). Before
+them, on the same ten machines:
+
+| commit | faults | payments acknowledged | verdict |
+| --- | --- | --- | --- |
+| `f1424f0` | most of the final run's kinds, with 16 power losses of all replicas | 13,100,812 | passed |
+| `d3ec4cc`, with the new write path | 24 power losses of all replicas in 90 s | 2,631,991 | none lost, but `progress` failed, and two checks had no case |
+
+In the second, a recovery refused because four replicas gave no answer. The faults ran behind their
+schedule, and the command was given while the replicas were still starting after the last power loss,
+as their logs show. The refusal was right. Faults and commands now run from one list, in order.
+
+The first took almost six minutes to collect and judge. Its one process of bulk payers used a whole
+core, so there are now three.
 
 ## Planted bugs
 

@@ -86,6 +86,8 @@ Each was on the code and the faults of its hour, so a seed's number means nothin
 | the first set | 10,350 | 1: the receipt refused for a lagging disk |
 | with forgetful disks aimed at bare majorities and changing members | 7,600, and part of 1,600 more | 2: the lone sealed segment, and the test's own error |
 | with disk budgets and corrupted memory | about 5,000 | 3: the fenced opening, the false block, and the stall |
+| the same, while the write path changed, with the narrower excuse for latecomers | 11,000 over four commits | 0 |
+| the same, on `18ef9dc` | 10,000 | 0 |
 
 None of these failures was a lost payment or a wrong answer. A seed has on average 17 faults, one
 finished recovery and 570 acknowledged payments.
