@@ -112,10 +112,33 @@ first version took its list of replicas from it. A lying introducer could name i
 confirm stale commit points. Commit points now come only from replicas in the mirror's own verified
 directory.
 
+## One slow gateway holds up the fleet
+
+We had guessed that a mirror's time is flat in the fleet's size. It is not: the median was 7.6 to 8.8 s
+with 10 machines, 9.8 to 11.6 with 92, and 12.0 to 13.0 with 152. The logs said why. With 152, the median
+mirror had its last piece at 10.2 s and the slowest at 10.5 s, so all were waiting for the same pieces:
+apparently the share of a gateway on a slow host. The other gateways widen their shares only when
+nothing arrives for 700 ms, and that one's trickle kept them from it.
+
+Commit ea333ad also widens a share while the neighbours have little to give. Three storms of each on 152
+machines, eight minutes apart and not alternated:
+
+| | median | p99 | slowest | snapshots sent |
+| --- | --- | --- | --- | --- |
+| as it is | 13.0, 12.0, 12.0 s | 15.9, 15.7, 18.7 s | 15.9, 16.0, 20.5 s | 0.28 to 0.34 |
+| covering for a slow gateway | 10.2, 10.1, 10.4 s | 15.5, 14.8, 13.9 s | 17.1, 16.6, 15.9 s | 0.34 to 0.54 |
+
+It helps the median by 2 s and the slowest little, since that one is bound by its own core. It is
+reverted only because it has not run under churn or from old snapshots on real machines. It is the
+next thing to try.
+
 ## Not measured
 
-We meant to repeat the storms on 500 and 1,000 machines, and could not get them. So the comparison
-above holds for 40, and the rules for connections that take seconds to start (a mirror whose
-introduction was slow waits longer before it calls more peers) have never met such a network. The
-guess that a mirror's time is flat in the fleet's size rests on 10 and 40 machines, and on bytes
-counted among 1,000 processes.
+We meant to run the storms on 500 and 1,000 machines, and could get 152. The comparison of swarm and
+tree holds for 40. The rules for [slow first packets](mirror-slow-paths.md) have met only a simulated
+network.
+
+A first attempt with seven mirrors on each one-core machine, a million accounts and 3,000 payments a
+second saturated the slowest hosts. By their logs, the last of 500 mirrors opened after 20 to over 24 s,
+and 7 of 1,000 had not opened after 33 s, when our schedule killed them. Those storms went unchecked.
+The figures that we report use half the accounts and a third of the rate.
