@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use kedge_restore::{
-    Custodian, History, Options, Share, Sources, Step, audit, inspect, own_log, restore,
+    Custodian, History, Options, Share, Sources, Step, Vetted, audit, inspect, own_log, restore,
 };
 use kedge_store::{MemoryDisk, Sealed, SegmentName, write_atomic};
 use kedge_trust::Seqno;
@@ -104,7 +104,8 @@ fn restores_only_the_true_state(disk: &Arc<MemoryDisk>) {
 }
 
 fn serves_only_the_true_history(disk: Arc<MemoryDisk>) {
-    let history = History::new(disk, None, SAMPLE.chain.clone(), SAMPLE.open.clone());
+    let (chain, open) = (SAMPLE.chain.clone(), SAMPLE.open.clone());
+    let history = History::new(disk, None, chain, open, Vetted::default());
     let banks_page = || {
         history
             .page(Seqno(1), usize::MAX, Some("bank01"))

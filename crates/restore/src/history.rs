@@ -48,26 +48,19 @@ struct Inclusion {
 }
 
 impl History {
-    /// The history of the identity that `chain` starts from, up to the end of `open`.
+    /// The history of the identity that `chain` starts from, up to the end of `open`. It
+    /// shares the record in `vetted`.
     pub fn new(
         disk: Arc<dyn Disk>,
         archive: Option<Arc<Archive>>,
         chain: Chain,
         open: OpenPart,
+        vetted: Vetted,
     ) -> Self {
         History {
-            library: Arc::new(Library::new(disk, archive, Vetted::default())),
+            library: Arc::new(Library::new(disk, archive, vetted)),
             chain: Arc::new(chain),
             open: Arc::new(open),
-        }
-    }
-
-    /// The same history with nothing read yet, which shares what is in `vetted`.
-    pub fn sharing(self, vetted: Vetted) -> Self {
-        let Library { disk, archive, .. } = &*self.library;
-        History {
-            library: Arc::new(Library::new(disk.clone(), archive.clone(), vetted)),
-            ..self
         }
     }
 

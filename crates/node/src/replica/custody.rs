@@ -40,8 +40,8 @@ impl Custody {
             setup.archive.clone(),
             chain,
             open,
+            kept.borrow().vetted.clone(),
         );
-        let history = history.sharing(kept.borrow().vetted.clone());
         let (report, status) = watch::channel(Default::default());
         let (stopping, task) = (CancellationToken::new(), TaskTracker::new());
         let upkeep = Upkeep {

@@ -125,7 +125,8 @@ fn a_segment_sealed_here_is_first_read_back_by_the_next_scrub() {
     let name = SegmentName::sealed(own.head(), own.end());
     vetted.add_own(name, &own.index(&*disk).unwrap().stripes);
     write_atomic(&*disk, &LEDGER.files[3].0, &LEDGER.with_false_payments(3)).unwrap();
-    let history = LEDGER.history(&disk, None).sharing(vetted);
+    let (chain, open) = (LEDGER.chain.clone(), LEDGER.open.clone());
+    let history = History::new(disk.clone(), None, chain, open, vetted);
     history.set_peers(vec![LEDGER.disk(|_| true)]);
     let mut custodian = Custodian::new(None);
     let first = settle(&mut custodian, &history);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kedge_books::{
     Batch, Change, Executor, Member, NewAccount, Payment, Request, Signer, State, parties,
 };
-use kedge_restore::{History, Opening, Page, Succession};
+use kedge_restore::{History, Opening, Page, Succession, Vetted};
 use kedge_store::{
     Archive, Cut, Disk, DiskFile, Entry, EntryId, Index, Membership, MemoryDisk, OpenPart, Payload,
     Sealed, Sealer, Shelf, write_atomic,
@@ -226,7 +226,8 @@ impl Ledger {
 
     pub fn history(&self, disk: &Arc<Probe>, archive: Option<&Arc<Probe>>) -> History {
         let archive = archive.map(|disk| Arc::new(Archive::on_disk(disk.clone())));
-        History::new(disk.clone(), archive, self.chain.clone(), self.open.clone())
+        let (chain, open) = (self.chain.clone(), self.open.clone());
+        History::new(disk.clone(), archive, chain, open, Vetted::default())
     }
 
     pub fn sealed(&self, number: usize) -> Sealed {

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use kedge_restore::History;
+use kedge_restore::{History, Vetted};
 use kedge_store::write_atomic;
 use kedge_trust::{Chain, Epoch, Receipt, Seqno};
 use rand::prelude::*;
@@ -54,7 +54,8 @@ fn every_transaction_gets_a_receipt_that_needs_no_chain() {
 #[test]
 fn a_sidecar_joins_an_old_receipt_to_the_anchor_even_if_the_node_began_with_a_short_chain() {
     let short = Chain::walk(&anchor(2), LEDGER.chain.links(), Epoch(1)).unwrap();
-    let history = History::new(LEDGER.disk(|_| true), None, short, LEDGER.open.clone());
+    let (disk, open) = (LEDGER.disk(|_| true), LEDGER.open.clone());
+    let history = History::new(disk, None, short, open, Vetted::default());
     let (size, root) = LEDGER.chain.end_of(Epoch(0)).unwrap();
     for seqno in sample().into_iter().filter(|seqno| *seqno <= size) {
         let (sidecar, old) = (history.sidecar(seqno).unwrap().unwrap(), signer(0));
