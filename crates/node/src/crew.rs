@@ -4,7 +4,6 @@
 //! of threads for each block costs more than it saves, and a snapshot that took every core, or
 //! that shared a queue with blocks, would show in every payment's latency.
 
-use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::LazyLock;
 
@@ -12,7 +11,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::oneshot;
 
-use crate::tasks::offload;
+use crate::tasks::{cores, offload};
 
 #[derive(Clone, Copy)]
 pub enum Crew {
@@ -51,9 +50,8 @@ impl Crew {
 }
 
 fn pool(name: &'static str, most: usize, niceness: i32) -> ThreadPool {
-    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     ThreadPoolBuilder::new()
-        .num_threads(most.min(cores))
+        .num_threads(most.min(cores()))
         .thread_name(move |_| name.into())
         .start_handler(move |_| {
             // Only on Linux does this affect one thread rather than the process.

@@ -5,24 +5,21 @@
 //! behind callers.
 
 use std::io;
-use std::num::NonZero;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::tasks::cores;
+
 const MOST_LANES: usize = 16;
 
 /// The lane for the next connection. Each starts when it is first needed.
 pub fn next() -> &'static Handle {
     static LANES: [OnceLock<Runtime>; MOST_LANES] = [const { OnceLock::new() }; MOST_LANES];
-    static COUNT: OnceLock<usize> = OnceLock::new();
     static TURN: AtomicUsize = AtomicUsize::new(0);
-    let count = COUNT.get_or_init(|| {
-        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        cores.div_ceil(2).min(MOST_LANES)
-    });
+    let count = cores().div_ceil(2).min(MOST_LANES);
     let start = || {
         let mut lane = Builder::new_multi_thread();
         let lane = lane.worker_threads(1).thread_name("https").enable_all();

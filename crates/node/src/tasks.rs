@@ -1,11 +1,20 @@
-//! Running blocking work, and sharing one slow confirmation among many callers.
+//! Counting cores, running blocking work, and sharing one slow confirmation among many callers.
 
 use std::future::Future;
+use std::num::NonZero;
+use std::sync::LazyLock;
 
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::Refusal;
+
+/// The cores that this process may use. They are counted once, since that reads the kernel's files.
+pub fn cores() -> usize {
+    static CORES: LazyLock<usize> =
+        LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get));
+    *CORES
+}
 
 /// Runs blocking work off the async threads.
 ///

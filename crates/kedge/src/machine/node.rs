@@ -4,7 +4,6 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,6 +16,7 @@ use kedge_node::mirror::{self, MirrorNode};
 use kedge_node::recovery::AnchorPath;
 use kedge_node::replica::Replica;
 use kedge_node::service::{Readiness, Service};
+use kedge_node::tasks::cores;
 use kedge_node::tls::{NodeKey, TlsNetwork, host_and_port};
 use kedge_store::{Archive, LocalDisk};
 use kedge_trust::Code;
@@ -62,10 +62,9 @@ impl Arguments {
         end_at_any_panic();
         allow_many_connections();
         let config = NodeConfig::load(&self.config)?;
-        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         if std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
-            runtime.worker_threads(cores.min(MOST_WORKERS));
+            runtime.worker_threads(cores().min(MOST_WORKERS));
         }
         crate::run_on(runtime.enable_all().build()?, self.serve(&config))?;
         out.print(
