@@ -12,7 +12,7 @@ use kedge_store::snapshot::Staged;
 use kedge_store::{Cut, Entry, Index, OpenPart, Reach, Sealer, SegmentFile};
 use kedge_trust::{Evidence, Receipt, Seqno, leaf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use super::sealed::OwnSegment;
 use super::writer::Write;
@@ -167,7 +167,12 @@ impl Keeper {
             }
             if let Some(next_round) = next_round {
                 let reached = self.sealer.open_part().seqno();
-                drop(timeout_at(next_round, wanted.wait_for(|wanted| *wanted > reached)).await);
+                tokio::select! {
+                    biased;
+                    _ = ending.wait_for(Option::is_some) => return,
+                    _ = wanted.wait_for(|wanted| *wanted > reached) => {}
+                    () = sleep_until(next_round) => {}
+                }
             }
         }
     }
