@@ -92,10 +92,7 @@ impl Peer {
             if let Appended::Matched(last) = answer
                 && carries_entries
             {
-                let (needed, id) = (self.followers_needed(), self.own.id());
-                self.core
-                    .rota
-                    .send_if_modified(|rota| rota.note(needed, id, last));
+                self.note_progress(last);
             }
             Ok(match answer {
                 Appended::Matched(last) => Ok(last.map(types::log_id)),
@@ -116,22 +113,23 @@ impl Peer {
         }
     }
 
-    /// Holds back the message after the entry `sent`, in the hope that it will carry more.
+    fn note_progress(&self, last: Option<EntryId>) {
+        let Core {
+            host, log, rota, ..
+        } = &*self.core;
+        let window = log.window.read();
+        rota.send_if_modified(|rota| rota.note(window.voters(), host.id, self.own.id(), last));
+    }
+
+    /// Holds back the message after the entry `sent`: first in the hope that it will carry more,
+    /// then to let the followers that make a majority with the leader go first.
     async fn wait_for_turn(&self, sent: EntryId) {
         let mut appended = self.core.log.appended.subscribe();
         let more = appended.wait_for(|last| *last > Some(sent));
         let _ = timeout(COMMIT_NEWS, more).await;
-    }
-
-    /// Lets the followers that make a majority with the leader go first.
-    async fn give_way(&self) {
-        let (needed, mut rota) = (self.followers_needed(), self.core.rota.subscribe());
-        let promoted = rota.wait_for(|rota| rota.is_among_first(needed, self.own.id()));
+        let mut rota = self.core.rota.subscribe();
+        let promoted = rota.wait_for(|rota| rota.goes_first(self.own.id()));
         let _ = timeout(HEAD_START, promoted).await;
-    }
-
-    fn followers_needed(&self) -> usize {
-        self.core.directory.load().replicas().len() / 2
     }
 
     async fn ask_vote(
@@ -185,7 +183,6 @@ impl RaftNetworkV2<Types> for Peer {
         let paced = stream::unfold((requests, None), move |(mut requests, sent)| async move {
             if let Some(sent) = sent {
                 peer.wait_for_turn(sent).await;
-                peer.give_way().await;
             }
             // Raft puts into a request all that there is when it is asked for one.
             let request = requests.next().await?;

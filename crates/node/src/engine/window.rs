@@ -7,6 +7,7 @@ use kedge_store::{Entry, EntryId, Head, Index, Membership, Payload};
 use kedge_trust::{Fingerprint, Seqno};
 
 use super::sealed::OwnSegment;
+use crate::rules::disks::Voters;
 
 /// Sealed entries stay in memory until all come to this many bytes, for followers that lag a little.
 const KEPT_BYTES: usize = 96 << 20;
@@ -65,6 +66,10 @@ impl Window {
             .last()
             .map(|(_, members)| members.clone())
             .unwrap_or_default()
+    }
+
+    pub fn voters(&self) -> &Voters {
+        self.memberships.last().map_or(&[], |(_, now)| &now.voters)
     }
 
     pub fn is_member(&self, key: &Fingerprint) -> bool {
