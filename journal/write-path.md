@@ -80,6 +80,8 @@ Writing zeros first would save a third of a millisecond, write every byte twice,
 
 **Freed memory.** Entries left memory a segment at a time. The allocator returned those 60 MB to the kernel a second later, and every block then waited for new pages. With returning switched off, a block of 1,000 took 3.9 ms instead of 4.4. Entries now leave one by one, so their memory is reused.
 
+**Memory that rose with mixed batches** looked like a leak, or like entries that pin larger buffers. A counting allocator ruled out both: what the leader had allocated was level from the first minute, while its resident memory went on rising, and further with 16 HTTPS threads than with 4. The cause is mimalloc's 4 MiB pages for objects of 84 to 512 KiB. Built with `CFLAGS=-DMI_ENABLE_LARGE_PAGES=0`, the leader held 265 MiB at 200 s and 287 at 700 s, against 372 and 461 (one run each, 2 replicas). That flag is not set: the rise ends by itself, and the flag's cost in latency and in a restore was not measured.
+
 **A rebuilding replica** wrote its snapshot and history in bursts of tens of megabytes, and the others' syncs waited up to 90 ms. It also restored on all 32 cores. With a sync every 512 KiB and four threads at a low priority, the p99 went from 7.9 to 9.9 ms while it rebuilt, where it had risen up to tenfold, and it was open again in 3.2 s, as before.
 
 **Link-time optimisation** (thin) gave 6.5 / 19.7, 5.6 / 13.4 and 4.5 / 8.4, against 6.0 / 14.5, 4.8 / 12.4 and 4.7 / 8.5 without it, for mixed on 10 million, mixed on 200 and single on 10 million. It is off.
