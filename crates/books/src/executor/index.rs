@@ -6,6 +6,7 @@
 
 use std::hash::BuildHasher;
 use std::num::NonZeroU32;
+use std::ops::Range;
 
 use foldhash::quality::RandomState;
 use rayon::prelude::*;
@@ -15,8 +16,10 @@ use crate::cache::fetch;
 use crate::state::accounts::{AccountNumber, Accounts, Terms};
 
 const TABLES: usize = 512;
-/// The fewest accounts that one task of a bulk build hashes.
-const BUILD_TASK: usize = 1 << 16;
+/// The fewest and the most accounts that one task of a bulk build hashes. With few threads a build
+/// goes in rounds that reuse their memory, since touching new memory can cost more than the work.
+const SMALLEST_TASK: usize = 1 << 16;
+const LARGEST_TASK: usize = 1 << 20;
 
 #[derive(Clone)]
 pub(super) struct Index {
@@ -40,46 +43,40 @@ impl Index {
         if numbers.len() < TABLES {
             return numbers
                 .map(AccountNumber::new)
-                .for_each(|account| self.insert(accounts.terms(account).id, account));
+                .for_each(|account| self.insert(accounts.id(account), account));
         }
-        let share = numbers
-            .len()
-            .div_ceil(rayon::current_num_threads())
-            .max(BUILD_TASK);
-        let sort_by_table = |start: usize| {
-            let mut sorted: Vec<_> = (0..TABLES)
-                .map(|_| Vec::with_capacity(share.min(numbers.len()) / TABLES * 9 / 8 + 16))
-                .collect();
-            for account in (start..numbers.end.min(start + share)).map(AccountNumber::new) {
-                let (table, tag) = self.locate(accounts.terms(account).id);
-                sorted[table].push(Entry { tag, account });
-            }
-            sorted
-        };
-        let tasks: Vec<_> = numbers
-            .clone()
-            .into_par_iter()
-            .step_by(share)
-            .map(sort_by_table)
-            .collect();
-        // Each table frees its entries when it is built, so later tables reuse that memory.
-        let mut entries = vec![Vec::new(); TABLES];
-        for sorted in tasks {
-            entries
-                .iter_mut()
-                .zip(sorted)
-                .for_each(|(parts, part)| parts.push(part));
-        }
+        // Ids fall evenly, so this is all the room that nearly every table will need.
         self.tables
             .par_iter_mut()
-            .zip(entries)
-            .for_each(|(table, parts)| {
-                table.reserve(parts.iter().map(Vec::len).sum());
-                parts
-                    .into_iter()
-                    .flatten()
-                    .for_each(|entry| table.insert(entry));
+            .for_each(|table| table.reserve(numbers.len() / TABLES));
+        let threads = rayon::current_num_threads();
+        let share = (numbers.len().div_ceil(threads)).clamp(SMALLEST_TASK, LARGEST_TASK);
+        let starts: Vec<usize> = numbers.clone().step_by(share).collect();
+        let mut tasks = vec![vec![Vec::new(); TABLES]; threads.min(starts.len())];
+        for round in starts.chunks(threads) {
+            let tasks = &mut tasks[..round.len()];
+            tasks.par_iter_mut().zip(round).for_each(|(task, &start)| {
+                self.sort_by_table(accounts, start..numbers.end.min(start + share), task);
             });
+            let tables = self.tables.par_iter_mut().enumerate();
+            tables.for_each(|(number, table)| {
+                let entries = || tasks.iter().flat_map(|task| &task[number]);
+                fetch(entries().map(|entry| table.home(entry.tag)));
+                entries().for_each(|&entry| table.insert(entry));
+            });
+        }
+    }
+
+    /// Fills `sorted` with each table's entries for these accounts.
+    fn sort_by_table(&self, accounts: &Accounts, numbers: Range<usize>, sorted: &mut [Vec<Entry>]) {
+        for entries in sorted.iter_mut() {
+            entries.clear();
+            entries.reserve(numbers.len() / TABLES * 9 / 8 + 16);
+        }
+        for account in numbers.map(AccountNumber::new) {
+            let (table, tag) = self.locate(accounts.id(account));
+            sorted[table].push(Entry { tag, account });
+        }
     }
 
     pub fn insert(&mut self, id: &[u8], account: AccountNumber) {
@@ -90,7 +87,7 @@ impl Index {
     /// Removes the accounts from number `first` on, while `accounts` still holds them.
     pub fn truncate(&mut self, accounts: &Accounts, first: usize) {
         for account in (first..accounts.len()).map(AccountNumber::new) {
-            let (table, tag) = self.locate(accounts.terms(account).id);
+            let (table, tag) = self.locate(accounts.id(account));
             self.tables[table].remove(Entry { tag, account });
         }
     }
@@ -101,7 +98,7 @@ impl Index {
         id: &[u8],
     ) -> Option<(AccountNumber, Terms<'a>)> {
         let (table, tag) = self.locate(id);
-        let account = self.tables[table].find(tag, |account| accounts.terms(account).id == id)?;
+        let account = self.tables[table].find(tag, |account| accounts.id(account) == id)?;
         Some((account, accounts.terms(account)))
     }
 

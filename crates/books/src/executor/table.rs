@@ -54,11 +54,13 @@ impl Table {
         }
     }
 
-    /// Makes room for `more` entries. A table is half full after growing, and three quarters before.
+    /// Makes room for `more` entries. A table grows when it is three quarters full: by half, or
+    /// for many entries at once to be two thirds full.
     pub fn reserve(&mut self, more: usize) {
         let needed = self.len + more;
         if 4 * needed >= 3 * self.slots.len() {
-            let old = std::mem::replace(&mut self.slots, vec![None; 2 * needed + 1]);
+            let slots = needed.max(self.slots.len()) * 3 / 2 + 1;
+            let old = std::mem::replace(&mut self.slots, vec![None; slots]);
             old.into_iter()
                 .flatten()
                 .for_each(|entry| self.place(entry));

@@ -267,6 +267,13 @@ impl Accounts {
         self.chunks[chunk].terms.get(slot)
     }
 
+    #[inline]
+    pub fn id(&self, account: AccountNumber) -> &[u8] {
+        let (chunk, slot) = account.place();
+        let mut terms = Reader::new(self.chunks[chunk].terms.since(slot));
+        terms.short().expect("checked on the way in")
+    }
+
     /// Brings these accounts' terms into cache: where each starts, then its two ends.
     pub fn fetch_terms(&self, accounts: &[Option<AccountNumber>]) {
         const TYPICAL_LEN: usize = 36;
