@@ -3,7 +3,8 @@
 //! - Mirrors are asked for the rarest piece that they have, so that neighbours come to hold
 //!   different pieces and everyone has something to give.
 //! - Replicas are asked only for this mirror's share, and only for what no neighbour has. The
-//!   share widens while nothing arrives, which covers for gateways that died.
+//!   share widens while neighbours have little to give, which covers for gateways that are slow or
+//!   have died.
 //! - A source owes at most [`WINDOW`] bytes and one piece. What it owes for too long is asked of
 //!   others too, so a source that crawls or stalls delays nothing.
 
@@ -181,7 +182,11 @@ impl Picker {
             std::mem::replace(&mut self.pieces[piece].progress, Progress::Held) != Progress::Held;
         if new {
             self.missing -= 1;
-            self.last_change = now;
+            // A trickle from one slow gateway must not keep the others from covering for it.
+            let trickles = from.is_some() && self.share.width < self.share.of && self.has_room();
+            if !trickles {
+                self.last_change = now;
+            }
         }
         new
     }
@@ -215,6 +220,13 @@ impl Picker {
             });
         }
         requests
+    }
+
+    /// Whether the sources together owe less than two of them could.
+    fn has_room(&self) -> bool {
+        let owed = self.sources.values().flat_map(|source| &source.owed);
+        let bytes = owed.map(|request| self.pieces[request.piece].size);
+        bytes.sum::<u64>() < 2 * WINDOW
     }
 
     fn ask(&mut self, id: SourceId, now: Instant) -> Option<PieceNumber> {
@@ -344,6 +356,19 @@ mod tests {
             sorted(picker.requests(now + LEAST_OVERDUE * 2)),
             [(B, 0), (B, 1)]
         );
+    }
+
+    #[test]
+    fn a_trickle_from_a_neighbour_does_not_keep_a_share_from_widening() {
+        let (mut picker, now) = picker(4, 1, Share::new(0, 2));
+        picker.offered(REPLICA, &[], now);
+        for (source, piece) in picker.requests(now) {
+            picker.received(Some(source), piece, now);
+        }
+        picker.offered(A, &[1], now);
+        assert_eq!(picker.requests(now), [(A, 1)]);
+        picker.received(Some(A), 1, now + WIDEN_AFTER);
+        assert_eq!(picker.requests(now + WIDEN_AFTER * 3 / 2), [(REPLICA, 3)]);
     }
 
     #[test]
