@@ -153,11 +153,13 @@ mod tests {
     #[test]
     fn a_mirror_with_others_to_ask_takes_only_a_free_seat() {
         let (seats, fleet) = (Seats::default(), members("mirror", 12));
-        let seated = seats.take(&fleet[5], Claim::Passing, 1).unwrap();
-        assert!(seats.take(&fleet[1], Claim::Passing, 1).is_err());
-        assert!(seats.take(&fleet[9], Claim::Stranger, 1).is_err());
+        let take =
+            |mirror: usize, insists| seats.take(&fleet[mirror], Claim::at_replica(insists), 1);
+        let seated = take(5, false).unwrap();
+        assert!(take(1, false).is_err());
+        assert!(take(9, true).is_err());
         assert!(!seated.is_lost());
-        assert!(seats.take(&fleet[1], Claim::Stranger, 1).is_ok());
+        assert!(take(1, true).is_ok());
     }
 
     #[test]
