@@ -19,12 +19,15 @@ pub enum Crew {
     Blocks,
     /// Seals segments and makes snapshots, at a low priority.
     Snapshots,
+    /// Introduces mirrors, which may come in their hundreds, at the same priority.
+    Introductions,
     /// Restores a replica while the others serve, at a lower priority still.
     Rejoining,
 }
 
 static BLOCKS: LazyLock<ThreadPool> = LazyLock::new(|| pool("blocks", 4, 0));
 static SNAPSHOTS: LazyLock<ThreadPool> = LazyLock::new(|| pool("snapshots", 2, 5));
+static INTRODUCTIONS: LazyLock<ThreadPool> = LazyLock::new(|| pool("introductions", 1, 5));
 static REJOINING: LazyLock<ThreadPool> = LazyLock::new(|| pool("rejoining", 4, 10));
 
 impl Crew {
@@ -36,6 +39,7 @@ impl Crew {
         let pool = match self {
             Self::Blocks => &BLOCKS,
             Self::Snapshots => &SNAPSHOTS,
+            Self::Introductions => &INTRODUCTIONS,
             Self::Rejoining => &REJOINING,
         };
         let (done, result) = oneshot::channel();

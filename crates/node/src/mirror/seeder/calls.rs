@@ -3,10 +3,12 @@
 use std::io;
 use std::sync::atomic::Ordering;
 
+use kedge_books::Member;
 use kedge_trust::{Code, Fingerprint};
 
 use super::{CALL_SEATS, Situation, Visit};
 use crate::Refusal;
+use crate::crew::Crew;
 use crate::mirror::position::Position;
 use crate::mirror::wire::{CALL_LIMITS, Call, Introduction, Replied, Reply};
 use crate::peer::{self, Stream};
@@ -39,7 +41,7 @@ impl Visit {
             .ok_or_else(|| Refusal::catching_up("the replica has no verified ledger yet"))?;
         let reply = match call {
             Call::Introduce { spki } => {
-                Reply::Introduction(Box::new(self.introduce(&situation, &spki).await?))
+                Reply::Introduction(Box::new(self.introduce(situation.clone(), spki).await?))
             }
             Call::Confirm => Reply::Confirmed(self.source.confirm().await?),
             Call::Query(caller, query) => {
@@ -54,24 +56,14 @@ impl Visit {
         Ok((situation.signer.key.public().fingerprint(), reply))
     }
 
-    /// The certificate is for the key that the stream proved and the host that the operator
-    /// admitted, so a mirror can pass for nobody else.
-    async fn introduce(&self, situation: &Situation, spki: &[u8]) -> Result<Introduction, Refusal> {
-        let unknown = || {
-            Refusal::new(
-                Code::UnknownKey,
-                "the key is not that of an admitted mirror",
-            )
-        };
-        if Fingerprint::of_spki(spki) != self.mirror.key {
-            return Err(unknown());
-        }
-        let position =
-            Position::in_directory(&self.mirror.key, &situation.directory).ok_or_else(unknown)?;
-        let (host, _port) = host_and_port(&self.mirror.url)?;
-        let certificate = situation.signer.key.issue(spki, &[host]);
-        let certificate =
-            certificate.map_err(|error| Refusal::new(error.code(), error.to_string()))?;
+    async fn introduce(
+        &self,
+        situation: Situation,
+        spki: Vec<u8>,
+    ) -> Result<Introduction, Refusal> {
+        let mirror = self.mirror.clone();
+        let place = move || place(&mirror, &situation, &spki);
+        let (position, certificate) = Crew::Introductions.run(place).await?;
         self.stock_up().await;
         self.seeder.stock.rally();
         let as_of = self.seeder.relay.borrow().end();
@@ -82,4 +74,27 @@ impl Visit {
             certificate: Some(certificate),
         })
     }
+}
+
+/// A mirror's position, and its certificate. That is for the key that the stream proved and the
+/// host that the operator admitted, so a mirror can pass for nobody else.
+fn place(
+    mirror: &Member,
+    situation: &Situation,
+    spki: &[u8],
+) -> Result<(Position, Vec<u8>), Refusal> {
+    let unknown = || {
+        Refusal::new(
+            Code::UnknownKey,
+            "the key is not that of an admitted mirror",
+        )
+    };
+    if Fingerprint::of_spki(spki) != mirror.key {
+        return Err(unknown());
+    }
+    let position = Position::in_directory(&mirror.key, &situation.directory).ok_or_else(unknown)?;
+    let (host, _port) = host_and_port(&mirror.url)?;
+    let certificate = situation.signer.key.issue(spki, &[host]);
+    let certificate = certificate.map_err(|error| Refusal::new(error.code(), error.to_string()))?;
+    Ok((position, certificate))
 }
