@@ -9,6 +9,7 @@ mod holding;
 mod link;
 mod picker;
 mod serve;
+mod slab;
 mod stock;
 
 pub use cache::Cache;
