@@ -88,7 +88,7 @@ impl Arguments {
         let failure = tokio::select! {
             _ = api::serve(listener, key, node.service()) => None,
             () = stop => None,
-            () = huge_pages_while_closed(node.service()) => None,
+            () = huge_pages_while_closed(node.service()), if config.role != NodeRole::Mirror => None,
             () = node.released(), if self.hold => None,
             failure = node.failed() => Some(failure),
         };
@@ -118,6 +118,9 @@ impl Node {
                     "a mirror takes no part in a recovery; drop --hold"
                 ));
             }
+            // They would fill the allocator's gaps with real memory, and on one core of a virtual
+            // machine touching new memory is half the cost of a fetch.
+            super::allow_huge_pages(false);
             let setup = mirror::Setup {
                 name,
                 spki: key.spki(),

@@ -10,7 +10,6 @@ use parking_lot::RwLock;
 use tokio::sync::watch;
 
 use super::PieceNumber;
-use super::slab::Slab;
 use crate::mirror::packing::{largest, pack, unpack};
 use crate::mirror::wire::Offer;
 use crate::tasks::offload;
@@ -59,7 +58,6 @@ pub struct HeldSnapshot {
     digest: Hash,
     bytes: u64,
     content: Content,
-    slab: Slab,
     /// The pieces held, in the order of their arrival.
     arrivals: watch::Sender<Vec<PieceNumber>>,
 }
@@ -114,7 +112,6 @@ impl HeldSnapshot {
             bytes: outline.size(),
             outline,
             content,
-            slab: Slab::default(),
             arrivals: watch::Sender::new(held),
         }
     }
@@ -208,14 +205,6 @@ impl HeldSnapshot {
     /// `None` unless `form` holds that piece of this snapshot.
     pub fn check(&self, number: PieceNumber, form: Form) -> Option<Checked> {
         let (entry, bytes) = (self.entry(number)?, self.plain(number, form.clone())?);
-        let bytes = match is_shared(entry.id) {
-            true => self.slab.keep(&bytes),
-            false => bytes,
-        };
-        let form = match form {
-            Form::Plain(_) => Form::Plain(bytes.clone()),
-            packed @ Form::Packed(_) => packed,
-        };
         let piece = Piece::decode(entry.id, bytes.clone())
             .ok()
             .filter(|piece| piece.entry() == entry)?;
@@ -235,7 +224,7 @@ impl HeldSnapshot {
             bytes,
             piece,
         } = checked;
-        let shared = is_shared(piece.entry().id).then_some(bytes);
+        let shared = matches!(piece.entry().id, PieceId::Accounts(_)).then_some(bytes);
         if let Content::Fetched(pieces) = &self.content
             && pieces.write()[number]
                 .replace(Kept { form, shared })
@@ -255,11 +244,6 @@ impl HeldSnapshot {
             kept.form = Form::Plain(bytes);
         }
     }
-}
-
-/// Whether a state keeps the very bytes of this piece.
-fn is_shared(id: PieceId) -> bool {
-    matches!(id, PieceId::Accounts(_))
 }
 
 /// A piece that matches its snapshot's outline.

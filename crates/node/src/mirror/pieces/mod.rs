@@ -9,7 +9,6 @@ mod holding;
 mod link;
 mod picker;
 mod serve;
-mod slab;
 mod stock;
 
 pub use cache::Cache;
