@@ -15,7 +15,7 @@ const ANNOUNCE_EVERY: Duration = Duration::from_millis(15);
 /// How long a peer may wait for a snapshot that this node is about to have.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// Decides when a piece may go.
+/// Decides when a piece may go, given its size on the wire.
 pub trait Gate: Sync {
     fn pass(&self, bytes: u64, of: &HeldSnapshot) -> impl Future<Output = ()> + Send;
 }
@@ -97,21 +97,18 @@ async fn give_piece(
     news: Vec<PieceNumber>,
     gate: &impl Gate,
 ) -> io::Result<()> {
-    let size = holding
-        .size(number)
-        .ok_or_else(|| lie(format!("there is no piece {number}")))?;
-    let mut pass = std::pin::pin!(gate.pass(size, holding));
-    while timeout(HEARTBEAT, &mut pass).await.is_err() {
-        writer.send(&Give::Have(Vec::new())).await?;
-    }
     let bytes = holding
         .packed(number)
         .await
         .ok_or_else(|| lie(format!("piece {number} was not offered")))?;
+    let size = bytes.len();
+    let mut pass = std::pin::pin!(gate.pass(size as u64, holding));
+    while timeout(HEARTBEAT, &mut pass).await.is_err() {
+        writer.send(&Give::Have(Vec::new())).await?;
+    }
     if !news.is_empty() {
         writer.put(&Give::Have(news), &[]).await?;
     }
-    let size = bytes.len();
     writer
         .meter()
         .snapshot_bytes

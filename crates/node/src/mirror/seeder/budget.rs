@@ -1,8 +1,8 @@
 //! The hard limit on the snapshot bytes that one replica sends to mirrors.
 //!
-//! The replicas together may send [`COPIES`] snapshots at once, and earn that again every
-//! [`REFILL`], whatever the fleet's size. Each also keeps under [`PACE`], so that seeding never
-//! fills the link that consensus uses.
+//! The replicas together may send [`COPIES`] times a snapshot's size at once, and earn that again
+//! every [`REFILL`], whatever the fleet's size. Each also keeps under [`PACE`], so that seeding
+//! takes neither the link nor the cores that consensus uses. Pieces count as they travel, packed.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use tokio::time::Instant;
 const COPIES: f64 = 2.0;
 const REFILL: Duration = Duration::from_secs(15);
 /// Bytes a second.
-const PACE: f64 = 64e6;
+const PACE: f64 = 24e6;
 /// Rationing a snapshot smaller than this would cost time and save nothing.
 const LEAST_ALLOWANCE: f64 = 4e6;
 
