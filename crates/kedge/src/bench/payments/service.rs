@@ -53,8 +53,6 @@ pub struct Service {
     pub traffic: Traffic,
     /// The last transaction before this run's payments.
     pub before: Seqno,
-    /// Where the audit begins: no earlier payment touched the accounts.
-    audit_from: Seqno,
 }
 
 impl Service {
@@ -76,19 +74,13 @@ impl Service {
         out.say(format_args!("Opening {} accounts.", traffic.accounts));
         open_accounts(&operator, traffic.accounts).await?;
         let before = operator.directory().await?.as_of;
-        let mut audit_from = before.next();
         let lanes: Vec<_> = banks.iter().map(|_| kedge_node::lanes::next()).collect();
-        for (bank, lane) in banks.iter().zip(&lanes) {
-            let first = lane.spawn(first_payment(bank.clone())).await??;
-            audit_from = audit_from.min(first.unwrap_or(audit_from));
-        }
         Ok(Self {
             operator,
             banks,
             lanes,
             traffic: traffic.clone(),
             before,
-            audit_from,
         })
     }
 
@@ -137,10 +129,16 @@ impl Service {
 
     /// Fails unless the ledger's payments since [`Self::prepare`] are exactly those acknowledged.
     pub async fn audit(&self, acknowledged: Checksum) -> anyhow::Result<()> {
+        // From the ledger's first payment, since balances depend on earlier runs too.
+        let mut from = self.before.next();
+        for (bank, lane) in self.banks.iter().zip(&self.lanes) {
+            let first = lane.spawn(first_payment(bank.clone())).await??;
+            from = from.min(first.unwrap_or(from));
+        }
         audit::audit(
             &self.operator,
             self.traffic.accounts,
-            self.audit_from,
+            from,
             self.before,
             acknowledged,
         )
