@@ -14,9 +14,9 @@ PAGE = 50
 
 
 class Reader:
-    def __init__(self, session: Session, node: str, seed: int) -> None:
+    def __init__(self, session: Session, node: str, seed: int, timeout: float) -> None:
         self._session = session
-        self._lines = Lines(session)
+        self._lines = Lines(session, timeout)
         self._node = node
         self._rng = random.Random(f"{seed} {node}")
 

@@ -50,15 +50,16 @@ class Exchange:
 class Lines:
     """One thread's connections, by caller and node."""
 
-    def __init__(self, session: Session) -> None:
+    def __init__(self, session: Session, timeout: float = TIMEOUT) -> None:
         self._session = session
+        self._timeout = timeout
         self._open: dict[tuple[str, str], Connection] = {}
 
     def send(self, caller: str, node: str, path: str, body: Json | None = None) -> Exchange | None:
         """Makes one timed attempt. None means that nothing was sent."""
         if (caller, node) not in self._open:
             credentials = self._session.site.credentials(caller, self._session.trusted)
-            self._open[caller, node] = Connection(node, credentials, TIMEOUT)
+            self._open[caller, node] = Connection(node, credentials, self._timeout)
         start = time.monotonic()
         try:
             response = self._open[caller, node].send(path, body)
