@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::runtime::{Handle, RuntimeFlavor};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::tasks::{cores, offload};
 
@@ -30,22 +30,27 @@ static SNAPSHOTS: LazyLock<ThreadPool> = LazyLock::new(|| pool("snapshots", 2, 5
 static INTRODUCTIONS: LazyLock<ThreadPool> = LazyLock::new(|| pool("introductions", 1, 5));
 static REJOINING: LazyLock<ThreadPool> = LazyLock::new(|| pool("rejoining", 4, 10));
 
+/// A job outlives its caller, and a mirror can hang up and call again for ever. So only this many
+/// introductions are handed over at once, and the rest wait where hanging up ends them.
+const INTRODUCTIONS_QUEUED: usize = 4;
+static INTRODUCTION_PLACES: Semaphore = Semaphore::const_new(INTRODUCTIONS_QUEUED);
+
 impl Crew {
     /// Like [`offload`], with any parallel part of `work` kept to this crew.
     pub async fn run<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> T {
         if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
             return offload(work).await;
         }
-        let pool = match self {
-            Self::Blocks => &BLOCKS,
-            Self::Snapshots => &SNAPSHOTS,
-            Self::Introductions => &INTRODUCTIONS,
-            Self::Rejoining => &REJOINING,
+        let (pool, place) = match self {
+            Self::Blocks => (&BLOCKS, None),
+            Self::Snapshots => (&SNAPSHOTS, None),
+            Self::Introductions => (&INTRODUCTIONS, INTRODUCTION_PLACES.acquire().await.ok()),
+            Self::Rejoining => (&REJOINING, None),
         };
         let (done, result) = oneshot::channel();
         let runtime = Handle::current();
         pool.spawn(move || {
-            let _context = runtime.enter();
+            let (_place, _context) = (place, runtime.enter());
             drop(done.send(catch_unwind(AssertUnwindSafe(work))));
         });
         let result = result.await.expect("the pool runs every job");
@@ -65,4 +70,29 @@ fn pool(name: &'static str, most: usize, niceness: i32) -> ThreadPool {
         })
         .build()
         .expect("the system can start a few threads")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::sync::mpsc;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn callers_that_hang_up_leave_no_pile_of_introductions() {
+        static DONE: AtomicUsize = AtomicUsize::new(0);
+        let (release, held) = mpsc::channel::<()>();
+        let busy = Crew::Introductions.run(move || held.recv());
+        assert!(busy.now_or_never().is_none());
+        for _ in 0..1000 {
+            let call = Crew::Introductions.run(|| DONE.fetch_add(1, Ordering::Relaxed));
+            assert!(call.now_or_never().is_none());
+        }
+        drop(release);
+        let last = Crew::Introductions.run(|| DONE.load(Ordering::Relaxed));
+        assert!(last.await < INTRODUCTIONS_QUEUED);
+    }
 }
