@@ -15,16 +15,16 @@ const ANNOUNCE_EVERY: Duration = Duration::from_millis(15);
 /// How long a peer may wait for a snapshot that this node is about to have.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// Decides when a piece may go, given its size on the wire.
+/// Decides when a piece may go, given its size packed and plain.
 pub trait Gate: Sync {
-    fn pass(&self, bytes: u64, of: &HeldSnapshot) -> impl Future<Output = ()> + Send;
+    fn pass(&self, packed: u64, plain: u64, of: &HeldSnapshot) -> impl Future<Output = ()> + Send;
 }
 
 /// A mirror sends as fast as it can.
 pub struct Ungated;
 
 impl Gate for Ungated {
-    async fn pass(&self, _bytes: u64, _of: &HeldSnapshot) {}
+    async fn pass(&self, _packed: u64, _plain: u64, _of: &HeldSnapshot) {}
 }
 
 /// Offers a snapshot, and then serves the one that the peer chooses until the stream ends.
@@ -97,12 +97,13 @@ async fn give_piece(
     news: Vec<PieceNumber>,
     gate: &impl Gate,
 ) -> io::Result<()> {
-    let bytes = holding
+    let (bytes, plain) = holding
         .packed(number)
         .await
+        .zip(holding.size(number))
         .ok_or_else(|| lie(format!("piece {number} was not offered")))?;
     let size = bytes.len();
-    let mut pass = std::pin::pin!(gate.pass(size as u64, holding));
+    let mut pass = std::pin::pin!(gate.pass(size as u64, plain, holding));
     while timeout(HEARTBEAT, &mut pass).await.is_err() {
         writer.send(&Give::Have(Vec::new())).await?;
     }

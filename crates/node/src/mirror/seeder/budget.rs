@@ -2,7 +2,7 @@
 //!
 //! The replicas together may send [`COPIES`] times a snapshot's size at once, and earn that again
 //! every [`REFILL`], whatever the fleet's size. Each also keeps under [`PACE`], so that seeding
-//! takes neither the link nor the cores that consensus uses. Pieces count as they travel, packed.
+//! takes neither the link nor the cores that consensus uses.
 
 use std::time::Duration;
 
@@ -14,6 +14,12 @@ const REFILL: Duration = Duration::from_secs(15);
 const PACE: f64 = 24e6;
 /// Rationing a snapshot smaller than this would cost time and save nothing.
 const LEAST_ALLOWANCE: f64 = 4e6;
+
+/// What a piece counts as: its size on the wire, unless it packs so well that asking for it again
+/// and again would keep the replica's cores busy at no cost.
+pub fn cost(packed: u64, plain: u64) -> u64 {
+    packed.max(plain / 8)
+}
 
 /// Each limit is kept as the time by which everything sent so far will have been earned.
 pub struct Budget {
@@ -67,5 +73,14 @@ mod tests {
         };
         assert!(sent_within(1) as f64 <= PACE + piece as f64);
         assert!((2 * snapshot..3 * snapshot).contains(&(7 * sent_within(7))));
+    }
+
+    #[test]
+    fn a_piece_that_packs_to_nothing_cannot_keep_a_replica_packing() {
+        let (start, piece) = (Instant::now(), 500_000);
+        let mut budget = Budget::new(start);
+        let due = (0..5000).map(|_| budget.book(cost(20, piece), 450_000_000, 7, start));
+        let in_a_second = due.filter(|&due| due - start < Duration::from_secs(1));
+        assert!(in_a_second.count() as u64 * piece < 200_000_000);
     }
 }

@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use source::{Situation, Snapshot, Source};
 
-use self::budget::Budget;
+use self::budget::{Budget, cost};
 use super::pieces::{self, Gate, HeldSnapshot, Stock};
 use super::position::GATEWAYS;
 use super::relay::{self, Backlog, Relay, Span};
@@ -261,18 +261,19 @@ impl Visit {
 }
 
 impl Gate for Visit {
-    async fn pass(&self, bytes: u64, of: &HeldSnapshot) {
+    async fn pass(&self, packed: u64, plain: u64, of: &HeldSnapshot) {
         let replicas = loop {
             match self.source.situation() {
                 Some(now) if !now.strained => break now.directory.replicas().len(),
                 _ => sleep(RECHECK).await,
             }
         };
-        let due = self
-            .seeder
-            .budget
-            .lock()
-            .book(bytes, of.bytes(), replicas, Instant::now());
+        let due = self.seeder.budget.lock().book(
+            cost(packed, plain),
+            of.bytes(),
+            replicas,
+            Instant::now(),
+        );
         sleep_until(due).await;
     }
 }
