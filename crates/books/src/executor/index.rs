@@ -124,3 +124,42 @@ impl Index {
         )
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::directory::BankNumber;
+
+    #[test]
+    fn a_build_in_several_rounds_finds_every_account() {
+        const THREADS: usize = 2;
+        let id = |number: usize| number.to_le_bytes();
+        let encode = |number| {
+            let mut encoded = Vec::new();
+            let terms = Terms {
+                id: &id(number),
+                currency: b"EUR",
+                bank: BankNumber(0),
+                credit_limit: 0,
+            };
+            terms.put(&mut encoded);
+            encoded
+        };
+        // The last round is short, and has work for only one thread.
+        let count = THREADS * LARGEST_TASK + 1000;
+        let encoded: Vec<_> = (0..count).map(encode).collect();
+        let mut accounts = Accounts::default();
+        accounts.open_all(encoded.iter().map(Vec::as_slice));
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(THREADS).build();
+        let mut index = pool.unwrap().install(|| Index::new(&accounts));
+
+        let found = |index: &Index, number| {
+            let found = index.find(&accounts, &id(number));
+            found.map(|(account, _)| account.get())
+        };
+        assert!((0..count).all(|number| found(&index, number) == Some(number)));
+        assert_eq!(found(&index, count), None);
+        index.truncate(&accounts, count - 2000);
+        assert!((count - 2000..count).all(|number| found(&index, number).is_none()));
+    }
+}
