@@ -10,7 +10,7 @@ from pathlib import Path
 from kedge_checker import remote, run
 from kedge_checker.clients import load
 from kedge_checker.clients.collect import collect
-from kedge_checker.clients.site import TIMEOUT, Site
+from kedge_checker.clients.site import Site
 from kedge_checker.faults import sandbox, tampering
 from kedge_checker.faults.drills import drill
 from kedge_checker.judge import CHECKS, judge
@@ -39,7 +39,7 @@ def _run(given: argparse.Namespace) -> int:
 
 
 def _record(given: argparse.Namespace) -> int:
-    offered = load.Load(given.rate, given.bulk_rate, given.read_timeout, given.seed)
+    offered = load.Load(given.rate, given.bulk_rate, given.seed)
     load.record(_site(given), given.dir, offered, given.seconds)
     return 0
 
@@ -113,13 +113,6 @@ def _parser() -> argparse.ArgumentParser:
     site.add_argument("--mirrors", nargs="*", default=[], metavar="URL")
     clients.add_argument("--rate", type=float, default=3000, help="awkward payments a second")
     clients.add_argument("--bulk-rate", type=float, default=30_000, help="plain ones, besides")
-    clients.add_argument(
-        "--read-timeout",
-        type=float,
-        default=TIMEOUT,
-        metavar="SECONDS",
-        help="a cut-off mirror takes 2 to answer",
-    )
     clients.add_argument("--seed", type=int, default=1)
     disk.add_argument("--data", type=_path, required=True, help="a stopped node's disk")
     disk.add_argument("--identity", type=_path, required=True)

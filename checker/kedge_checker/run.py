@@ -31,7 +31,6 @@ class Plan:
     only: list[str]
     rate: float
     bulk_rate: float
-    read_timeout: float
     replicas: int
     mirrors: int
     snapshot_every: int
@@ -69,7 +68,7 @@ def _strike_under_load(plan: Plan, stage: Stage) -> None:
     command = [
         *(sys.executable, "-m", "kedge_checker", "record", "--dir", plan.directory),
         *("--keys", site.keys, "--seed", plan.seed),
-        *("--rate", plan.rate, "--bulk-rate", plan.bulk_rate, "--read-timeout", plan.read_timeout),
+        *("--rate", plan.rate, "--bulk-rate", plan.bulk_rate),
         *("--replicas", *site.replicas, "--mirrors", *site.mirrors),
     ]
     with subprocess.Popen(list(map(str, command))) as clients:

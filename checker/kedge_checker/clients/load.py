@@ -29,8 +29,6 @@ class Load:
     """Payments a second in small and awkward requests."""
     bulk_rate: float
     """Payments a second besides, in large and plain ones."""
-    read_timeout: float
-    """Seconds that a reader waits for an answer."""
     seed: int
 
 
@@ -60,7 +58,7 @@ def record(site: Site, directory: Path, load: Load, seconds: float | None) -> No
         bulk[-1].start()
     jobs = [
         *_payers(session, workload.AWKWARD, load.rate, load.seed),
-        *(Reader(session, node, load.seed, load.read_timeout).run for node in site.nodes),
+        *(Reader(session, node, load.seed).run for node in site.nodes),
         lambda: _keep_opening(session),
     ]
     threads = [_start(session, job) for job in jobs]
