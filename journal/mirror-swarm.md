@@ -87,7 +87,7 @@ The state and its index alone need about 650.
 
 These ran with three one-core replicas at 5,000 payments a second, whose budget alone makes a fetch
 take 3.5 s, so they could not have shown a small gain. The last row shows that the cost is the
-host's, and that no setting of ours avoids it.
+host's. We wrongly concluded that no setting of ours avoids any of it: see [memory](mirror-memory.md).
 
 Two designs were dropped on paper. Building the index while pieces arrive gains nothing on a core that
 is already busy. Keeping accounts packed until they are used gains nothing either, since a few seconds
@@ -128,17 +128,45 @@ machines, eight minutes apart and not alternated:
 | as it is | 13.0, 12.0, 12.0 s | 15.9, 15.7, 18.7 s | 15.9, 16.0, 20.5 s | 0.28 to 0.34 |
 | covering for a slow gateway | 10.2, 10.1, 10.4 s | 15.5, 14.8, 13.9 s | 17.1, 16.6, 15.9 s | 0.34 to 0.54 |
 
-It helps the median by 2 s and the slowest little, since that one is bound by its own core. It is
-reverted only because it has not run under churn or from old snapshots on real machines. It is the
-next thing to try.
+It helps the median by 2 s and the slowest little, since that one is bound by its own core. It is in the
+product as 56042a8, and held up under churn and from old snapshots on 500 machines.
 
-## Not measured
+It needed a second change. The replicas' budget counted pieces before compression, so it ran out at
+under half a snapshot's worth of bytes, and covering spends more. With two followers to seed 14 mirrors,
+one storm sent 0.48 snapshots and even its fastest mirror took 9.6 s, against 7 to 8 in the others.
+Since a1eb647 the budget counts bytes as sent. A review then found that this let a mirror ask for a piece
+of zeros for ever at no cost, so a piece counts as at least an eighth of its plain size.
 
-We meant to run the storms on 500 and 1,000 machines, and could get 152. The comparison of swarm and
-tree holds for 40. The rules for [slow first packets](mirror-slow-paths.md) have met only a simulated
-network.
+The logs show more exactly what goes wrong. The slow gateway is often the *first* to have every piece.
+It has fetched all the other shares while its own has yet to leave it. With 60 processes on 16 cores, the
+last piece of a share left its gateway at about 0.6 of that gateway's own fetch. With 32 gateways in
+place of 8, the median was no better (11.7 and 11.3 s, against 11.4 with 8 that cover; one storm each,
+all with memory that the host still backed), and the replicas sent a third more. We kept 8.
 
-A first attempt with seven mirrors on each one-core machine, a million accounts and 3,000 payments a
-second saturated the slowest hosts. By their logs, the last of 500 mirrors opened after 20 to over 24 s,
-and 7 of 1,000 had not opened after 33 s, when our schedule killed them. Those storms went unchecked.
-The figures that we report use half the accounts and a third of the rate.
+A queueing model of the real picker, with a cost for each piece sent and received, showed no waiting at all
+for 152 to 1,000 mirrors, with or without covering. So it lacks whatever slows a gateway's sending, and we
+threw it away. Our guess is that checking pieces on the one async thread delays the answers to requests.
+Moving that work off the thread would make slow machines send more, and they decide the p99, so we
+left it.
+
+## At 500 and 988 machines
+
+[The figures](../docs/performance/storm.md) are flat from 100 mirrors on. Three things that we feared did
+not happen.
+
+- **Slow first packets.** Every mirror of 988 had chosen its snapshot within 0.3 s, and all chose the same.
+  So the rules for [slow paths](mirror-slow-paths.md) have still met only a simulated network.
+- **Handshakes on the replicas.** With 500 mirrors, a follower's async threads went from about a quarter of
+  a core to three quarters for one second. An introduction costs about half a millisecond, and d163830
+  had moved most of that to a thread of low priority. We did not measure that change alone. It also brought a
+  bug, which a review found: jobs outlived callers that hung up, and one mirror could grow a replica by
+  116 MB and hold up other mirrors for 14 s. Since 2bf0b9d only four are queued at once.
+- **Slow machines that never catch up.** The longest that a mirror took from its last piece to being
+  current was 6 s.
+
+One storm raised the payments' p99 from 63 to 234 ms. It was the first on 400 freshly booted machines,
+which spent 5.1 s each in the kernel against 3 s later, so crowded hosts are the suspect. But the first
+storm on the next 488 showed no such rise, and we had no profile of that one storm.
+
+The comparison of swarm and tree was made on 40 machines only. [Memory](mirror-memory.md) has the
+remaining attempts at the aim of 1.5 times size ÷ bandwidth.
