@@ -135,7 +135,9 @@ It needed a second change. The replicas' budget counted pieces before compressio
 under half a snapshot's worth of bytes, and covering spends more. With two followers to seed 14 mirrors,
 one storm sent 0.48 snapshots and even its fastest mirror took 9.6 s, against 7 to 8 in the others.
 Since a1eb647 the budget counts bytes as sent. A review then found that this let a mirror ask for a piece
-of zeros for ever at no cost, so a piece counts as at least an eighth of its plain size.
+of zeros for ever at no cost, so a piece counts as at least an eighth of its plain size. A second review
+found that a mirror could ask and hang up, again and again, and leave a debt that the others waited out. A
+piece that is given up before its turn is now given back. It has still been packed, about 1.5 ms for each connection.
 
 The logs show more exactly what goes wrong. The slow gateway is often the *first* to have every piece.
 It has fetched all the other shares while its own has yet to leave it. With 60 processes on 16 cores, the

@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use tokio::time::Instant;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
 
 const COPIES: f64 = 2.0;
 const REFILL: Duration = Duration::from_secs(15);
@@ -21,35 +22,70 @@ pub fn cost(packed: u64, plain: u64) -> u64 {
     packed.max(plain / 8)
 }
 
-/// Each limit is kept as the time by which everything sent so far will have been earned.
-pub struct Budget {
-    volume_earned: Instant,
-    pace_earned: Instant,
+pub struct Budget(Mutex<Earned>);
+
+/// Each limit is kept as the time by which everything booked so far will have been earned.
+struct Earned {
+    volume: Instant,
+    pace: Instant,
+}
+
+/// Bytes that may be sent when they are due. Dropped before that, they are given back, so a mirror
+/// that asks and hangs up runs up no debt for the others.
+pub struct Booking<'a> {
+    budget: &'a Budget,
+    due: Instant,
+    volume: Duration,
+    pace: Duration,
 }
 
 impl Budget {
     pub fn new(now: Instant) -> Self {
-        Self {
-            volume_earned: now,
-            pace_earned: now,
-        }
+        Self(Mutex::new(Earned {
+            volume: now,
+            pace: now,
+        }))
     }
 
-    /// Books `bytes` of a snapshot of `snapshot_bytes`, and returns when they may be sent.
+    /// Books `bytes` of a snapshot of `snapshot_bytes`.
     pub fn book(
-        &mut self,
+        &self,
         bytes: u64,
         snapshot_bytes: u64,
         replicas: usize,
         now: Instant,
-    ) -> Instant {
+    ) -> Booking<'_> {
         let allowance =
             LEAST_ALLOWANCE.max(COPIES * snapshot_bytes as f64 / replicas.max(1) as f64);
-        self.volume_earned = self.volume_earned.max(now) + REFILL.mul_f64(bytes as f64 / allowance);
-        let in_credit = now + (self.volume_earned - now).saturating_sub(REFILL);
-        let paced = self.pace_earned.max(now);
-        self.pace_earned = paced + Duration::from_secs_f64(bytes as f64 / PACE);
-        in_credit.max(paced)
+        let volume = REFILL.mul_f64(bytes as f64 / allowance);
+        let pace = Duration::from_secs_f64(bytes as f64 / PACE);
+        let mut earned = self.0.lock();
+        earned.volume = earned.volume.max(now) + volume;
+        let in_credit = now + (earned.volume - now).saturating_sub(REFILL);
+        let paced = earned.pace.max(now);
+        earned.pace = paced + pace;
+        Booking {
+            budget: self,
+            due: in_credit.max(paced),
+            volume,
+            pace,
+        }
+    }
+}
+
+impl Booking<'_> {
+    pub async fn wait(self) {
+        sleep_until(self.due).await;
+    }
+}
+
+impl Drop for Booking<'_> {
+    fn drop(&mut self) {
+        if Instant::now() < self.due {
+            let mut earned = self.budget.0.lock();
+            earned.volume -= self.volume;
+            earned.pace -= self.pace;
+        }
     }
 }
 
@@ -60,10 +96,11 @@ mod tests {
     #[test]
     fn however_much_is_asked_the_replicas_send_under_three_snapshots_in_seven_seconds() {
         let (start, snapshot, piece) = (Instant::now(), 450_000_000, 500_000);
-        let mut budget = Budget::new(start);
-        let times: Vec<_> = (0..5000)
-            .map(|_| budget.book(piece, snapshot, 7, start) - start)
+        let budget = Budget::new(start);
+        let booked: Vec<_> = (0..5000)
+            .map(|_| budget.book(piece, snapshot, 7, start))
             .collect();
+        let times: Vec<_> = booked.iter().map(|booking| booking.due - start).collect();
         let sent_within = |seconds| {
             times
                 .iter()
@@ -78,9 +115,24 @@ mod tests {
     #[test]
     fn a_piece_that_packs_to_nothing_cannot_keep_a_replica_packing() {
         let (start, piece) = (Instant::now(), 500_000);
-        let mut budget = Budget::new(start);
-        let due = (0..5000).map(|_| budget.book(cost(20, piece), 450_000_000, 7, start));
-        let in_a_second = due.filter(|&due| due - start < Duration::from_secs(1));
+        let budget = Budget::new(start);
+        let booked: Vec<_> = (0..5000)
+            .map(|_| budget.book(cost(20, piece), 450_000_000, 7, start))
+            .collect();
+        let in_a_second = booked
+            .iter()
+            .filter(|booking| booking.due - start < Duration::from_secs(1));
         assert!(in_a_second.count() as u64 * piece < 200_000_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_pieces_that_were_waited_for_delay_the_next() {
+        let start = Instant::now();
+        let budget = Budget::new(start);
+        let book = || budget.book(PACE as u64, 450_000_000, 7, Instant::now());
+        book().wait().await;
+        (0..5000).for_each(|_| drop(book()));
+        book().wait().await;
+        assert_eq!(book().due - start, Duration::from_secs(2));
     }
 }

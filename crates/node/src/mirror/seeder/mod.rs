@@ -16,9 +16,8 @@ use std::time::Duration;
 
 use kedge_books::{Block, Member};
 use kedge_trust::{Fingerprint, Seqno};
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 pub use source::{Situation, Snapshot, Source};
@@ -72,7 +71,7 @@ pub struct Seeder {
     unpublished: AtomicUsize,
     /// Held while the disk is searched for a snapshot.
     loading: tokio::sync::Mutex<()>,
-    budget: Mutex<Budget>,
+    budget: Budget,
     piece_seats: Seats,
     feed_seats: Seats,
     call_seats: Seats,
@@ -96,7 +95,7 @@ impl Seeder {
             relay: Relay::default(),
             unpublished: AtomicUsize::new(0),
             loading: tokio::sync::Mutex::new(()),
-            budget: Mutex::new(Budget::new(Instant::now())),
+            budget: Budget::new(Instant::now()),
             piece_seats: Seats::default(),
             feed_seats: Seats::default(),
             call_seats: Seats::default(),
@@ -268,12 +267,8 @@ impl Gate for Visit {
                 _ => sleep(RECHECK).await,
             }
         };
-        let due = self.seeder.budget.lock().book(
-            cost(packed, plain),
-            of.bytes(),
-            replicas,
-            Instant::now(),
-        );
-        sleep_until(due).await;
+        let (budget, bytes) = (&self.seeder.budget, cost(packed, plain));
+        let booking = budget.book(bytes, of.bytes(), replicas, Instant::now());
+        booking.wait().await;
     }
 }
