@@ -110,6 +110,7 @@ mod tests {
         };
         assert!(sent_within(1) as f64 <= PACE + piece as f64);
         assert!((2 * snapshot..3 * snapshot).contains(&(7 * sent_within(7))));
+        assert!(7 * sent_within(15) <= 4 * snapshot);
     }
 
     #[test]
