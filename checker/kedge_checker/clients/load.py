@@ -11,9 +11,9 @@ from pathlib import Path
 from kedge import NewAccount
 from kedge_checker.clients import workload
 from kedge_checker.clients.payer import Payer
-from kedge_checker.clients.reader import Reader
+from kedge_checker.clients.reader import PATIENCE, Reader
 from kedge_checker.clients.session import Lines, Session
-from kedge_checker.clients.site import Site
+from kedge_checker.clients.site import TIMEOUT, Site
 from kedge_checker.record import OPERATOR, Opened, Stall, Writer
 
 PAYERS_A_REPLICA = 4
@@ -58,7 +58,8 @@ def record(site: Site, directory: Path, load: Load, seconds: float | None) -> No
         bulk[-1].start()
     jobs = [
         *_payers(session, workload.AWKWARD, load.rate, load.seed),
-        *(Reader(session, node, load.seed).run for node in site.nodes),
+        *(Reader(session, node, load.seed, TIMEOUT).run for node in site.nodes),
+        *(Reader(session, node, load.seed + 1, PATIENCE).run for node in site.mirrors),
         lambda: _keep_opening(session),
     ]
     threads = [_start(session, job) for job in jobs]

@@ -2,7 +2,6 @@
 
 import base64
 import random
-from concurrent.futures import Future, ThreadPoolExecutor, wait
 
 from kedge.model import Json
 from kedge.transport import segment
@@ -12,31 +11,23 @@ from kedge_checker.record import BROKEN, OPERATOR, Read
 
 PAUSE = 0.02
 PAGE = 50
-READ_TIMEOUT = 4.0
-"""Seconds that a read waits for its answer. A mirror that is cut off gives one after 2."""
-OVERLAP_AFTER = 1.5
-"""Seconds after which the next read goes out anyway, so that waiting costs no reads."""
+PATIENCE = 4.0
+"""Seconds that a mirror's second reader waits, since a cut-off mirror answers after 2."""
 
 
 class Reader:
-    def __init__(self, session: Session, node: str, seed: int) -> None:
+    def __init__(self, session: Session, node: str, seed: int, timeout: float) -> None:
         self._session = session
-        self._idle: list[Lines] = []
+        self._lines = Lines(session, timeout)
         self._node = node
         self._rng = random.Random(f"{seed} {node}")
 
     def run(self) -> None:
-        pending: set[Future[None]] = set()
-        with ThreadPoolExecutor() as threads:
-            while not self._session.stop.wait(self._rng.uniform(0, 2 * PAUSE)):
-                if self._session.recent:
-                    read = threads.submit(self._read, *self._choose())
-                    wait([read], OVERLAP_AFTER)
-                    pending = _unfinished({read, *pending})
-        _unfinished(pending)
+        while not self._session.stop.wait(self._rng.uniform(0, 2 * PAUSE)):
+            if self._session.recent:
+                self._read_something()
 
-    def _choose(self) -> tuple[str, str, str, str]:
-        """The kind, target, caller and path of the next read."""
+    def _read_something(self) -> None:
         request, payment, seqno = self._session.recent[-1]
         caller = self._rng.choice([request.bank, OPERATOR])
         if self._rng.random() < 0.2:
@@ -44,21 +35,17 @@ class Reader:
         draw = self._rng.random()
         if draw < 0.55:
             account = payment[self._rng.choice(["from", "to"])]
-            return "account", account, caller, f"/v1/accounts/{segment(account)}"
-        if draw < 0.75:
+            self._read("account", account, caller, f"/v1/accounts/{segment(account)}")
+        elif draw < 0.75:
             path = f"/v1/channels/{segment(request.channel)}"
-            return "channel", request.channel, request.bank, path
-        if draw < 0.95:
-            return "page", str(seqno), caller, f"/v1/transactions?from={seqno}&limit={PAGE}"
-        return "receipt", str(seqno), caller, f"/v1/transactions/{seqno}/receipt"
+            self._read("channel", request.channel, request.bank, path)
+        elif draw < 0.95:
+            self._read("page", str(seqno), caller, f"/v1/transactions?from={seqno}&limit={PAGE}")
+        else:
+            self._read("receipt", str(seqno), caller, f"/v1/transactions/{seqno}/receipt")
 
     def _read(self, kind: str, target: str, caller: str, path: str) -> None:
-        try:
-            lines = self._idle.pop()
-        except IndexError:
-            lines = Lines(self._session, READ_TIMEOUT)
-        sent = lines.send(caller, self._node, path)
-        self._idle.append(lines)
+        sent = self._lines.send(caller, self._node, path)
         if sent is None:
             return
         status = sent.response.status
@@ -67,14 +54,6 @@ class Reader:
         self._session.record.add(
             Read(kind, target, caller, self._node, mirror, sent.start, sent.end, status, body)
         )
-
-
-def _unfinished(reads: set[Future[None]]) -> set[Future[None]]:
-    """Raises whatever a finished read raised."""
-    finished, unfinished = wait(reads, 0)
-    for read in finished:
-        read.result()
-    return unfinished
 
 
 def _kept(kind: str, sent: Exchange) -> Json:
