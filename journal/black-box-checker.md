@@ -126,3 +126,16 @@ or a later one. It now excuses the anchor's own epoch only. That still went by t
 the report claimed. The checker now reads the signer from the snapshot's receipt and the anchor from the
 certificate, and a drill must reject a snapshot with a forged chain whatever the report says of its chain.
 Both chain bugs and the early acknowledgement were planted again, and caught.
+
+## How long a reader waits
+
+Readers gave up after 1.5 s, and a mirror that is cut off refuses after 2 s. In three runs, cut-off
+mirrors got 20 reads and answered none during the cut. So that answer had never been judged.
+
+| tried | result |
+| --- | --- |
+| An option for a longer wait (9c0044d) | Seven refusals judged during cuts in one run. But the default stayed wrong, and a waiting reader sends no new reads late in a cut |
+| Wait 4 s, and send the next read after 1.5 s on another connection (6bbd242) | Weaker. The spare connection was often not open, so no read lay waiting when a paused leader woke. A planted stale leader was caught in 4 of 22 pauses, against 11 before (one run each) |
+| Leave the reader as it was, and give each mirror a second that waits 4 s (17835e8, kept) | The old reads are all still made. Of 28 reads sent to cut-off mirrors in two runs, 19 were answered and judged |
+
+The planted bug was not run again against the third.

@@ -139,8 +139,8 @@ of zeros for ever at no cost, so a piece counts as at least an eighth of its pla
 found that a mirror could ask and hang up, again and again, and leave a debt that the others waited out. A
 piece that is given up before its turn is now given back. It has still been packed, about 1.5 ms for each connection.
 
-The logs show more exactly what goes wrong. The slow gateway is often the *first* to have every piece.
-It has fetched all the other shares while its own has yet to leave it. With 60 processes on 16 cores, the
+In the two storms whose logs we read closely, a gateway was the *first* to have every piece, over 2 s before
+the median. We infer that it had fetched all the other shares while its own had yet to leave it. With 60 processes on 16 cores, the
 last piece of a share left its gateway at about 0.6 of that gateway's own fetch. With 32 gateways in
 place of 8, the median was no better (11.7 and 11.3 s, against 11.4 with 8 that cover; one storm each,
 all with memory that the host still backed), and the replicas sent a third more. We kept 8.
