@@ -48,7 +48,7 @@ impl Batch {
         limits::check_items(count)?;
         limits::check_name("bank", bank)?;
         limits::check_name("channel", channel)?;
-        let origin = Origin {
+        let origin = RequestOrigin {
             bank: bank.as_bytes(),
             channel: channel.as_bytes(),
             sequence,
@@ -100,7 +100,7 @@ impl Batch {
         &self.digest
     }
 
-    pub(crate) fn origin(&self) -> Origin<'_> {
+    pub(crate) fn origin(&self) -> RequestOrigin<'_> {
         self.split().0
     }
 
@@ -111,9 +111,9 @@ impl Batch {
             .map(move |_| Order::read(&mut orders).expect("checked when the batch was made"))
     }
 
-    fn split(&self) -> (Origin<'_>, Reader<'_>) {
+    fn split(&self) -> (RequestOrigin<'_>, Reader<'_>) {
         let mut reader = Reader::new(&self.bytes);
-        let origin = Origin::read(&mut reader).expect("checked when the batch was made");
+        let origin = RequestOrigin::read(&mut reader).expect("checked when the batch was made");
         (origin, reader)
     }
 }
@@ -131,7 +131,7 @@ impl TryFrom<Bytes> for Batch {
     fn try_from(bytes: Bytes) -> Result<Self, String> {
         fn parse(bytes: &[u8]) -> Result<Result<Batch, Invalid>, Malformed> {
             let mut reader = Reader::new(bytes);
-            let origin = Origin::read(&mut reader)?;
+            let origin = RequestOrigin::read(&mut reader)?;
             let mut payments = Vec::new();
             while !reader.is_empty() && payments.len() <= MAX_ITEMS {
                 payments.push(Order::read(&mut reader)?.as_text()?);
@@ -151,13 +151,13 @@ impl TryFrom<Bytes> for Batch {
 
 /// Which request a payment came in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Origin<'a> {
+pub(crate) struct RequestOrigin<'a> {
     pub bank: &'a [u8],
     pub channel: &'a [u8],
     pub sequence: u64,
 }
 
-impl<'a> Origin<'a> {
+impl<'a> RequestOrigin<'a> {
     #[inline]
     pub fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         Ok(Self {

@@ -6,7 +6,7 @@
 use kedge_trust::Hash;
 use kedge_trust::leaf::{self, Kind};
 
-use crate::batch::{Order, Origin};
+use crate::batch::{Order, RequestOrigin};
 use crate::limits::MAX_AMOUNT;
 use crate::payment::Outcome;
 use crate::wire::{self, Malformed, Put, Reader};
@@ -23,7 +23,7 @@ pub(crate) struct PaymentRecord<'a> {
     pub outcome: Outcome,
     /// The bank that received the money; empty unless the payment settled.
     pub payee_bank: &'a [u8],
-    pub origin: Origin<'a>,
+    pub origin: RequestOrigin<'a>,
     pub order: Order<'a>,
     /// The digest of the whole request, on its last payment only.
     pub ends_request: Option<&'a [u8; 32]>,
@@ -36,7 +36,7 @@ impl<'a> PaymentRecord<'a> {
         let record = Self {
             outcome: Outcome::from_code(reader.u8()?)?,
             payee_bank: reader.short()?,
-            origin: Origin::read(&mut reader)?,
+            origin: RequestOrigin::read(&mut reader)?,
             order: Order::read(&mut reader)?,
             ends_request: (!reader.is_empty()).then(|| reader.array()).transpose()?,
         };

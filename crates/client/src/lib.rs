@@ -23,7 +23,7 @@
 
 mod calls;
 mod channel;
-mod convoy;
+mod coalesce;
 mod error;
 mod retry;
 mod route;

@@ -23,7 +23,7 @@ use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
 use tower::util::MapResponse;
 
-use crate::convoy::Convoy;
+use crate::coalesce::Coalescer;
 use crate::{Error, Settings};
 
 /// hyper rather than a browser-like client, which would rewrite the path of an account named `..`.
@@ -42,7 +42,7 @@ pub(crate) struct Transport {
     anchor_file: PathBuf,
     identity: Arc<SingleCertAndKey>,
     pool: RwLock<Pool>,
-    convoy: Mutex<Convoy>,
+    coalescer: Mutex<Coalescer>,
 }
 
 /// Connections that were verified against one anchor.
@@ -76,13 +76,13 @@ impl Transport {
             anchor_file: settings.anchor.clone(),
             identity,
             pool,
-            convoy: Mutex::default(),
+            coalescer: Mutex::default(),
         })
     }
 
     /// POSTs `body` if there is one, and otherwise GETs.
     pub(crate) async fn send(&self, url: Uri, body: Option<Bytes>) -> Result<Bytes, Failure> {
-        let departure = self.convoy.lock().join(Instant::now().into());
+        let departure = self.coalescer.lock().join(Instant::now().into());
         if let Some(departure) = departure {
             tokio::time::sleep_until(departure).await;
         }
@@ -101,7 +101,7 @@ impl Transport {
             true => Failure::NotSent(self.explain(&url, &error)),
             false => Failure::Lost(self.explain(&url, &error)),
         })?;
-        self.convoy.lock().note_latency(left.elapsed());
+        self.coalescer.lock().note_latency(left.elapsed());
         let status = response.status().as_u16();
         let body = response.into_body().collect().await;
         let body = body

@@ -7,7 +7,8 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use kedge_restore::{
-    Custodian, History, Options, Share, Sources, Step, Vetted, audit, inspect, own_log, restore,
+    History, Maintenance, MaintenanceOutcome, Options, Share, Sources, Vetted, audit, inspect,
+    own_log, restore,
 };
 use kedge_store::{MemoryDisk, Sealed, SegmentName, write_atomic};
 use kedge_trust::Seqno;
@@ -132,8 +133,8 @@ fn serves_only_the_true_history(disk: Arc<MemoryDisk>) {
         }
         let _ = history.sidecar(seqno);
     }
-    let mut custodian = Custodian::new(None);
-    let _ = (0..40).find(|_| custodian.step(&history, Share::ALL) == Step::Idle);
+    let mut maintenance = Maintenance::new(None);
+    let _ = (0..40).find(|_| maintenance.step(&history, Share::ALL) == MaintenanceOutcome::Idle);
     if let Some((before, after)) = before_the_scrub.zip(banks_page()) {
         assert_eq!(before, after);
     }

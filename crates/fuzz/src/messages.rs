@@ -6,9 +6,9 @@ use kedge_books::{Batch, Change, Member, NewAccount, Payment, Principal, Request
 use kedge_node::api::query::{HistoryQuery, Query};
 use kedge_node::mirror::wire;
 use kedge_node::peer;
-use kedge_node::protocol::{self, Append, Call, ServiceCall, Step, Vote};
+use kedge_node::protocol::{self, Append, Call, RecoveryStep, ServiceCall, Vote};
 use kedge_node::rules::clearance::Candidacy;
-use kedge_restore::{Opening, Report};
+use kedge_restore::{FirstSegment, Report};
 use kedge_store::ReplicaId;
 use kedge_trust::{Epoch, Fingerprint, LedgerId, Seqno, ServiceKey, Term};
 use serde::Serialize;
@@ -24,13 +24,13 @@ const DECODERS: [fn(&[u8]); 16] = [
     framed::<wire::Replied>,
     plain::<wire::Give>,
     plain::<wire::Feed>,
-    plain::<Opening>,
+    plain::<FirstSegment>,
     plain::<wire::Ask>,
-    plain::<(u8, wire::Opening)>,
+    plain::<(u8, wire::StreamPurpose)>,
     plain::<protocol::Appended>,
     plain::<protocol::VoteGiven>,
     plain::<protocol::Roll>,
-    plain::<protocol::Survey>,
+    plain::<protocol::DiskReport>,
     plain::<protocol::Minted>,
     plain::<kedge_books::Reply>,
     plain::<Report>,
@@ -95,7 +95,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         .map(|call| Call::Service(key, call));
     let look = Call::Recovery(
         key,
-        Box::new(Step::Look {
+        Box::new(RecoveryStep::Look {
             anchor: SAMPLE.anchor.pem().into(),
         }),
     );
@@ -116,7 +116,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         seed(5, &wire::Feed::Full(vec![member()])),
         seed(
             6,
-            &Opening {
+            &FirstSegment {
                 head: SAMPLE.tail.head().clone(),
                 entries,
             },

@@ -11,7 +11,9 @@ use bytes::Bytes;
 use kedge_books::{Block, Executor, State};
 use kedge_restore::{Options, Sources, own_log, restore};
 use kedge_store::snapshot::SnapshotFile;
-use kedge_store::{Entry, LEDGER, LocalDisk, OpenPart, PIECES, SNAPSHOTS, Sealed, Shelf, Tail};
+use kedge_store::{
+    Entry, FileSource, LEDGER, LocalDisk, OpenPart, PIECES, SNAPSHOTS, Sealed, Tail,
+};
 use kedge_trust::{Anchor, Chain, Hash, Sidecar};
 
 pub static SAMPLE: LazyLock<Sample> = LazyLock::new(Sample::read);

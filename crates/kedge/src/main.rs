@@ -3,12 +3,12 @@
 //! This file only parses and dispatches. Each group of commands is a module with a
 //! `Command` enum and a `run` method; [`output`] holds the conventions that they share.
 
+mod admin;
 mod bench;
+mod client;
 mod cluster;
 mod demo;
-mod everyday;
 mod inspect;
-mod machine;
 mod offline;
 mod output;
 mod subcommand;
@@ -51,13 +51,13 @@ enum Command {
     #[command(subcommand)]
     Cluster(cluster::Command),
     #[command(flatten)]
-    Machine(machine::Command),
+    Admin(admin::Command),
     #[command(flatten)]
     Offline(offline::Command),
     #[command(flatten)]
     Inspect(inspect::Command),
     #[command(flatten)]
-    Everyday(everyday::Command),
+    Client(client::Command),
     #[command(flatten)]
     Synth(synth::Command),
     /// Run a benchmark
@@ -89,7 +89,7 @@ impl Command {
     /// What is logged by default. The consensus library reports routine events as errors.
     fn logs(&self) -> &'static str {
         match self {
-            Self::Machine(_) | Self::Cluster(_) => "warn,kedge=info,openraft=off",
+            Self::Admin(_) | Self::Cluster(_) => "warn,kedge=info,openraft=off",
             _ => "warn",
         }
     }
@@ -98,10 +98,10 @@ impl Command {
         match self {
             Self::Demo(arguments) => block_on(arguments.run(out)),
             Self::Cluster(command) => block_on(command.run(out)),
-            Self::Machine(command) => command.run(out),
+            Self::Admin(command) => command.run(out),
             Self::Offline(command) => command.run(out),
             Self::Inspect(command) => command.run(out),
-            Self::Everyday(command) => command.run(out),
+            Self::Client(command) => command.run(out),
             Self::Synth(command) => command.run(out),
             Self::Bench(command) => command.run(out),
             Self::Completions { shell } => completions(shell, out),

@@ -2,13 +2,13 @@
 
 pub mod api;
 pub mod config;
-mod crew;
 mod engine;
 pub mod files;
 pub mod host;
-pub mod lanes;
+pub mod https_threads;
 pub mod mirror;
 pub mod peer;
+mod pool;
 pub mod protocol;
 pub mod recovery;
 mod refusal;

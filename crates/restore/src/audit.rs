@@ -17,7 +17,7 @@ use crate::opening::first_head;
 
 use crate::progress::{Phase, Progress};
 use crate::replay::{Replayed, read_ahead};
-use crate::restored::{Origin, commit};
+use crate::restored::{StateOrigin, commit};
 use crate::{Error, Options, Report, Sources};
 
 /// A ledger that is sound to the last byte. Bad snapshots are under the report's `rejected`.
@@ -35,7 +35,7 @@ pub fn audit(
     tail: &Tail,
     options: &Options,
 ) -> Result<Audit, Error> {
-    let mut origin = Origin::open(sources, anchor, tail, options)?;
+    let mut origin = StateOrigin::open(sources, anchor, tail, options)?;
     let progress = &options.progress;
     origin.ledger.prove_back_to(Seqno(0), progress)?;
     let replayed = audit_segments(&origin.ledger, tail.head(), progress)?;

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::Error;
-use crate::catalogue::{End, Shelved};
+use crate::catalogue::{End, SegmentCopy};
 use crate::ledger::{Ledger, Segment};
 
 /// Twelve threads hash about twice as fast as a fast disk reads.
@@ -34,7 +34,7 @@ impl Ledger {
     pub fn blocks(&self, segment: &Segment) -> Result<Vec<Block>, Error> {
         self.first_good(segment, |copy, sealed| {
             let entries = sealed
-                .entries(&*copy.shelf)
+                .entries(&*copy.source)
                 .map_err(|error| copy.failed(error))?;
             segment.check_leaves(copy, &entries)?;
             let block = |entry: Entry| match entry.payload {
@@ -56,7 +56,7 @@ impl Ledger {
         let evidence = self.evidence_of(segment)?;
         let found = self.first_good(segment, |copy, sealed| {
             let bytes = sealed
-                .delta(&*copy.shelf)
+                .delta(&*copy.source)
                 .map_err(|error| copy.failed(error))?;
             let delta = Delta::decode(bytes)
                 .ok()
@@ -79,7 +79,7 @@ impl Ledger {
     }
 
     /// The copy on the first source that has one, good or not.
-    pub fn best_copy<'a>(&'a self, segment: &'a Segment) -> &'a Shelved {
+    pub fn best_copy<'a>(&'a self, segment: &'a Segment) -> &'a SegmentCopy {
         self.catalogue
             .copies(End::at(segment.sealed.end()))
             .first()
@@ -90,7 +90,7 @@ impl Ledger {
     fn first_good<T>(
         &self,
         segment: &Segment,
-        attempt: impl Fn(&Shelved, &Sealed) -> Result<T, Error>,
+        attempt: impl Fn(&SegmentCopy, &Sealed) -> Result<T, Error>,
     ) -> Result<T, Error> {
         self.catalogue
             .first_good(End::at(segment.sealed.end()), |copy| {
@@ -104,10 +104,16 @@ impl Ledger {
 }
 
 /// One copy's whole file with its entries, if every checksum is right and the leaves are as proved.
-pub(crate) fn read_whole(segment: &Segment, copy: &Shelved) -> Result<(Bytes, Vec<Entry>), Error> {
+pub(crate) fn read_whole(
+    segment: &Segment,
+    copy: &SegmentCopy,
+) -> Result<(Bytes, Vec<Entry>), Error> {
     let name = copy.file.name.to_string();
     let read = || {
-        let bytes = copy.shelf.read(&name, 0..copy.file.length).in_file(&name)?;
+        let bytes = copy
+            .source
+            .read(&name, 0..copy.file.length)
+            .in_file(&name)?;
         let parts = Sealed::parse(&name, &bytes)?.split(&bytes)?;
         Ok((bytes, parts.entries))
     };
@@ -121,7 +127,7 @@ impl Segment {
         self.copy.damaged(self.sealed.first(), problem)
     }
 
-    fn check_leaves(&self, copy: &Shelved, entries: &[Entry]) -> Result<(), Error> {
+    fn check_leaves(&self, copy: &SegmentCopy, entries: &[Entry]) -> Result<(), Error> {
         let proved = &self.sealed.summary().range;
         let blocks: Vec<&Block> = entries.iter().filter_map(Entry::block).collect();
         let ranges: Vec<CompactRange> =

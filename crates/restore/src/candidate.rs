@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use kedge_books::State;
 use kedge_store::snapshot::{self, SnapshotFile};
-use kedge_store::{LocalDisk, Shelf};
+use kedge_store::{FileSource, LocalDisk};
 use kedge_trust::{
     Anchor, Code, Evidence, ProvenEvidence, ProvenLeaf, Receipt, Seqno, Sidecar, leaf,
 };
@@ -18,15 +18,15 @@ use crate::report::{ChainFrom, Rejected, SnapshotUsed};
 use crate::sources::place;
 use crate::{Error, Sources};
 
-/// A snapshot file on a shelf, with its sidecar beside it.
+/// A snapshot file on a source, with its sidecar beside it.
 #[derive(Clone)]
 pub struct Candidate {
-    shelf: Arc<dyn Shelf>,
+    source: Arc<dyn FileSource>,
     name: String,
     /// The cut that its name claims, unless the operator chose the file and so vouches for its name.
     named_for: Option<Seqno>,
     /// Where its pieces are looked for first.
-    home: Arc<dyn Shelf>,
+    home: Arc<dyn FileSource>,
 }
 
 /// Where a snapshot's chain may come from.
@@ -57,19 +57,19 @@ pub(crate) struct Loaded {
 impl Candidate {
     /// The snapshots of all sources, newest first. A source that cannot be listed has none.
     pub fn list(sources: &Sources) -> Vec<Candidate> {
-        let listings = read_all(&sources.shelves, |shelf| {
-            snapshot::list(&**shelf).unwrap_or_default()
+        let listings = read_all(&sources.sources, |source| {
+            snapshot::list(&**source).unwrap_or_default()
         });
-        let on = |(shelf, listing): (&Arc<dyn Shelf>, Vec<snapshot::Listed>)| {
-            let shelf = shelf.clone();
+        let on = |(source, listing): (&Arc<dyn FileSource>, Vec<snapshot::Listed>)| {
+            let source = source.clone();
             listing.into_iter().map(move |listed| Candidate {
-                shelf: shelf.clone(),
+                source: source.clone(),
                 name: listed.name,
                 named_for: Some(listed.seqno),
-                home: shelf.clone(),
+                home: source.clone(),
             })
         };
-        let mut all: Vec<_> = sources.shelves.iter().zip(listings).flat_map(on).collect();
+        let mut all: Vec<_> = sources.sources.iter().zip(listings).flat_map(on).collect();
         all.sort_by_key(|candidate| std::cmp::Reverse(candidate.named_for));
         all
     }
@@ -80,7 +80,7 @@ impl Candidate {
             .parent()
             .filter(|folder| *folder != Path::new(""))
             .unwrap_or(Path::new("."));
-        let shelf: Arc<dyn Shelf> = Arc::new(LocalDisk::new(folder));
+        let source: Arc<dyn FileSource> = Arc::new(LocalDisk::new(folder));
         Candidate {
             name: path
                 .file_name()
@@ -88,14 +88,14 @@ impl Candidate {
                 .to_string_lossy()
                 .into_owned(),
             named_for: None,
-            home: Arc::new(crate::sources::SnapshotFolder(shelf.clone())),
-            shelf,
+            home: Arc::new(crate::sources::SnapshotFolder(source.clone())),
+            source,
         }
     }
 
     pub(crate) fn metered(self, meter: &crate::sources::Meter) -> Candidate {
         Candidate {
-            shelf: meter.on(&self.shelf),
+            source: meter.on(&self.source),
             home: meter.on(&self.home),
             ..self
         }
@@ -103,11 +103,11 @@ impl Candidate {
 
     /// How messages name the file.
     pub fn file(&self) -> String {
-        place(&*self.shelf, &self.name)
+        place(&*self.source, &self.name)
     }
 
-    pub(crate) fn shelf(&self) -> &dyn Shelf {
-        &*self.shelf
+    pub(crate) fn source(&self) -> &dyn FileSource {
+        &*self.source
     }
 
     pub(crate) fn named_for(&self) -> Option<Seqno> {
@@ -116,23 +116,23 @@ impl Candidate {
 
     /// Whether the file has been removed since it was listed.
     pub(crate) fn is_gone(&self) -> bool {
-        self.shelf
+        self.source
             .read(&self.name, 0..1)
             .is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound)
     }
 
-    /// Its name on its shelf.
+    /// Its name on its source.
     pub fn name(&self) -> &str {
         &self.name
     }
 
-    /// The shelves that may hold its pieces, best first.
-    pub(crate) fn shelves<'a>(&'a self, sources: &'a Sources) -> Vec<&'a dyn Shelf> {
+    /// The sources that may hold its pieces, best first.
+    pub(crate) fn file_sources<'a>(&'a self, sources: &'a Sources) -> Vec<&'a dyn FileSource> {
         let chosen = self.named_for.is_none().then_some(&self.home);
         chosen
             .into_iter()
-            .chain(&sources.shelves)
-            .map(|shelf| &**shelf)
+            .chain(&sources.sources)
+            .map(|source| &**source)
             .collect()
     }
 
@@ -153,7 +153,7 @@ impl Candidate {
 
     /// Reads the file, and the cut that its receipt claims.
     pub(crate) fn read(&self) -> Result<(SnapshotFile, Seqno), Rejected> {
-        let file = SnapshotFile::read(&*self.shelf, &self.name)
+        let file = SnapshotFile::read(&*self.source, &self.name)
             .map_err(|error| self.reject(Code::SnapshotDamaged, error))?;
         let claimed = Evidence::decode(leaf::body(file.receipt.leaf()));
         let cut = claimed.map_err(|_| self.not_for_evidence())?.seqno;
@@ -252,7 +252,7 @@ impl Candidate {
 
     /// The sidecar beside the snapshot, if one can be read at all.
     pub(crate) fn sidecar(&self) -> Option<kedge_trust::Result<Sidecar>> {
-        let bytes = self.shelf.read(
+        let bytes = self.source.read(
             &snapshot::sidecar_name(&self.name),
             0..Sidecar::MAX_LEN as u64 + 1,
         );
@@ -329,10 +329,10 @@ impl<'a> Pieces<'a> {
         file: &SnapshotFile,
         evidence: &ProvenEvidence,
     ) -> Result<State, Rejected> {
-        let shelves = candidate.shelves(self.sources);
+        let file_sources = candidate.file_sources(self.sources);
         let loaded = self
-            .check_known(&shelves, file)
-            .and_then(|()| snapshot::load(&shelves, &file.packing, evidence));
+            .check_known(&file_sources, file)
+            .and_then(|()| snapshot::load(&file_sources, &file.packing, evidence));
         if let Err(kedge_store::Error::Damaged { file, .. }) = &loaded {
             self.bad.insert(file.clone());
         }
@@ -341,15 +341,19 @@ impl<'a> Pieces<'a> {
 
     /// Reads first any file of the snapshot that was bad before. The same name may come with
     /// another length, so it is read again rather than presumed bad.
-    fn check_known(&self, shelves: &[&dyn Shelf], file: &SnapshotFile) -> kedge_store::Result<()> {
+    fn check_known(
+        &self,
+        file_sources: &[&dyn FileSource],
+        file: &SnapshotFile,
+    ) -> kedge_store::Result<()> {
         if self.bad.is_empty() {
             return Ok(());
         }
-        let outline = file.packing.read_outline(shelves)?;
+        let outline = file.packing.read_outline(file_sources)?;
         let mut suspects = file
             .packing
             .files(&outline)
             .filter(|piece| self.bad.contains(&piece.name()));
-        suspects.try_for_each(|piece| piece.read_any(shelves).map(drop))
+        suspects.try_for_each(|piece| piece.read_any(file_sources).map(drop))
     }
 }

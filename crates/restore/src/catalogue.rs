@@ -9,7 +9,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use kedge_store::{Prefix, Sealed, SegmentFile, SegmentName, Shelf};
+use kedge_store::{FileSource, Prefix, Sealed, SegmentFile, SegmentName};
 use kedge_trust::{Hash, Seqno, merkle::Frontier};
 
 use crate::prefetch::read_all;
@@ -38,25 +38,25 @@ impl End {
 
 /// One copy of a segment.
 #[derive(Clone)]
-pub struct Shelved {
-    pub shelf: Arc<dyn Shelf>,
+pub struct SegmentCopy {
+    pub source: Arc<dyn FileSource>,
     pub file: SegmentFile,
 }
 
-impl Shelved {
+impl SegmentCopy {
     /// Reads a sealed segment's summary.
     pub fn open(&self) -> Result<Sealed, Error> {
-        Sealed::open(&*self.shelf, &self.file.name.to_string(), self.file.length)
+        Sealed::open(&*self.source, &self.file.name.to_string(), self.file.length)
             .map_err(|error| self.failed(error))
     }
 
-    pub(crate) fn is(&self, other: &Shelved) -> bool {
-        Arc::ptr_eq(&self.shelf, &other.shelf) && self.file == other.file
+    pub(crate) fn is(&self, other: &SegmentCopy) -> bool {
+        Arc::ptr_eq(&self.source, &other.source) && self.file == other.file
     }
 
     /// Blames this copy for a failure to read it.
     pub fn failed(&self, error: kedge_store::Error) -> Error {
-        Error::reading(&*self.shelf, self.file.name.first(), error)
+        Error::reading(&*self.source, self.file.name.first(), error)
     }
 
     /// Blames this copy for what was found in it.
@@ -65,9 +65,9 @@ impl Shelved {
     }
 }
 
-impl fmt::Display for Shelved {
+impl fmt::Display for SegmentCopy {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&place(&*self.shelf, self.file.name))
+        f.write_str(&place(&*self.source, self.file.name))
     }
 }
 
@@ -75,8 +75,8 @@ impl fmt::Display for Shelved {
 #[derive(Clone, Default)]
 pub struct Catalogue {
     /// The copies of each, in the sources' order.
-    sealed: BTreeMap<End, Vec<Shelved>>,
-    open: Vec<Shelved>,
+    sealed: BTreeMap<End, Vec<SegmentCopy>>,
+    open: Vec<SegmentCopy>,
     /// The sources' labels, each with the reason if it could not be listed.
     places: Vec<String>,
 }
@@ -84,24 +84,24 @@ pub struct Catalogue {
 impl Catalogue {
     /// Lists all sources at once. One that fails counts as empty, and is named if it is missed.
     pub fn list(sources: &Sources) -> Self {
-        let listings = read_all(&sources.shelves, |shelf| SegmentFile::list(&**shelf));
+        let listings = read_all(&sources.sources, |source| SegmentFile::list(&**source));
         let mut catalogue = Catalogue::default();
-        for (shelf, listing) in sources.shelves.iter().zip(listings) {
+        for (source, listing) in sources.sources.iter().zip(listings) {
             match listing {
                 Ok(files) => {
-                    catalogue.places.push(shelf.label());
+                    catalogue.places.push(source.label());
                     files.into_iter().for_each(|file| {
-                        catalogue.add(Shelved {
-                            shelf: shelf.clone(),
+                        catalogue.add(SegmentCopy {
+                            source: source.clone(),
                             file,
                         })
                     });
                 }
                 Err(error) => {
-                    tracing::warn!(shelf = shelf.label(), %error, "going on without this source");
+                    tracing::warn!(shelf = source.label(), %error, "going on without this source");
                     catalogue.places.push(format!(
                         "{} (which could not be listed: {error})",
-                        shelf.label()
+                        source.label()
                     ));
                 }
             }
@@ -109,7 +109,7 @@ impl Catalogue {
         catalogue
     }
 
-    fn add(&mut self, copy: Shelved) {
+    fn add(&mut self, copy: SegmentCopy) {
         match copy.file.name {
             SegmentName::Sealed { last, root, .. } => self
                 .sealed
@@ -121,12 +121,12 @@ impl Catalogue {
     }
 
     /// The copies of the sealed segment that ends at `end`, best first.
-    pub fn copies(&self, end: End) -> &[Shelved] {
+    pub fn copies(&self, end: End) -> &[SegmentCopy] {
         self.sealed.get(&end).map_or(&[], Vec::as_slice)
     }
 
     /// Every sealed segment of every branch with its copies, in the order of their last seqnos.
-    pub fn sealed(&self) -> impl DoubleEndedIterator<Item = (End, &[Shelved])> {
+    pub fn sealed(&self) -> impl DoubleEndedIterator<Item = (End, &[SegmentCopy])> {
         self.sealed
             .iter()
             .map(|(end, copies)| (*end, copies.as_slice()))
@@ -136,7 +136,7 @@ impl Catalogue {
     pub fn ending_in(
         &self,
         seqnos: RangeInclusive<Seqno>,
-    ) -> impl DoubleEndedIterator<Item = (End, &[Shelved])> {
+    ) -> impl DoubleEndedIterator<Item = (End, &[SegmentCopy])> {
         let (low, high) = (
             End::new(*seqnos.start(), &Hash([0; 32])),
             End::new(*seqnos.end(), &Hash([0xff; 32])),
@@ -149,7 +149,7 @@ impl Catalogue {
     }
 
     /// The open segments of every identity.
-    pub fn open(&self) -> &[Shelved] {
+    pub fn open(&self) -> &[SegmentCopy] {
         &self.open
     }
 
@@ -158,7 +158,7 @@ impl Catalogue {
     pub fn first_good<T>(
         &self,
         end: End,
-        mut attempt: impl FnMut(&Shelved) -> Result<T, Error>,
+        mut attempt: impl FnMut(&SegmentCopy) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let mut failure = None;
         for copy in self.copies(end) {

@@ -6,7 +6,7 @@
 use kedge_store::Head;
 use kedge_trust::{Anchor, Chain, Endorsement, Epoch, Link};
 
-use crate::catalogue::{Catalogue, End, Shelved};
+use crate::catalogue::{Catalogue, End, SegmentCopy};
 
 /// The anchor's chain, from `head`, one of its own segments' heads, as far back as the sources
 /// lead. It fails only if the anchor's own link does.
@@ -36,9 +36,9 @@ fn parent_epoch(link: &Link) -> Epoch {
 /// damaged or forged segment does not hide it.
 fn parent_link(catalogue: &Catalogue, child: &Endorsement) -> Option<Link> {
     let wanted = child.previous_link?;
-    let in_summary = |copy: &Shelved| copy.open().ok()?.head().link.clone();
-    let in_head = |copy: &Shelved| {
-        Head::read(&*copy.shelf, &copy.file.name.to_string())
+    let in_summary = |copy: &SegmentCopy| copy.open().ok()?.head().link.clone();
+    let in_head = |copy: &SegmentCopy| {
+        Head::read(&*copy.source, &copy.file.name.to_string())
             .ok()?
             .link
     };

@@ -1,6 +1,6 @@
 //! Why a restore refuses. Each message says what was found, what was expected and what to do.
 
-use kedge_store::Shelf;
+use kedge_store::FileSource;
 use kedge_trust::{Code, Epoch, Fingerprint, Seqno};
 
 use crate::Rejected;
@@ -156,19 +156,23 @@ impl Error {
         }
     }
 
-    /// A failure on `shelf`, in the part of the ledger from `seqno` on.
-    pub(crate) fn reading(shelf: &dyn Shelf, seqno: Seqno, cause: kedge_store::Error) -> Error {
+    /// A failure on `source`, in the part of the ledger from `seqno` on.
+    pub(crate) fn reading(
+        source: &dyn FileSource,
+        seqno: Seqno,
+        cause: kedge_store::Error,
+    ) -> Error {
         match cause {
             kedge_store::Error::Damaged { file, detail } => {
-                Error::damaged(place(shelf, file), seqno, detail)
+                Error::damaged(place(source, file), seqno, detail)
             }
-            cause => Error::storage(shelf, cause),
+            cause => Error::storage(source, cause),
         }
     }
 
-    pub(crate) fn storage(shelf: &dyn Shelf, cause: kedge_store::Error) -> Error {
+    pub(crate) fn storage(source: &dyn FileSource, cause: kedge_store::Error) -> Error {
         Error::Storage {
-            place: shelf.label(),
+            place: source.label(),
             cause,
         }
     }

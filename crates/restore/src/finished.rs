@@ -10,7 +10,7 @@ use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, Chain, Completeness, Evidence};
 
 use crate::opening::{Succession, endorsement, first_head};
-use crate::{Error, Opening, Report, tail};
+use crate::{Error, FirstSegment, Report, tail};
 
 /// The executor and the sealer both stand at the epoch's end.
 pub struct Finished {
@@ -26,7 +26,7 @@ pub struct Finished {
 }
 
 /// The executor and the sealer both stand just before the new epoch's first entry, as those of a
-/// [`crate::Restored`] for [`Opening::tail`] would.
+/// [`crate::Restored`] for [`FirstSegment::tail`] would.
 pub struct Installed {
     pub executor: Executor,
     pub sealer: Sealer,
@@ -51,14 +51,14 @@ impl Finished {
         completeness: Completeness,
         membership: Membership,
         changes: Vec<Change>,
-    ) -> Result<Opening, Error> {
+    ) -> Result<FirstSegment, Error> {
         let succession = Succession {
             completeness,
             membership,
             changes,
             evidence: self.unrecorded.clone(),
         };
-        Opening::after(&mut self.executor, &self.head, signer, succession)
+        FirstSegment::after(&mut self.executor, &self.head, signer, succession)
     }
 
     /// Checks that `opening` is the work of `successor` and follows from this very state, then
@@ -67,7 +67,7 @@ impl Finished {
         mut self,
         disk: &dyn Disk,
         successor: &Anchor,
-        opening: &Opening,
+        opening: &FirstSegment,
     ) -> Result<Installed, Error> {
         let chain = self.check(successor, opening).map_err(Error::BadOpening)?;
         let storage = |error| Error::storage(disk, error);
@@ -95,7 +95,7 @@ impl Finished {
         })
     }
 
-    fn check(&mut self, successor: &Anchor, opening: &Opening) -> Result<Chain, String> {
+    fn check(&mut self, successor: &Anchor, opening: &FirstSegment) -> Result<Chain, String> {
         let (link, block) = opening
             .head
             .link
@@ -150,7 +150,7 @@ impl Finished {
     }
 }
 
-fn evidence_in(opening: &Opening) -> impl Iterator<Item = Evidence> {
+fn evidence_in(opening: &FirstSegment) -> impl Iterator<Item = Evidence> {
     let leaves = opening.block().into_iter().flat_map(Block::leaves);
     let records = leaves.filter(|leaf| leaf::kind(leaf) == Some(Kind::Evidence));
     records.filter_map(|leaf| Evidence::decode(leaf::body(leaf)).ok())

@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A [`History`] is a view of the ledger at one committed size, and never changes.
 //! - Whatever comes from a file is verified under that view's root before it is returned. A copy
-//!   that fails is passed over for the next, and reported to the [`crate::Custodian`].
+//!   that fails is passed over for the next, and reported to the [`crate::Maintenance`].
 //! - A read costs what it returns, plus a few summaries for each doubling of the ledger.
 
 mod blocks;
@@ -19,13 +19,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_books::Signer;
-use kedge_store::{Archive, Disk, OpenPart, Shelf};
+use kedge_store::{Archive, Disk, FileSource, OpenPart};
 use kedge_trust::merkle::{self, Frontier, Nodes};
 use kedge_trust::{Chain, Endorsement, Hash, Link, Receipt, Seqno, Sidecar};
 
 pub(crate) use library::Library;
 pub use page::Page;
-pub(crate) use rack::{Origin, Stocked};
+pub(crate) use rack::{SourceKind, Stocked};
 pub use vetted::Vetted;
 
 use crate::Error;
@@ -65,7 +65,7 @@ impl History {
     }
 
     /// Replaces the peers and backups that all views read when the disk and the archive fail them.
-    pub fn set_peers(&self, peers: Vec<Arc<dyn Shelf>>) {
+    pub fn set_peers(&self, peers: Vec<Arc<dyn FileSource>>) {
         self.library.set_peers(peers);
     }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::iter::successors;
 
-use kedge_store::{Head, Reach, Sealed, SegmentFile, SegmentName, Shelf, Tail};
+use kedge_store::{FileSource, Head, HighWaterMark, Sealed, SegmentFile, SegmentName, Tail};
 use kedge_trust::{Anchor, Epoch, Fingerprint, LedgerId, Link, PublicKey, Seqno};
 
 use crate::Error;
@@ -25,14 +25,14 @@ pub struct Identity {
 }
 
 impl Identity {
-    fn read(shelf: &dyn Shelf, file: &SegmentFile) -> Option<Self> {
+    fn read(source: &dyn FileSource, file: &SegmentFile) -> Option<Self> {
         let Head {
             key,
             ledger,
             epoch,
             link,
             ..
-        } = Head::read(shelf, &file.name.to_string()).ok()?;
+        } = Head::read(source, &file.name.to_string()).ok()?;
         Some(Identity {
             key,
             ledger,
@@ -50,16 +50,16 @@ impl Identity {
         self.link.as_ref().map(|link| link.claims().previous)
     }
 
-    /// Whether a leader was ever elected under it, as far as `shelf` shows. This may read its whole
+    /// Whether a leader was ever elected under it, as far as `source` shows. This may read its whole
     /// open log. A log that cannot be read to its end may have opened, and so counts as opened.
-    pub fn has_opened(&self, shelf: &dyn Shelf) -> bool {
-        self.opening(shelf).unwrap_or(true)
+    pub fn has_opened(&self, source: &dyn FileSource) -> bool {
+        self.opening(source).unwrap_or(true)
     }
 
     /// Whether it has opened, or `None` if damage hides the answer.
-    fn opening(&self, shelf: &dyn Shelf) -> Option<bool> {
+    fn opening(&self, source: &dyn FileSource) -> Option<bool> {
         match self.witness.name {
-            SegmentName::Open { .. } => match Tail::read(shelf, &self.fingerprint()).ok()? {
+            SegmentName::Open { .. } => match Tail::read(source, &self.fingerprint()).ok()? {
                 Some(tail) if tail.has_opened() => Some(true),
                 Some(Tail {
                     damage: Some(_), ..
@@ -68,17 +68,17 @@ impl Identity {
             },
             SegmentName::Sealed { .. } => {
                 let sealed =
-                    Sealed::open(shelf, &self.witness.name.to_string(), self.witness.length);
+                    Sealed::open(source, &self.witness.name.to_string(), self.witness.length);
                 Some(sealed.ok()?.summary().last_id.term.0 >= 1)
             }
         }
     }
 }
 
-/// The tree of identities on a shelf, dangling branches included, in the order of their epochs.
+/// The tree of identities on a source, dangling branches included, in the order of their epochs.
 /// It costs one small read an identity.
-pub fn identities(shelf: &dyn Shelf) -> Result<Vec<Identity>, Error> {
-    let files = list(shelf)?;
+pub fn identities(source: &dyn FileSource) -> Result<Vec<Identity>, Error> {
+    let files = list(source)?;
     let by_end: BTreeMap<_, _> = files
         .iter()
         .filter_map(|file| match file.name {
@@ -87,7 +87,7 @@ pub fn identities(shelf: &dyn Shelf) -> Result<Vec<Identity>, Error> {
         })
         .collect();
     let mut found = BTreeMap::new();
-    let mut pending = tips(shelf, &files);
+    let mut pending = tips(source, &files);
     found.extend(pending.iter().map(|tip| (tip.fingerprint(), tip.clone())));
     while let Some(child) = pending.pop() {
         let unseen = child
@@ -96,7 +96,7 @@ pub fn identities(shelf: &dyn Shelf) -> Result<Vec<Identity>, Error> {
             .map(Link::claims)
             .filter(|claims| !found.contains_key(&claims.previous.fingerprint()));
         let file = unseen.and_then(|claims| by_end.get(&(claims.last, (&claims.root).into())));
-        if let Some(parent) = file.and_then(|file| Identity::read(shelf, file))
+        if let Some(parent) = file.and_then(|file| Identity::read(source, file))
             && found.insert(parent.fingerprint(), parent.clone()).is_none()
         {
             pending.push(parent);
@@ -107,52 +107,53 @@ pub fn identities(shelf: &dyn Shelf) -> Result<Vec<Identity>, Error> {
     Ok(found)
 }
 
-/// The anchor's own log on a shelf, unless the shelf shows that it is not the ledger's true end.
+/// The anchor's own log on a source, unless the source shows that it is not the ledger's true end.
 ///
 /// The anchor is stale if an identity of a later epoch has opened, or if it never opened itself
 /// and a rival of its own epoch has.
-pub fn own_log(shelf: &dyn Shelf, anchor: &Anchor) -> Result<Tail, Error> {
+pub fn own_log(source: &dyn FileSource, anchor: &Anchor) -> Result<Tail, Error> {
     let supplied = anchor.fingerprint();
     let tail =
-        Tail::read(shelf, &supplied).map_err(|error| Error::reading(shelf, Seqno(0), error))?;
+        Tail::read(source, &supplied).map_err(|error| Error::reading(source, Seqno(0), error))?;
     let Some(tail) = tail else {
-        return Err(without_a_log(shelf, supplied)?);
+        return Err(without_a_log(source, supplied)?);
     };
-    check_not_superseded(shelf, &tail)?;
+    check_not_superseded(source, &tail)?;
     if let Some(damage) = &tail.damage {
-        let file = crate::sources::place(shelf, &damage.file);
+        let file = crate::sources::place(source, &damage.file);
         return Err(Error::damaged(
             file,
             Seqno(damage.after.0 + 1),
             &damage.detail,
         ));
     }
-    check_reach(shelf, supplied, tail.last_seqno())?;
+    check_reach(source, supplied, tail.last_seqno())?;
     Ok(tail)
 }
 
 /// A later identity's damaged log may be no more than a crashed recovery's. It is passed over if the
 /// directory's note shows that `tail` is the log that its node ran last. Otherwise it puts this one
 /// disk in doubt, and does not speak for the others as a stale identity would.
-fn check_not_superseded(shelf: &dyn Shelf, tail: &Tail) -> Result<(), Error> {
+fn check_not_superseded(source: &dyn FileSource, tail: &Tail) -> Result<(), Error> {
     let (head, supplied) = (tail.head(), tail.head().key.fingerprint());
     let is_later = |other: &&Identity| {
         let rival = other.epoch == head.epoch && other.key != head.key && !tail.has_opened();
         other.ledger == head.ledger && (other.epoch > head.epoch || rival)
     };
     let mut unreadable = None;
-    for later in tips(shelf, &list(shelf)?).iter().rev().filter(is_later) {
-        match later.opening(shelf) {
+    for later in tips(source, &list(source)?).iter().rev().filter(is_later) {
+        match later.opening(source) {
             Some(true) => return Err(stale(supplied, later)),
             Some(false) => {}
             None => unreadable = Some(later.witness.name),
         }
     }
-    let ran_last = || matches!(Reach::read(shelf), Ok(Some(reach)) if reach.identity == supplied);
+    let ran_last =
+        || matches!(HighWaterMark::read(source), Ok(Some(reach)) if reach.identity == supplied);
     match unreadable.filter(|_| !ran_last()) {
         None => Ok(()),
         Some(name) => Err(Error::damaged(
-            crate::sources::place(shelf, name),
+            crate::sources::place(source, name),
             name.first(),
             "it belongs to a later identity, which may have opened",
         )),
@@ -160,12 +161,12 @@ fn check_not_superseded(shelf: &dyn Shelf, tail: &Tail) -> Result<(), Error> {
 }
 
 /// The identities with an open segment, and that of the newest sealed one, oldest first.
-fn tips(shelf: &dyn Shelf, files: &[SegmentFile]) -> Vec<Identity> {
+fn tips(source: &dyn FileSource, files: &[SegmentFile]) -> Vec<Identity> {
     let (open, sealed): (Vec<_>, Vec<_>) = files
         .iter()
         .partition(|file| matches!(file.name, SegmentName::Open { .. }));
     let ends: Vec<_> = sealed.last().copied().into_iter().chain(open).collect();
-    let mut tips: Vec<_> = read_all(&ends, |file| Identity::read(shelf, file))
+    let mut tips: Vec<_> = read_all(&ends, |file| Identity::read(source, file))
         .into_iter()
         .flatten()
         .collect();
@@ -173,14 +174,14 @@ fn tips(shelf: &dyn Shelf, files: &[SegmentFile]) -> Vec<Identity> {
     tips
 }
 
-/// Says why the shelf holds no open segment of `supplied`.
-fn without_a_log(shelf: &dyn Shelf, supplied: Fingerprint) -> Result<Error, Error> {
-    let known = identities(shelf)?;
+/// Says why the source holds no open segment of `supplied`.
+fn without_a_log(source: &dyn FileSource, supplied: Fingerprint) -> Result<Error, Error> {
+    let known = identities(source)?;
     let opened = known
         .iter()
         .rev()
-        .find(|other| other.opening(shelf) == Some(true));
-    let reach = Reach::read(shelf)
+        .find(|other| other.opening(source) == Some(true));
+    let reach = HighWaterMark::read(source)
         .ok()
         .flatten()
         .filter(|reach| reach.identity == supplied);
@@ -198,12 +199,12 @@ fn without_a_log(shelf: &dyn Shelf, supplied: Fingerprint) -> Result<Error, Erro
         Some(later) if reach.is_none() => stale(supplied, later),
         _ if epoch.is_some() || reach.is_some() => Error::NoLog {
             identity: supplied,
-            place: shelf.label(),
-            last: sealed_end(shelf)?,
+            place: source.label(),
+            last: sealed_end(source)?,
         },
         _ => Error::UnknownIdentity {
             supplied,
-            place: shelf.label(),
+            place: source.label(),
             found: newest.map(|newest| (newest.fingerprint(), newest.epoch)),
         },
     })
@@ -211,12 +212,13 @@ fn without_a_log(shelf: &dyn Shelf, supplied: Fingerprint) -> Result<Error, Erro
 
 /// Refuses a log that ends before the directory's note says that the ledger does. Only an
 /// ancestor's note is no guide: a recovery drops what was never committed.
-fn check_reach(shelf: &dyn Shelf, supplied: Fingerprint, found: Seqno) -> Result<(), Error> {
-    let reach = Reach::read(shelf).map_err(|error| Error::reading(shelf, found, error))?;
+fn check_reach(source: &dyn FileSource, supplied: Fingerprint, found: Seqno) -> Result<(), Error> {
+    let reach =
+        HighWaterMark::read(source).map_err(|error| Error::reading(source, found, error))?;
     let Some(reach) = reach.filter(|reach| reach.seqno > found) else {
         return Ok(());
     };
-    let known = identities(shelf)?;
+    let known = identities(source)?;
     let parents: BTreeMap<_, _> = known
         .iter()
         .filter_map(|child| Some((child.fingerprint(), child.parent()?.fingerprint())))
@@ -229,7 +231,7 @@ fn check_reach(shelf: &dyn Shelf, supplied: Fingerprint, found: Seqno) -> Result
         return Ok(());
     }
     Err(Error::CutShort {
-        place: shelf.label(),
+        place: source.label(),
         found,
         known: reach.seqno,
     })
@@ -243,14 +245,16 @@ fn stale(supplied: Fingerprint, later: &Identity) -> Error {
     }
 }
 
-fn sealed_end(shelf: &dyn Shelf) -> Result<Seqno, Error> {
-    let ends = list(shelf)?.into_iter().filter_map(|file| match file.name {
-        SegmentName::Sealed { last, .. } => Some(last),
-        SegmentName::Open { .. } => None,
-    });
+fn sealed_end(source: &dyn FileSource) -> Result<Seqno, Error> {
+    let ends = list(source)?
+        .into_iter()
+        .filter_map(|file| match file.name {
+            SegmentName::Sealed { last, .. } => Some(last),
+            SegmentName::Open { .. } => None,
+        });
     Ok(ends.max().unwrap_or(Seqno(0)))
 }
 
-fn list(shelf: &dyn Shelf) -> Result<Vec<SegmentFile>, Error> {
-    SegmentFile::list(shelf).map_err(|error| Error::reading(shelf, Seqno(0), error))
+fn list(source: &dyn FileSource) -> Result<Vec<SegmentFile>, Error> {
+    SegmentFile::list(source).map_err(|error| Error::reading(source, Seqno(0), error))
 }

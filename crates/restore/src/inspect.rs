@@ -6,7 +6,7 @@
 mod gaps;
 mod lineage;
 
-use kedge_store::{Shelf, Tail};
+use kedge_store::{FileSource, Tail};
 use kedge_trust::{Anchor, Code, Epoch, Fingerprint, LedgerId, Seqno};
 use serde::Serialize;
 
@@ -72,7 +72,7 @@ pub enum Verdict {
 /// Inspects the data directory `own`, which is the first of `sources`. Of its snapshots, it checks
 /// the `newest` so many. It runs a whole restore, and writes nothing.
 pub fn inspect(
-    own: &dyn Shelf,
+    own: &dyn FileSource,
     sources: &Sources,
     anchor: &Anchor,
     newest: usize,

@@ -14,7 +14,7 @@ use kedge_store::{Prefix, Sealed, SegmentName, Tail};
 use kedge_trust::merkle::{self, Frontier, Nodes};
 use kedge_trust::{Anchor, Chain, Evidence, Hash, ProvenEvidence, Seqno, Sidecar, TrustedRoot};
 
-use crate::catalogue::{Catalogue, End, Shelved};
+use crate::catalogue::{Catalogue, End, SegmentCopy};
 use crate::collect::collect_chain;
 use crate::prefetch::{Windows, prefetch};
 use crate::progress::{Phase, Progress};
@@ -23,7 +23,7 @@ use crate::{Error, tail};
 /// A sealed segment whose start, range and end are proved.
 pub(crate) struct Segment {
     /// The copy whose summary this is.
-    pub copy: Shelved,
+    pub copy: SegmentCopy,
     pub sealed: Sealed,
 }
 
@@ -77,12 +77,12 @@ impl Ledger {
             .catalogue
             .ending_in(seqno.next()..=self.floor.size())
             .rev();
-        let likely: Vec<(End, Shelved)> = named
+        let likely: Vec<(End, SegmentCopy)> = named
             .map(|(end, copies)| (end, copies[0].clone()))
             .collect();
         progress.begin(Phase::ProvingSegments, likely.len() as u64);
-        let window = Windows::of(likely.iter().map(|(_, copy)| &*copy.shelf)).summaries;
-        let open = |(_, copy): &(End, Shelved)| copy.open();
+        let window = Windows::of(likely.iter().map(|(_, copy)| &*copy.source)).summaries;
+        let open = |(_, copy): &(End, SegmentCopy)| copy.open();
         prefetch(
             &likely,
             window,

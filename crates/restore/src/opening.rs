@@ -16,7 +16,7 @@ use crate::Error;
 
 /// The first open segment of an epoch, as yet in memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Opening {
+pub struct FirstSegment {
     pub head: Head,
     pub entries: Vec<Entry>,
 }
@@ -31,7 +31,7 @@ pub struct Succession {
     pub evidence: Vec<Evidence>,
 }
 
-impl Opening {
+impl FirstSegment {
     /// The opening of a new ledger.
     pub fn genesis(
         signer: &Signer,
@@ -99,7 +99,7 @@ impl Opening {
                 return Err(Error::BadOpening(refusal));
             }
         }
-        Ok(Opening {
+        Ok(FirstSegment {
             head,
             entries: entries(membership, block),
         })

@@ -1,13 +1,13 @@
 //! Concurrent reads, handed over in order and in bounded memory.
 //!
-//! A shelf blocks for milliseconds on each read, so reads get threads of their own rather than
+//! A source blocks for milliseconds on each read, so reads get threads of their own rather than
 //! rayon's, which are kept for computing. Items are started in order, and one is always allowed,
 //! so an item heavier than the whole window still passes.
 
 use std::collections::BTreeMap;
 use std::thread;
 
-use kedge_store::Shelf;
+use kedge_store::FileSource;
 use parking_lot::{Condvar, Mutex};
 
 /// How far reading may run ahead of its consumer.
@@ -47,9 +47,9 @@ impl Windows {
         bodies: Window::new(32, 2 << 30),
     };
 
-    /// The windows for reading from `shelves`.
-    pub fn of<'a>(mut shelves: impl Iterator<Item = &'a dyn Shelf>) -> Self {
-        if shelves.any(Shelf::is_spread) {
+    /// The windows for reading from `sources`.
+    pub fn of<'a>(mut sources: impl Iterator<Item = &'a dyn FileSource>) -> Self {
+        if sources.any(FileSource::is_object_store) {
             Self::SPREAD
         } else {
             Self::NEAR

@@ -16,7 +16,7 @@ use crate::progress::{Phase, Progress};
 const BATCH_BYTES: u64 = 48 << 20;
 
 fn windows(segments: &[&Segment]) -> Windows {
-    Windows::of(segments.iter().map(|segment| &*segment.copy.shelf))
+    Windows::of(segments.iter().map(|segment| &*segment.copy.source))
 }
 
 /// Runs `read`, which reads a whole segment, ahead of `consume`.
@@ -61,7 +61,7 @@ pub(crate) fn replay(
         ledger,
         mode,
         progress,
-        books: Books::Plain(state),
+        books: ReplayState::Plain(state),
         deltas_applied: 0,
         segments_executed: 0,
     };
@@ -100,13 +100,13 @@ struct Run<'a> {
     ledger: &'a Ledger,
     mode: Mode,
     progress: &'a Progress,
-    books: Books,
+    books: ReplayState,
     deltas_applied: u64,
     segments_executed: u64,
 }
 
 /// A segment, with its delta if that can be used.
-type Step<'a> = (&'a Segment, Option<Delta>);
+type SegmentWithDelta<'a> = (&'a Segment, Option<Delta>);
 
 impl Run<'_> {
     fn cross(&mut self, segments: &[&Segment]) -> Result<(), Error> {
@@ -137,7 +137,7 @@ impl Run<'_> {
     }
 
     /// Takes consecutive steps, reading ahead the bodies of those without a delta.
-    fn take(&mut self, steps: Vec<Step>) -> Result<(), Error> {
+    fn take(&mut self, steps: Vec<SegmentWithDelta>) -> Result<(), Error> {
         let ledger = self.ledger;
         let bare: Vec<&Segment> = steps
             .iter()
@@ -179,7 +179,7 @@ impl Run<'_> {
         self.progress.advance(segment.sealed.length())
     }
 
-    fn apply(&mut self, run: &[Step]) -> Result<(), Error> {
+    fn apply(&mut self, run: &[SegmentWithDelta]) -> Result<(), Error> {
         let deltas: Vec<Delta> = run.iter().filter_map(|(_, delta)| delta.clone()).collect();
         let end = run[run.len() - 1].0.sealed.end();
         self.books
@@ -206,23 +206,23 @@ fn delta_bytes(segment: &Segment) -> u64 {
 }
 
 /// Deltas need no index of account ids, and building it once is far cheaper than growing it.
-enum Books {
+enum ReplayState {
     Plain(State),
     Indexed(Executor),
 }
 
-impl Books {
+impl ReplayState {
     fn apply(&mut self, deltas: &[Delta], end: Frontier) -> Result<(), StateError> {
         match self {
-            Books::Plain(state) => state.apply_all(deltas, end),
-            Books::Indexed(executor) => executor.apply_all(deltas, end),
+            ReplayState::Plain(state) => state.apply_all(deltas, end),
+            ReplayState::Indexed(executor) => executor.apply_all(deltas, end),
         }
     }
 
     fn check(&mut self, evidence: &ProvenEvidence) -> Result<(), Error> {
         let found = match self {
-            Books::Plain(state) => state.digest(),
-            Books::Indexed(executor) => executor.digest(),
+            ReplayState::Plain(state) => state.digest(),
+            ReplayState::Indexed(executor) => executor.digest(),
         };
         let (seqno, expected): (Seqno, _) = (evidence.seqno, evidence.state);
         if found != expected {
@@ -239,19 +239,19 @@ impl Books {
     }
 
     fn executor(&mut self) -> &mut Executor {
-        if let Books::Plain(state) = self {
-            *self = Books::Indexed(Executor::new(std::mem::replace(state, State::empty())));
+        if let ReplayState::Plain(state) = self {
+            *self = ReplayState::Indexed(Executor::new(std::mem::replace(state, State::empty())));
         }
         match self {
-            Books::Indexed(executor) => executor,
-            Books::Plain(_) => unreachable!("it was just indexed"),
+            ReplayState::Indexed(executor) => executor,
+            ReplayState::Plain(_) => unreachable!("it was just indexed"),
         }
     }
 
     fn into_executor(self) -> Executor {
         match self {
-            Books::Plain(state) => Executor::new(state),
-            Books::Indexed(executor) => executor,
+            ReplayState::Plain(state) => Executor::new(state),
+            ReplayState::Indexed(executor) => executor,
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::ledger::Ledger;
 use crate::progress::Progress;
 use crate::replay::{Mode, Replayed, replay};
 use crate::report::Rejected;
-use crate::restored::{Origin, Restored, Snapshot};
+use crate::restored::{Restored, Snapshot, StateOrigin};
 
 use crate::{Error, Sources};
 
@@ -42,7 +42,7 @@ pub fn restore(
     tail: &Tail,
     options: &Options,
 ) -> Result<Restored, Error> {
-    let mut origin = Origin::open(sources, anchor, tail, options)?;
+    let mut origin = StateOrigin::open(sources, anchor, tail, options)?;
     let candidates = match &options.snapshot {
         _ if options.full_replay => Vec::new(),
         Some(path) => vec![Candidate::at(path).metered(&origin.meter)],

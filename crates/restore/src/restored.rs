@@ -6,7 +6,9 @@ use std::time::Instant;
 
 use kedge_books::Executor;
 use kedge_store::snapshot::{self, SnapshotFile};
-use kedge_store::{Cut, Disk, Entry, Sealer, SegmentFile, SegmentName, Shelf, Tail, write_atomic};
+use kedge_store::{
+    Cut, Disk, Entry, FileSource, Sealer, SegmentFile, SegmentName, Tail, write_atomic,
+};
 use kedge_trust::{Anchor, Chain, Seqno};
 
 use crate::candidate::Candidate;
@@ -27,11 +29,11 @@ pub struct Restored {
     pub chain: Chain,
     /// So far: its seqno and digest are those at the tail's start.
     pub report: Report,
-    pub(crate) origin: Origin,
+    pub(crate) origin: StateOrigin,
 }
 
 /// What the state was made from.
-pub(crate) struct Origin {
+pub(crate) struct StateOrigin {
     pub ledger: Ledger,
     pub sources: Sources,
     pub snapshot: Option<Snapshot>,
@@ -46,7 +48,7 @@ pub(crate) struct Snapshot {
     pub used: SnapshotUsed,
 }
 
-impl Origin {
+impl StateOrigin {
     /// Lists the sources, verifies the tail and collects the chain.
     pub fn open(
         sources: &Sources,
@@ -58,7 +60,7 @@ impl Origin {
         options.progress.begin(Phase::Starting, 0);
         let sources = sources.metered(&meter);
         let ledger = Ledger::open(Catalogue::list(&sources), anchor, tail)?;
-        Ok(Origin {
+        Ok(StateOrigin {
             ledger,
             sources,
             snapshot: None,
@@ -76,7 +78,7 @@ impl Origin {
         rejected: Vec<Rejected>,
         tail: &Tail,
     ) -> Restored {
-        let Origin { ledger, meter, .. } = &self;
+        let StateOrigin { ledger, meter, .. } = &self;
         let heads = tail
             .segments
             .iter()
@@ -120,7 +122,7 @@ impl Origin {
             sealer,
             chain: ledger.chain.clone(),
             report,
-            origin: Origin { snapshot, ..self },
+            origin: StateOrigin { snapshot, ..self },
         }
     }
 }
@@ -133,8 +135,8 @@ impl Restored {
 
     /// Makes `disk` and `durable` enough to restore this state again, by copying to `disk` the
     /// snapshot and the later sealed segments that neither holds.
-    pub fn keep(&self, disk: &dyn Disk, durable: &[Arc<dyn Shelf>]) -> Result<(), Error> {
-        let Origin {
+    pub fn keep(&self, disk: &dyn Disk, durable: &[Arc<dyn FileSource>]) -> Result<(), Error> {
+        let StateOrigin {
             ledger,
             sources,
             snapshot,
@@ -146,13 +148,13 @@ impl Restored {
             .map_or(Seqno(0), |snapshot| snapshot.file.packing.end.seqno());
         let labels: Vec<String> = durable
             .iter()
-            .map(|shelf| shelf.label())
+            .map(|source| source.label())
             .chain([disk.label()])
             .collect();
-        let is_kept = |shelf: &dyn Shelf| labels.contains(&shelf.label());
+        let is_kept = |source: &dyn FileSource| labels.contains(&source.label());
         let mut lacking: Vec<&Segment> = ledger
             .segments_after(cut)
-            .filter(|segment| !is_kept(&*segment.copy.shelf))
+            .filter(|segment| !is_kept(&*segment.copy.source))
             .collect();
         if !lacking.is_empty() {
             let held = names_on(durable);
@@ -177,12 +179,12 @@ impl Restored {
         if let Some(Snapshot {
             candidate, file, ..
         }) = snapshot
-            && !is_kept(candidate.shelf())
-            && !durable.iter().any(|shelf| {
-                SnapshotFile::read(&**shelf, &file.name()).is_ok_and(|found| found == *file)
+            && !is_kept(candidate.source())
+            && !durable.iter().any(|source| {
+                SnapshotFile::read(&**source, &file.name()).is_ok_and(|found| found == *file)
             })
         {
-            snapshot::copy(&candidate.shelves(sources), file, disk)
+            snapshot::copy(&candidate.file_sources(sources), file, disk)
                 .map_err(|error| Error::storage(disk, error))?;
         }
         options.progress.begin(Phase::Done, 0);
@@ -201,7 +203,7 @@ impl Restored {
         cuts.extend(self.sealer.end_epoch());
         self.executor.begin_epoch();
 
-        let Origin {
+        let StateOrigin {
             mut ledger,
             options,
             meter,
@@ -251,10 +253,10 @@ pub(crate) fn commit(
     Ok(sealer.feed(entry, Some(&executor.commit())))
 }
 
-/// A shelf that cannot be listed is not relied on.
-fn names_on(shelves: &[Arc<dyn Shelf>]) -> HashSet<SegmentName> {
-    let files = shelves
+/// A source that cannot be listed is not relied on.
+fn names_on(file_sources: &[Arc<dyn FileSource>]) -> HashSet<SegmentName> {
+    let files = file_sources
         .iter()
-        .flat_map(|shelf| SegmentFile::list(&**shelf).unwrap_or_default());
+        .flat_map(|source| SegmentFile::list(&**source).unwrap_or_default());
     files.map(|file| file.name).collect()
 }

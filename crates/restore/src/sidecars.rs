@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use kedge_store::{Disk, InFile, Shelf, Tail, snapshot};
+use kedge_store::{Disk, FileSource, InFile, Tail, snapshot};
 use kedge_trust::{Anchor, Seqno, Sidecar};
 use serde::Serialize;
 
@@ -40,7 +40,8 @@ pub fn write_sidecars(
     progress: &Progress,
 ) -> Result<SidecarsWritten, Error> {
     let meter = Meter::default();
-    let candidates = Candidate::list(&Sources::one(disk.clone() as Arc<dyn Shelf>).metered(&meter));
+    let candidates =
+        Candidate::list(&Sources::one(disk.clone() as Arc<dyn FileSource>).metered(&meter));
     let mut ledger = Ledger::open(Catalogue::list(&sources.metered(&meter)), anchor, tail)?;
     let oldest = candidates
         .last()

@@ -6,26 +6,26 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use kedge_store::{SNAPSHOTS, Shelf};
+use kedge_store::{FileSource, SNAPSHOTS};
 
-/// The shelves to read, best first: the node's own disk, then backups, the archive and peers.
+/// The sources to read, best first: the node's own disk, then backups, the archive and peers.
 /// A file that is bad or missing on one is looked for on the next. None is trusted.
 #[derive(Clone, Default)]
 pub struct Sources {
-    pub shelves: Vec<Arc<dyn Shelf>>,
+    pub sources: Vec<Arc<dyn FileSource>>,
 }
 
 impl Sources {
-    pub fn one(shelf: Arc<dyn Shelf>) -> Self {
+    pub fn one(source: Arc<dyn FileSource>) -> Self {
         Sources {
-            shelves: vec![shelf],
+            sources: vec![source],
         }
     }
 
-    /// The same shelves, adding every byte read from them to `meter`.
+    /// The same sources, adding every byte read from them to `meter`.
     pub(crate) fn metered(&self, meter: &Meter) -> Self {
         Sources {
-            shelves: self.shelves.iter().map(|shelf| meter.on(shelf)).collect(),
+            sources: self.sources.iter().map(|source| meter.on(source)).collect(),
         }
     }
 }
@@ -35,10 +35,10 @@ impl Sources {
 pub(crate) struct Meter(Arc<AtomicU64>);
 
 impl Meter {
-    /// The same shelf, with its reads counted here.
-    pub fn on(&self, shelf: &Arc<dyn Shelf>) -> Arc<dyn Shelf> {
+    /// The same source, with its reads counted here.
+    pub fn on(&self, source: &Arc<dyn FileSource>) -> Arc<dyn FileSource> {
         Arc::new(Metered {
-            shelf: shelf.clone(),
+            source: source.clone(),
             meter: self.clone(),
         })
     }
@@ -53,34 +53,34 @@ impl Meter {
 }
 
 struct Metered {
-    shelf: Arc<dyn Shelf>,
+    source: Arc<dyn FileSource>,
     meter: Meter,
 }
 
-impl Shelf for Metered {
-    fn is_spread(&self) -> bool {
-        self.shelf.is_spread()
+impl FileSource for Metered {
+    fn is_object_store(&self) -> bool {
+        self.source.is_object_store()
     }
 
     fn label(&self) -> String {
-        self.shelf.label()
+        self.source.label()
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
-        self.shelf.list(folder)
+        self.source.list(folder)
     }
 
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let bytes = self.shelf.read(name, range)?;
+        let bytes = self.source.read(name, range)?;
         self.meter.add(bytes.len() as u64);
         Ok(bytes)
     }
 }
 
 /// A folder of snapshots under any name, read as the `snapshots/` of a data directory.
-pub(crate) struct SnapshotFolder(pub Arc<dyn Shelf>);
+pub(crate) struct SnapshotFolder(pub Arc<dyn FileSource>);
 
-impl Shelf for SnapshotFolder {
+impl FileSource for SnapshotFolder {
     fn label(&self) -> String {
         self.0.label()
     }
@@ -98,7 +98,7 @@ impl Shelf for SnapshotFolder {
     }
 }
 
-/// How a message names the file `name` on `shelf`.
-pub(crate) fn place(shelf: &dyn Shelf, name: impl std::fmt::Display) -> String {
-    format!("{}/{name}", shelf.label().trim_end_matches('/'))
+/// How a message names the file `name` on `source`.
+pub(crate) fn place(source: &dyn FileSource, name: impl std::fmt::Display) -> String {
+    format!("{}/{name}", source.label().trim_end_matches('/'))
 }

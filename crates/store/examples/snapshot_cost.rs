@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use kedge_books::{Batch, Change, Executor, NewAccount, Payment, Request, Signer, State};
 use kedge_store::{
-    Cut, Disk, Entry, EntryId, Head, Index, LocalDisk, PIECES, Payload, Sealer, Shelf,
+    Cut, Disk, Entry, EntryId, FileSource, Head, Index, LocalDisk, PIECES, Payload, Sealer,
     snapshot::{self, SnapshotFile},
 };
 use kedge_trust::{Epoch, Fingerprint, LedgerId, Receipt, ServiceKey, Term, merkle::Frontier};

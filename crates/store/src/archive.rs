@@ -17,7 +17,7 @@ pub use settings::S3Settings;
 use crate::{
     disk::{Disk, LocalDisk, write_atomic},
     note::{read_note, write_note},
-    shelf::Shelf,
+    source::FileSource,
 };
 
 /// The note in a data directory that names its archive.
@@ -64,7 +64,7 @@ impl Archive {
     }
 
     /// The directory that a data directory's node last used as its archive. It is only a hint.
-    pub fn noted_in(data: &dyn Shelf) -> Option<PathBuf> {
+    pub fn noted_in(data: &dyn FileSource) -> Option<PathBuf> {
         read_note::<String>(data, NOTE).ok()?.map(PathBuf::from)
     }
 
@@ -79,8 +79,8 @@ impl Archive {
     }
 }
 
-impl Shelf for Archive {
-    fn is_spread(&self) -> bool {
+impl FileSource for Archive {
+    fn is_object_store(&self) -> bool {
         matches!(self.0, Backend::S3(_))
     }
 

@@ -8,7 +8,7 @@ use crate::{
     entry::Entry,
     error::{Error, InFile, Result},
     segment::{Head, SegmentBuilder, SegmentName},
-    shelf::LEDGER,
+    source::LEDGER,
 };
 
 /// A committed segment that has ended, with the digests of the state at its end.

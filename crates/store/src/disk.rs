@@ -3,31 +3,31 @@
 //! A file's bytes are durable after [`DiskFile::sync`], and its name after [`Disk::sync_folder`].
 //! A rename is atomic. Nothing else is assumed, and in particular no order among unsynced changes.
 
-mod gentle;
 mod local;
 #[cfg(feature = "faults")]
 mod memory;
+mod throttled;
 
 use std::{
     io,
     sync::atomic::{AtomicU64, Ordering},
 };
 
-pub use gentle::Gentle;
 pub use local::LocalDisk;
 #[cfg(feature = "faults")]
 pub use memory::MemoryDisk;
+pub use throttled::ThrottledDisk;
 
 use crate::{
     error::{InFile, Result, if_present},
-    shelf::{self, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS, Shelf},
+    source::{self, FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS},
 };
 
 /// The ending of a file that is still being written.
 const PARTIAL: &str = ".partial";
 
 /// A data directory that can be written.
-pub trait Disk: Shelf {
+pub trait Disk: FileSource {
     /// Creates an empty file in place of any other of that name, and its folder if need be.
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;
 
@@ -71,7 +71,7 @@ pub trait DiskFile: Send {
 /// Durably replaces the file `name`. After a crash it holds the old bytes or the new, never a mix.
 pub fn write_atomic(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<()> {
     place(disk, &[(name.to_owned(), bytes)])?;
-    sync_folder(disk, shelf::split(name).0)
+    sync_folder(disk, source::split(name).0)
 }
 
 /// [`write_atomic`] for several files, without the sync of their folder.
@@ -116,9 +116,9 @@ pub(crate) fn exists(disk: &dyn Disk, name: &str) -> Result<bool> {
 /// writers get the same one.
 fn partial_name(name: &str) -> String {
     static WRITES: AtomicU64 = AtomicU64::new(0);
-    let (folder, file) = shelf::split(name);
+    let (folder, file) = source::split(name);
     let (process, write) = (std::process::id(), WRITES.fetch_add(1, Ordering::Relaxed));
-    shelf::join(folder, &format!(".{file}.{process}-{write}{PARTIAL}"))
+    source::join(folder, &format!(".{file}.{process}-{write}{PARTIAL}"))
 }
 
 /// Removes what crashes left of unfinished [`write_atomic`] calls. Call it when a node starts,

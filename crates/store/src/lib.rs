@@ -10,7 +10,7 @@
 //! ```
 //!
 //! All calls block. Files are written through [`Disk`], in program order on the calling thread, and
-//! read through [`Shelf`]. The formats are in `docs/formats/`.
+//! read through [`FileSource`]. The formats are in `docs/formats/`.
 
 mod archive;
 mod cut;
@@ -22,25 +22,25 @@ mod log;
 mod note;
 mod sealer;
 mod segment;
-mod shelf;
 pub mod snapshot;
+mod source;
 mod tail;
 
 pub use archive::{Archive, S3Settings};
 pub use cut::Cut;
 #[cfg(feature = "faults")]
 pub use disk::MemoryDisk;
-pub use disk::{Disk, DiskFile, Gentle, LocalDisk, remove_partial_files, write_atomic};
+pub use disk::{Disk, DiskFile, LocalDisk, ThrottledDisk, remove_partial_files, write_atomic};
 pub use entry::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
 pub use error::{Error, InFile, Result};
 pub use frame::FrameError;
 pub use log::Log;
-pub use note::{Reach, read_note, write_note};
+pub use note::{HighWaterMark, read_note, write_note};
 pub use sealer::Sealer;
 pub use segment::{
     EvidenceLeaf, Head, Offsets, OpenPart, Parts, Prefix, Sealed, SegmentBuilder, SegmentFile,
     SegmentIndex, SegmentName, Stripe, Stripes, Summary, TILE,
 };
-pub use shelf::{LEDGER, PIECES, SET_ASIDE, SNAPSHOTS, Shelf};
 pub use snapshot::{Packing, Retention, Staged};
+pub use source::{FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS};
 pub use tail::{Damage, OpenSegment, Tail};

@@ -15,7 +15,7 @@ use crate::{
     entry::{Entry, EntryId, Index, Membership, Payload},
     error::{Error, InFile, Result},
     segment::{Head, Position, SegmentFile},
-    shelf::{self, LEDGER, SET_ASIDE},
+    source::{self, LEDGER, SET_ASIDE},
     tail::{self, OpenSegment, REPLACEMENT, Tail},
 };
 
@@ -347,7 +347,7 @@ fn name_aside(disk: &dyn Disk, name: &str) -> Result<String> {
     let mut copy = 0;
     loop {
         copy += 1;
-        let aside = format!("{SET_ASIDE}/{}.{copy}", shelf::split(name).1);
+        let aside = format!("{SET_ASIDE}/{}.{copy}", source::split(name).1);
         if !disk::exists(disk, &aside)? {
             return Ok(aside);
         }

@@ -7,7 +7,7 @@ use crate::{
     disk::{Disk, write_atomic},
     error::{InFile, Result, if_present},
     frame::{self, Kind},
-    shelf::Shelf,
+    source::FileSource,
 };
 
 /// No note is longer, so no more of a damaged one is read.
@@ -19,8 +19,8 @@ pub fn write_note<T: Serialize>(disk: &dyn Disk, name: &str, note: &T) -> Result
 }
 
 /// Reads the note `name`, if there is one. A damaged note is an error, never `None`.
-pub fn read_note<T: DeserializeOwned>(shelf: &dyn Shelf, name: &str) -> Result<Option<T>> {
-    if_present(shelf.read(name, 0..LONGEST_NOTE).in_file(name))?
+pub fn read_note<T: DeserializeOwned>(source: &dyn FileSource, name: &str) -> Result<Option<T>> {
+    if_present(source.read(name, 0..LONGEST_NOTE).in_file(name))?
         .map(|bytes| frame::value(bytes, Kind::Note).in_file(name))
         .transpose()
 }
@@ -28,18 +28,18 @@ pub fn read_note<T: DeserializeOwned>(shelf: &dyn Shelf, name: &str) -> Result<O
 /// How far a data directory's ledger is known to reach. A ledger that ends sooner is damaged,
 /// never just an earlier state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reach {
+pub struct HighWaterMark {
     /// The identity whose log reached that far.
     pub identity: Fingerprint,
     pub seqno: Seqno,
 }
 
-impl Reach {
+impl HighWaterMark {
     /// The note's name in a data directory.
     pub const FILE: &str = "reach";
 
-    pub fn read(shelf: &dyn Shelf) -> Result<Option<Self>> {
-        read_note(shelf, Self::FILE)
+    pub fn read(source: &dyn FileSource) -> Result<Option<Self>> {
+        read_note(source, Self::FILE)
     }
 
     /// Records the reach. The log must be synced that far first.

@@ -15,7 +15,7 @@ use crate::{
     error::{Error, InFile, Result},
     frame::{self, FrameError},
     segment::{Head, Position, SegmentName},
-    shelf::{LEDGER, Shelf},
+    source::{FileSource, LEDGER},
 };
 
 /// Ends the name of a file that is about to take the place of its identity's whole log.
@@ -72,25 +72,25 @@ impl Tail {
 
     /// Reads the open segments of `identity`; `None` if there are none.
     /// If even the first one's head is damaged, that is an error.
-    pub fn read(shelf: &dyn Shelf, identity: &Fingerprint) -> Result<Option<Self>> {
+    pub fn read(source: &dyn FileSource, identity: &Fingerprint) -> Result<Option<Self>> {
         for _ in 1..ATTEMPTS {
-            match Self::read_once(shelf, identity) {
+            match Self::read_once(source, identity) {
                 Err(error) if error.is_not_found() => {}
                 other => return other,
             }
         }
-        Self::read_once(shelf, identity)
+        Self::read_once(source, identity)
     }
 
-    fn read_once(shelf: &dyn Shelf, identity: &Fingerprint) -> Result<Option<Self>> {
-        let files = files_of(shelf, identity)?;
+    fn read_once(source: &dyn FileSource, identity: &Fingerprint) -> Result<Option<Self>> {
+        let files = files_of(source, identity)?;
         let mut tail = Self {
             segments: Vec::new(),
             damage: None,
         };
         for (place, name) in files.iter().enumerate() {
             // To its end rather than its listed length: a running node may have appended since.
-            let bytes = shelf.read(name, 0..u64::MAX).in_file(name)?;
+            let bytes = source.read(name, 0..u64::MAX).in_file(name)?;
             let is_last = place + 1 == files.len();
             tail.damage = tail.add_file(name, bytes, is_last)?;
             if tail.damage.is_some() {
@@ -240,12 +240,12 @@ impl OpenSegment {
 }
 
 /// The files of an identity's log, in order: its open segments, unless a replacement outranks them.
-pub(crate) fn files_of(shelf: &dyn Shelf, identity: &Fingerprint) -> Result<Vec<String>> {
+pub(crate) fn files_of(source: &dyn FileSource, identity: &Fingerprint) -> Result<Vec<String>> {
     let is_own = |name: &String| {
         let parsed = SegmentName::parse(name.trim_end_matches(REPLACEMENT));
         parsed.is_some_and(|name| name.is_open_under(identity))
     };
-    let listed = shelf.list(LEDGER).in_file(LEDGER)?.into_iter();
+    let listed = source.list(LEDGER).in_file(LEDGER)?.into_iter();
     let files: Vec<_> = listed.map(|(name, _)| name).filter(is_own).collect();
     Ok(
         match files.iter().rfind(|name| name.ends_with(REPLACEMENT)) {

@@ -14,9 +14,9 @@ use kedge_trust::Seqno;
 use kedge_trust::leaf::Kind;
 use rayon::prelude::*;
 
-use super::replay::{self, Divergence, Prepared, Step};
-use super::rules::{Books, Plan, credited, debited};
-use crate::batch::Origin;
+use super::replay::{self, Divergence, Prepared, ReplayStep};
+use super::rules::{IndexedState, Plan, credited, debited};
+use crate::batch::RequestOrigin;
 use crate::block::Block;
 use crate::cache::stream;
 use crate::effects::Effects;
@@ -32,7 +32,7 @@ const LANES: usize = 32;
 const TASKS: usize = 128;
 
 /// Executes consecutive blocks, leaving the tree to the caller. An error spoils the books.
-pub(super) fn replay(books: &mut Books, blocks: &[Block]) -> Result<(), Divergence> {
+pub(super) fn replay(books: &mut IndexedState, blocks: &[Block]) -> Result<(), Divergence> {
     let mut next = books.state.seqno().next();
     for block in blocks {
         replay::expect_first(block, next)?;
@@ -84,7 +84,7 @@ impl<'a> Scanned<'a> {
     }
 }
 
-fn replay_plain(books: &mut Books, run: &[Scanned<'_>]) -> Result<(), Divergence> {
+fn replay_plain(books: &mut IndexedState, run: &[Scanned<'_>]) -> Result<(), Divergence> {
     let placed = open_all(books, run)?;
     let tasks = placed
         .par_chunks(placed.len().div_ceil(TASKS))
@@ -103,7 +103,10 @@ fn replay_plain(books: &mut Books, run: &[Scanned<'_>]) -> Result<(), Divergence
 type Placed<'a> = (&'a Scanned<'a>, usize);
 
 /// Opens the accounts of all the blocks, unless an id was taken before them.
-fn open_all<'a>(books: &mut Books, run: &'a [Scanned<'a>]) -> Result<Vec<Placed<'a>>, Divergence> {
+fn open_all<'a>(
+    books: &mut IndexedState,
+    run: &'a [Scanned<'a>],
+) -> Result<Vec<Placed<'a>>, Divergence> {
     let before = books.state.account_count();
     let encode = |scanned: &Scanned<'_>| {
         let (mut all, mut one) = (Vec::new(), Vec::new());
@@ -139,12 +142,12 @@ fn open_all<'a>(books: &mut Books, run: &'a [Scanned<'a>]) -> Result<Vec<Placed<
 
 /// What some consecutive blocks claim, in order, with all that needs no balance checked.
 struct Claims<'a> {
-    requests: Vec<(Origin<'a>, Arc<Channel>)>,
+    requests: Vec<(RequestOrigin<'a>, Arc<Channel>)>,
     lanes: [Vec<Leg>; LANES],
 }
 
 impl<'a> Claims<'a> {
-    fn of(books: &Books, blocks: &[Placed<'a>]) -> Result<Self, Divergence> {
+    fn of(books: &IndexedState, blocks: &[Placed<'a>]) -> Result<Self, Divergence> {
         let leaves: usize = blocks
             .iter()
             .map(|(scanned, _)| scanned.block.leaves.len().min(scanned.block.count as usize))
@@ -162,7 +165,7 @@ impl<'a> Claims<'a> {
 
     fn add_block(
         &mut self,
-        books: &Books,
+        books: &IndexedState,
         scanned: &Scanned<'a>,
         open: usize,
     ) -> Result<(), Divergence> {
@@ -179,7 +182,7 @@ impl<'a> Claims<'a> {
         let prepared = Prepared::new(books, scanned.block, open)?;
         let (mut seqno, mut payments) = (scanned.block.first, prepared.judged(books));
         for step in &prepared.steps {
-            let &Step::Request {
+            let &ReplayStep::Request {
                 origin,
                 digest,
                 count,
@@ -282,7 +285,7 @@ impl Leg {
 }
 
 /// Takes every leg. The earliest that fails is the payment at which executing would have.
-fn settle(books: &mut Books, tasks: &[Claims<'_>]) -> Result<(), Divergence> {
+fn settle(books: &mut IndexedState, tasks: &[Claims<'_>]) -> Result<(), Divergence> {
     let mut lanes: [Vec<&mut [[u8; 8]]>; LANES] = Default::default();
     for (chunk, balances) in books.state.accounts.balances_mut().enumerate() {
         lanes[chunk % LANES].push(balances);

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use kedge_trust::leaf::Kind;
 
-use super::rules::{Books, Plan, Sent, Turn};
+use super::rules::{IndexedState, Plan, Sent, Turn};
 use crate::account::{AccountOutcome, NewAccount};
 use crate::batch::Batch;
 use crate::block::{Block, LeafWriter};
@@ -17,7 +17,7 @@ use crate::wire;
 
 /// Executes `requests` in order, and returns their unsigned block and a reply to each.
 pub(super) fn execute(
-    books: &mut Books,
+    books: &mut IndexedState,
     requests: &[Request],
     effects: &mut Effects,
 ) -> (Block, Vec<Reply>) {
@@ -69,7 +69,7 @@ struct Planned<'a> {
 
 /// A block in the making.
 struct Draft<'a> {
-    books: &'a mut Books,
+    books: &'a mut IndexedState,
     effects: &'a mut Effects,
     leaves: LeafWriter,
 }

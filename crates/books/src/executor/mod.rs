@@ -21,7 +21,7 @@ use kedge_trust::{BlockHeader, Epoch, Hash, LedgerId, Receipt, Seqno, ServiceKey
 pub use self::replay::Divergence;
 pub use self::view::View;
 
-use self::rules::Books;
+use self::rules::IndexedState;
 use crate::block::Block;
 use crate::effects::Effects;
 use crate::request::{Reply, Request};
@@ -76,7 +76,7 @@ impl Committed {
 /// A state that executes blocks.
 #[derive(Clone)]
 pub struct Executor {
-    books: Books,
+    books: IndexedState,
     /// Oldest first.
     uncommitted: VecDeque<Committed>,
     /// The last cut among committed blocks.
@@ -91,7 +91,7 @@ impl Executor {
     pub fn new(state: State) -> Self {
         Self {
             cut: state.seqno(),
-            books: Books::new(state),
+            books: IndexedState::new(state),
             uncommitted: VecDeque::new(),
             #[cfg(feature = "faults")]
             corrupted: Vec::new(),

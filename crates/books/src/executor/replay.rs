@@ -6,9 +6,9 @@
 use kedge_trust::leaf::Kind;
 use kedge_trust::{Hash, Seqno};
 
-use super::rules::{Books, Plan, Sent, Turn};
+use super::rules::{IndexedState, Plan, Sent, Turn};
 use crate::account::AccountOutcome;
-use crate::batch::Origin;
+use crate::batch::RequestOrigin;
 use crate::block::Block;
 use crate::cache::stream;
 use crate::directory::{BankNumber, Change};
@@ -40,7 +40,7 @@ impl Divergence {
 /// Executes the next block, leaving the tree to the caller. After an error, `effects` hold what
 /// must be undone.
 pub(super) fn replay(
-    books: &mut Books,
+    books: &mut IndexedState,
     block: &Block,
     effects: &mut Effects,
 ) -> Result<(), Divergence> {
@@ -58,9 +58,9 @@ pub(super) fn expect_first(block: &Block, next: Seqno) -> Result<(), Divergence>
 }
 
 /// One or more leaves that take effect together.
-pub(super) enum Step<'a> {
+pub(super) enum ReplayStep<'a> {
     Request {
-        origin: Origin<'a>,
+        origin: RequestOrigin<'a>,
         digest: Hash,
         count: usize,
     },
@@ -79,7 +79,7 @@ struct Claim<'a> {
 
 pub(super) struct Prepared<'a> {
     first: Seqno,
-    pub steps: Vec<Step<'a>>,
+    pub steps: Vec<ReplayStep<'a>>,
     /// How many accounts are open after the leaves read so far.
     open: usize,
     /// These three have an item for each payment.
@@ -87,7 +87,7 @@ pub(super) struct Prepared<'a> {
     claims: Vec<Claim<'a>>,
     plans: Vec<Plan>,
     /// The request whose last payment has not been seen yet, with its bank and its first payment.
-    request: Option<(Origin<'a>, BankNumber, usize)>,
+    request: Option<(RequestOrigin<'a>, BankNumber, usize)>,
 }
 
 /// Stands for a bank that is added after planning. It owns no account that was open by then.
@@ -95,7 +95,7 @@ const LATER_BANK: BankNumber = BankNumber(u16::MAX);
 
 impl<'a> Prepared<'a> {
     /// `open` accounts were opened before the block.
-    pub fn new(books: &Books, block: &'a Block, open: usize) -> Result<Self, Divergence> {
+    pub fn new(books: &IndexedState, block: &'a Block, open: usize) -> Result<Self, Divergence> {
         stream(&block.leaves);
         block
             .check_framing()
@@ -126,7 +126,7 @@ impl<'a> Prepared<'a> {
 
     /// Each payment's plan and claimed outcome, and whether its leaf names the payee's bank as
     /// those two require.
-    pub fn judged(&self, books: &Books) -> impl Iterator<Item = (Plan, Outcome, bool)> {
+    pub fn judged(&self, books: &IndexedState) -> impl Iterator<Item = (Plan, Outcome, bool)> {
         self.plans.iter().zip(&self.claims).map(|(&plan, claim)| {
             (
                 plan,
@@ -137,31 +137,36 @@ impl<'a> Prepared<'a> {
     }
 
     #[inline]
-    fn read(&mut self, books: &Books, leaf: &'a [u8]) -> Result<(), Malformed> {
+    fn read(&mut self, books: &IndexedState, leaf: &'a [u8]) -> Result<(), Malformed> {
         match record::open(leaf)? {
             (Kind::Payment, body) => return self.read_payment(books, PaymentRecord::read(body)?),
             _ if self.request.is_some() => return Err(Malformed("a request is interrupted")),
             (Kind::Account, body) => {
-                self.steps.push(Step::Account(AccountRecord::read(body)?));
+                self.steps
+                    .push(ReplayStep::Account(AccountRecord::read(body)?));
                 self.open += 1;
             }
             (Kind::Change, body) => {
                 let change = wire::unpack(body, "a change is unreadable")?;
                 match self.steps.last_mut() {
-                    Some(Step::Changes(changes)) => changes.push(change),
-                    _ => self.steps.push(Step::Changes(vec![change])),
+                    Some(ReplayStep::Changes(changes)) => changes.push(change),
+                    _ => self.steps.push(ReplayStep::Changes(vec![change])),
                 }
             }
             (Kind::Evidence | Kind::Endorsement | Kind::Genesis, _) => {
                 Transaction::decode(leaf)?;
-                self.steps.push(Step::Record);
+                self.steps.push(ReplayStep::Record);
             }
         }
         Ok(())
     }
 
     #[inline]
-    fn read_payment(&mut self, books: &Books, record: PaymentRecord<'a>) -> Result<(), Malformed> {
+    fn read_payment(
+        &mut self,
+        books: &IndexedState,
+        record: PaymentRecord<'a>,
+    ) -> Result<(), Malformed> {
         let (origin, bank, start) = *self.request.get_or_insert_with(|| {
             let bank = books.state.directory.bank_number(record.origin.bank);
             (
@@ -183,7 +188,7 @@ impl<'a> Prepared<'a> {
             payee_bank: record.payee_bank,
         });
         if let Some(digest) = record.request_digest() {
-            self.steps.push(Step::Request {
+            self.steps.push(ReplayStep::Request {
                 origin,
                 digest,
                 count: self.payments.len() - start,
@@ -193,16 +198,20 @@ impl<'a> Prepared<'a> {
         Ok(())
     }
 
-    fn take_steps(mut self, books: &mut Books, effects: &mut Effects) -> Result<(), Divergence> {
+    fn take_steps(
+        mut self,
+        books: &mut IndexedState,
+        effects: &mut Effects,
+    ) -> Result<(), Divergence> {
         let (mut seqno, mut payment) = (self.first, 0);
         let steps = std::mem::take(&mut self.steps);
         books.fetch_ids(steps.iter().filter_map(|step| match step {
-            Step::Account(account) => Some(account.id),
+            ReplayStep::Account(account) => Some(account.id),
             _ => None,
         }));
         for step in &steps {
             seqno.0 += match step {
-                &Step::Request {
+                &ReplayStep::Request {
                     origin,
                     digest,
                     count,
@@ -222,7 +231,7 @@ impl<'a> Prepared<'a> {
                     payment += count;
                     count as u64
                 }
-                Step::Account(account) => match books.open(account, effects) {
+                ReplayStep::Account(account) => match books.open(account, effects) {
                     AccountOutcome::Opened => 1,
                     other => {
                         return Err(Divergence::at(
@@ -231,7 +240,7 @@ impl<'a> Prepared<'a> {
                         ));
                     }
                 },
-                Step::Changes(changes) => match books.change(changes, effects) {
+                ReplayStep::Changes(changes) => match books.change(changes, effects) {
                     Ok(made) if made.len() == changes.len() => made.len() as u64,
                     Ok(_) => {
                         return Err(Divergence::at(
@@ -241,7 +250,7 @@ impl<'a> Prepared<'a> {
                     }
                     Err(refusal) => return Err(Divergence::at(seqno, refusal)),
                 },
-                Step::Record => {
+                ReplayStep::Record => {
                     effects.has_records = true;
                     1
                 }
@@ -253,7 +262,7 @@ impl<'a> Prepared<'a> {
     /// Settles one request's payments, of which the first has the seqno `first`.
     fn settle(
         &mut self,
-        books: &mut Books,
+        books: &mut IndexedState,
         bank: BankNumber,
         first: Seqno,
         payments: std::ops::Range<usize>,
@@ -293,7 +302,10 @@ impl<'a> Prepared<'a> {
 }
 
 /// The bank of a request that is next on its channel.
-pub(super) fn admit(books: &Books, origin: &Origin<'_>) -> Result<BankNumber, &'static str> {
+pub(super) fn admit(
+    books: &IndexedState,
+    origin: &RequestOrigin<'_>,
+) -> Result<BankNumber, &'static str> {
     let bank = books
         .state
         .directory

@@ -63,12 +63,12 @@ pub(super) enum Turn<'a> {
 
 /// A state with its index. Every change goes into a journal.
 #[derive(Clone)]
-pub(super) struct Books {
+pub(super) struct IndexedState {
     pub state: State,
     pub index: Index,
 }
 
-impl Books {
+impl IndexedState {
     pub fn new(state: State) -> Self {
         Self {
             index: Index::new(&state.accounts),
@@ -84,7 +84,7 @@ impl Books {
         judge(sent, self.find(sent.order.from), self.find(sent.order.to))
     }
 
-    /// [`Books::plan`] for many payments; in parallel, if there are enough.
+    /// [`IndexedState::plan`] for many payments; in parallel, if there are enough.
     pub fn plan_all(&self, payments: &[Sent<'_>]) -> Vec<Plan> {
         let mut plans = vec![Err(Reason::UnknownAccount); payments.len()];
         let plan_group =

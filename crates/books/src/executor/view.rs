@@ -10,7 +10,7 @@ use kedge_trust::Seqno;
 use kedge_trust::merkle::Frontier;
 
 use super::Committed;
-use super::rules::Books;
+use super::rules::IndexedState;
 use crate::account::Account;
 use crate::directory::{BankNumber, Directory};
 use crate::effects::{Before, ChannelChange};
@@ -18,7 +18,7 @@ use crate::effects::{Before, ChannelChange};
 /// The state as of the last committed block.
 #[derive(Clone, Copy)]
 pub struct View<'a> {
-    pub(super) books: &'a Books,
+    pub(super) books: &'a IndexedState,
     pub(super) uncommitted: &'a VecDeque<Committed>,
 }
 

@@ -6,7 +6,7 @@ use kedge_node::config::NodeRole;
 use serde_json::json;
 
 use super::{Cluster, Launch, Shape, Source};
-use crate::machine::recover::{Flags, print_report};
+use crate::admin::recover::{Flags, print_report};
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
@@ -18,7 +18,7 @@ pub enum Command {
         #[command(flatten)]
         shape: Shape,
         #[command(flatten)]
-        origin: Origin,
+        origin: ImportFlags,
     },
     /// Start nodes again, without waiting for them to catch up
     Start(Nodes),
@@ -60,7 +60,7 @@ pub struct Nodes {
 }
 
 #[derive(clap::Args)]
-pub struct Origin {
+pub struct ImportFlags {
     /// Begin by recovering this history from `kedge synth`, which stays unchanged
     #[arg(long, value_name = "DATA_DIR", requires = "identity")]
     from: Option<PathBuf>,
@@ -122,8 +122,13 @@ impl Place {
     }
 }
 
-async fn up(cluster: &Cluster, shape: &Shape, origin: Origin, out: Output) -> anyhow::Result<()> {
-    let Origin {
+async fn up(
+    cluster: &Cluster,
+    shape: &Shape,
+    origin: ImportFlags,
+    out: Output,
+) -> anyhow::Result<()> {
+    let ImportFlags {
         from,
         identity,
         snapshot,

@@ -12,13 +12,13 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use kedge_node::config::{ClusterConfig, OperatorConfig};
 use kedge_restore::Report;
-use kedge_store::{Archive, LEDGER, LocalDisk, PIECES, SNAPSHOTS, SegmentName, Shelf};
+use kedge_store::{Archive, FileSource, LEDGER, LocalDisk, PIECES, SNAPSHOTS, SegmentName};
 use kedge_trust::Code;
 use rayon::prelude::*;
 
 use super::{Cluster, Launch, Shape};
-use crate::machine::recover::{Flags, Recovery};
-use crate::machine::{folder, init};
+use crate::admin::recover::{Flags, Recovery};
+use crate::admin::{folder, init};
 use crate::output::Refusal;
 
 /// A history with one member, such as `kedge synth` makes.

@@ -7,7 +7,7 @@ use anyhow::Context;
 use kedge_node::config::NodeRole;
 use serde::{Deserialize, Serialize};
 
-use crate::machine::folder::{self, Folder};
+use crate::admin::folder::{self, Folder};
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Listing {

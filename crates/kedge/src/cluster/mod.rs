@@ -25,8 +25,8 @@ use kedge_trust::Code;
 pub use listing::{Listing, Node};
 pub use process::Launch;
 
-use crate::machine::folder::{self, Folder, KeyFiles};
-use crate::machine::init;
+use crate::admin::folder::{self, Folder, KeyFiles};
+use crate::admin::init;
 use crate::output::Refusal;
 use crate::subcommand::Subcommand;
 

@@ -20,13 +20,13 @@ use tokio::time::sleep;
 
 use super::Cluster;
 use super::listing::{Listing, Node};
-use crate::machine::folder;
-use crate::machine::presence::{Holder, Presence};
+use crate::admin::folder;
+use crate::admin::presence::{Holder, Presence};
 use crate::output::Refusal;
 
 const POLL: Duration = Duration::from_millis(2);
 /// How long a node may take to stop cleanly before it is killed.
-const STOP_PATIENCE: Duration = Duration::from_secs(20);
+const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 const LOG_END_BYTES: u64 = 4096;
 
 /// How to start a node.
@@ -211,7 +211,7 @@ impl Cluster {
             .holder(name)?
             .is_some_and(|holder| holder.pid == leaver.pid)
         {
-            if since.elapsed() > STOP_PATIENCE
+            if since.elapsed() > STOP_TIMEOUT
                 && kill_process(leaver.pid, Signal::KILL) == Err(rustix::io::Errno::PERM)
             {
                 bail!(

@@ -7,7 +7,7 @@ use kedge_restore::Report;
 use kedge_trust::Code;
 
 use super::{Cluster, Launch};
-use crate::machine::recover::{Flags, Recovery};
+use crate::admin::recover::{Flags, Recovery};
 
 /// How often to start over because a replica's process ended under the recovery. The held nodes
 /// of a command that was just killed do that.

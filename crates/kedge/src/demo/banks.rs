@@ -22,7 +22,7 @@ const CREDIT_LIMIT: u64 = 200_000;
 const LARGEST_AMOUNT: u64 = 50_000;
 const LARGEST_REQUEST: usize = 8;
 const PAUSE: Duration = Duration::from_millis(20);
-const PATIENCE: Duration = Duration::from_secs(120);
+const PAYMENT_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct Banks {
     payers: JoinSet<anyhow::Result<()>>,
@@ -58,7 +58,7 @@ impl Banks {
         for bank in 1..=banks {
             let channel = cluster
                 .bank(bank)?
-                .with_patience(PATIENCE)
+                .with_patience(PAYMENT_TIMEOUT)
                 .channel_after("gateway", 0);
             let (stopping, acknowledged) = (all.stopping.clone(), all.acknowledged.clone());
             all.payers
@@ -72,7 +72,7 @@ impl Banks {
         let mut acknowledged = self.acknowledged.subscribe();
         let wanted = acknowledged.borrow().len() + more;
         let reached = timeout(
-            PATIENCE,
+            PAYMENT_TIMEOUT,
             acknowledged.wait_for(|so_far| so_far.len() >= wanted),
         );
         Ok(reached

@@ -6,8 +6,8 @@ use kedge_node::config::NodeRole;
 use kedge_restore::Report;
 
 use super::banks::Banks;
+use crate::admin::folder;
 use crate::cluster::Cluster;
-use crate::machine::folder;
 use crate::output::Output;
 
 /// How many payments each identity gets before its disaster.
@@ -28,7 +28,7 @@ enum Disaster {
     },
 }
 
-const ROTA: [Disaster; 8] = [
+const SEND_ORDER: [Disaster; 8] = [
     Disaster::Crash,
     Disaster::Aftershock {
         step: "mint",
@@ -56,7 +56,7 @@ pub async fn survive(
     out: Output,
 ) -> anyhow::Result<u32> {
     let mut killed_halfway = 0;
-    for (number, disaster) in (1..=count).zip(ROTA.into_iter().cycle()) {
+    for (number, disaster) in (1..=count).zip(SEND_ORDER.into_iter().cycle()) {
         let story = disaster.strike(cluster).await?;
         killed_halfway += u32::from(matches!(disaster, Disaster::Aftershock { .. }));
         let began = Instant::now();

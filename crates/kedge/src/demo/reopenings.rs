@@ -17,7 +17,7 @@ use crate::subcommand::Subcommand;
 
 /// A replica whose disk no disaster destroys.
 const KEEPER: &str = "replica1";
-const PATIENCE: Duration = Duration::from_secs(60);
+const REOPEN_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What lies beside the snapshot when the recovery begins.
 #[derive(Clone, Copy)]
@@ -38,7 +38,7 @@ pub async fn first_snapshot(cluster: &Cluster) -> anyhow::Result<PathBuf> {
             sleep(Duration::from_millis(10)).await;
         }
     };
-    timeout(PATIENCE, first)
+    timeout(REOPEN_TIMEOUT, first)
         .await
         .context("the service took no snapshot")?
 }

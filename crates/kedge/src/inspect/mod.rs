@@ -8,10 +8,10 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use kedge_restore::{Inspection, Options, inspect};
-use kedge_store::Shelf;
+use kedge_store::FileSource;
 use serde::Serialize;
 
-use crate::everyday::table::{layout, printable};
+use crate::client::table::{layout, printable};
 use crate::offline::{Ledger, gauge};
 use crate::output::Output;
 use wording::Table;
@@ -52,9 +52,9 @@ impl Command {
         let (options, newest) = (Options::default(), arguments.newest.unwrap_or(usize::MAX));
         let mut record = Record {
             sources: sources
-                .shelves
+                .sources
                 .iter()
-                .map(|shelf| Shelf::label(&**shelf))
+                .map(|source| FileSource::label(&**source))
                 .collect(),
             inspected_at: chrono::Utc::now().format("%Y-%m-%dT%H:%M:%SZ").to_string(),
             found: gauge::showing(&options.progress, || {

@@ -4,7 +4,7 @@ use kedge_restore::{ChainFrom, Inspection, Kinship, Reign, SnapshotVerdict, Verd
 use kedge_trust::{Completeness, Seqno};
 
 use super::Record;
-use crate::everyday::table::word;
+use crate::client::table::word;
 
 /// How much attention something deserves.
 #[derive(Clone, Copy, PartialEq, Eq)]

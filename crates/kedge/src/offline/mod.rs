@@ -14,7 +14,7 @@ use kedge_restore::{Options, Sources, own_log};
 use kedge_store::{Archive, LocalDisk, Tail};
 use kedge_trust::Anchor;
 
-use crate::machine::folder::anchor_in;
+use crate::admin::folder::anchor_in;
 use crate::output::{Output, Refusal};
 
 /// A restore waits for memory more than it computes. Further threads only add their heaps.
@@ -87,13 +87,13 @@ impl Ledger {
         if let Some(url) = &self.archive {
             let archive =
                 Archive::open(url).with_context(|| format!("cannot use the archive {url}"))?;
-            sources.shelves.push(Arc::new(archive));
+            sources.sources.push(Arc::new(archive));
         } else if let Some(noted) = Archive::noted_in(&*disk).filter(|path| path.is_dir()) {
             tracing::info!(
                 "reading what the directory lacks from its archive, {}",
                 noted.display()
             );
-            sources.shelves.push(Arc::new(LocalDisk::new(noted)));
+            sources.sources.push(Arc::new(LocalDisk::new(noted)));
         }
         Ok((disk, sources, anchor))
     }

@@ -9,7 +9,7 @@ use kedge_books::State;
 use kedge_restore::{Options, restore};
 
 use super::{Ledger, Opened, gauge};
-use crate::machine::folder::read_receipts;
+use crate::admin::folder::read_receipts;
 use crate::output::Output;
 
 #[derive(clap::Args)]

@@ -9,7 +9,7 @@ use kedge_store::snapshot::SnapshotFile;
 use kedge_trust::{Anchor, Receipt, Sidecar};
 use serde_json::json;
 
-use crate::machine::folder::{anchor_in, read_at_most};
+use crate::admin::folder::{anchor_in, read_at_most};
 use crate::output::{Output, Refusal};
 
 #[derive(clap::Args)]

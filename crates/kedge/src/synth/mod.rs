@@ -146,7 +146,7 @@ pub fn synthesize(settings: &Settings, out: Output) -> anyhow::Result<Summary> {
 }
 
 fn play(
-    steps: impl Iterator<Item = script::Step>,
+    steps: impl Iterator<Item = script::ScriptStep>,
     service: anyhow::Result<Service<'_>>,
     script: &Script,
     out: Output,

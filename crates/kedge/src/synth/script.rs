@@ -25,7 +25,7 @@ const MISTAKES: f64 = 0.01;
 const OPENING_ENDS: f64 = 0.8;
 
 /// The next thing to happen.
-pub struct Step<Block = Vec<Request>> {
+pub struct ScriptStep<Block = Vec<Request>> {
     pub event: Event<Block>,
     /// How many payments and openings of accounts are still to come.
     pub remaining: u64,
@@ -101,7 +101,7 @@ impl Script {
     pub fn steps<'scope>(
         &'scope self,
         scope: &'scope Scope<'scope, '_>,
-    ) -> impl Iterator<Item = Step> {
+    ) -> impl Iterator<Item = ScriptStep> {
         let threads = (rayon::current_num_threads() / 2).clamp(1, 8);
         let start = |thread| {
             let (sender, queue) = sync_channel(2);
@@ -117,12 +117,12 @@ impl Script {
         (0..).map_while(move |turn| queues[turn % threads].recv().ok())
     }
 
-    fn fill_in(&self, Step { event, remaining }: Step<Sketch>) -> Step {
+    fn fill_in(&self, ScriptStep { event, remaining }: ScriptStep<Sketch>) -> ScriptStep {
         let event = match event {
             Event::Block(sketch) => Event::Block(sketch.requests(self.traffic)),
             Event::Recovery { crashed } => Event::Recovery { crashed },
         };
-        Step { event, remaining }
+        ScriptStep { event, remaining }
     }
 
     /// How many accounts should be open once `done` transactions are. Most open early, so that
@@ -263,7 +263,7 @@ impl<'a> Sketcher<'a> {
 }
 
 impl Iterator for Sketcher<'_> {
-    type Item = Step<Sketch>;
+    type Item = ScriptStep<Sketch>;
 
     fn next(&mut self) -> Option<Self::Item> {
         let epoch_end = self
@@ -276,7 +276,7 @@ impl Iterator for Sketcher<'_> {
             },
             room => Event::Block(self.block(room)),
         };
-        Some(Step {
+        Some(ScriptStep {
             event,
             remaining: self.script.transactions - self.done,
         })

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kedge_books::{Change, Committed, Executor, Member, Request, Signer, State};
-use kedge_restore::{Opening, Succession};
+use kedge_restore::{FirstSegment, Succession};
 use kedge_store::{Entry, EntryId, Head, Index, Membership, Payload};
 use kedge_trust::leaf;
 use kedge_trust::merkle::{Frontier, Nodes};
@@ -14,7 +14,7 @@ use kedge_trust::{
 };
 
 use super::Settings;
-use super::script::{Event, Step};
+use super::script::{Event, ScriptStep};
 use super::sealing::{Feed, Sealing};
 use super::snapshots::Schedule;
 use super::target::Target;
@@ -71,7 +71,7 @@ impl<'a> Service<'a> {
             mint(LedgerId::generate(), Epoch(0)),
             Membership::of([replica]),
         );
-        let opening = Opening::genesis(&signer, membership.clone(), changes)?;
+        let opening = FirstSegment::genesis(&signer, membership.clone(), changes)?;
         let mut service = Self {
             target,
             sealing,
@@ -87,7 +87,7 @@ impl<'a> Service<'a> {
         Ok(service)
     }
 
-    pub fn take(&mut self, Step { event, remaining }: Step) -> anyhow::Result<()> {
+    pub fn take(&mut self, ScriptStep { event, remaining }: ScriptStep) -> anyhow::Result<()> {
         self.schedule.set_remaining(remaining);
         match event {
             Event::Block(requests) => {
@@ -137,7 +137,7 @@ impl<'a> Service<'a> {
         Ok(())
     }
 
-    fn succeed(&mut self, evidence: Evidence) -> anyhow::Result<(Signer, Opening)> {
+    fn succeed(&mut self, evidence: Evidence) -> anyhow::Result<(Signer, FirstSegment)> {
         let signer = mint(self.signer.ledger, self.signer.epoch.next());
         let succession = Succession {
             completeness: Completeness::Quorum { disks: 1, of: 1 },
@@ -145,11 +145,11 @@ impl<'a> Service<'a> {
             changes: Vec::new(),
             evidence: vec![evidence],
         };
-        let opening = Opening::after(&mut self.executor, &self.head, &signer, succession)?;
+        let opening = FirstSegment::after(&mut self.executor, &self.head, &signer, succession)?;
         Ok((signer, opening))
     }
 
-    fn open(&mut self, Opening { head, entries }: Opening) -> anyhow::Result<()> {
+    fn open(&mut self, FirstSegment { head, entries }: FirstSegment) -> anyhow::Result<()> {
         self.target.keep_identity(&self.signer, "")?;
         self.executor.begin_epoch();
         self.sealing.feed(Feed::BeginEpoch(head.clone()))?;

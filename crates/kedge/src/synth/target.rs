@@ -10,7 +10,8 @@ use anyhow::{Context, ensure};
 use kedge_books::Signer;
 use kedge_restore::{Progress, Sources, own_log, write_sidecars};
 use kedge_store::{
-    Archive, Cut, Disk, Index, LEDGER, LocalDisk, Log, OpenPart, Reach, Shelf, write_atomic,
+    Archive, Cut, Disk, FileSource, HighWaterMark, Index, LEDGER, LocalDisk, Log, OpenPart,
+    write_atomic,
 };
 use kedge_trust::{Anchor, Code, Seqno};
 
@@ -127,16 +128,16 @@ impl Target {
 
     /// Writes the sidecars, the note of the ledger's reach, and last the certificate.
     pub fn finish(&self, anchor: &Anchor, seqno: Seqno) -> anyhow::Result<()> {
-        Reach {
+        HighWaterMark {
             identity: anchor.fingerprint(),
             seqno,
         }
         .write(self.disk())?;
         let mut sources = Sources::one(self.disk.clone());
-        sources.shelves.extend(
+        sources.sources.extend(
             self.archive
                 .clone()
-                .map(|archive| archive as Arc<dyn Shelf>),
+                .map(|archive| archive as Arc<dyn FileSource>),
         );
         let tail = own_log(self.disk(), anchor)?;
         let sidecars = write_sidecars(

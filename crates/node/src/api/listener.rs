@@ -22,7 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::caller::ProvenKey;
 use super::shares::Shares;
 use super::{Api, routes};
-use crate::lanes;
+use crate::https_threads;
 use crate::service::Service;
 use crate::tls::{Accepted, Acceptor, NodeKey, Socket};
 
@@ -97,7 +97,7 @@ impl Listener {
                 };
                 let serving = retired.run_until_cancelled_owned(self.http(key, stream));
                 if let Ok(Some(Err(error))) =
-                    AbortOnDropHandle::new(lanes::next().spawn(serving)).await
+                    AbortOnDropHandle::new(https_threads::next().spawn(serving)).await
                 {
                     tracing::debug!(%error, "an HTTPS connection failed");
                 }
@@ -112,7 +112,7 @@ impl Listener {
         key: Option<Fingerprint>,
         mut stream: TlsStream<Socket>,
     ) -> io::Result<()> {
-        lanes::adopt(stream.get_mut().0.get_mut())?;
+        https_threads::adopt(stream.get_mut().0.get_mut())?;
         let router = TowerToHyperService::new(self.router.clone());
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(ProvenKey(key));

@@ -1,4 +1,4 @@
-//! Takes committed entries from Raft, in order, to the machine and on to the keeper.
+//! Takes committed entries from Raft, in order, to the machine and on to the sealer task.
 //!
 //! Raft never builds or installs a snapshot here. The one that it knows of stands for the sealed
 //! ledger that the engine started from, and holds nothing: a follower that needs it restores.
@@ -11,8 +11,8 @@ use kedge_store::{Entry, Head};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 
-use super::keeper::Feed;
 use super::machine::Machine;
+use super::sealer_task::Feed;
 use super::types::{self, LogId, Types};
 use super::{Applied, Core, Ending, machine};
 

@@ -19,28 +19,28 @@ use crate::protocol::{Call, ServiceCall};
 use crate::rules::disks::is_majority;
 
 const RETRY: Duration = Duration::from_millis(25);
-const PATIENCE: Duration = Duration::from_secs(1);
+const ATTEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn run(engine: Arc<Engine>) {
-    let mut kept = engine.kept.clone();
-    while kept
-        .wait_for(|kept| !kept.unattested.is_empty())
+    let mut seal_progress = engine.seal_progress.clone();
+    while seal_progress
+        .wait_for(|seal_progress| !seal_progress.unattested.is_empty())
         .await
         .is_ok()
     {
         engine
             .until_leader(|leader| leader == Some(engine.core.host.id))
             .await;
-        // An earlier leader's evidence must have reached the keeper, or it would be proposed twice.
+        // An earlier leader's evidence must have reached the sealer task, or it would be proposed twice.
         let (term, applied) = (
             engine.core.log.vote().candidacy.term,
             *engine.core.applied.borrow(),
         );
         if applied.entry.is_some_and(|entry| entry.term == term) {
-            let Ok(cuts) = kept
-                .wait_for(|kept| kept.seqno >= applied.seqno)
+            let Ok(cuts) = seal_progress
+                .wait_for(|seal_progress| seal_progress.seqno >= applied.seqno)
                 .await
-                .map(|kept| kept.unattested.clone())
+                .map(|seal_progress| seal_progress.unattested.clone())
             else {
                 return;
             };
@@ -72,7 +72,12 @@ async fn agreed(engine: &Engine, own: Evidence) -> Option<Evidence> {
     let call = Call::Service(engine.core.identity, ServiceCall::Evidence(own.seqno));
     let others = membership.members.iter().filter(|(id, _)| **id != host.id);
     let mut answers: FuturesUnordered<_> = others
-        .map(|(id, member)| async { (*id, host.connection(member).ask(&call, PATIENCE).await) })
+        .map(|(id, member)| async {
+            (
+                *id,
+                host.connection(member).ask(&call, ATTEST_TIMEOUT).await,
+            )
+        })
         .collect();
     let mut computed = BTreeMap::<ReplicaId, Evidence>::from([(host.id, own)]);
     let mut newest = own;

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
-use kedge_store::{Entry, EntryId, Index, Shelf};
+use kedge_store::{Entry, EntryId, FileSource, Index};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 use parking_lot::{Mutex, RwLock};
@@ -28,20 +28,25 @@ pub struct RaftLog {
     pub appended: watch::Sender<Option<EntryId>>,
     vote: Arc<Mutex<Vote>>,
     /// Where sealed segments lie: the disk, then the archive.
-    shelves: Arc<[Arc<dyn Shelf>]>,
+    sources: Arc<[Arc<dyn FileSource>]>,
     /// The sealed segment that this reader is working through.
     reread: Arc<Vec<Entry>>,
 }
 
 impl RaftLog {
-    pub fn new(window: Window, writer: Writer, vote: Vote, shelves: Vec<Arc<dyn Shelf>>) -> Self {
+    pub fn new(
+        window: Window,
+        writer: Writer,
+        vote: Vote,
+        sources: Vec<Arc<dyn FileSource>>,
+    ) -> Self {
         let (window, vote) = (Arc::new(RwLock::new(window)), Arc::new(Mutex::new(vote)));
         Self {
             window,
             writer,
             appended: watch::Sender::new(None),
             vote,
-            shelves: shelves.into(),
+            sources: sources.into(),
             reread: Arc::default(),
         }
     }
@@ -65,8 +70,8 @@ impl RaftLog {
         };
         let wanted = |entry: &&Entry| (start..end).contains(&entry.id.index.0);
         if !self.reread.iter().any(|entry| entry.id.index.0 == start) {
-            let shelves = self.shelves.clone();
-            self.reread = Arc::new(offload(move || segment.read(&shelves)).await?);
+            let sources = self.sources.clone();
+            self.reread = Arc::new(offload(move || segment.read(&sources)).await?);
         }
         Ok(take(self.reread.iter().filter(wanted), limit))
     }

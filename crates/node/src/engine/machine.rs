@@ -13,7 +13,7 @@ use kedge_trust::Seqno;
 use tokio::sync::{RwLock, oneshot};
 
 use crate::Refusal;
-use crate::crew::Crew;
+use crate::pool::Pool;
 
 /// Below this many bytes, executing takes less time than handing the work to another thread.
 const INLINE_BYTES: usize = 32 << 10;
@@ -43,7 +43,7 @@ pub async fn with<T: Send + 'static>(
     if bytes(&machine) < INLINE_BYTES {
         work(&mut machine)
     } else {
-        Crew::Blocks.run(move || work(&mut machine)).await
+        Pool::Blocks.run(move || work(&mut machine)).await
     }
 }
 

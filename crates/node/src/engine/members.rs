@@ -17,7 +17,7 @@ use super::sequencer::Proposal;
 use crate::protocol::{Call, Roll};
 
 const INTERVAL: Duration = Duration::from_millis(100);
-const PATIENCE: Duration = Duration::from_secs(1);
+const ROLL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One change, and the membership that it was worked out from.
 pub struct Edit {
@@ -125,7 +125,7 @@ async fn is_cleared(engine: &Engine, member: &Member) -> bool {
     }
     let roll = host
         .connection(member)
-        .ask::<Roll>(&Call::Roll(engine.core.identity), PATIENCE)
+        .ask::<Roll>(&Call::Roll(engine.core.identity), ROLL_TIMEOUT)
         .await;
     roll.is_ok_and(|roll| roll.is_cleared())
 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! requests -> sequencer -> Raft -> log and writer -> segment files
-//!   leader's messages -> gate -^  \-> apply -> machine (acknowledges) -> keeper (seals, snapshots)
+//!   leader's messages -> gate -^  \-> apply -> machine (acknowledges) -> sealer task (seals, snapshots)
 //! ```
 //!
 //! Each epoch is a Raft group of its own. An engine starts unable to vote, acknowledge or stand;
@@ -11,15 +11,15 @@
 mod apply;
 mod attest;
 mod gate;
-mod keeper;
 mod log;
 mod machine;
 mod members;
 mod outbound;
 mod pace;
 mod requests;
-mod rota;
 mod sealed;
+mod sealer_task;
+mod send_order;
 mod sequencer;
 mod start;
 mod types;
@@ -42,13 +42,13 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
-pub use keeper::Kept;
+pub use sealer_task::SealProgress;
 pub use start::Loaded;
 
 use crate::host::Host;
 use crate::mirror::Seeder;
 use crate::rules::clearance::{Candidacy, Clearance};
-use crate::rules::disks::{self, Holding};
+use crate::rules::disks::{self, LogSummary};
 use crate::tasks::Batched;
 use writer::Write;
 
@@ -92,7 +92,7 @@ pub struct Core {
     /// When a leader was last heard from.
     contact: Mutex<Option<Instant>>,
     dispute: Mutex<Option<Dispute>>,
-    rota: watch::Sender<rota::Rota>,
+    send_order: watch::Sender<send_order::SendOrder>,
 }
 
 /// An own block that followers cannot reproduce.
@@ -151,7 +151,7 @@ impl Core {
 
 pub struct Engine {
     pub core: Arc<Core>,
-    pub kept: watch::Receiver<Kept>,
+    pub seal_progress: watch::Receiver<SealProgress>,
     raft: types::Raft,
     proposals: mpsc::Sender<sequencer::Proposal>,
     /// Tells the sequencer that a request is waiting which is worth a block by itself.
@@ -271,10 +271,10 @@ impl Engine {
         self.core.log.window.read().sealed_end()
     }
 
-    pub fn holding(&self) -> Holding {
+    pub fn log_summary(&self) -> LogSummary {
         let window = self.core.log.window.read();
         let Core { host, identity, .. } = &*self.core;
-        host.holding(
+        host.log_summary(
             identity,
             window.last(),
             window.last_seqno(),

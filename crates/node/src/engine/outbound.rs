@@ -26,7 +26,7 @@ use crate::protocol::{Append, Appended, Call, Connection, ServiceCall, VoteAsked
 /// Messages in flight to one follower.
 const PIPELINE: usize = 8;
 /// Long enough for a follower to execute and sync a full pipeline on a slow disk.
-const ENTRIES_PATIENCE: Duration = Duration::from_secs(5);
+const ENTRIES_TIMEOUT: Duration = Duration::from_secs(5);
 /// News of a commit waits this long for an entry to travel with.
 const COMMIT_NEWS: Duration = Duration::from_millis(3);
 /// How long the followers that are not needed for a commit wait for those that are.
@@ -73,7 +73,7 @@ impl Peer {
     ) -> impl Future<Output = Result<AppendResult<Types>, RPCError<Types>>> {
         let carries_entries = !request.entries.is_empty();
         let patience = if carries_entries {
-            ENTRIES_PATIENCE
+            ENTRIES_TIMEOUT
         } else {
             BRIEF
         };
@@ -115,10 +115,15 @@ impl Peer {
 
     fn note_progress(&self, last: Option<EntryId>) {
         let Core {
-            host, log, rota, ..
+            host,
+            log,
+            send_order,
+            ..
         } = &*self.core;
         let window = log.window.read();
-        rota.send_if_modified(|rota| rota.note(window.voters(), host.id, self.own.id(), last));
+        send_order.send_if_modified(|send_order| {
+            send_order.note(window.voters(), host.id, self.own.id(), last)
+        });
     }
 
     /// Holds back the message after the entry `sent`: first in the hope that it will carry more,
@@ -127,8 +132,8 @@ impl Peer {
         let mut appended = self.core.log.appended.subscribe();
         let more = appended.wait_for(|last| *last > Some(sent));
         let _ = timeout(COMMIT_NEWS, more).await;
-        let mut rota = self.core.rota.subscribe();
-        let promoted = rota.wait_for(|rota| rota.goes_first(self.own.id()));
+        let mut send_order = self.core.send_order.subscribe();
+        let promoted = send_order.wait_for(|send_order| send_order.goes_first(self.own.id()));
         let _ = timeout(HEAD_START, promoted).await;
     }
 

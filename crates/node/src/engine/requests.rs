@@ -18,9 +18,9 @@ use crate::Refusal;
 use crate::protocol::{Call, ServiceCall};
 
 /// How long a request waits for its commit before its outcome is declared unknown.
-const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a read waits for a commit point, and then for this replica to reach it.
-const READ_PATIENCE: Duration = Duration::from_secs(2);
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Engine {
     /// Applies a request, through the leader if that is another replica.
@@ -28,7 +28,7 @@ impl Engine {
         if self.is_leading() {
             return self.propose(Some(key), request).await;
         }
-        self.ask_leader(ServiceCall::Submit(key, request), COMMIT_PATIENCE)
+        self.ask_leader(ServiceCall::Submit(key, request), COMMIT_TIMEOUT)
             .await
             .map_err(|refusal| match refusal.code {
                 Code::NoReply => Refusal::outcome_unknown(),
@@ -83,7 +83,7 @@ impl Engine {
         if is_bulk {
             self.bulk_proposed.notify_waiters();
         }
-        match timeout(COMMIT_PATIENCE, reply).await {
+        match timeout(COMMIT_TIMEOUT, reply).await {
             Ok(Ok(reply)) => reply,
             _ => Err(Refusal::outcome_unknown()),
         }
@@ -98,7 +98,7 @@ impl Engine {
                 .entry
                 .is_some_and(|entry| entry.index >= point.index)
         });
-        match timeout(READ_PATIENCE, reached).await {
+        match timeout(READ_TIMEOUT, reached).await {
             Ok(Ok(applied)) => Ok(*applied),
             _ => Err(Refusal::catching_up(
                 "this replica is behind the others; try another",
@@ -110,7 +110,7 @@ impl Engine {
     /// call. No lease is used, so no clock is trusted.
     pub async fn confirm(&self) -> Result<EntryId, Refusal> {
         match timeout(
-            READ_PATIENCE,
+            READ_TIMEOUT,
             self.raft.get_read_log_id(ReadPolicy::ReadIndex),
         )
         .await
@@ -124,7 +124,7 @@ impl Engine {
         if self.is_leading() {
             return self.confirm().await;
         }
-        self.ask_leader(ServiceCall::Confirm, READ_PATIENCE)
+        self.ask_leader(ServiceCall::Confirm, READ_TIMEOUT)
             .await
             .map_err(|_| Refusal::no_leader())
     }

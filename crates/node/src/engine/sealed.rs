@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
-use kedge_store::{Entry, Payload, Sealed, SegmentFile, Shelf};
+use kedge_store::{Entry, FileSource, Payload, Sealed, SegmentFile};
 
 /// A segment that this run of the engine sealed.
 #[derive(Clone, Copy)]
@@ -23,15 +23,15 @@ impl OwnSegment {
         Self { file, outline }
     }
 
-    /// The entries, from the first shelf that has a true copy. Blocks.
-    pub fn read(&self, shelves: &[Arc<dyn Shelf>]) -> io::Result<Vec<Entry>> {
+    /// The entries, from the first source that has a true copy. Blocks.
+    pub fn read(&self, sources: &[Arc<dyn FileSource>]) -> io::Result<Vec<Entry>> {
         let SegmentFile { name, length } = self.file;
-        let read = |shelf: &Arc<dyn Shelf>| {
-            let sealed = Sealed::open(&**shelf, &name.to_string(), length).ok()?;
-            let entries = sealed.entries(&**shelf).ok()?;
+        let read = |source: &Arc<dyn FileSource>| {
+            let sealed = Sealed::open(&**source, &name.to_string(), length).ok()?;
+            let entries = sealed.entries(&**source).ok()?;
             (outline(&entries) == self.outline).then_some(entries)
         };
-        let entries = shelves.iter().find_map(read);
+        let entries = sources.iter().find_map(read);
         entries.ok_or_else(|| io::Error::other(format!("no true copy of {name} is at hand")))
     }
 }
@@ -57,14 +57,14 @@ fn outline<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> blake3::Hash {
 #[cfg(test)]
 mod tests {
     use kedge_books::{Executor, Member, Signer, State};
-    use kedge_restore::Opening;
+    use kedge_restore::FirstSegment;
     use kedge_store::{Disk, Index, Membership, MemoryDisk, Sealer};
     use kedge_trust::{Epoch, Fingerprint, LedgerId, ServiceKey};
 
     use super::*;
 
-    /// A shelf with one sealed segment, in which the holder of `key` is the only replica.
-    fn seal(key: Fingerprint) -> (Arc<dyn Shelf>, OwnSegment, Vec<Entry>) {
+    /// A source with one sealed segment, in which the holder of `key` is the only replica.
+    fn seal(key: Fingerprint) -> (Arc<dyn FileSource>, OwnSegment, Vec<Entry>) {
         let signer = Signer {
             key: Arc::new(ServiceKey::from_seed([1; 32])),
             ledger: LedgerId([2; 16]),
@@ -72,7 +72,8 @@ mod tests {
         };
         let (name, url) = ("replica1".into(), "https://one.example:7100".into());
         let membership = Membership::of([Member { name, url, key }]);
-        let Opening { head, entries } = Opening::genesis(&signer, membership, Vec::new()).unwrap();
+        let FirstSegment { head, entries } =
+            FirstSegment::genesis(&signer, membership, Vec::new()).unwrap();
         let mut executor = Executor::new(State::empty());
         let mut sealer = Sealer::new(State::empty(), head, None);
         for entry in &entries {

@@ -36,7 +36,7 @@ const BLOCK_BYTES: usize = 1 << 20;
 /// A leader that is idle this long signs an empty block, to carry the commit point.
 const IDLE: Duration = Duration::from_millis(5);
 /// How often a wait for Raft looks up to see whether this replica still leads.
-const GLANCE: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub enum Proposal {
     /// From the holder of a key, or else from the service itself.
@@ -138,9 +138,12 @@ async fn settle(engine: &Engine) -> Option<EntryId> {
             .await
             .ok()??;
         let last = Some(types::entry_id(last));
-        if timeout(GLANCE, applied.wait_for(|applied| applied.entry == last))
-            .await
-            .is_err()
+        if timeout(
+            POLL_INTERVAL,
+            applied.wait_for(|applied| applied.entry == last),
+        )
+        .await
+        .is_err()
         {
             continue;
         }
@@ -175,7 +178,7 @@ async fn lead(
                 _ => return None,
             },
             proposal = proposals.recv(), if in_flight.len() < PIPELINE => proposal,
-            () = sleep(if is_unsigned { IDLE } else { GLANCE }) => match is_unsigned {
+            () = sleep(if is_unsigned { IDLE } else { POLL_INTERVAL }) => match is_unsigned {
                 true => None,
                 false if engine.is_leading() => continue,
                 false => return None,

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwap;
 use kedge_books::{Executor, Signer};
-use kedge_store::{Cut, Log, Reach, ReplicaId, Sealer, Tail};
+use kedge_store::{Cut, HighWaterMark, Log, ReplicaId, Sealer, Tail};
 use kedge_trust::{Chain, Code, Evidence, ServiceKey, Term};
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::{Config, SnapshotPolicy};
@@ -12,10 +12,10 @@ use tokio::sync::{RwLock, mpsc, watch};
 use tokio_util::task::TaskTracker;
 
 use super::apply::Applier;
-use super::keeper::Keeper;
 use super::log::RaftLog;
 use super::machine::Machine;
 use super::outbound::Outbound;
+use super::sealer_task::SealerTask;
 use super::types::{Raft, Seeded};
 use super::window::Window;
 use super::writer::Writer;
@@ -96,12 +96,12 @@ impl Engine {
             ending: watch::Sender::new(None),
             contact: None.into(),
             dispute: None.into(),
-            rota: Default::default(),
+            send_order: Default::default(),
             host,
             identity,
             log,
         });
-        let (keeper, feed, kept) = Keeper::new(core.clone(), sealer, snapshot);
+        let (sealer_task, feed, seal_progress) = SealerTask::new(core.clone(), sealer, snapshot);
         let config = Arc::new(
             config()
                 .validate()
@@ -121,7 +121,7 @@ impl Engine {
                 Refusal::new(Code::LedgerDamaged, format!("the log is unusable: {error}"))
             })?;
         let writing = TaskTracker::new();
-        writing.spawn(keeper.run(cut));
+        writing.spawn(sealer_task.run(cut));
         let (proposals, proposed) = mpsc::channel(PROPOSALS);
         let mut tasks = tokio::task::JoinSet::new();
         let engine = Arc::new_cyclic(|engine: &Weak<Self>| {
@@ -133,7 +133,7 @@ impl Engine {
             tasks.spawn(confirming);
             Self {
                 core,
-                kept,
+                seal_progress,
                 raft,
                 proposals,
                 bulk_proposed: Default::default(),
@@ -159,7 +159,7 @@ async fn open_log(host: &Arc<Host>, tail: Tail) -> Result<RaftLog, Refusal> {
     tail.entries().for_each(|entry| window.push(entry.clone()));
     // A log copied from a peer can be from a later term than any vote on this disk.
     let stored = host
-        .standing
+        .durable_state
         .get()
         .vote
         .filter(|(under, _)| *under == identity);
@@ -172,7 +172,7 @@ async fn open_log(host: &Arc<Host>, tail: Tail) -> Result<RaftLog, Refusal> {
     let log = offload(move || {
         let log = Log::open(disk.clone(), &tail)?;
         // The open segments may yet be cut back, so only what is sealed is known for good.
-        Reach {
+        HighWaterMark {
             identity,
             seqno: tail.head().start.seqno(),
         }
@@ -188,7 +188,7 @@ async fn open_log(host: &Arc<Host>, tail: Tail) -> Result<RaftLog, Refusal> {
             candidacy,
             won: false,
         },
-        host.own_shelves(),
+        host.own_sources(),
     ))
 }
 

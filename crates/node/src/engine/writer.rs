@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use kedge_store::{Entry, Index, Log, Reach};
+use kedge_store::{Entry, HighWaterMark, Index, Log};
 use kedge_trust::Fingerprint;
 use openraft::storage::IOFlushed;
 use tokio::sync::{mpsc, oneshot};
@@ -120,13 +120,13 @@ impl Files {
                 Write::Vote(vote) => {
                     self.log.sync()?;
                     self.host
-                        .standing
-                        .update(|standing| standing.vote = Some((self.identity, vote)))?;
+                        .durable_state
+                        .update(|durable_state| durable_state.vote = Some((self.identity, vote)))?;
                 }
                 Write::Flush => {}
                 Write::Close => {
                     self.log.sync()?;
-                    let reach = Reach {
+                    let reach = HighWaterMark {
                         identity: self.identity,
                         seqno: self.log.last_seqno(),
                     };

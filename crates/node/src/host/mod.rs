@@ -1,16 +1,16 @@
 //! What lasts as long as a replica's process, whichever identity it serves. The replica and its
 //! engines share it, and it knows of neither.
 
+pub(crate) mod durable_state;
 mod operators;
 mod setup;
-pub(crate) mod standing;
 mod vault;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kedge_books::Member;
-use kedge_store::{EntryId, ReplicaId, Shelf};
+use kedge_store::{EntryId, FileSource, ReplicaId};
 use kedge_trust::{Fingerprint, Seqno};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -22,9 +22,9 @@ pub use vault::{KeyFolder, Vault};
 use crate::Refusal;
 use crate::protocol::{Connection, Connections, Start};
 use crate::rules::clearance::Clearance;
-use crate::rules::disks::Holding;
+use crate::rules::disks::LogSummary;
+use durable_state::DurableStateFile;
 use operators::Operators;
-use standing::StandingFile;
 
 const ALARMS_KEPT: usize = 32;
 
@@ -32,7 +32,7 @@ pub(crate) struct Host {
     pub setup: Setup,
     pub id: ReplicaId,
     pub start: Start,
-    pub standing: StandingFile,
+    pub durable_state: DurableStateFile,
     pub operators: Operators,
     pub connections: Connections,
     /// Forwarded requests travel apart, so that a brief call neither waits behind them nor, by
@@ -51,7 +51,7 @@ impl Host {
         Ok(Self {
             id: ReplicaId::of(&setup.key),
             start: Start(setup.start),
-            standing: StandingFile::read(setup.disk.clone(), setup.key)?,
+            durable_state: DurableStateFile::read(setup.disk.clone(), setup.key)?,
             operators: Operators::read(setup.vault.clone(), setup.operator)?,
             connections: Connections::new(setup.network.clone()),
             forwarding: Connections::new(setup.network.clone()),
@@ -82,15 +82,15 @@ impl Host {
     }
 
     /// Describes this replica's log of `identity`.
-    pub fn holding(
+    pub fn log_summary(
         &self,
         identity: &Fingerprint,
         last: Option<EntryId>,
         seqno: Seqno,
         voters: Vec<BTreeSet<ReplicaId>>,
-    ) -> Holding {
-        let counts = self.standing.get().counts_for.contains(identity);
-        Holding {
+    ) -> LogSummary {
+        let counts = self.durable_state.get().counts_for.contains(identity);
+        LogSummary {
             last,
             seqno,
             voters,
@@ -100,12 +100,12 @@ impl Host {
     }
 
     /// The replica's own disk, then the archive.
-    pub fn own_shelves(&self) -> Vec<Arc<dyn Shelf>> {
-        let disk: Arc<dyn Shelf> = self.setup.disk.clone();
-        [disk].into_iter().chain(self.archive_shelf()).collect()
+    pub fn own_sources(&self) -> Vec<Arc<dyn FileSource>> {
+        let disk: Arc<dyn FileSource> = self.setup.disk.clone();
+        [disk].into_iter().chain(self.archive_source()).collect()
     }
 
-    pub fn archive_shelf(&self) -> Option<Arc<dyn Shelf>> {
+    pub fn archive_source(&self) -> Option<Arc<dyn FileSource>> {
         self.setup.archive.clone().map(|archive| archive as _)
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kedge_books::Member;
-use kedge_store::{Archive, Disk, Shelf};
+use kedge_store::{Archive, Disk, FileSource};
 use kedge_trust::Fingerprint;
 
 use super::Vault;
@@ -26,7 +26,7 @@ pub struct Setup {
     /// Archived segments are dropped from the disk beyond this many bytes.
     pub disk_budget: Option<u64>,
     /// A one-member history to offer to a recovery. It is never changed.
-    pub import: Option<Arc<dyn Shelf>>,
+    pub import: Option<Arc<dyn FileSource>>,
     /// Do and write nothing until a recovery fences this replica.
     pub hold: bool,
     pub anchor: Arc<dyn AnchorFile>,

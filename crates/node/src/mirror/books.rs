@@ -47,9 +47,9 @@ impl Applied {
 
 /// Open from when a verified state is loaded until the round ends.
 #[derive(Default)]
-pub(super) struct Books(watch::Sender<Option<Applied>>);
+pub(super) struct MirrorState(watch::Sender<Option<Applied>>);
 
-impl Books {
+impl MirrorState {
     pub fn applied(&self) -> Option<Applied> {
         self.0.borrow().clone()
     }

@@ -11,15 +11,15 @@ use tokio::time::timeout;
 use super::pieces::{self, Ungated};
 use super::position::{ACTIVE_NEIGHBOURS, Position};
 use super::relay::{self, Gone, RUN_BYTES, Relay, Run, Supply};
-use super::seats::Claim;
-use super::wire::{self, Call, Feed, Introduction, Opening, Replied, Reply, Writer};
+use super::slots::Claim;
+use super::wire::{self, Call, Feed, Introduction, Replied, Reply, StreamPurpose, Writer};
 use super::{Mirror, admitted};
 use crate::Refusal;
 use crate::peer::{self, Stream};
 
 /// Room for every neighbour, stand-ins included.
-const PIECE_SEATS: usize = 2 * ACTIVE_NEIGHBOURS + 4;
-const CALL_SEATS: usize = 256;
+const PIECE_SLOTS: usize = 2 * ACTIVE_NEIGHBOURS + 4;
+const CALL_SLOTS: usize = 256;
 /// In a storm a peer may come a moment before this mirror knows of it, or has a feed to give.
 const EARLY: Duration = Duration::from_secs(8);
 
@@ -119,23 +119,23 @@ impl Mirror {
     async fn serve(&self, peer: &Member, mut stream: Stream) -> io::Result<()> {
         match wire::opening(&mut stream).await? {
             opening if !opening.suits(&self.swarm.anchor.fingerprint()) => Ok(()),
-            Opening::Calls => {
+            StreamPurpose::Calls => {
                 let answer =
                     |call| std::future::ready(std::future::ready(self.answer(peer, &call)));
-                self.call_seats
+                self.call_slots
                     .serve(
                         peer,
-                        CALL_SEATS,
+                        CALL_SLOTS,
                         peer::serve(stream, wire::CALL_LIMITS, answer),
                     )
                     .await
             }
-            Opening::Pieces { .. } => {
+            StreamPurpose::Pieces { .. } => {
                 let (reader, writer) = wire::split(stream, self.meter.clone());
                 let serving = pieces::serve(reader, writer, &self.swarm.stock, &Ungated);
-                self.piece_seats.serve(peer, PIECE_SEATS, serving).await
+                self.piece_slots.serve(peer, PIECE_SLOTS, serving).await
             }
-            Opening::Feed { after, .. } => {
+            StreamPurpose::Feed { after, .. } => {
                 self.feed(peer, after, wire::split(stream, self.meter.clone()).1)
                     .await
             }
@@ -157,13 +157,13 @@ impl Mirror {
         let own = self
             .position()
             .is_some_and(|position| position.children.contains(peer));
-        match self.feed_seats.take(
+        match self.feed_slots.take(
             peer,
             if own { Claim::Child } else { Claim::Stranger },
-            relay::SEATS,
+            relay::SLOTS,
         ) {
-            Ok(seat) => {
-                seat.while_held(relay::serve(writer, after, relay, relay))
+            Ok(slot) => {
+                slot.while_held(relay::serve(writer, after, relay, relay))
                     .await
             }
             Err(others) => writer.send(&Feed::Full(others)).await,

@@ -22,8 +22,8 @@ mod reads;
 mod rejoin;
 mod relay;
 mod rounds;
-mod seats;
 mod seeder;
+mod slots;
 #[cfg(test)]
 mod tests;
 mod uplink;
@@ -41,13 +41,13 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 pub use rejoin::MirrorNode;
-pub use seeder::{Seeder, Served, Situation, Snapshot, Source};
+pub use seeder::{ReplicaStatus, Seeder, Served, Snapshot, Source};
 
-use self::books::Books;
+use self::books::MirrorState;
 use self::host::Fleet;
 use self::pieces::{Cache, Stock, Swarm};
 use self::relay::{Follower, Relay};
-use self::seats::Seats;
+use self::slots::StreamSlots;
 use self::uplink::Uplink;
 use self::wire::Meter;
 use crate::Refusal;
@@ -77,23 +77,23 @@ struct Mirror {
     fleet: watch::Sender<Option<Fleet>>,
     swarm: Swarm,
     follower: Follower,
-    books: Books,
+    books: MirrorState,
     uplink: Uplink,
     /// Confirms a commit point, once for all the reads that are waiting.
     confirmation: Batched<Seqno>,
     /// Asks for an early check that the mirror is current.
     doubt: Notify,
-    feed_seats: Seats,
-    piece_seats: Seats,
-    call_seats: Seats,
+    feed_slots: StreamSlots,
+    piece_slots: StreamSlots,
+    call_slots: StreamSlots,
     meter: Arc<Meter>,
-    condition: Mutex<Condition>,
+    condition: Mutex<MirrorStatus>,
     stopped: CancellationToken,
 }
 
 /// What the mirror says of itself.
 #[derive(Default)]
-struct Condition {
+struct MirrorStatus {
     /// With the key of the node that it came from.
     certificate: Option<(Fingerprint, Vec<u8>)>,
     /// Whether it had caught up when it last checked with a replica.
@@ -107,7 +107,7 @@ struct Condition {
     next_confirmation: Option<Instant>,
 }
 
-impl Condition {
+impl MirrorStatus {
     /// Records a check that the mirror is current.
     fn checked(&mut self, refusal: Option<&Refusal>) {
         self.current = refusal.is_none();
@@ -155,12 +155,12 @@ impl Mirror {
                     stock: Stock::default(),
                     cache: Cache::new(disk),
                 },
-                books: Books::default(),
+                books: MirrorState::default(),
                 confirmation,
                 doubt: Notify::new(),
-                feed_seats: Seats::default(),
-                piece_seats: Seats::default(),
-                call_seats: Seats::default(),
+                feed_slots: StreamSlots::default(),
+                piece_slots: StreamSlots::default(),
+                call_slots: StreamSlots::default(),
                 meter: Arc::default(),
                 condition: Mutex::default(),
                 stopped: stopped.clone(),

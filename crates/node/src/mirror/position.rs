@@ -49,7 +49,7 @@ pub struct Position {
     pub parents: Vec<Member>,
     pub children: Vec<Member>,
     /// Those that come here when their own parent is dead.
-    pub wards: Vec<Member>,
+    pub fallback_children: Vec<Member>,
     pub replicas: Vec<Member>,
 }
 
@@ -77,7 +77,7 @@ impl Position {
             neighbours: neighbours(&fleet, key),
             parents: members(&mut stand_ins(place).into_iter()),
             children: members(&mut children(place)),
-            wards: members(
+            fallback_children: members(
                 &mut children(place)
                     .flat_map(children)
                     .chain(children(place ^ 1)),
@@ -108,7 +108,7 @@ impl Position {
             .neighbours
             .iter()
             .chain(&self.children)
-            .chain(&self.wards);
+            .chain(&self.fallback_children);
         dependants.find(|member| member.key == *key)
     }
 }

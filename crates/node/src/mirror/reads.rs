@@ -21,9 +21,9 @@ use crate::peer::Stream;
 use crate::service::{Progress, Readiness, Role, Service, Status};
 
 /// How long a read waits for a commit point, and for the feed to bring it.
-const READ_PATIENCE: Duration = Duration::from_secs(2);
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// A parent that has not brought a commit point by then is left. The tree mends sooner by itself.
-const PARENT_PATIENCE: Duration = Duration::from_secs(10);
+const PARENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A mirror is current if it reaches a commit point this soon after learning of it.
 const CURRENT: Duration = Duration::from_millis(500);
 const CHECK_EVERY: Duration = Duration::from_secs(10);
@@ -86,7 +86,7 @@ impl Mirror {
         loop {
             let point = self.confirmation.call().await?;
             let began = Instant::now();
-            let reached = timeout(PARENT_PATIENCE, self.books.reached(point)).await;
+            let reached = timeout(PARENT_TIMEOUT, self.books.reached(point)).await;
             if reached.is_err() && self.follower.end() < point {
                 self.forget_introduction();
                 self.follower.starved.notify_waiters();
@@ -128,7 +128,7 @@ impl Mirror {
             self.follower.awaited.fetch_max(point.0, Ordering::Relaxed);
             self.books.reached(point).await.ok_or_else(not_ready)
         };
-        let reached = timeout(READ_PATIENCE, reached).await;
+        let reached = timeout(READ_TIMEOUT, reached).await;
         let reached = reached.unwrap_or_else(|_| Err(not_ready()));
         reached.inspect_err(|_| self.doubt.notify_waiters())
     }

@@ -153,9 +153,9 @@ impl Mirror {
         // If connections are slow to start just now, opening more of them would make that worse.
         let mut fetch = self.swarm.fetch(&position, LONGEST_GRACE.min(took * 2));
         let verified = fetch.choose(floor).await?;
-        let (seqno, chosen) = (verified.holding.seqno(), began.elapsed());
+        let (seqno, chosen) = (verified.held_snapshot.seqno(), began.elapsed());
         let following = self.follow_from(seqno);
-        let Fetched { pieces, tally } = fetch.complete(&verified.holding).await?;
+        let Fetched { pieces, tally } = fetch.complete(&verified.held_snapshot).await?;
         let fetched = began.elapsed();
         self.condition.lock().message = Some("catching up with the ledger".into());
         let state = offload(move || verified.load(pieces))

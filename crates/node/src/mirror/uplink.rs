@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::race::Race;
-use super::wire::{self, Call, Introduction, Opening, Replied, Reply};
+use super::wire::{self, Call, Introduction, Replied, Reply, StreamPurpose};
 use crate::Refusal;
 use crate::api::query::{Answer, Query};
 use crate::peer::{Dialer, Network, Stream};
@@ -59,7 +59,7 @@ impl Network for ForCalls {
         let first = self.first.lock().take();
         match first {
             Some(stream) => Ok(stream),
-            None => wire::open(&*self.network, peer, Opening::Calls).await,
+            None => wire::open(&*self.network, peer, StreamPurpose::Calls).await,
         }
     }
 }
@@ -187,7 +187,7 @@ impl Uplink {
         }
         let open = |moves: usize| async move {
             let node = &nodes[(self.offset + moves) % nodes.len()];
-            let opened = wire::open(&*self.network, node, Opening::Calls).await;
+            let opened = wire::open(&*self.network, node, StreamPurpose::Calls).await;
             (moves, node, opened)
         };
         let mut turns = from..from + tries.min(nodes.len());

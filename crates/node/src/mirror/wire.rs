@@ -1,6 +1,6 @@
 //! What mirrors say to each other and to replicas.
 //!
-//! A stream starts with an [`Opening`] that names its purpose. A message is a 32-bit length and a
+//! A stream starts with an [`StreamPurpose`] that names its purpose. A message is a 32-bit length and a
 //! postcard value. Pieces and blocks follow their message as raw bytes, so that they are read once
 //! into the buffer that keeps them. No length is believed before it is checked against a limit.
 
@@ -38,7 +38,7 @@ pub const SILENCE: Duration = Duration::from_secs(10);
 
 /// The first message of a stream. `insist` says that no other node would do.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Opening {
+pub enum StreamPurpose {
     /// [`Call`]s follow, in the framing of [`crate::peer`].
     Calls,
     /// [`Ask`]s follow, answered by [`Give`]s.
@@ -51,7 +51,7 @@ pub enum Opening {
     },
 }
 
-impl Opening {
+impl StreamPurpose {
     /// After a recovery, nodes under different identities have nothing to give each other. Calls
     /// go ahead, so that the reply can say so.
     pub fn suits(&self, own: &Fingerprint) -> bool {
@@ -124,11 +124,11 @@ pub struct Offer {
 /// From the node that relays the ledger.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Feed {
-    /// It has no seat, and feeds these mirrors.
+    /// It has no slot, and feeds these mirrors.
     Full(Vec<Member>),
     /// It no longer holds the blocks asked for.
     Gone,
-    /// The first message to a mirror that has a seat, and the heartbeat.
+    /// The first message to a mirror that has a slot, and the heartbeat.
     Seated,
     /// A signed `Dispatch`, which its blocks follow.
     Run(Bytes),
@@ -153,7 +153,11 @@ pub fn is_lie(error: &io::Error) -> bool {
 }
 
 /// Connects to `peer` for one purpose.
-pub async fn open(network: &dyn Network, peer: &Member, opening: Opening) -> io::Result<Stream> {
+pub async fn open(
+    network: &dyn Network,
+    peer: &Member,
+    opening: StreamPurpose,
+) -> io::Result<Stream> {
     let mut stream = network.connect(peer).await?;
     stream.write_all(&frame(&(VERSION, opening))).await?;
     stream.flush().await?;
@@ -161,7 +165,7 @@ pub async fn open(network: &dyn Network, peer: &Member, opening: Opening) -> io:
 }
 
 /// Reads the opening, and not a byte more.
-pub async fn opening(stream: &mut Stream) -> io::Result<Opening> {
+pub async fn opening(stream: &mut Stream) -> io::Result<StreamPurpose> {
     match read_message(stream, 64).await? {
         (VERSION, opening) => Ok(opening),
         (other, _) => Err(io::Error::other(format!(

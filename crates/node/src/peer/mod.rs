@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use kedge_books::Member;
-use kedge_store::Shelf;
+use kedge_store::FileSource;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use rpc::{CallError, Dialer, Limits, Pending, decode, serve, turn_away};
@@ -26,7 +26,7 @@ pub trait Network: Send + Sync + 'static {
 
     /// A direct way to a peer's files. Without one they are read by calls, which block a thread;
     /// a single-threaded simulation has none to spare.
-    fn shelf(&self, _peer: &Member) -> Option<Arc<dyn Shelf>> {
+    fn source(&self, _peer: &Member) -> Option<Arc<dyn FileSource>> {
         None
     }
 }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use connection::{Connection, Connections, reply};
 pub use consensus::{Append, Appended, Vote, VoteAsked, VoteGiven};
-pub use steps::{Choices, Minted, Prepare, Step, Successor, Survey};
+pub use steps::{Choices, DiskReport, Minted, Prepare, RecoveryStep, Successor};
 
 use crate::Refusal;
 use crate::rules::clearance::Candidacy;
@@ -40,7 +40,7 @@ pub enum Call {
     /// `Option<Bytes>`: part of a file, unless there is no such file.
     Read { name: String, start: u64, end: u64 },
     /// From the operator only.
-    Recovery(Fingerprint, Box<Step>),
+    Recovery(Fingerprint, Box<RecoveryStep>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -87,8 +87,8 @@ pub struct Roll {
 impl Roll {
     pub fn is_cleared(&self) -> bool {
         self.presence
-            .holding
+            .log_summary
             .as_ref()
-            .is_some_and(|holding| holding.cleared)
+            .is_some_and(|log_summary| log_summary.cleared)
     }
 }

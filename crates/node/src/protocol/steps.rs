@@ -4,20 +4,20 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use kedge_books::{Change, Member};
-use kedge_restore::Opening;
+use kedge_restore::FirstSegment;
 use kedge_store::EntryId;
 use kedge_trust::{Code, Completeness};
 use serde::{Deserialize, Serialize};
 
 use super::Start;
 use crate::Refusal;
-use crate::rules::disks::Holding;
+use crate::rules::disks::LogSummary;
 use crate::rules::fence::{Ballot, Fence};
 
 /// One step for the identity that is being recovered.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum Step {
-    /// [`Survey`]. Changes nothing.
+pub enum RecoveryStep {
+    /// [`DiskReport`]. Changes nothing.
     Look { anchor: String },
     /// `Report`: restores the replica's own log beside whatever it is doing. Changes nothing.
     Rehearse {
@@ -26,7 +26,7 @@ pub enum Step {
         /// The log's last entry when it was looked at.
         last: Option<EntryId>,
     },
-    /// [`Survey`], taken once the fence is durable and the replica has stopped.
+    /// [`DiskReport`], taken once the fence is durable and the replica has stopped.
     Fence {
         anchor: String,
         ballot: Ballot,
@@ -72,16 +72,16 @@ pub struct Choices {
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Survey {
+pub struct DiskReport {
     pub start: Start,
-    pub holding: Option<Holding>,
+    pub log_summary: Option<LogSummary>,
     pub members: Vec<Member>,
     pub fence: Option<Fence<Successor>>,
     /// What is wrong with this disk, or with this identity.
     pub trouble: Option<Refusal>,
 }
 
-impl Survey {
+impl DiskReport {
     pub fn has_trouble(&self, code: Code) -> bool {
         self.trouble
             .as_ref()
@@ -105,7 +105,7 @@ pub struct Prepare {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Minted {
     pub certificate: String,
-    pub opening: Opening,
+    pub opening: FirstSegment,
 }
 
 /// The identity that follows a fenced one, and where its disks are.
@@ -115,7 +115,7 @@ pub struct Successor {
     pub replicas: Vec<Member>,
 }
 
-impl Step {
+impl RecoveryStep {
     /// The attempt that the step belongs to, if it is one that a later attempt overrules.
     pub fn ballot(&self) -> Option<Ballot> {
         match self {

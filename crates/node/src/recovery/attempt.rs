@@ -8,13 +8,13 @@ use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Code};
 use tracing::info;
 
-use super::census::{self, Choice, Surveys};
+use super::choose_log::{self, Choice, Surveys};
 use super::gather::gather;
-use super::heirs::Heirs;
+use super::new_replicas::NewReplicas;
 use super::roster::{Roster, id_of};
 use super::{AnchorFile, Milestone};
 use crate::Refusal;
-use crate::protocol::{Call, Roll, Step, Successor, Survey};
+use crate::protocol::{Call, DiskReport, RecoveryStep, Roll, Successor};
 use crate::rules::disks;
 use crate::rules::fence::{self, Ballot};
 
@@ -44,21 +44,21 @@ pub async fn run(
         conclude(&roster, &fenced, &successor, published).await?;
         return Ok(Conclusion::Adopted(successor));
     }
-    let heirs = Heirs::new(&roster, &fenced.choice);
-    let (minter, report) = heirs
+    let new_replicas = NewReplicas::new(&roster, &fenced.choice);
+    let (minter, report) = new_replicas
         .prepare(ballot, &fenced.surveys, &fenced.choice)
         .await?;
     passed(Milestone::Choose);
-    let (first, certificate) = heirs
+    let (first, certificate) = new_replicas
         .install(ballot, fenced.choice.completeness, minter)
         .await?;
     passed(Milestone::Mint);
     let successor = Successor {
         certificate,
-        replicas: heirs.members.clone(),
+        replicas: new_replicas.members.clone(),
     };
     let anchor = conclude(&roster, &fenced, &successor, published).await?;
-    heirs.open(&anchor, first).await?;
+    new_replicas.open(&anchor, first).await?;
     Ok(Conclusion::Opened(Box::new(report)))
 }
 
@@ -66,16 +66,16 @@ pub async fn run(
 async fn look(roster: &mut Roster<'_>) -> Result<Ballot, Refusal> {
     let (plan, anchor) = (roster.plan, roster.anchor());
     let seen = roster
-        .survey(|_| Step::Look {
+        .survey(|_| RecoveryStep::Look {
             anchor: anchor.clone(),
         })
         .await;
-    let choice = census::choose(plan, &seen.answers, &seen.refusals)?;
-    Heirs::new(roster, &choice)
+    let choice = choose_log::choose(plan, &seen.answers, &seen.refusals)?;
+    NewReplicas::new(roster, &choice)
         .check_running(&seen.answers)
         .await?;
     if !plan.choices.receipts.is_empty() {
-        let step = Step::Rehearse {
+        let step = RecoveryStep::Rehearse {
             anchor,
             choices: plan.choices.clone(),
             last: choice.log.last,
@@ -106,7 +106,7 @@ async fn look(roster: &mut Roster<'_>) -> Result<Ballot, Refusal> {
 async fn fence(roster: &mut Roster<'_>, ballot: Ballot) -> Result<Fenced, Refusal> {
     let anchor = roster.anchor();
     let fenced = roster
-        .survey(|everyone| Step::Fence {
+        .survey(|everyone| RecoveryStep::Fence {
             anchor: anchor.clone(),
             ballot,
             everyone,
@@ -115,7 +115,7 @@ async fn fence(roster: &mut Roster<'_>, ballot: Ballot) -> Result<Fenced, Refusa
     if fenced.refusals.contains(&Refusal::superseded()) {
         return Err(Refusal::superseded());
     }
-    let choice = census::choose(roster.plan, &fenced.answers, &fenced.refusals)?;
+    let choice = choose_log::choose(roster.plan, &fenced.answers, &fenced.refusals)?;
     confirm_fences(roster, &fenced.answers, &choice).await?;
     info!(
         "fenced {} replicas; {} has the best log, up to seqno {}",
@@ -136,11 +136,11 @@ async fn confirm_fences(
     fenced: &Surveys,
     choice: &Choice,
 ) -> Result<(), Refusal> {
-    let (holdings, call) = (
-        census::holdings(fenced),
+    let (log_summaries, call) = (
+        choose_log::log_summaries(fenced),
         Call::Roll(roster.plan.anchor.fingerprint()),
     );
-    let confirm = async |(&id, survey): (&ReplicaId, &Survey)| {
+    let confirm = async |(&id, survey): (&ReplicaId, &DiskReport)| {
         let answer = roster.call::<Roll>(id, &call).await.1.and_then(|roll| {
             let restarted = || {
                 Refusal::new(
@@ -154,7 +154,8 @@ async fn confirm_fences(
         });
         (id, answer)
     };
-    let stand = |confirmed: BTreeSet<_>| disks::fences_stand(&holdings, &choice.log, &confirmed);
+    let stand =
+        |confirmed: BTreeSet<_>| disks::fences_stand(&log_summaries, &choice.log, &confirmed);
     let confirmed = gather(
         fenced.iter().map(confirm),
         |done| stand(done.keys().copied().collect()),
@@ -180,19 +181,19 @@ async fn adoptable(
     let identity = Anchor::from_pem(successor.certificate.as_bytes())?.fingerprint();
     let look = Call::Recovery(
         identity,
-        Box::new(Step::Look {
+        Box::new(RecoveryStep::Look {
             anchor: successor.certificate.clone(),
         }),
     );
     let asked = successor
         .replicas
         .iter()
-        .map(|member| roster.call::<Survey>(id_of(member), &look));
-    let surveys = gather(asked, census::is_ample, Duration::ZERO)
+        .map(|member| roster.call::<DiskReport>(id_of(member), &look));
+    let surveys = gather(asked, choose_log::is_ample, Duration::ZERO)
         .await
         .answers;
-    let holdings = census::holdings(&surveys);
-    let has_opened = holdings
+    let log_summaries = choose_log::log_summaries(&surveys);
+    let has_opened = log_summaries
         .values()
         .filter_map(|held| held.last)
         .any(|last| last.term.0 > 0);
@@ -207,7 +208,8 @@ async fn adoptable(
         );
         return Err(Refusal::new(Code::StaleIdentity, message));
     }
-    let written_off = holdings.is_empty() && roster.plan.attestation.accept_loss_after.is_some();
+    let written_off =
+        log_summaries.is_empty() && roster.plan.attestation.accept_loss_after.is_some();
     Ok((!written_off).then(|| successor.clone()))
 }
 
@@ -218,11 +220,11 @@ async fn conclude(
     successor: &Successor,
     published: &dyn AnchorFile,
 ) -> Result<Anchor, Refusal> {
-    let holdings = census::holdings(&fenced.surveys);
+    let log_summaries = choose_log::log_summaries(&fenced.surveys);
     let is_final =
-        |recorded: BTreeSet<_>| disks::is_final(&holdings, &fenced.choice.log, &recorded);
+        |recorded: BTreeSet<_>| disks::is_final(&log_summaries, &fenced.choice.log, &recorded);
     let asked = fenced.surveys.iter().map(|(id, survey)| {
-        let step = Step::Record {
+        let step = RecoveryStep::Record {
             ballot: fenced.ballot,
             start: survey.start,
             successor: successor.clone(),

@@ -15,9 +15,9 @@
 
 mod anchor_file;
 mod attempt;
-mod census;
+mod choose_log;
 mod gather;
-mod heirs;
+mod new_replicas;
 mod roster;
 
 use std::sync::Arc;

@@ -11,16 +11,16 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 use super::Plan;
-use super::census::{self, Surveys};
+use super::choose_log::{self, Surveys};
 use super::gather::{Gathered, gather};
 use crate::Refusal;
 use crate::peer::Network;
-use crate::protocol::{Call, Connection, Connections, Step, Survey};
+use crate::protocol::{Call, Connection, Connections, DiskReport, RecoveryStep};
 use crate::rules::disks;
 use crate::service::Progress;
 
 /// For a step that reads or writes a few segments at most.
-const PATIENCE: Duration = Duration::from_secs(15);
+const STEP_TIMEOUT: Duration = Duration::from_secs(15);
 /// A restore may replay terabytes, so it is waited for as long as the replica shows signs of life.
 const ENDLESS: Duration = Duration::from_secs(365 * 24 * 3600);
 const WATCH_INTERVAL: Duration = Duration::from_secs(2);
@@ -82,17 +82,21 @@ impl<'a> Roster<'a> {
             id,
             self.connections
                 .to(self.member(id))
-                .ask(call, PATIENCE)
+                .ask(call, STEP_TIMEOUT)
                 .await,
         )
     }
 
-    pub async fn ask<T: DeserializeOwned>(&self, id: ReplicaId, step: Step) -> Answered<T> {
+    pub async fn ask<T: DeserializeOwned>(&self, id: ReplicaId, step: RecoveryStep) -> Answered<T> {
         self.call(id, &self.for_anchor(step)).await
     }
 
     /// Asks for a step that includes a restore, or may be queued behind one.
-    pub async fn ask_long<T: DeserializeOwned>(&self, id: ReplicaId, step: Step) -> Answered<T> {
+    pub async fn ask_long<T: DeserializeOwned>(
+        &self,
+        id: ReplicaId,
+        step: RecoveryStep,
+    ) -> Answered<T> {
         let (connection, call) = (self.connections.to(self.member(id)), self.for_anchor(step));
         tokio::select! {
             biased;
@@ -105,15 +109,18 @@ impl<'a> Roster<'a> {
     async fn watch(&self, id: ReplicaId) -> Refusal {
         // A connection of its own, since a late reply would end the one that the step is on.
         let connection = Connection::new(self.network.clone(), self.member(id).clone());
-        let (watch, mut heard) = (self.for_anchor(Step::Watch), Instant::now());
+        let (watch, mut heard) = (self.for_anchor(RecoveryStep::Watch), Instant::now());
         loop {
             sleep(WATCH_INTERVAL).await;
-            match connection.ask::<Option<Progress>>(&watch, PATIENCE).await {
+            match connection
+                .ask::<Option<Progress>>(&watch, STEP_TIMEOUT)
+                .await
+            {
                 Ok(progress) => {
                     heard = Instant::now();
                     progress.inspect(|progress| self.tell(id, progress));
                 }
-                Err(silence) if heard.elapsed() > PATIENCE => return silence,
+                Err(silence) if heard.elapsed() > STEP_TIMEOUT => return silence,
                 Err(_) => {}
             }
         }
@@ -139,7 +146,10 @@ impl<'a> Roster<'a> {
     }
 
     /// Asks every known replica, and then those that the best log names. `step` is given them all.
-    pub async fn survey(&mut self, step: impl Fn(Vec<Member>) -> Step) -> Gathered<Survey> {
+    pub async fn survey(
+        &mut self,
+        step: impl Fn(Vec<Member>) -> RecoveryStep,
+    ) -> Gathered<DiskReport> {
         let mut all = Gathered {
             answers: Surveys::new(),
             refusals: Vec::new(),
@@ -159,21 +169,21 @@ impl<'a> Roster<'a> {
             let calls = fresh.iter().map(|id| self.ask(*id, step.clone()));
             let is_ample = |more: &Surveys| {
                 let both = all.answers.clone().into_iter().chain(more.clone());
-                census::is_ample(&both.collect())
+                choose_log::is_ample(&both.collect())
             };
             let more = gather(calls, is_ample, GRACE).await;
             all.answers.extend(more.answers);
             all.refusals.extend(more.refusals);
             // An imported history's one member is no machine.
             if self.plan.import.is_none()
-                && let Some((best, _)) = disks::best(&census::holdings(&all.answers))
+                && let Some((best, _)) = disks::best(&choose_log::log_summaries(&all.answers))
             {
                 self.learn(&all.answers[&best].members);
             }
         }
     }
 
-    fn for_anchor(&self, step: Step) -> Call {
+    fn for_anchor(&self, step: RecoveryStep) -> Call {
         Call::Recovery(self.plan.anchor.fingerprint(), Box::new(step))
     }
 }

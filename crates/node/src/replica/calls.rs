@@ -40,7 +40,7 @@ impl Replica {
     /// An identity's key goes only to that identity's own replicas, never to those that it replaced.
     fn may_hold_key(&self, identity: &Fingerprint, key: &Fingerprint) -> bool {
         let Some(engine) = self.engine(identity) else {
-            return self.heirs.lock().contains(&(*identity, *key));
+            return self.new_replicas.lock().contains(&(*identity, *key));
         };
         let is_listed = matches!(
             engine.core.directory.load().principal(key),
@@ -53,7 +53,7 @@ impl Replica {
     fn is_reloading(&self, identity: &Fingerprint) -> bool {
         self.engine(identity).is_none()
             && self.host.clearance(identity) == Clearance::Cleared
-            && !self.host.standing.get().is_fenced(identity)
+            && !self.host.durable_state.get().is_fenced(identity)
     }
 
     fn not_serving(&self) -> Refusal {
@@ -81,7 +81,7 @@ impl Replica {
         if !is_allowed {
             return done(Err(self.stranger(&caller)));
         }
-        let shelf = self.offered();
+        let source = self.offered();
         match call {
             Call::Service(identity, call) => match self.engine(&identity) {
                 Some(engine) => self.accept_for(engine, call).await,
@@ -95,9 +95,9 @@ impl Replica {
                     key.ok_or_else(|| Refusal::catching_up("no such key is here")),
                 ))
             }
-            Call::List(folder) => offload(move || reply(files::list(&*shelf, &folder))).boxed(),
+            Call::List(folder) => offload(move || reply(files::list(&*source, &folder))).boxed(),
             Call::Read { name, start, end } => {
-                offload(move || reply(files::read(&*shelf, &name, start..end))).boxed()
+                offload(move || reply(files::read(&*source, &name, start..end))).boxed()
             }
             Call::Recovery(identity, step) => self.accept_step(caller, identity, *step),
         }
@@ -117,9 +117,9 @@ impl Replica {
         Roll {
             start: self.host.start,
             presence: Presence {
-                holding: engine.map(Engine::holding),
+                log_summary: engine.map(Engine::log_summary),
                 term: engine.map_or(Term(0), Engine::term),
-                fenced: self.host.standing.get().is_fenced(identity),
+                fenced: self.host.durable_state.get().is_fenced(identity),
             },
             leading: engine.is_some_and(Engine::has_majority),
             sealed: engine.and_then(Engine::sealed_end),
@@ -142,7 +142,7 @@ async fn answer(engine: &Engine, own_start: Start, call: ServiceCall) -> Reply {
             last,
             start,
         } => {
-            let may = start == own_start && engine.holding().counts;
+            let may = start == own_start && engine.log_summary().counts;
             reply(
                 (may && engine.promise(candidacy, last).await?)
                     .then_some(())
@@ -165,7 +165,7 @@ async fn answer(engine: &Engine, own_start: Start, call: ServiceCall) -> Reply {
         ServiceCall::Submit(key, request) => reply(engine.propose(Some(key), request).await),
         ServiceCall::Confirm => reply(engine.confirm().await),
         ServiceCall::Evidence(seqno) => reply(Ok(engine
-            .kept
+            .seal_progress
             .borrow()
             .unattested
             .iter()

@@ -25,9 +25,9 @@ const INTERVAL: Duration = Duration::from_millis(50);
 const SILENCE: Duration = Duration::from_secs(2);
 /// How long a roll call that could go ahead waits for the remaining replicas.
 const STRAGGLERS: Duration = Duration::from_secs(1);
-const ROLL_PATIENCE: Duration = Duration::from_millis(500);
+const ROLL_TIMEOUT: Duration = Duration::from_millis(500);
 /// For a call that ends in a sync.
-const PATIENCE: Duration = Duration::from_secs(3);
+const SYNC_TIMEOUT: Duration = Duration::from_secs(3);
 /// A replica that lags by more transactions than this restores instead of following the log.
 const FAR_BEHIND: u64 = 4_000_000;
 
@@ -65,7 +65,7 @@ impl Replica {
             (
                 connection.id(),
                 connection
-                    .ask(call, ROLL_PATIENCE)
+                    .ask(call, ROLL_TIMEOUT)
                     .await
                     .map(|roll| (member, roll)),
             )
@@ -134,8 +134,8 @@ impl Clearing<'_> {
                 .iter()
                 .map(|link| link.claims().previous.fingerprint());
             core.host
-                .standing
-                .update(|standing| standing.open(identity, ancestors))?;
+                .durable_state
+                .update(|durable_state| durable_state.open(identity, ancestors))?;
             let setup = &core.host.setup;
             if let Some(archive) = &setup.archive {
                 archive.note_in(&*setup.disk)?;
@@ -183,7 +183,7 @@ impl Clearing<'_> {
             self.replica.host.connection(&leader),
             Call::Roll(self.identity),
         );
-        let roll = connection.ask::<Roll>(&call, ROLL_PATIENCE).await;
+        let roll = connection.ask::<Roll>(&call, ROLL_TIMEOUT).await;
         let is_misled = roll.is_ok_and(|roll| !roll.leading);
         if !is_misled {
             *checked = Instant::now();
@@ -295,7 +295,7 @@ impl Clearing<'_> {
     async fn follow(&self, leader: &Member, roll: &Roll) {
         if roll
             .sealed
-            .is_some_and(|(_, seqno)| seqno.0 > self.engine.holding().seqno.0 + FAR_BEHIND)
+            .is_some_and(|(_, seqno)| seqno.0 > self.engine.log_summary().seqno.0 + FAR_BEHIND)
         {
             return self.engine.core.end(Ending::Behind);
         }
@@ -307,7 +307,7 @@ impl Clearing<'_> {
             .replica
             .host
             .connection(leader)
-            .ask(&call, PATIENCE)
+            .ask(&call, SYNC_TIMEOUT)
             .await
         {
             Ok(barrier) => {
@@ -328,13 +328,13 @@ impl Clearing<'_> {
         if self.engine.step_into(before).await != Ok(true) {
             return;
         }
-        let own = self.engine.holding();
+        let own = self.engine.log_summary();
         let ask = async |id: &ReplicaId, call: ServiceCall| {
             let call = Call::Service(self.identity, call);
             (
                 *id,
                 host.connection(&rolls[id].0)
-                    .ask::<()>(&call, PATIENCE)
+                    .ask::<()>(&call, SYNC_TIMEOUT)
                     .await,
             )
         };

@@ -1,4 +1,4 @@
-//! Replicas read each other's segments and snapshots as just another shelf.
+//! Replicas read each other's segments and snapshots as just another source.
 
 use std::io;
 use std::ops::Range;
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use kedge_books::Member;
-use kedge_store::{LEDGER, PIECES, SNAPSHOTS, Shelf};
+use kedge_store::{FileSource, LEDGER, PIECES, SNAPSHOTS};
 use kedge_trust::Code;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -21,7 +21,7 @@ use crate::protocol::{Call, Connection};
 
 /// The most that one call reads.
 const CHUNK: u64 = 4 << 20;
-const PATIENCE: Duration = Duration::from_secs(5);
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// A peer that fell silent is passed over for this long, so that it costs one wait and not one a file.
 const SHUNNED: Duration = Duration::from_secs(10);
 
@@ -32,14 +32,18 @@ fn check_folder(folder: &str) -> Result<(), Refusal> {
         .ok_or_else(|| Refusal::new(Code::NotFound, format!("{folder} is not shared")))
 }
 
-pub fn list(shelf: &dyn Shelf, folder: &str) -> Result<Vec<(String, u64)>, Refusal> {
+pub fn list(source: &dyn FileSource, folder: &str) -> Result<Vec<(String, u64)>, Refusal> {
     check_folder(folder)?;
-    Ok(shelf.list(folder)?)
+    Ok(source.list(folder)?)
 }
 
-pub fn read(shelf: &dyn Shelf, name: &str, range: Range<u64>) -> Result<Option<Bytes>, Refusal> {
+pub fn read(
+    source: &dyn FileSource,
+    name: &str,
+    range: Range<u64>,
+) -> Result<Option<Bytes>, Refusal> {
     check_folder(name.rsplit_once('/').map_or("", |(folder, _)| folder))?;
-    match shelf.read(
+    match source.read(
         name,
         range.start
             ..range
@@ -53,7 +57,7 @@ pub fn read(shelf: &dyn Shelf, name: &str, range: Range<u64>) -> Result<Option<B
 
 impl Replica {
     /// The files that this replica offers to the others and to a recovery.
-    pub(super) fn offered(&self) -> Arc<dyn Shelf> {
+    pub(super) fn offered(&self) -> Arc<dyn FileSource> {
         self.import
             .lock()
             .clone()
@@ -61,10 +65,14 @@ impl Replica {
     }
 
     /// A peer's files, over a connection of their own. Reads fail once `cancelled`.
-    pub(super) fn shelf_of(&self, peer: &Member, cancelled: &CancellationToken) -> Arc<dyn Shelf> {
+    pub(super) fn source_of(
+        &self,
+        peer: &Member,
+        cancelled: &CancellationToken,
+    ) -> Arc<dyn FileSource> {
         let (network, peer) = (&self.host.setup.network, self.host.address_of(peer));
-        network.shelf(&peer).unwrap_or_else(|| {
-            Arc::new(PeerShelf {
+        network.source(&peer).unwrap_or_else(|| {
+            Arc::new(PeerSource {
                 connection: Connection::new(network.clone(), peer),
                 runtime: Handle::current(),
                 cancelled: cancelled.clone(),
@@ -74,14 +82,14 @@ impl Replica {
     }
 }
 
-struct PeerShelf {
+struct PeerSource {
     connection: Connection,
     runtime: Handle,
     cancelled: CancellationToken,
     silent_since: Mutex<Option<Instant>>,
 }
 
-impl PeerShelf {
+impl PeerSource {
     fn ask<T: DeserializeOwned>(&self, call: &Call) -> io::Result<T> {
         if self
             .silent_since
@@ -95,7 +103,7 @@ impl PeerShelf {
         }
         let asking = self
             .cancelled
-            .run_until_cancelled(self.connection.ask(call, PATIENCE));
+            .run_until_cancelled(self.connection.ask(call, READ_TIMEOUT));
         let answer = self
             .runtime
             .block_on(asking)
@@ -107,7 +115,7 @@ impl PeerShelf {
     }
 }
 
-impl Shelf for PeerShelf {
+impl FileSource for PeerSource {
     fn label(&self) -> String {
         self.connection.peer().name.clone()
     }

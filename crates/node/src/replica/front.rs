@@ -28,7 +28,7 @@ impl Running {
             }
             Query::History(query) => {
                 let (history, signer) = (
-                    self.custody.history_to(applied.seqno).await?,
+                    self.maintenance.history_to(applied.seqno).await?,
                     self.engine.core.signer.clone(),
                 );
                 offload(move || query::from_history(&history, &signer, &caller, &query)).await
@@ -37,7 +37,7 @@ impl Running {
     }
 
     fn describe(&self, status: &mut Status) {
-        let (engine, custody) = (&self.engine, self.custody.status());
+        let (engine, maintenance) = (&self.engine, self.maintenance.status());
         let (membership, served) = (engine.membership(), engine.core.seeder.served());
         let voters = membership
             .members
@@ -54,18 +54,18 @@ impl Running {
         status.commit = engine.core.applied.borrow().seqno;
         status.term = engine.term().0;
         status.leader = engine.leader().map(|leader| leader.name);
-        status.history_complete = custody.history_complete;
+        status.history_complete = maintenance.history_complete;
         status.snapshot_bytes_served += served.snapshot_bytes;
         status.bytes_served += served.bytes;
-        if let Some((evidence, bytes)) = engine.kept.borrow().snapshot {
+        if let Some((evidence, bytes)) = engine.seal_progress.borrow().snapshot {
             (status.snapshot_seqno, status.snapshot_digest) =
                 (Some(evidence.seqno), Some(evidence.state));
             status.snapshot_bytes = bytes;
         }
-        status.scrub = custody.scrubbing.then(|| Progress {
+        status.scrub = maintenance.scrubbing.then(|| Progress {
             phase: "scrubbing".into(),
-            done: custody.scrubbed,
-            total: custody.segments,
+            done: maintenance.scrubbed,
+            total: maintenance.segments,
             seconds_left: None,
         });
     }

@@ -8,26 +8,26 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::engine::Loaded;
-use crate::protocol::{Reply, Step};
+use crate::protocol::{RecoveryStep, Reply};
 
 /// A recovery's step, which the supervisor runs even if its sender has gone.
 pub struct Order {
     pub operator: Fingerprint,
     pub identity: Fingerprint,
-    pub step: Step,
+    pub step: RecoveryStep,
     pub reply: oneshot::Sender<Reply>,
 }
 
 /// One piece of the supervisor's work, which others can call off.
 #[derive(Clone, Default)]
-pub struct Job {
+pub struct SupervisorJob {
     /// A recovery's step gives way only to a new fence, and serving to any step.
     pub is_step: bool,
     pub progress: Arc<Progress>,
     pub cancelled: CancellationToken,
 }
 
-impl Job {
+impl SupervisorJob {
     pub fn cancel(&self) {
         self.progress.cancel();
         self.cancelled.cancel();

@@ -9,33 +9,33 @@ use std::time::Duration;
 use kedge_books::Member;
 use kedge_restore::{Finished, Options, Restored, Sources, own_log, restore};
 use kedge_store::snapshot::SnapshotFile;
-use kedge_store::{Disk, Gentle};
-use kedge_store::{Entry, EntryId, Log, Shelf, Tail, snapshot};
+use kedge_store::{Disk, ThrottledDisk};
+use kedge_store::{Entry, EntryId, FileSource, Log, Tail, snapshot};
 use kedge_trust::{
     Anchor, BlockHeader, Chain, Code, Epoch, Evidence, Fingerprint, Seqno, ServiceKey, leaf,
 };
 
 use super::Replica;
 use super::clearing::Rolls;
-use super::job::Job;
+use super::job::SupervisorJob;
 use crate::Refusal;
-use crate::crew::Crew;
 use crate::engine::Loaded;
 use crate::host::Host;
-use crate::host::standing::stale;
+use crate::host::durable_state::stale;
+use crate::pool::Pool;
 use crate::protocol::{Call, Connection};
 use crate::recovery::gather;
 use crate::rules::clearance::Clearance;
 use crate::tasks::offload;
 
-const KEY_PATIENCE: Duration = Duration::from_secs(3);
+const KEY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Where a restore may read.
 pub struct Supply {
     /// The replica's own files and the archive.
-    pub near: Vec<Arc<dyn Shelf>>,
+    pub near: Vec<Arc<dyn FileSource>>,
     /// Other replicas, the most useful first.
-    pub peers: Vec<Arc<dyn Shelf>>,
+    pub peers: Vec<Arc<dyn FileSource>>,
     /// Whether the first peer is asked from the start, and not only after a failure.
     pub needs_peer: bool,
     /// Where what was read from them is kept.
@@ -89,12 +89,12 @@ impl Supply {
         let has_snapshot = self
             .near
             .iter()
-            .any(|shelf| snapshot::list(&**shelf).is_ok_and(|found| !found.is_empty()));
+            .any(|source| snapshot::list(&**source).is_ok_and(|found| !found.is_empty()));
         let first = usize::from(self.needs_peer || !has_snapshot).min(self.peers.len());
-        let attempt = |peers: &[Arc<dyn Shelf>]| {
-            let shelves = self.near.iter().chain(peers).cloned().collect();
-            let restored = restore(&Sources { shelves }, anchor, tail, options)?;
-            check_descent(&restored.chain, host.standing.get().opened).map(|()| restored)
+        let attempt = |peers: &[Arc<dyn FileSource>]| {
+            let sources = self.near.iter().chain(peers).cloned().collect();
+            let restored = restore(&Sources { sources }, anchor, tail, options)?;
+            check_descent(&restored.chain, host.durable_state.get().opened).map(|()| restored)
         };
         let restored = match attempt(&self.peers[..first]) {
             Err(error) if error.is(Code::LedgerDamaged) && first < self.peers.len() => {
@@ -103,7 +103,7 @@ impl Supply {
             }
             restored => restored?,
         };
-        restored.keep(&*self.keep_on, host.archive_shelf().as_slice())?;
+        restored.keep(&*self.keep_on, host.archive_source().as_slice())?;
         Ok(restored)
     }
 
@@ -161,7 +161,8 @@ impl Supply {
     }
 
     fn extend_back(&self, tail: &mut Tail, anchor: &Anchor) -> bool {
-        let read = |shelf: &Arc<dyn Shelf>| Tail::read(&**shelf, &anchor.fingerprint()).ok()?;
+        let read =
+            |source: &Arc<dyn FileSource>| Tail::read(&**source, &anchor.fingerprint()).ok()?;
         // Never the archive: no signature covers a log's membership entries.
         let others = self.near.iter().take(1).chain(&self.peers).filter_map(read);
         others.filter(|other| tail.extend_back(other)).count() > 0
@@ -194,7 +195,7 @@ impl Replica {
         &self,
         identity: &Fingerprint,
         holders: &[Member],
-        job: &Job,
+        job: &SupervisorJob,
     ) -> Result<ServiceKey, Refusal> {
         let vault = self.host.setup.vault.clone();
         if let Some(key) = vault.get(identity) {
@@ -207,7 +208,7 @@ impl Replica {
                 self.host.address_of(holder),
             );
             let pem = connection
-                .ask::<String>(&Call::Key(*identity), KEY_PATIENCE)
+                .ask::<String>(&Call::Key(*identity), KEY_TIMEOUT)
                 .await;
             (
                 connection.id(),
@@ -240,7 +241,7 @@ impl Replica {
     pub(super) async fn load(
         &self,
         anchor: &Anchor,
-        job: &Job,
+        job: &SupervisorJob,
         is_behind: bool,
     ) -> Result<Loaded, Refusal> {
         self.wait_because(Refusal::catching_up("this replica is verifying its ledger"));
@@ -266,13 +267,13 @@ impl Replica {
         peers.sort_by_key(|peer| (Some(peer.key) != donor, peer.key));
         peers.dedup_by_key(|peer| peer.key);
         let supply = Supply {
-            near: self.host.own_shelves(),
+            near: self.host.own_sources(),
             peers: peers
                 .iter()
-                .map(|peer| self.shelf_of(peer, &job.cancelled))
+                .map(|peer| self.source_of(peer, &job.cancelled))
                 .collect(),
             needs_peer: donor.is_some(),
-            keep_on: Arc::new(Gentle(self.host.setup.disk.clone())),
+            keep_on: Arc::new(ThrottledDisk(self.host.setup.disk.clone())),
         };
         let options = Options {
             progress: job.progress.clone(),
@@ -306,7 +307,7 @@ impl Replica {
         };
         // With a donor the service is open, and its payments matter more than this replica's return.
         match donor {
-            Some(_) => Crew::Rejoining.run(work).await,
+            Some(_) => Pool::Rejoining.run(work).await,
             None => offload(work).await,
         }
     }
@@ -328,10 +329,10 @@ impl Replica {
 
 /// A verified snapshot's evidence, and its size with all its pieces.
 fn describe(file: &SnapshotFile, host: &Host) -> Option<(Evidence, u64)> {
-    let shelves = host.own_shelves();
+    let sources = host.own_sources();
     let outline = file
         .packing
-        .read_outline(&shelves.iter().map(|shelf| &**shelf).collect::<Vec<_>>())
+        .read_outline(&sources.iter().map(|source| &**source).collect::<Vec<_>>())
         .ok()?;
     let bytes = file.packing.files(&outline).map(|piece| piece.size()).sum();
     Some((
@@ -343,7 +344,7 @@ fn describe(file: &SnapshotFile, host: &Host) -> Option<(Evidence, u64)> {
 /// The disk's own log, or what is wrong with it. A disk in trouble stops counting, durably.
 fn read_own_log(host: &Host, anchor: &Anchor) -> Result<Result<Tail, Refusal>, Refusal> {
     let identity = anchor.fingerprint();
-    host.standing.remove_partial_files()?;
+    host.durable_state.remove_partial_files()?;
     let trouble = match own_log(&*host.setup.disk, anchor).map_err(Refusal::from) {
         Ok(tail) => return Ok(Ok(tail)),
         Err(stale) if stale.is(Code::StaleIdentity) => return Err(stale),
@@ -351,8 +352,8 @@ fn read_own_log(host: &Host, anchor: &Anchor) -> Result<Result<Tail, Refusal>, R
     };
     host.change_clearance(identity, |_| Clearance::Suspect);
     if host
-        .standing
-        .update(|standing| standing.counts_for.remove(&identity))?
+        .durable_state
+        .update(|durable_state| durable_state.counts_for.remove(&identity))?
     {
         host.alarm(format!("this replica's log is damaged: {trouble}"));
     }
@@ -361,7 +362,11 @@ fn read_own_log(host: &Host, anchor: &Anchor) -> Result<Result<Tail, Refusal>, R
 
 /// A peer's open segments. They may replace a sound log only if all of that is older than what the
 /// peer has sealed: then each of its entries is either in the sealed ledger or was never committed.
-fn copy_of_log(peer: &dyn Shelf, anchor: &Anchor, own: Option<&Tail>) -> Result<Tail, Refusal> {
+fn copy_of_log(
+    peer: &dyn FileSource,
+    anchor: &Anchor,
+    own: Option<&Tail>,
+) -> Result<Tail, Refusal> {
     let index = |id: Option<EntryId>| id.map(|id| id.index);
     let tail = Tail::read(peer, &anchor.fingerprint())?
         .filter(|tail| own.is_none_or(|own| index(tail.head().previous) > index(own.last_id())));

@@ -6,11 +6,11 @@
 
 mod calls;
 mod clearing;
-mod custody;
 mod files;
 mod front;
 mod job;
 mod load;
+mod maintenance;
 mod operators;
 mod seeding;
 mod steps;
@@ -24,8 +24,8 @@ use std::sync::{Arc, Weak};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use kedge_books::Member;
-use kedge_restore::Opening;
-use kedge_store::{Disk, Shelf};
+use kedge_restore::FirstSegment;
+use kedge_store::{Disk, FileSource};
 use kedge_trust::{Anchor, Fingerprint, ServiceKey};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -34,21 +34,21 @@ use tokio_util::task::TaskTracker;
 
 use crate::Refusal;
 use crate::engine::Engine;
-use crate::host::standing::StandingFile;
+use crate::host::durable_state::DurableStateFile;
 use crate::host::{Host, Setup, Vault};
 use crate::mirror::Served;
-use custody::Custody;
-use job::{Job, Order};
+use job::{Order, SupervisorJob};
+use maintenance::MaintenanceHandle;
 
 /// A running engine, with what reads and tends the history behind it.
 struct Running {
     engine: Arc<Engine>,
-    custody: Custody,
+    maintenance: MaintenanceHandle,
 }
 
 /// What a replica shows while it is not open.
 #[derive(Default)]
-struct Outlook {
+struct ClosedReplicaStatus {
     /// Why it waits, and what the operator can do.
     waiting: Option<Refusal>,
     /// The HTTPS certificate under the anchor.
@@ -65,14 +65,14 @@ pub struct Replica {
     /// The directory that was last verified, which outlives its engine.
     directory: ArcSwapOption<kedge_books::Directory>,
     /// The history to import, until a recovery has opened from it.
-    import: Mutex<Option<Arc<dyn Shelf>>>,
+    import: Mutex<Option<Arc<dyn FileSource>>>,
     is_held: AtomicBool,
     /// The identity that this replica last minted, with the key of each of its replicas.
-    heirs: Mutex<Vec<(Fingerprint, Fingerprint)>>,
-    outlook: Mutex<Outlook>,
+    new_replicas: Mutex<Vec<(Fingerprint, Fingerprint)>>,
+    outlook: Mutex<ClosedReplicaStatus>,
     orders: mpsc::Sender<Order>,
     /// What the supervisor is doing.
-    job: Mutex<Job>,
+    job: Mutex<SupervisorJob>,
     stopping: CancellationToken,
     supervisor: TaskTracker,
 }
@@ -89,7 +89,7 @@ impl Replica {
             directory: ArcSwapOption::empty(),
             import: Mutex::new(host.setup.import.clone()),
             is_held: host.setup.hold.into(),
-            heirs: Mutex::default(),
+            new_replicas: Mutex::default(),
             outlook: Mutex::default(),
             orders,
             job: Mutex::default(),
@@ -174,10 +174,11 @@ pub fn found(
     vault: &dyn Vault,
     owner: Fingerprint,
     key: &ServiceKey,
-    genesis: &Opening,
+    genesis: &FirstSegment,
 ) -> Result<(), Refusal> {
     vault.put(key)?;
     genesis.write(&*disk)?;
     let identity = key.public().fingerprint();
-    StandingFile::read(disk, owner)?.update(|standing| _ = standing.counts_for.insert(identity))
+    DurableStateFile::read(disk, owner)?
+        .update(|durable_state| _ = durable_state.counts_for.insert(identity))
 }

@@ -8,7 +8,7 @@ use kedge_trust::{Seqno, leaf};
 use super::Running;
 use crate::Refusal;
 use crate::api::query::{Answer, Query};
-use crate::mirror::{Situation, Snapshot, Source};
+use crate::mirror::{ReplicaStatus, Snapshot, Source};
 use crate::rules::clearance::Clearance;
 
 /// How many bytes of old blocks are read for a mirror at a time.
@@ -26,7 +26,7 @@ impl Running {
         let receipt = match file.receipt.verify(&anchor, None) {
             Ok(_) => file.receipt,
             Err(_) => self
-                .custody
+                .maintenance
                 .history()
                 .receipt(leaf::seqno(file.receipt.leaf())?, signer)
                 .ok()??,
@@ -41,9 +41,9 @@ impl Running {
 
 #[async_trait]
 impl Source for Running {
-    fn situation(&self) -> Option<Situation> {
+    fn situation(&self) -> Option<ReplicaStatus> {
         let core = &self.engine.core;
-        Some(Situation {
+        Some(ReplicaStatus {
             signer: core.signer.clone(),
             directory: core.directory.load_full(),
             leading: self.engine.is_leading(),
@@ -60,7 +60,7 @@ impl Source for Running {
     }
 
     fn sealed_blocks(&self, seqno: Seqno) -> Option<Vec<Block>> {
-        self.custody
+        self.maintenance
             .history()
             .blocks_from(seqno, BLOCKS_BYTES)
             .ok()

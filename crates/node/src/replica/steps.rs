@@ -9,20 +9,20 @@ use std::sync::atomic::Ordering;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use kedge_restore::{Finished, Options, Report};
-use kedge_store::{Shelf, Tail};
+use kedge_store::{FileSource, Tail};
 use kedge_trust::{Anchor, Code, Fingerprint};
 use tokio::sync::oneshot;
 
 use super::Replica;
 use super::calls::done;
-use super::job::{Handover, Job, Order};
+use super::job::{Handover, Order, SupervisorJob};
 use super::load::{Chosen, Supply};
 use super::succession::{install, mint, opening_changes};
 use crate::Refusal;
 use crate::engine::Loaded;
 use crate::host::Host;
-use crate::host::standing::Standing;
-use crate::protocol::{Prepare, Reply, Start, Step, Successor, reply};
+use crate::host::durable_state::DurableState;
+use crate::protocol::{Prepare, RecoveryStep, Reply, Start, Successor, reply};
 use crate::rules::fence::{Ballot, Fence, Outbid};
 use crate::tasks::offload;
 
@@ -40,9 +40,13 @@ fn interrupted(host: &Host) -> Refusal {
     Refusal::new(Code::NoReply, message)
 }
 
-fn admit(standing: &Standing, identity: &Fingerprint, ballot: Ballot) -> Result<(), Refusal> {
-    standing.check_current(identity)?;
-    Ok(standing
+fn admit(
+    durable_state: &DurableState,
+    identity: &Fingerprint,
+    ballot: Ballot,
+) -> Result<(), Refusal> {
+    durable_state.check_current(identity)?;
+    Ok(durable_state
         .fences
         .get(identity)
         .map_or(Ok(()), |fence| fence.admit(ballot))?)
@@ -54,9 +58,9 @@ fn change_fence(
     identity: Fingerprint,
     change: impl FnOnce(&mut Fence<Successor>) -> Result<(), Outbid>,
 ) -> Result<(), Refusal> {
-    host.standing.update(|standing| {
-        standing.check_current(&identity)?;
-        Ok(change(standing.fences.entry(identity).or_default())?)
+    host.durable_state.update(|durable_state| {
+        durable_state.check_current(&identity)?;
+        Ok(change(durable_state.fences.entry(identity).or_default())?)
     })?
 }
 
@@ -66,16 +70,16 @@ impl Replica {
         self: &Arc<Self>,
         operator: Fingerprint,
         identity: Fingerprint,
-        step: Step,
+        step: RecoveryStep,
     ) -> BoxFuture<'static, Reply> {
         let replica = self.clone();
         let parse = |pem: String| Anchor::from_pem(pem.as_bytes());
         match step {
-            Step::Look { anchor } => {
+            RecoveryStep::Look { anchor } => {
                 offload(move || reply(Ok(replica.survey(&parse(anchor)?).0))).boxed()
             }
-            Step::Watch => done(reply(Ok(self.restore_progress()))),
-            Step::Rehearse {
+            RecoveryStep::Watch => done(reply(Ok(self.restore_progress()))),
+            RecoveryStep::Rehearse {
                 anchor,
                 choices,
                 last,
@@ -87,7 +91,7 @@ impl Replica {
                 offload(move || reply(replica.rehearse(&parse(anchor)?, choices, last))).await
             }
             .boxed(),
-            Step::Record {
+            RecoveryStep::Record {
                 ballot,
                 start,
                 successor,
@@ -102,19 +106,19 @@ impl Replica {
         &self,
         operator: Fingerprint,
         identity: Fingerprint,
-        step: Step,
+        step: RecoveryStep,
     ) -> Result<BoxFuture<'static, Reply>, Refusal> {
-        let standing = self.host.standing.get();
+        let durable_state = self.host.durable_state.get();
         match (&step, step.ballot()) {
-            (_, Some(ballot)) => admit(&standing, &identity, ballot)?,
-            (Step::Open { certificate, .. }, _)
+            (_, Some(ballot)) => admit(&durable_state, &identity, ballot)?,
+            (RecoveryStep::Open { certificate, .. }, _)
                 if Anchor::from_pem(certificate.as_bytes())? == **self.anchor.load() =>
             {
                 return Ok(done(reply(Ok(()))));
             }
-            _ => standing.check_current(&identity)?,
+            _ => durable_state.check_current(&identity)?,
         }
-        let is_fence = matches!(step, Step::Fence { .. });
+        let is_fence = matches!(step, RecoveryStep::Fence { .. });
         let (reply, replied) = oneshot::channel();
         // The lock keeps the supervisor from starting this very order before the cancellation.
         let job = self.job.lock();
@@ -167,15 +171,15 @@ impl Attempt {
         replica: &Arc<Replica>,
         operator: Fingerprint,
         identity: Fingerprint,
-        step: Step,
-        job: &Job,
+        step: RecoveryStep,
+        job: &SupervisorJob,
         handover: &mut Handover,
     ) -> Reply {
         if let Some(ballot) = step.ballot() {
-            admit(&replica.host.standing.get(), &identity, ballot)?;
+            admit(&replica.host.durable_state.get(), &identity, ballot)?;
         }
         match step {
-            Step::Fence {
+            RecoveryStep::Fence {
                 anchor,
                 ballot,
                 everyone,
@@ -195,8 +199,8 @@ impl Attempt {
                 self.fenced_log = log;
                 reply(Ok(survey))
             }
-            Step::Prepare(prepare) => reply(self.prepare(replica, prepare, job).await),
-            Step::Mint {
+            RecoveryStep::Prepare(prepare) => reply(self.prepare(replica, prepare, job).await),
+            RecoveryStep::Mint {
                 ballot,
                 completeness,
                 replicas,
@@ -211,15 +215,18 @@ impl Attempt {
                     changes,
                     replace_keys,
                 );
-                let (host, heirs) = (replica.host.clone(), replicas.clone());
+                let (host, new_replicas) = (replica.host.clone(), replicas.clone());
                 let (finished, minted) =
                     offload(move || mint(&host, finished, completeness, replicas, changes)).await?;
                 let successor = minted.opening.head.key.fingerprint();
-                *replica.heirs.lock() = heirs.iter().map(|heir| (successor, heir.key)).collect();
+                *replica.new_replicas.lock() = new_replicas
+                    .iter()
+                    .map(|new_replica| (successor, new_replica.key))
+                    .collect();
                 self.restored = Some((ballot, finished));
                 reply(Ok(minted))
             }
-            Step::Install {
+            RecoveryStep::Install {
                 ballot,
                 minted,
                 minter,
@@ -234,7 +241,7 @@ impl Attempt {
                 self.installed = Some(offload(move || install(&host, finished, minted)).await?);
                 reply(Ok(()))
             }
-            Step::Open { certificate, first } => {
+            RecoveryStep::Open { certificate, first } => {
                 let successor = Anchor::from_pem(certificate.as_bytes())?;
                 let Self {
                     anchor_then,
@@ -251,7 +258,10 @@ impl Attempt {
                 replica.set_anchor(successor);
                 reply(Ok(()))
             }
-            Step::Look { .. } | Step::Watch | Step::Rehearse { .. } | Step::Record { .. } => {
+            RecoveryStep::Look { .. }
+            | RecoveryStep::Watch
+            | RecoveryStep::Rehearse { .. }
+            | RecoveryStep::Record { .. } => {
                 unreachable!("never queued")
             }
         }
@@ -268,7 +278,7 @@ impl Attempt {
         &mut self,
         replica: &Arc<Replica>,
         prepare: Prepare,
-        job: &Job,
+        job: &SupervisorJob,
     ) -> Result<Report, Refusal> {
         let Prepare {
             anchor,
@@ -285,9 +295,9 @@ impl Attempt {
         sources.sort_by_key(|source| source.key != holder.key);
         let peers: Vec<_> = sources
             .iter()
-            .map(|source| replica.shelf_of(source, &job.cancelled))
+            .map(|source| replica.source_of(source, &job.cancelled))
             .collect();
-        let mut near = replica.host.own_shelves();
+        let mut near = replica.host.own_sources();
         near.extend(replica.import.lock().clone());
         let options = Options {
             progress: job.progress.clone(),
@@ -298,8 +308,8 @@ impl Attempt {
         let finished = offload(move || {
             // Two logs that end in the same entry are the same log.
             let is_chosen = |tail: &Tail| tail.head().key == anchor.key() && tail.last_id() == last;
-            let chosen = |shelf: &Arc<dyn Shelf>| {
-                Tail::read(&**shelf, &anchor.fingerprint())
+            let chosen = |file_source: &Arc<dyn FileSource>| {
+                Tail::read(&**file_source, &anchor.fingerprint())
                     .ok()?
                     .filter(is_chosen)
             };

@@ -93,8 +93,8 @@ pub fn install(host: &Host, finished: Finished, minted: Minted) -> Result<Loaded
     } = minted;
     let successor = Anchor::from_pem(certificate.as_bytes())?;
     let installed = finished.install(&*host.setup.disk, &successor, &opening)?;
-    host.standing
-        .update(|standing| standing.counts_for.insert(successor.fingerprint()))?;
+    host.durable_state
+        .update(|durable_state| durable_state.counts_for.insert(successor.fingerprint()))?;
     let kedge_restore::Installed {
         executor,
         sealer,

@@ -7,8 +7,8 @@ use kedge_trust::{Anchor, Code, Fingerprint, ServiceKey};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use super::custody::Custody;
-use super::job::{Handover, Job, Order};
+use super::job::{Handover, Order, SupervisorJob};
+use super::maintenance::MaintenanceHandle;
 use super::steps::Attempt;
 use super::{Replica, Running, clearing};
 use crate::Refusal;
@@ -30,9 +30,9 @@ pub async fn run(replica: Arc<Replica>, mut orders: mpsc::Receiver<Order>) {
         let (job, order) = {
             let mut current = replica.job.lock();
             let order = orders.try_recv().ok();
-            *current = Job {
+            *current = SupervisorJob {
                 is_step: order.is_some(),
-                ..Job::default()
+                ..SupervisorJob::default()
             };
             (current.clone(), order)
         };
@@ -66,7 +66,7 @@ pub async fn run(replica: Arc<Replica>, mut orders: mpsc::Receiver<Order>) {
 
 impl Replica {
     /// Calls off `job` if the operator supplies another anchor.
-    async fn watch_anchor(&self, anchor: &Anchor, job: &Job, recovery: &mut Attempt) {
+    async fn watch_anchor(&self, anchor: &Anchor, job: &SupervisorJob, recovery: &mut Attempt) {
         while job
             .cancelled
             .run_until_cancelled(sleep(INTERVAL))
@@ -106,7 +106,7 @@ impl Replica {
     }
 
     /// Runs engines under `anchor`, one after another, until `job` is called off.
-    async fn serve(self: &Arc<Self>, anchor: &Anchor, job: &Job, mut handover: Handover) {
+    async fn serve(self: &Arc<Self>, anchor: &Anchor, job: &SupervisorJob, mut handover: Handover) {
         if self.outlook.lock().certificate.is_none() {
             self.set_anchor(anchor.clone());
         }
@@ -138,15 +138,15 @@ impl Replica {
     }
 
     fn reason_to_idle(&self, identity: &Fingerprint) -> Option<Refusal> {
-        let standing = self.host.standing.get();
+        let durable_state = self.host.durable_state.get();
         if self.is_held() {
             Some(Refusal::recovering(
                 "this replica is on hold for a recovery",
             ))
-        } else if let Err(stale) = standing.check_current(identity) {
+        } else if let Err(stale) = durable_state.check_current(identity) {
             Some(Refusal::recovering(stale.message))
         } else {
-            standing
+            durable_state
                 .is_fenced(identity)
                 .then(|| clearing::fenced(identity))
         }
@@ -156,7 +156,7 @@ impl Replica {
     async fn run_engine(
         self: &Arc<Self>,
         anchor: &Anchor,
-        job: &Job,
+        job: &SupervisorJob,
         handover: Handover,
         is_behind: bool,
     ) -> Result<Option<Ending>, Refusal> {
@@ -173,7 +173,7 @@ impl Replica {
         let engine = Engine::start(self.host.clone(), loaded, Arc::new(key)).await?;
         let running = Arc::new(Running {
             engine: engine.clone(),
-            custody: Custody::start(self, &engine),
+            maintenance: MaintenanceHandle::start(self, &engine),
         });
         self.running.store(Some(running.clone()));
         let ending = tokio::select! {
@@ -188,7 +188,7 @@ impl Replica {
         self.directory.store(self.known_directory());
         self.running.store(None);
         engine.stop().await;
-        running.custody.stop().await;
+        running.maintenance.stop().await;
         let (served, total) = (engine.core.seeder.served(), &mut self.outlook.lock().served);
         total.snapshot_bytes += served.snapshot_bytes;
         total.bytes += served.bytes;

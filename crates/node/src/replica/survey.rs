@@ -6,7 +6,7 @@ use kedge_trust::{Anchor, Code};
 
 use super::Replica;
 use crate::Refusal;
-use crate::protocol::{Choices, Survey};
+use crate::protocol::{Choices, DiskReport};
 
 impl Choices {
     pub(super) fn into_options(self) -> Options {
@@ -26,39 +26,39 @@ impl Choices {
 
 impl Replica {
     /// Also gives the log, if it had to be read from the disk. Blocks.
-    pub(super) fn survey(&self, anchor: &Anchor) -> (Survey, Option<Tail>) {
-        let (identity, standing) = (anchor.fingerprint(), self.host.standing.get());
+    pub(super) fn survey(&self, anchor: &Anchor) -> (DiskReport, Option<Tail>) {
+        let (identity, durable_state) = (anchor.fingerprint(), self.host.durable_state.get());
         let engine = self.engine(&identity);
-        let (tail, trouble) = match (standing.check_current(&identity), &engine) {
+        let (tail, trouble) = match (durable_state.check_current(&identity), &engine) {
             (Err(stale), _) => (None, Some(stale)),
             (_, Some(_)) => (None, None),
             (_, None) => self.read_log(anchor),
         };
         let describe = |tail: &Tail| {
             let (_, membership) = tail.membership()?;
-            let mut holding = self.host.holding(
+            let mut log_summary = self.host.log_summary(
                 &identity,
                 tail.last_id(),
                 tail.last_seqno(),
                 membership.voters.clone(),
             );
-            holding.counts &= trouble.is_none();
-            Some((holding, membership))
+            log_summary.counts &= trouble.is_none();
+            Some((log_summary, membership))
         };
         let running = engine.filter(|_| trouble.is_none());
-        let (holding, membership) = running
-            .map(|engine| (engine.holding(), engine.membership()))
+        let (log_summary, membership) = running
+            .map(|engine| (engine.log_summary(), engine.membership()))
             .or_else(|| describe(tail.as_ref()?))
             .unzip();
-        let survey = Survey {
+        let survey = DiskReport {
             start: self.host.start,
-            holding,
+            log_summary,
             members: membership
                 .unwrap_or_default()
                 .members
                 .into_values()
                 .collect(),
-            fence: standing.fences.get(&identity).cloned(),
+            fence: durable_state.fences.get(&identity).cloned(),
             trouble,
         };
         (survey, tail)
@@ -66,11 +66,11 @@ impl Replica {
 
     /// A damaged log still offers the part before the damage, but does not count.
     fn read_log(&self, anchor: &Anchor) -> (Option<Tail>, Option<Refusal>) {
-        let (shelf, identity) = (self.offered(), anchor.fingerprint());
-        match own_log(&*shelf, anchor).map_err(Refusal::from) {
+        let (source, identity) = (self.offered(), anchor.fingerprint());
+        match own_log(&*source, anchor).map_err(Refusal::from) {
             Ok(tail) => (Some(tail), None),
             Err(damage) if damage.is(Code::LedgerDamaged) => {
-                (Tail::read(&*shelf, &identity).ok().flatten(), Some(damage))
+                (Tail::read(&*source, &identity).ok().flatten(), Some(damage))
             }
             Err(failure) if failure.is(Code::StorageFailed) => {
                 let message = format!("{} {failure}", self.host.setup.name);
@@ -95,9 +95,12 @@ impl Replica {
                 "this disk holds less than was looked at",
             ));
         }
-        let shelves = [own].into_iter().chain(self.host.archive_shelf()).collect();
+        let sources = [own]
+            .into_iter()
+            .chain(self.host.archive_source())
+            .collect();
         Ok(
-            restore(&Sources { shelves }, anchor, &tail, &choices.into_options())?
+            restore(&Sources { sources }, anchor, &tail, &choices.into_options())?
                 .finish(&tail)?
                 .report,
         )

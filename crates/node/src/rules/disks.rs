@@ -14,7 +14,7 @@ pub type Voters = [BTreeSet<ReplicaId>];
 
 /// What one replica holds of one identity's log.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Holding {
+pub struct LogSummary {
     pub last: Option<EntryId>,
     pub seqno: Seqno,
     /// The newest membership in this log.
@@ -25,7 +25,7 @@ pub struct Holding {
     pub cleared: bool,
 }
 
-pub type Holdings = BTreeMap<ReplicaId, Holding>;
+pub type LogSummaries = BTreeMap<ReplicaId, LogSummary>;
 
 /// What the operator attests.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -62,26 +62,26 @@ fn reaches(voters: &Voters, has: impl Fn(&ReplicaId) -> bool, needed: fn(usize) 
 /// The log with the highest entry id. A longer log from an older term is a dead leader's tail.
 /// Among equals, a disk that counts comes first, then a voter, then the lowest id.
 pub fn best<'a>(
-    holdings: impl IntoIterator<Item = (&'a ReplicaId, &'a Holding)>,
-) -> Option<(ReplicaId, &'a Holding)> {
-    let rank = |(id, held): &(&ReplicaId, &Holding)| {
+    log_summaries: impl IntoIterator<Item = (&'a ReplicaId, &'a LogSummary)>,
+) -> Option<(ReplicaId, &'a LogSummary)> {
+    let rank = |(id, held): &(&ReplicaId, &LogSummary)| {
         let votes = held.voters.iter().any(|set| set.contains(id));
         (held.last, held.counts, votes, std::cmp::Reverse(**id))
     };
-    holdings
+    log_summaries
         .into_iter()
         .max_by_key(rank)
         .map(|(id, held)| (*id, held))
 }
 
-/// Decides whether `chosen`, the best of `holdings`, may be recovered, and on what grounds.
+/// Decides whether `chosen`, the best of `log_summaries`, may be recovered, and on what grounds.
 pub fn completeness(
-    holdings: &Holdings,
-    chosen: &Holding,
+    log_summaries: &LogSummaries,
+    chosen: &LogSummary,
     attested: Attestation,
 ) -> Result<Completeness, TooFew> {
-    let counts = |id: &ReplicaId| holdings.get(id).is_some_and(|held| held.counts);
-    let running = |id: &ReplicaId| counts(id) && holdings[id].cleared;
+    let counts = |id: &ReplicaId| log_summaries.get(id).is_some_and(|held| held.counts);
+    let running = |id: &ReplicaId| counts(id) && log_summaries[id].cleared;
     let everyone: BTreeSet<_> = chosen.voters.iter().flatten().collect();
     let found = TooFew {
         disks: everyone.iter().filter(|id| counts(id)).count(),
@@ -113,8 +113,8 @@ pub fn completeness(
 /// One that lost its disk and rejoined in between has forgotten its fence. Even a record that never
 /// becomes final must wait for this, since a later attempt would adopt it.
 pub fn fences_stand(
-    fenced: &Holdings,
-    chosen: &Holding,
+    fenced: &LogSummaries,
+    chosen: &LogSummary,
     unrestarted: &BTreeSet<ReplicaId>,
 ) -> bool {
     is_final(fenced, chosen, unrestarted)
@@ -124,7 +124,11 @@ pub fn fences_stand(
 ///
 /// It takes as many disks as the count rested on. A bare majority of five would let a rolled-back
 /// disk be the only one shared with a rival, and would leave one fence answer unconfirmed.
-pub fn is_final(fenced: &Holdings, chosen: &Holding, recorded: &BTreeSet<ReplicaId>) -> bool {
+pub fn is_final(
+    fenced: &LogSummaries,
+    chosen: &LogSummary,
+    recorded: &BTreeSet<ReplicaId>,
+) -> bool {
     let counts = |id: &ReplicaId| fenced.get(id).is_some_and(|held| held.counts);
     let holds = |id: &ReplicaId| counts(id) && recorded.contains(id);
     if is_beyond_majority(&chosen.voters, counts) {

@@ -12,13 +12,13 @@ use kedge_trust::Term;
 use serde::{Deserialize, Serialize};
 
 use super::clearance::Candidacy;
-use super::disks::{self, Holding, Voters};
+use super::disks::{self, LogSummary, Voters};
 
 /// One replica's answer to the roll.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Presence {
     /// `None` when it has no log of this identity, or has not yet verified it.
-    pub holding: Option<Holding>,
+    pub log_summary: Option<LogSummary>,
     pub term: Term,
     pub fenced: bool,
 }
@@ -43,8 +43,12 @@ pub fn decide(answers: &BTreeMap<ReplicaId, Presence>) -> Verdict {
     if answers.values().any(|answer| answer.fenced) {
         return Verdict::Fenced;
     }
-    let held = |id: &ReplicaId| answers.get(id).and_then(|answer| answer.holding.as_ref());
-    let counts = |id: &ReplicaId| held(id).is_some_and(|holding| holding.counts);
+    let held = |id: &ReplicaId| {
+        answers
+            .get(id)
+            .and_then(|answer| answer.log_summary.as_ref())
+    };
+    let counts = |id: &ReplicaId| held(id).is_some_and(|log_summary| log_summary.counts);
     let logs = answers
         .keys()
         .filter(|id| counts(id))
@@ -53,10 +57,10 @@ pub fn decide(answers: &BTreeMap<ReplicaId, Presence>) -> Verdict {
         return Verdict::WaitFor(answers.keys().copied().collect());
     };
     let healthy = |id: &ReplicaId| {
-        !answers.contains_key(id) || held(id).is_some_and(|holding| holding.cleared)
+        !answers.contains_key(id) || held(id).is_some_and(|log_summary| log_summary.cleared)
     };
     // Mid-change, the healthy replicas elect by their own membership, which may not be the newest.
-    let can_win = |(_, own): (_, &Holding)| {
+    let can_win = |(_, own): (_, &LogSummary)| {
         let would_vote =
             |id: &ReplicaId| healthy(id) && held(id).is_none_or(|log| log.last <= own.last);
         disks::is_majority(&own.voters, would_vote)
@@ -95,9 +99,9 @@ pub fn decide(answers: &BTreeMap<ReplicaId, Presence>) -> Verdict {
 /// entry that the leader sent and never synced. One that is being removed can, until that is
 /// committed, and so while the best of the others still has it among its old voters.
 fn best_able_to_stand<'a>(
-    logs: impl Iterator<Item = (&'a ReplicaId, &'a Holding)> + Clone,
-) -> Option<(ReplicaId, &'a Holding)> {
-    let votes = |id, log: &Holding| log.voters.iter().any(|set| set.contains(id));
+    logs: impl Iterator<Item = (&'a ReplicaId, &'a LogSummary)> + Clone,
+) -> Option<(ReplicaId, &'a LogSummary)> {
+    let votes = |id, log: &LogSummary| log.voters.iter().any(|set| set.contains(id));
     let (_, voter) = disks::best(logs.clone().filter(|(id, log)| votes(*id, log)))?;
     let is_leaving = |id| voter.voters.first().is_some_and(|old| old.contains(id));
     disks::best(logs.filter(|(id, log)| votes(*id, log) || is_leaving(*id)))

@@ -15,7 +15,7 @@ use crate::safeguard::Safeguard::*;
 use crate::world::*;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Step {
+pub enum ConsensusAction {
     /// Stands `terms` terms on: it may have stood before, and nobody heard.
     Stand {
         candidate: At,
@@ -66,20 +66,24 @@ pub enum Step {
 
 impl Protocol {
     /// Takes a step, or gives `None` and changes nothing if the protocol does not allow it.
-    pub fn consent(&self, world: &mut World, step: Step) -> Option<()> {
+    pub fn consent(&self, world: &mut World, step: ConsensusAction) -> Option<()> {
         match step {
-            Step::Stand { candidate, terms } => self.stand(world, candidate, terms),
-            Step::CallRoll { candidate, present } => self.call_roll(world, candidate, present),
-            Step::Promise { candidate, voter } => self.promise(world, candidate, voter),
-            Step::Permit { candidate, voter } => self.permit(world, candidate, voter),
-            Step::Rise { candidate } => self.rise(world, candidate),
-            Step::Vote { candidate, voter } => self.vote(world, candidate, voter),
-            Step::Win { candidate } => win(world, candidate),
-            Step::Propose { leader } => propose(world, leader).map(drop),
-            Step::ChangeMembers { leader } => change_members(world, leader),
-            Step::Append { leader, follower } => self.append(world, leader, follower),
-            Step::AskToVouch { leader, suspect } => self.ask_to_vouch(world, leader, suspect),
-            Step::HearVouch { suspect } => self.hear_vouch(world, suspect),
+            ConsensusAction::Stand { candidate, terms } => self.stand(world, candidate, terms),
+            ConsensusAction::CallRoll { candidate, present } => {
+                self.call_roll(world, candidate, present)
+            }
+            ConsensusAction::Promise { candidate, voter } => self.promise(world, candidate, voter),
+            ConsensusAction::Permit { candidate, voter } => self.permit(world, candidate, voter),
+            ConsensusAction::Rise { candidate } => self.rise(world, candidate),
+            ConsensusAction::Vote { candidate, voter } => self.vote(world, candidate, voter),
+            ConsensusAction::Win { candidate } => win(world, candidate),
+            ConsensusAction::Propose { leader } => propose(world, leader).map(drop),
+            ConsensusAction::ChangeMembers { leader } => change_members(world, leader),
+            ConsensusAction::Append { leader, follower } => self.append(world, leader, follower),
+            ConsensusAction::AskToVouch { leader, suspect } => {
+                self.ask_to_vouch(world, leader, suspect)
+            }
+            ConsensusAction::HearVouch { suspect } => self.hear_vouch(world, suspect),
         }
     }
 
@@ -94,7 +98,7 @@ impl Protocol {
             let replica = &world.replicas[at];
             let store = Some(replica.store()).filter(|_| self.serves(replica, identity));
             let presence = Presence {
-                holding: store.and_then(|store| world.holding(store, replica.is_cleared())),
+                log_summary: store.and_then(|store| world.log_summary(store, replica.is_cleared())),
                 term: store.map_or(Term(0), |store| store.vote.term),
                 fenced: replica.disk[identity].is_fenced(),
             };

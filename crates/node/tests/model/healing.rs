@@ -8,9 +8,9 @@
 
 use kedge_node::rules::roll_call::Verdict;
 
-use crate::consensus::Step::*;
+use crate::consensus::ConsensusAction::*;
 use crate::model::Protocol;
-use crate::recovery::{Step, Word};
+use crate::recovery::{RecoveryAction, Word};
 use crate::world::*;
 
 const ALL_PRESENT: u8 = u8::MAX;
@@ -42,30 +42,30 @@ impl Protocol {
         let (attempt, identities) = (world.attempts.len(), world.identities.len());
         self.recover(
             world,
-            Step::Begin {
+            RecoveryAction::Begin {
                 anchor: newest(world),
             },
         )?;
-        world
-            .everyone()
-            .for_each(|replica| _ = self.recover(world, Step::Fence { attempt, replica }));
+        world.everyone().for_each(|replica| {
+            _ = self.recover(world, RecoveryAction::Fence { attempt, replica })
+        });
         let words = [Word::Nothing, Word::DisksIntact, Word::AcceptLoss].into_iter();
         words
             .take(if may_attest { 3 } else { 1 })
             .find_map(|word| {
                 self.recover(
                     world,
-                    Step::Choose {
+                    RecoveryAction::Choose {
                         attempt,
                         word,
                         missed: 0,
                     },
                 )
             })?;
-        world
-            .everyone()
-            .for_each(|replica| _ = self.recover(world, Step::Record { attempt, replica }));
-        self.recover(world, Step::Publish { attempt })?;
+        world.everyone().for_each(|replica| {
+            _ = self.recover(world, RecoveryAction::Record { attempt, replica })
+        });
+        self.recover(world, RecoveryAction::Publish { attempt })?;
         let has_minted = world.identities.len() > identities;
         if has_minted {
             Some(())
@@ -79,7 +79,7 @@ impl Protocol {
     pub fn reopen(&self, world: &mut World) -> Option<()> {
         let identity = newest(world);
         for replica in world.everyone() {
-            self.recover(world, Step::Anchor { replica, identity });
+            self.recover(world, RecoveryAction::Anchor { replica, identity });
             world.depose(replica);
             if !world.replicas[replica].is_cleared() {
                 world.suspect(replica);

@@ -2,7 +2,7 @@
 
 use stateright::{Model, Property};
 
-use crate::consensus::Step::*;
+use crate::consensus::ConsensusAction::*;
 use crate::faults::Fault;
 use crate::goals::Goal;
 use crate::recovery::Word;
@@ -44,8 +44,8 @@ pub struct Scenario {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
-    Consensus(consensus::Step),
-    Recovery(recovery::Step),
+    Consensus(consensus::ConsensusAction),
+    Recovery(recovery::RecoveryAction),
     Fault(Fault),
 }
 
@@ -56,7 +56,7 @@ impl Action {
             Self::Consensus(Stand { .. } | CallRoll { .. }) => &mut budget.campaigns,
             Self::Consensus(Propose { .. } | AskToVouch { .. }) => &mut budget.entries,
             Self::Consensus(ChangeMembers { .. }) => &mut budget.changes,
-            Self::Recovery(recovery::Step::Begin { .. }) => &mut budget.recoveries,
+            Self::Recovery(recovery::RecoveryAction::Begin { .. }) => &mut budget.recoveries,
             Self::Fault(Fault::Restart { .. }) => &mut budget.restarts,
             Self::Fault(Fault::PowerCut) => &mut budget.power_cuts,
             Self::Fault(Fault::Empty { .. }) => &mut budget.emptyings,
@@ -75,9 +75,8 @@ impl Action {
                 .count()
         };
         match self {
-            Self::Consensus(CallRoll { .. }) | Self::Recovery(recovery::Step::Begin { .. }) => {
-                rolled_back(None) <= 1
-            }
+            Self::Consensus(CallRoll { .. })
+            | Self::Recovery(recovery::RecoveryAction::Begin { .. }) => rolled_back(None) <= 1,
             Self::Fault(Fault::RollBack { replica, .. }) => {
                 let is_calling = world
                     .replicas
@@ -96,7 +95,7 @@ impl Action {
 }
 
 impl Scenario {
-    fn consensus_steps(&self, world: &World, offer: &mut impl FnMut(consensus::Step)) {
+    fn consensus_steps(&self, world: &World, offer: &mut impl FnMut(consensus::ConsensusAction)) {
         for (at, replica) in world.replicas.iter().enumerate() {
             let others = world.everyone().filter(|&other| other != at);
             match replica.role {
@@ -180,8 +179,8 @@ impl Scenario {
 
     /// A new anchor matters only if a leader can still be elected under it. So do the disks that an
     /// installation misses, unless dead ends are sought.
-    fn recovery_steps(&self, world: &World, offer: &mut impl FnMut(recovery::Step)) {
-        use recovery::Step::*;
+    fn recovery_steps(&self, world: &World, offer: &mut impl FnMut(recovery::RecoveryAction)) {
+        use recovery::RecoveryAction::*;
         let (everyone, may_elect) = (u8::MAX >> (8 - self.replicas), world.budget.campaigns > 0);
         for identity in
             (0..world.identities.len()).filter(|&identity| world.identities[identity].published)

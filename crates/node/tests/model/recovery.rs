@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use kedge_node::rules::disks::{self, Attestation, Holding, Holdings};
+use kedge_node::rules::disks::{self, Attestation, LogSummaries, LogSummary};
 use kedge_node::rules::fence::{self, Ballot, Fence};
 use kedge_store::ReplicaId;
 use kedge_trust::Completeness;
@@ -24,7 +24,7 @@ pub enum Word {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Step {
+pub enum RecoveryAction {
     Begin {
         anchor: Identity,
     },
@@ -54,18 +54,18 @@ pub enum Step {
 
 impl Protocol {
     /// Takes a step, or gives `None` and changes nothing if the protocol does not allow it.
-    pub fn recover(&self, world: &mut World, step: Step) -> Option<()> {
+    pub fn recover(&self, world: &mut World, step: RecoveryAction) -> Option<()> {
         match step {
-            Step::Begin { anchor } => begin(world, anchor),
-            Step::Fence { attempt, replica } => self.fence(world, attempt, replica),
-            Step::Choose {
+            RecoveryAction::Begin { anchor } => begin(world, anchor),
+            RecoveryAction::Fence { attempt, replica } => self.fence(world, attempt, replica),
+            RecoveryAction::Choose {
                 attempt,
                 word,
                 missed,
             } => self.choose(world, attempt, word, missed),
-            Step::Record { attempt, replica } => self.record(world, attempt, replica),
-            Step::Publish { attempt } => self.publish(world, attempt),
-            Step::Anchor { replica, identity } => anchor(world, replica, identity),
+            RecoveryAction::Record { attempt, replica } => self.record(world, attempt, replica),
+            RecoveryAction::Publish { attempt } => self.publish(world, attempt),
+            RecoveryAction::Anchor { replica, identity } => anchor(world, replica, identity),
         }
     }
 
@@ -93,7 +93,7 @@ impl Protocol {
         require(replica.surveys[attempt].is_none())?;
         let store = &mut replica.disk[anchor];
         store.fence = Some(self.raised(store, ballot)?);
-        replica.surveys[attempt] = Some(Survey {
+        replica.surveys[attempt] = Some(DiskReport {
             store: Store {
                 vote: Store::empty().vote,
                 ..store.clone()
@@ -118,8 +118,8 @@ impl Protocol {
         else {
             return None;
         };
-        let holdings = self.holdings(world, attempt);
-        let (holder, chosen) = self.best(&holdings)?;
+        let log_summaries = self.log_summaries(world, attempt);
+        let (holder, chosen) = self.best(&log_summaries)?;
         require(
             word != Word::DisksIntact
                 || surveys(world, attempt).all(|(_, survey)| !survey.rolled_back),
@@ -128,13 +128,14 @@ impl Protocol {
             disks_intact: word == Word::DisksIntact || !self.keeps(RecoveryNeedsMargin),
             accept_loss_after: (word == Word::AcceptLoss).then_some(chosen.seqno),
         };
-        let grounds = disks::completeness(&holdings, chosen, attestation).ok()?;
+        let grounds = disks::completeness(&log_summaries, chosen, attestation).ok()?;
         let unrestarted = surveys(world, attempt)
             .filter(|(_, survey)| !survey.has_restarted)
             .map(|(id, _)| id)
             .collect();
         require(
-            disks::fences_stand(&holdings, chosen, &unrestarted) || !self.keeps(FencesAreConfirmed),
+            disks::fences_stand(&log_summaries, chosen, &unrestarted)
+                || !self.keeps(FencesAreConfirmed),
         )?;
         let fences = surveys(world, attempt).filter_map(|(_, survey)| survey.store.fence.as_ref());
         let successor = match fence::adopted(fences).filter(|_| self.keeps(RecordsAreAdopted)) {
@@ -163,21 +164,21 @@ impl Protocol {
         Some(())
     }
 
-    fn holdings(&self, world: &World, attempt: usize) -> Holdings {
-        let describe = |(id, survey): (ReplicaId, &Survey)| {
-            let mut holding = world.holding(&survey.store, survey.cleared)?;
+    fn log_summaries(&self, world: &World, attempt: usize) -> LogSummaries {
+        let describe = |(id, survey): (ReplicaId, &DiskReport)| {
+            let mut log_summary = world.log_summary(&survey.store, survey.cleared)?;
             if !self.keeps(BothMembershipsAreCounted) {
-                holding.voters.truncate(1);
+                log_summary.voters.truncate(1);
             }
-            Some((id, holding))
+            Some((id, log_summary))
         };
         surveys(world, attempt).filter_map(describe).collect()
     }
 
-    fn best<'a>(&self, holdings: &'a Holdings) -> Option<(ReplicaId, &'a Holding)> {
+    fn best<'a>(&self, log_summaries: &'a LogSummaries) -> Option<(ReplicaId, &'a LogSummary)> {
         match self.keeps(HighestEntryIdIsChosen) {
-            true => disks::best(holdings),
-            false => holdings
+            true => disks::best(log_summaries),
+            false => log_summaries
                 .iter()
                 .map(|(id, held)| (*id, held))
                 .max_by_key(|(_, held)| (held.seqno, held.last)),
@@ -234,16 +235,16 @@ impl Protocol {
         else {
             return None;
         };
-        let holdings = self.holdings(world, attempt);
-        let (_, chosen) = disks::best(&holdings)?;
+        let log_summaries = self.log_summaries(world, attempt);
+        let (_, chosen) = disks::best(&log_summaries)?;
         let recorded: BTreeSet<_> = surveys(world, attempt)
             .filter(|(_, survey)| survey.recorded)
             .map(|(id, _)| id)
             .collect();
         let is_final = match self.keeps(RecordNeedsMargin) || loss_accepted {
-            true => disks::is_final(&holdings, chosen, &recorded),
+            true => disks::is_final(&log_summaries, chosen, &recorded),
             false => disks::is_majority(&chosen.voters, |id| {
-                recorded.contains(id) && holdings.get(id).is_some_and(|held| held.counts)
+                recorded.contains(id) && log_summaries.get(id).is_some_and(|held| held.counts)
             }),
         };
         require(is_final || !self.keeps(RecordPrecedesPublishing))?;
@@ -287,7 +288,7 @@ fn anchor(world: &mut World, at: At, identity: Identity) -> Option<()> {
     Some(())
 }
 
-fn surveys(world: &World, attempt: usize) -> impl Iterator<Item = (ReplicaId, &Survey)> {
+fn surveys(world: &World, attempt: usize) -> impl Iterator<Item = (ReplicaId, &DiskReport)> {
     world
         .everyone()
         .filter_map(move |at| Some((id(at), world.replicas[at].surveys[attempt].as_ref()?)))

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash, Hasher};
 
 use kedge_node::rules::clearance::{Candidacy, Clearance};
-use kedge_node::rules::disks::Holding;
+use kedge_node::rules::disks::LogSummary;
 use kedge_node::rules::fence::{Ballot, Fence};
 use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Seqno, Term};
@@ -89,7 +89,7 @@ pub struct Heard {
 
 /// What a recovery has heard from one replica.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Survey {
+pub struct DiskReport {
     pub store: Store,
     pub cleared: bool,
     /// Known to the operator who attests, and not to the recovery.
@@ -116,7 +116,7 @@ pub struct Replica {
     /// By the name of the candidate or leader.
     pub heard: [Heard; MOST_REPLICAS],
     /// By attempt.
-    pub surveys: Vec<Option<Survey>>,
+    pub surveys: Vec<Option<DiskReport>>,
 }
 
 impl Replica {
@@ -278,9 +278,9 @@ impl World {
     }
 
     /// How the product would describe `store`.
-    pub fn holding(&self, store: &Store, cleared: bool) -> Option<Holding> {
+    pub fn log_summary(&self, store: &Store, cleared: bool) -> Option<LogSummary> {
         let last = store.log.last()?;
-        Some(Holding {
+        Some(LogSummary {
             last: Some(last),
             seqno: Seqno(last.index.0),
             voters: self.voters(&store.log),

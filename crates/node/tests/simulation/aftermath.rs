@@ -10,14 +10,14 @@ use kedge_node::recovery::Plan;
 use kedge_node::service::Service;
 use kedge_restore::{Options, Progress, Report, Sources, own_log, restore, write_sidecars};
 use kedge_store::snapshot::{self, SnapshotFile};
-use kedge_store::{MemoryDisk, Shelf};
+use kedge_store::{FileSource, MemoryDisk};
 use kedge_trust::{Receipt, Seqno, Sidecar};
 use kedge_wire::{Listing, Page};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::tampering;
-use crate::world::{PATIENCE, SECOND, World};
+use crate::world::{SECOND, WAIT_TIMEOUT, World};
 
 impl World {
     /// Ends every fault, and starts every machine with the newest certificate.
@@ -37,7 +37,9 @@ impl World {
         let mut plan = self.operator.plan();
         adjust(&mut plan);
         let run = self.operator.begin(plan, None);
-        let has_ended = self.run_until(4 * PATIENCE, |world| world.operator.result(run).is_some());
+        let has_ended = self.run_until(4 * WAIT_TIMEOUT, |world| {
+            world.operator.result(run).is_some()
+        });
         assert!(has_ended, "the recover command hangs\n{}", self.describe());
         self.operator.result(run).cloned().expect("it has ended")
     }
@@ -156,10 +158,10 @@ impl World {
     }
 
     fn sources(&self, disk: &MemoryDisk) -> Sources {
-        let shelves = [disk].into_iter().chain(&self.archive);
-        let shelves = shelves.map(|disk| Arc::new(disk.clone()) as Arc<dyn Shelf>);
+        let file_sources = [disk].into_iter().chain(&self.archive);
+        let file_sources = file_sources.map(|disk| Arc::new(disk.clone()) as Arc<dyn FileSource>);
         Sources {
-            shelves: shelves.collect(),
+            sources: file_sources.collect(),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Damage to the files on a disk.
 
 use kedge_store::snapshot::{self, sidecar_name};
-use kedge_store::{Disk, LEDGER, MemoryDisk, PIECES, SNAPSHOTS, SegmentName, Shelf};
+use kedge_store::{Disk, FileSource, LEDGER, MemoryDisk, PIECES, SNAPSHOTS, SegmentName};
 use kedge_trust::{Link, ServiceKey, Sidecar};
 use rand::Rng;
 use rand::rngs::StdRng;

@@ -61,7 +61,7 @@ impl Located<'_> {
         let copy = &self.holding.copy;
         let entries = self
             .sealed
-            .entries_at(&*copy.shelf, first.bytes.start..last.bytes.end);
+            .entries_at(&*copy.source, first.bytes.start..last.bytes.end);
         let entries = entries.map_err(|error| copy.failed(error))?;
         let blocks = || {
             entries

@@ -37,7 +37,7 @@ impl Located<'_> {
         self.library.index(self.holding, || {
             let index = self
                 .sealed
-                .index(&*copy.shelf)
+                .index(&*copy.source)
                 .map_err(|error| copy.failed(error))?;
             let range = &self.sealed.summary().range;
             let mut merged = CompactRange::new(range.start());
@@ -86,7 +86,7 @@ impl Located<'_> {
         let copy = &self.holding.copy;
         let entries = self
             .sealed
-            .entries_at(&*copy.shelf, bytes)
+            .entries_at(&*copy.source, bytes)
             .map_err(|error| copy.failed(error))?;
         let leaves = leaves_in(&entries, Seqno(start + 1)..=Seqno(end));
         if leaves.len() as u64 != end - start {

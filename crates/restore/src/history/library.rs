@@ -1,16 +1,16 @@
 //! Where copies of sealed segments lie, and what has been read of them lately.
 //!
-//! Nothing here is verified. Shelves are asked in order and listed only when reached, so a read that
+//! Nothing here is verified. Sources are asked in order and listed only when reached, so a read that
 //! the node's own disk can answer never waits for the archive or a peer.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use kedge_store::{Archive, Disk, Sealed, SegmentIndex, SegmentName, Shelf};
+use kedge_store::{Archive, Disk, FileSource, Sealed, SegmentIndex, SegmentName};
 use kedge_trust::Seqno;
 use parking_lot::{Mutex, RwLock};
 
-use super::rack::{Origin, Rack, Stocked};
+use super::rack::{Rack, SourceKind, Stocked};
 use super::recent::Recent;
 use super::vetted::Vetted;
 use crate::Error;
@@ -36,8 +36,8 @@ impl Library {
     pub fn new(disk: Arc<dyn Disk>, archive: Option<Arc<Archive>>, vetted: Vetted) -> Self {
         let archived = archive
             .clone()
-            .map(|archive| Rack::new(Origin::Archive, archive));
-        let racks = [Rack::new(Origin::Disk, disk.clone())]
+            .map(|archive| Rack::new(SourceKind::Archive, archive));
+        let racks = [Rack::new(SourceKind::Disk, disk.clone())]
             .into_iter()
             .chain(archived);
         Library {
@@ -52,7 +52,7 @@ impl Library {
         }
     }
 
-    /// The one way in which the custodian changes the disk.
+    /// The one way in which maintenance changes the disk.
     pub fn change_disk(
         &self,
         change: impl FnOnce(&dyn Disk) -> kedge_store::Result<()>,
@@ -68,10 +68,14 @@ impl Library {
         *self.writable.lock() = false;
     }
 
-    pub fn set_peers(&self, peers: Vec<Arc<dyn Shelf>>) {
+    pub fn set_peers(&self, peers: Vec<Arc<dyn FileSource>>) {
         let mut racks = self.racks.write();
-        racks.retain(|rack| rack.origin != Origin::Peer);
-        racks.extend(peers.into_iter().map(|peer| Rack::new(Origin::Peer, peer)));
+        racks.retain(|rack| rack.origin != SourceKind::Peer);
+        racks.extend(
+            peers
+                .into_iter()
+                .map(|peer| Rack::new(SourceKind::Peer, peer)),
+        );
     }
 
     /// Tries `attempt` on each copy whose name says that it holds `seqno`, until one passes. If none
@@ -82,16 +86,16 @@ impl Library {
         attempt: impl FnMut(&Stocked) -> Result<T, Error>,
     ) -> Result<T, Error> {
         self.first_good_in(
-            &[Origin::Disk, Origin::Archive, Origin::Peer],
+            &[SourceKind::Disk, SourceKind::Archive, SourceKind::Peer],
             seqno,
             attempt,
         )
     }
 
-    /// [`Self::first_good`] on just these kinds of shelf, in this order.
+    /// [`Self::first_good`] on just these kinds of source, in this order.
     pub fn first_good_in<T>(
         &self,
-        origins: &[Origin],
+        origins: &[SourceKind],
         seqno: Seqno,
         mut attempt: impl FnMut(&Stocked) -> Result<T, Error>,
     ) -> Result<T, Error> {
@@ -124,7 +128,7 @@ impl Library {
     }
 
     /// The copy of the segment `name` on the disk or in the archive, as last listed or noted.
-    pub fn find(&self, origin: Origin, name: SegmentName) -> Option<Stocked> {
+    pub fn find(&self, origin: SourceKind, name: SegmentName) -> Option<Stocked> {
         let rack = self.racks_of(origin).pop()?;
         rack.holding(name.first(), false)
             .into_iter()
@@ -132,7 +136,7 @@ impl Library {
     }
 
     /// Notes that the disk or the archive now has the segment `name` with this length, or has none.
-    pub fn note(&self, origin: Origin, name: SegmentName, length: Option<u64>) {
+    pub fn note(&self, origin: SourceKind, name: SegmentName, length: Option<u64>) {
         for rack in self.racks_of(origin) {
             rack.note(name, length);
         }
@@ -140,13 +144,13 @@ impl Library {
     }
 
     /// Lists the disk or the archive again, unless that was only just done.
-    pub fn relist(&self, origin: Origin) {
+    pub fn relist(&self, origin: SourceKind) {
         for rack in self.racks_of(origin) {
             rack.holding(Seqno(0), true);
         }
     }
 
-    fn racks_of(&self, origin: Origin) -> Vec<Arc<Rack>> {
+    fn racks_of(&self, origin: SourceKind) -> Vec<Arc<Rack>> {
         self.racks
             .read()
             .iter()

@@ -1,23 +1,23 @@
-//! One shelf's sealed segments, by their names alone, listed again only when that may help.
+//! One source's sealed segments, by their names alone, listed again only when that may help.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_store::{SegmentFile, SegmentName, Shelf};
+use kedge_store::{FileSource, SegmentFile, SegmentName};
 use kedge_trust::Seqno;
 use parking_lot::Mutex;
 // The system's clock, unless a simulation has put its own in place.
 use tokio::time::Instant;
 
-use crate::catalogue::Shelved;
+use crate::catalogue::SegmentCopy;
 
 /// Reads of a segment that is nowhere must not keep other machines busy with listing.
 const RELIST_AFTER: Duration = Duration::from_secs(1);
 
-/// The kind of shelf that a copy is on.
+/// The kind of source that a copy is on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Origin {
+pub(crate) enum SourceKind {
     Disk,
     Archive,
     Peer,
@@ -26,22 +26,22 @@ pub(crate) enum Origin {
 /// One copy of a sealed segment.
 #[derive(Clone)]
 pub(crate) struct Stocked {
-    pub origin: Origin,
-    pub copy: Shelved,
+    pub origin: SourceKind,
+    pub copy: SegmentCopy,
 }
 
-/// A shelf with its listing.
+/// A source with its listing.
 pub(super) struct Rack {
-    pub origin: Origin,
-    shelf: Arc<dyn Shelf>,
+    pub origin: SourceKind,
+    source: Arc<dyn FileSource>,
     listing: Mutex<Listing>,
 }
 
 impl Rack {
-    pub fn new(origin: Origin, shelf: Arc<dyn Shelf>) -> Arc<Self> {
+    pub fn new(origin: SourceKind, source: Arc<dyn FileSource>) -> Arc<Self> {
         Arc::new(Rack {
             origin,
-            shelf,
+            source,
             listing: Mutex::default(),
         })
     }
@@ -49,7 +49,7 @@ impl Rack {
     /// The copies whose names say that they hold `seqno`.
     pub fn holding(&self, seqno: Seqno, relist: bool) -> Vec<Stocked> {
         let mut listing = self.listing.lock();
-        let own = self.origin == Origin::Disk;
+        let own = self.origin == SourceKind::Disk;
         // New segments appear on the disk at its end, as they are sealed.
         let maybe_new = own
             && listing
@@ -58,19 +58,19 @@ impl Rack {
                 .is_none_or(|(last, _)| *last < seqno);
         let due = |at: Instant| maybe_new || (relist && (own || at.elapsed() >= RELIST_AFTER));
         if listing.listed_at.is_none_or(due) {
-            listing.refresh(&*self.shelf);
+            listing.refresh(&*self.source);
         }
         let copy = |file| Stocked {
             origin: self.origin,
-            copy: Shelved {
-                shelf: self.shelf.clone(),
+            copy: SegmentCopy {
+                source: self.source.clone(),
                 file,
             },
         };
         listing.holding(seqno).map(copy).collect()
     }
 
-    /// Notes that the shelf now has the segment `name` with this length, or has none.
+    /// Notes that the source now has the segment `name` with this length, or has none.
     pub fn note(&self, name: SegmentName, length: Option<u64>) {
         let mut listing = self.listing.lock();
         listing.remove(name);
@@ -83,9 +83,9 @@ impl Rack {
         match &self.listing.lock().failure {
             Some(error) => format!(
                 "{} (which could not be listed: {error})",
-                self.shelf.label()
+                self.source.label()
             ),
-            None => self.shelf.label(),
+            None => self.source.label(),
         }
     }
 }
@@ -101,8 +101,8 @@ struct Listing {
 }
 
 impl Listing {
-    fn refresh(&mut self, shelf: &dyn Shelf) {
-        match SegmentFile::list(shelf) {
+    fn refresh(&mut self, source: &dyn FileSource) {
+        match SegmentFile::list(source) {
             Ok(files) => {
                 *self = Listing::default();
                 files.into_iter().for_each(|file| self.add(file));

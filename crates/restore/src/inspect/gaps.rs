@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use kedge_store::{Reach, Shelf, Tail};
+use kedge_store::{FileSource, HighWaterMark, Tail};
 use kedge_trust::Seqno;
 use serde::Serialize;
 
@@ -21,7 +21,11 @@ pub struct Gap {
 
 /// Follows the segments back from the log's start, or with no log from the newest one. Returns how
 /// many there are, and the gaps in ledger order.
-pub(super) fn find(own: &dyn Shelf, catalogue: &Catalogue, tail: Option<&Tail>) -> (u64, Vec<Gap>) {
+pub(super) fn find(
+    own: &dyn FileSource,
+    catalogue: &Catalogue,
+    tail: Option<&Tail>,
+) -> (u64, Vec<Gap>) {
     let ends: Vec<End> = catalogue.sealed().map(|(end, _)| end).collect();
     let start_of =
         |end: &End| catalogue.first_good(*end, |copy| Ok(End::at(&copy.open()?.head().start)));
@@ -61,8 +65,8 @@ pub(super) fn find(own: &dyn Shelf, catalogue: &Catalogue, tail: Option<&Tail>) 
 }
 
 /// What the log lacks of its own end.
-fn at_the_end(own: &dyn Shelf, tail: &Tail) -> Option<Gap> {
-    let reach = Reach::read(own)
+fn at_the_end(own: &dyn FileSource, tail: &Tail) -> Option<Gap> {
+    let reach = HighWaterMark::read(own)
         .ok()
         .flatten()
         .filter(|reach| reach.identity == tail.head().key.fingerprint());

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kedge_store::{Shelf, Tail};
+use kedge_store::{FileSource, Tail};
 use kedge_trust::{
     Anchor, Chain, Completeness, Epoch, Fingerprint, LedgerId, Link, PublicKey, Seqno,
 };
@@ -47,7 +47,7 @@ impl Kinship {
 
 /// `chain` is the anchor's, if its log is sound. Otherwise it is walked over the links found here.
 pub(super) fn reigns(
-    own: &dyn Shelf,
+    own: &dyn FileSource,
     anchor: &Anchor,
     chain: Option<&Chain>,
 ) -> Result<Vec<Reign>, Error> {
@@ -103,7 +103,7 @@ pub(super) fn reigns(
 }
 
 /// What the files say of an identity, unverified.
-fn claimed(own: &dyn Shelf, identity: &Identity, links: &[Link]) -> Reign {
+fn claimed(own: &dyn FileSource, identity: &Identity, links: &[Link]) -> Reign {
     let log = Tail::read(own, &identity.fingerprint()).ok().flatten();
     let endorsed = links
         .iter()

@@ -9,10 +9,10 @@ use bytes::Bytes;
 use kedge_books::{
     Batch, Change, Executor, Member, NewAccount, Payment, Request, Signer, State, parties,
 };
-use kedge_restore::{History, Opening, Page, Succession, Vetted};
+use kedge_restore::{FirstSegment, History, Page, Succession, Vetted};
 use kedge_store::{
-    Archive, Cut, Disk, DiskFile, Entry, EntryId, Index, Membership, MemoryDisk, OpenPart, Payload,
-    Sealed, Sealer, Shelf, write_atomic,
+    Archive, Cut, Disk, DiskFile, Entry, EntryId, FileSource, Index, Membership, MemoryDisk,
+    OpenPart, Payload, Sealed, Sealer, write_atomic,
 };
 use kedge_trust::{
     Anchor, Chain, Completeness, Epoch, Evidence, Fingerprint, LedgerId, Seqno, ServiceKey, Term,
@@ -72,7 +72,7 @@ impl Writer {
         self.cuts.extend(cut);
     }
 
-    fn open(&mut self, opening: Opening) {
+    fn open(&mut self, opening: FirstSegment) {
         self.entries.clear();
         for entry in opening.entries {
             entry
@@ -101,7 +101,7 @@ impl Writer {
         });
     }
 
-    fn succeed(&mut self, epoch: u64) -> Opening {
+    fn succeed(&mut self, epoch: u64) -> FirstSegment {
         let (parent, cut) = (
             self.sealer.open_part().head().clone(),
             self.sealer.end_epoch(),
@@ -115,7 +115,7 @@ impl Writer {
             evidence: std::mem::take(&mut self.unrecorded),
         };
         let opening =
-            Opening::after(&mut self.executor, &parent, &signer(epoch), succession).unwrap();
+            FirstSegment::after(&mut self.executor, &parent, &signer(epoch), succession).unwrap();
         self.sealer.begin_epoch(opening.head.clone());
         opening
     }
@@ -166,7 +166,7 @@ impl Ledger {
             .map(bank)
             .chain([Change::SnapshotEvery(900)])
             .collect();
-        let genesis = Opening::genesis(&signer(0), membership(), changes).unwrap();
+        let genesis = FirstSegment::genesis(&signer(0), membership(), changes).unwrap();
         let mut writer = Writer {
             executor: Executor::new(State::empty()),
             sealer: Sealer::new(State::empty(), genesis.head.clone(), None),
@@ -301,7 +301,7 @@ impl Probe {
     }
 }
 
-impl Shelf for Probe {
+impl FileSource for Probe {
     fn label(&self) -> String {
         self.disk.label()
     }

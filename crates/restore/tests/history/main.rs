@@ -1,5 +1,5 @@
 //! Reading history, and looking after it, when copies are missing, damaged or false.
 
-mod custody;
 mod fixture;
+mod maintenance;
 mod reads;

@@ -129,7 +129,7 @@ impl Gateway {
                 let expected = range.end.min(length).saturating_sub(range.start);
                 Ok((self.receive(reply, expected).await?, length))
             }
-            // S3 refuses a range that starts at or past the end, which a shelf reads as empty.
+            // S3 refuses a range that starts at or past the end, which a source reads as empty.
             Err(error) if error.kind() == ErrorKind::Other => {
                 match within(self.stall, self.store.head(path)).await {
                     Ok(meta) if meta.size <= range.start => Ok((Vec::new(), meta.size)),

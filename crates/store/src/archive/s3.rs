@@ -17,7 +17,7 @@ use super::{
     S3Settings, bad_location,
     gateway::{Gateway, SHUNNED_FOR},
 };
-use crate::shelf;
+use crate::source;
 
 /// A long read is made of parts of this size, so that a failure repeats only one.
 const PART: u64 = 8 << 20;
@@ -83,7 +83,7 @@ impl Bucket {
         });
         let mut files: Vec<_> = objects?
             .iter()
-            .filter_map(|file| Some((shelf::join(folder, file.location.filename()?), file.size)))
+            .filter_map(|file| Some((source::join(folder, file.location.filename()?), file.size)))
             .collect();
         files.sort_unstable();
         Ok(files)
@@ -191,7 +191,7 @@ impl Bucket {
     }
 
     fn path(&self, name: &str) -> io::Result<Path> {
-        Path::parse(shelf::join(&self.prefix, name)).map_err(io::Error::other)
+        Path::parse(source::join(&self.prefix, name)).map_err(io::Error::other)
     }
 }
 

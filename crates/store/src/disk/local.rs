@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 
 use super::{Disk, DiskFile};
-use crate::shelf::{self, Shelf};
+use crate::source::{self, FileSource};
 
 /// A data directory on this machine. Nothing is created until something is written.
 #[derive(Clone, Debug)]
@@ -33,7 +33,7 @@ impl LocalDisk {
 
     /// The path for a new file, whose folder then exists.
     fn prepare(&self, name: &str) -> io::Result<PathBuf> {
-        create_folder(&std::path::absolute(self.path(shelf::split(name).0))?)?;
+        create_folder(&std::path::absolute(self.path(source::split(name).0))?)?;
         Ok(self.path(name))
     }
 }
@@ -48,7 +48,7 @@ fn create_folder(folder: &Path) -> io::Result<()> {
     File::open(parent)?.sync_all()
 }
 
-impl Shelf for LocalDisk {
+impl FileSource for LocalDisk {
     fn label(&self) -> String {
         self.root.display().to_string()
     }
@@ -67,7 +67,7 @@ impl Shelf for LocalDisk {
                 other => other?,
             };
             if let (true, Some(file)) = (metadata.is_file(), entry.file_name().to_str()) {
-                files.push((shelf::join(folder, file), metadata.len()));
+                files.push((source::join(folder, file), metadata.len()));
             }
         }
         files.sort_unstable();

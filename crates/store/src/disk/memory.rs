@@ -9,7 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use self::medium::{Inode, Medium};
 use super::{Disk, DiskFile};
-use crate::shelf::Shelf;
+use crate::source::FileSource;
 
 /// One process's handle on a fake disk. Clones share the handle.
 ///
@@ -161,7 +161,7 @@ impl MemoryDisk {
     }
 }
 
-impl Shelf for MemoryDisk {
+impl FileSource for MemoryDisk {
     fn label(&self) -> String {
         format!("memory {}", self.device.lock().medium.seed)
     }

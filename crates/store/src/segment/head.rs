@@ -9,7 +9,7 @@ use crate::{
     entry::{Entry, EntryId, Index, Membership, Payload},
     error::{Error, InFile, Result},
     frame::{self, FrameError, Kind},
-    shelf::Shelf,
+    source::FileSource,
 };
 
 /// One read of this many bytes covers nearly every head.
@@ -36,12 +36,12 @@ pub struct Head {
 
 impl Head {
     /// Reads the head of an open or sealed segment, and nothing of its body.
-    pub fn read(shelf: &dyn Shelf, name: &str) -> Result<Self> {
-        let mut bytes = shelf.read(name, 0..USUAL_HEAD).in_file(name)?;
+    pub fn read(source: &dyn FileSource, name: &str) -> Result<Self> {
+        let mut bytes = source.read(name, 0..USUAL_HEAD).in_file(name)?;
         let length = frame::declared_length(&bytes).in_file(name)? as u64;
         if length > USUAL_HEAD {
             let whole = 0..length.min(LONGEST_RECORD);
-            bytes = shelf.read(name, whole).in_file(name)?;
+            bytes = source.read(name, whole).in_file(name)?;
         }
         Self::take(&mut bytes).in_file(name)
     }

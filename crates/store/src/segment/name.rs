@@ -8,7 +8,7 @@ use kedge_trust::{Fingerprint, Hash, Seqno, merkle::Frontier};
 use super::Head;
 use crate::{
     error::{InFile, Result},
-    shelf::{self, LEDGER, Shelf},
+    source::{self, FileSource, LEDGER},
 };
 
 /// The first eight bytes of a root or a fingerprint: enough to tell files apart, not to trust them.
@@ -33,7 +33,7 @@ impl fmt::Display for Prefix {
     }
 }
 
-/// What a segment's name claims. It displays as its name on a shelf, `ledger/` included.
+/// What a segment's name claims. It displays as its name on a source, `ledger/` included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum SegmentName {
     /// `root` is the tree's root at `last`.
@@ -46,7 +46,7 @@ pub enum SegmentName {
     Open { first: Seqno, identity: Prefix },
 }
 
-/// A segment on a shelf.
+/// A segment on a source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SegmentFile {
     pub name: SegmentName,
@@ -65,7 +65,7 @@ impl SegmentName {
 
     /// Parses a segment's name, with or without its folder.
     pub fn parse(name: &str) -> Option<Self> {
-        let file = shelf::split(name).1;
+        let file = source::split(name).1;
         let (first, rest) = file.strip_suffix(".segment")?.split_once('-')?;
         let (last, prefix) = rest.split_once('-')?;
         let first = Seqno(first.parse().ok()?);
@@ -81,7 +81,7 @@ impl SegmentName {
                 root: prefix,
             },
         };
-        (shelf::split(&parsed.to_string()).1 == file).then_some(parsed)
+        (source::split(&parsed.to_string()).1 == file).then_some(parsed)
     }
 
     /// The seqno of the segment's first transaction.
@@ -108,9 +108,9 @@ impl fmt::Display for SegmentName {
 }
 
 impl SegmentFile {
-    /// The segments on a shelf, in the order of their first seqnos. Other files are ignored.
-    pub fn list(shelf: &dyn Shelf) -> Result<Vec<Self>> {
-        let files = shelf.list(LEDGER).in_file(LEDGER)?;
+    /// The segments on a source, in the order of their first seqnos. Other files are ignored.
+    pub fn list(source: &dyn FileSource) -> Result<Vec<Self>> {
+        let files = source.list(LEDGER).in_file(LEDGER)?;
         let parse = |(name, length): (String, u64)| {
             SegmentName::parse(&name).map(|name| Self { name, length })
         };

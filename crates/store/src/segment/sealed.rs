@@ -16,7 +16,7 @@ use crate::{
     entry::{Entry, EntryId},
     error::{Error, InFile, Result},
     frame::{self, FrameError, Kind},
-    shelf::Shelf,
+    source::FileSource,
 };
 
 /// The last frame of the file, which holds the length of the summary before it.
@@ -65,7 +65,7 @@ impl Summary {
     }
 }
 
-/// A sealed segment whose summary has been read. Its other parts are read from any shelf that
+/// A sealed segment whose summary has been read. Its other parts are read from any source that
 /// holds the same file.
 #[derive(Clone, Debug)]
 pub struct Sealed {
@@ -78,9 +78,9 @@ pub struct Sealed {
 impl Sealed {
     /// Reads the summary of the file `name`, which is `length` bytes long, and checks it against
     /// that name.
-    pub fn open(shelf: &dyn Shelf, name: &str, length: u64) -> Result<Self> {
+    pub fn open(source: &dyn FileSource, name: &str, length: u64) -> Result<Self> {
         Self::from_end(name, length, |count| {
-            read_exact(shelf, name, length.saturating_sub(count)..length)
+            read_exact(source, name, length.saturating_sub(count)..length)
         })
     }
 
@@ -166,30 +166,30 @@ impl Sealed {
     }
 
     /// The encoded delta, to be checked against its evidence.
-    pub fn delta(&self, shelf: &dyn Shelf) -> Result<Bytes> {
+    pub fn delta(&self, source: &dyn FileSource) -> Result<Bytes> {
         let Offsets { delta, summary, .. } = self.summary.offsets;
-        let bytes = read_exact(shelf, &self.name, delta..summary)?;
+        let bytes = read_exact(source, &self.name, delta..summary)?;
         frame::body(bytes, Kind::Delta).in_file(&self.name)
     }
 
-    pub fn index(&self, shelf: &dyn Shelf) -> Result<SegmentIndex> {
+    pub fn index(&self, source: &dyn FileSource) -> Result<SegmentIndex> {
         let Offsets { index, delta, .. } = self.summary.offsets;
-        let bytes = read_exact(shelf, &self.name, index..delta)?;
+        let bytes = read_exact(source, &self.name, index..delta)?;
         frame::value(bytes, Kind::Index).in_file(&self.name)
     }
 
     /// All entries. Their blocks share the one buffer that was read.
-    pub fn entries(&self, shelf: &dyn Shelf) -> Result<Vec<Entry>> {
-        self.entries_at(shelf, self.body())
+    pub fn entries(&self, source: &dyn FileSource) -> Result<Vec<Entry>> {
+        self.entries_at(source, self.body())
     }
 
     /// The entries in `bytes`, a range of whole stripes from the index.
-    pub fn entries_at(&self, shelf: &dyn Shelf, bytes: Range<u64>) -> Result<Vec<Entry>> {
+    pub fn entries_at(&self, source: &dyn FileSource, bytes: Range<u64>) -> Result<Vec<Entry>> {
         let body = self.body();
         if ![body.start, bytes.start, bytes.end, body.end].is_sorted() {
             return Err(Error::damaged(&self.name, "its index points outside it"));
         }
-        Entry::decode_all(read_exact(shelf, &self.name, bytes)?).in_file(&self.name)
+        Entry::decode_all(read_exact(source, &self.name, bytes)?).in_file(&self.name)
     }
 
     /// Splits the whole file into its parts, checking the checksum of every byte before the summary.
@@ -239,11 +239,11 @@ fn last(bytes: &Bytes, count: u64) -> Result<Bytes, FrameError> {
     Ok(bytes.slice(start.ok_or(FrameError::CutShort)? as usize..))
 }
 
-fn read_exact(shelf: &dyn Shelf, name: &str, range: Range<u64>) -> Result<Bytes> {
+fn read_exact(source: &dyn FileSource, name: &str, range: Range<u64>) -> Result<Bytes> {
     if range.is_empty() {
         return Ok(Bytes::new());
     }
-    let bytes = shelf.read(name, range.clone()).in_file(name)?;
+    let bytes = source.read(name, range.clone()).in_file(name)?;
     if bytes.len() as u64 == range.end - range.start {
         return Ok(bytes);
     }

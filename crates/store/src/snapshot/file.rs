@@ -9,7 +9,7 @@ use super::PieceFile;
 use crate::{
     error::{Error, InFile, Result},
     frame::{self, Kind},
-    shelf::{self, SNAPSHOTS, Shelf},
+    source::{self, FileSource, SNAPSHOTS},
 };
 
 /// The most deltas that a snapshot may stack on its base.
@@ -28,7 +28,7 @@ pub fn sidecar_name(name: &str) -> String {
     format!("{stem}.endorsements")
 }
 
-/// A snapshot on a shelf.
+/// A snapshot on a source.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listed {
     pub name: String,
@@ -36,14 +36,14 @@ pub struct Listed {
     pub seqno: Seqno,
 }
 
-/// The snapshots on a shelf, oldest first. One whose name is no number counts as the oldest.
-pub fn list(shelf: &dyn Shelf) -> Result<Vec<Listed>> {
+/// The snapshots on a source, oldest first. One whose name is no number counts as the oldest.
+pub fn list(source: &dyn FileSource) -> Result<Vec<Listed>> {
     let parse = |(name, _): (String, u64)| {
-        let stem = shelf::split(&name).1.strip_suffix(".snapshot")?;
+        let stem = source::split(&name).1.strip_suffix(".snapshot")?;
         let seqno = stem.parse().unwrap_or_default();
         Some(Listed { name, seqno })
     };
-    let files = shelf.list(SNAPSHOTS).in_file(SNAPSHOTS)?;
+    let files = source.list(SNAPSHOTS).in_file(SNAPSHOTS)?;
     let mut snapshots: Vec<_> = files.into_iter().filter_map(parse).collect();
     snapshots.sort_by_key(|snapshot| snapshot.seqno);
     Ok(snapshots)
@@ -62,8 +62,8 @@ pub struct Packing {
 
 impl Packing {
     /// Reads the base's outline.
-    pub fn read_outline(&self, shelves: &[&dyn Shelf]) -> Result<Outline> {
-        let bytes = self.outline.read_any(shelves)?;
+    pub fn read_outline(&self, sources: &[&dyn FileSource]) -> Result<Outline> {
+        let bytes = self.outline.read_any(sources)?;
         Outline::decode(&bytes).map_err(|error| Error::damaged(&self.outline.name(), error))
     }
 
@@ -89,8 +89,8 @@ struct Stored {
 }
 
 impl SnapshotFile {
-    pub fn read(shelf: &dyn Shelf, name: &str) -> Result<Self> {
-        Self::decode(name, shelf.read(name, 0..LONGEST_FILE).in_file(name)?)
+    pub fn read(source: &dyn FileSource, name: &str) -> Result<Self> {
+        Self::decode(name, source.read(name, 0..LONGEST_FILE).in_file(name)?)
     }
 
     /// Whether `bytes` begin as a snapshot does, rather than as a receipt or anything else.

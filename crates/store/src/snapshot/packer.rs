@@ -22,7 +22,7 @@ use super::{Packing, PieceFile, Retention, SnapshotFile, piece, retention, trick
 use crate::{
     disk::{self, Disk},
     error::{Error, Result},
-    shelf::PIECES,
+    source::PIECES,
 };
 
 /// What creating and syncing a file costs, as the bytes that could be written in that time.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     disk::{self, Disk},
     error::{Error, InFile, Result},
-    shelf::{PIECES, Shelf},
+    source::{FileSource, PIECES},
 };
 
 /// This many files are synced together.
@@ -57,26 +57,26 @@ impl PieceFile {
     }
 
     /// Reads the file and checks it against its name.
-    pub fn read(&self, shelf: &dyn Shelf) -> Result<Bytes> {
-        self.read_any(&[shelf])
+    pub fn read(&self, source: &dyn FileSource) -> Result<Bytes> {
+        self.read_any(&[source])
     }
 
     /// Reads the first good copy.
-    pub fn read_any(&self, shelves: &[&dyn Shelf]) -> Result<Bytes> {
-        self.decode_any(shelves, |bytes| Ok((hash(&bytes), bytes)))
+    pub fn read_any(&self, sources: &[&dyn FileSource]) -> Result<Bytes> {
+        self.decode_any(sources, |bytes| Ok((hash(&bytes), bytes)))
     }
 
     /// Decodes the first good copy with `decode`, which also gives the hash of the bytes. If there
     /// is none, the error is about the first copy that exists.
     pub(super) fn decode_any<T>(
         &self,
-        shelves: &[&dyn Shelf],
+        sources: &[&dyn FileSource],
         decode: impl Fn(Bytes) -> Result<(Hash, T), Malformed>,
     ) -> Result<T> {
         let name = self.name();
-        let attempt = |shelf: &dyn Shelf| {
+        let attempt = |source: &dyn FileSource| {
             // Asking for one byte more shows a file that has grown.
-            let bytes = shelf.read(&name, 0..self.size() + 1).in_file(&name)?;
+            let bytes = source.read(&name, 0..self.size() + 1).in_file(&name)?;
             let has_length = bytes.len() as u64 == self.size();
             match decode(bytes) {
                 Ok((hash, value)) if has_length && hash == self.hash => Ok(value),
@@ -85,8 +85,8 @@ impl PieceFile {
             }
         };
         let mut failure = None;
-        for shelf in shelves {
-            match attempt(*shelf) {
+        for source in sources {
+            match attempt(*source) {
                 Ok(value) => return Ok(value),
                 Err(error) if error.is_not_found() => {}
                 Err(error) => failure = failure.or(Some(error)),

@@ -8,21 +8,25 @@ use super::{Packing, PieceFile, SnapshotFile, name, piece};
 use crate::{
     disk::{self, Disk},
     error::{Error, Result},
-    shelf::{PIECES, Shelf},
+    source::{FileSource, PIECES},
 };
 
 /// Builds the state that `packing` describes, and releases it if it is the one in `evidence`.
-/// Each file comes from the first of `shelves` that has a good copy.
-pub fn load(shelves: &[&dyn Shelf], packing: &Packing, evidence: &ProvenEvidence) -> Result<State> {
-    let Outline { frontier, pieces } = packing.read_outline(shelves)?;
+/// Each file comes from the first of `sources` that has a good copy.
+pub fn load(
+    sources: &[&dyn FileSource],
+    packing: &Packing,
+    evidence: &ProvenEvidence,
+) -> Result<State> {
+    let Outline { frontier, pieces } = packing.read_outline(sources)?;
     let (pieces, deltas) = rayon::join(
-        || first_error(pieces.par_iter().map(|entry| read_piece(shelves, entry))),
+        || first_error(pieces.par_iter().map(|entry| read_piece(sources, entry))),
         || {
             first_error(
                 packing
                     .deltas
                     .par_iter()
-                    .map(|file| read_delta(shelves, file)),
+                    .map(|file| read_delta(sources, file)),
             )
         },
     );
@@ -46,23 +50,23 @@ fn first_error<T: Send>(results: impl ParallelIterator<Item = Result<T>>) -> Res
     results.collect::<Vec<_>>().into_iter().collect()
 }
 
-fn read_piece(shelves: &[&dyn Shelf], entry: &PieceEntry) -> Result<Piece> {
-    PieceFile::from(entry).decode_any(shelves, |bytes| {
+fn read_piece(sources: &[&dyn FileSource], entry: &PieceEntry) -> Result<Piece> {
+    PieceFile::from(entry).decode_any(sources, |bytes| {
         Piece::decode(entry.id, bytes).map(|piece| (piece.hash(), piece))
     })
 }
 
-fn read_delta(shelves: &[&dyn Shelf], file: &PieceFile) -> Result<Delta> {
-    file.decode_any(shelves, |bytes| {
+fn read_delta(sources: &[&dyn FileSource], file: &PieceFile) -> Result<Delta> {
+    file.decode_any(sources, |bytes| {
         Delta::decode(bytes).map(|delta| (delta.hash(), delta))
     })
 }
 
 /// Durably copies a snapshot to `disk`, with those of its files that have no good copy there.
-pub fn copy(shelves: &[&dyn Shelf], snapshot: &SnapshotFile, disk: &dyn Disk) -> Result<()> {
-    let outline = snapshot.packing.read_outline(shelves)?;
+pub fn copy(sources: &[&dyn FileSource], snapshot: &SnapshotFile, disk: &dyn Disk) -> Result<()> {
+    let outline = snapshot.packing.read_outline(sources)?;
     let lacking = piece::lacking(disk, &snapshot.packing.files(&outline).collect());
-    piece::write_all(disk, &lacking, |file| file.read_any(shelves))?;
+    piece::write_all(disk, &lacking, |file| file.read_any(sources))?;
     disk::sync_folder(disk, PIECES)?;
     disk::write_atomic(disk, &snapshot.name(), &snapshot.encode())
 }

@@ -8,7 +8,7 @@ use super::{Listed, Packing, PieceFile, SnapshotFile, list, sidecar_name};
 use crate::{
     disk::{self, Disk},
     error::{Error, InFile, Result, if_present},
-    shelf::{self, PIECES, SNAPSHOTS},
+    source::{self, PIECES, SNAPSHOTS},
 };
 
 /// This many of the newest snapshots are always kept.
@@ -107,7 +107,7 @@ fn files_of(disk: &dyn Disk, packings: &[Packing]) -> Result<HashSet<PieceFile>>
 fn unneeded(disk: &dyn Disk, needed: &HashSet<PieceFile>) -> Result<Vec<String>> {
     let needed: HashSet<_> = needed.iter().map(|file| file.hash).collect();
     let is_unneeded = |name: &String| {
-        let hash = shelf::split(name).1.parse();
+        let hash = source::split(name).1.parse();
         hash.is_ok_and(|hash| !needed.contains(&hash))
     };
     let files = disk.list(PIECES).in_file(PIECES)?.into_iter();

@@ -1,4 +1,4 @@
-//! The archive keeps a shelf's promises in a directory and on S3, and fails clearly when S3 does.
+//! The archive keeps a source's promises in a directory and on S3, and fails clearly when S3 does.
 
 mod seaweed;
 mod unruly;
@@ -7,7 +7,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kedge_store::{Archive, MemoryDisk, S3Settings, Shelf};
+use kedge_store::{Archive, FileSource, MemoryDisk, S3Settings};
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 
 use unruly::{Mood, Unruly};
@@ -42,7 +42,7 @@ fn archive_on(servers: &[&Unruly], stall: Duration) -> Archive {
     .unwrap()
 }
 
-fn keeps_a_shelfs_promises(archive: &Archive) {
+fn keeps_a_sources_promises(archive: &Archive) {
     let (large, end) = (random_bytes(20 << 20), 20 << 20);
     archive.put(FILE, random_bytes(10)).unwrap();
     archive.put(FILE, large.clone()).unwrap();
@@ -81,7 +81,7 @@ fn keeps_a_shelfs_promises(archive: &Archive) {
 #[test]
 fn a_directory_is_an_archive() {
     let folder = tempfile::tempdir().unwrap();
-    keeps_a_shelfs_promises(
+    keeps_a_sources_promises(
         &Archive::open(folder.path().join("the archivé").to_str().unwrap()).unwrap(),
     );
 }
@@ -108,7 +108,7 @@ fn a_real_s3_server_is_an_archive() {
     let settings = settings(&[server.url()]);
     let archive = Archive::on_s3("s3://kedge/a prefix/", &settings).unwrap();
     server.wait_until(|| archive.put("ready", random_bytes(1)).is_ok());
-    keeps_a_shelfs_promises(&archive);
+    keeps_a_sources_promises(&archive);
 
     // More names than S3 gives in one reply.
     std::thread::scope(|scope| {

@@ -3,7 +3,8 @@
 use std::{collections::BTreeSet, io};
 
 use kedge_store::{
-    Disk, Error, LocalDisk, MemoryDisk, Reach, Shelf, remove_partial_files, write_atomic,
+    Disk, Error, FileSource, HighWaterMark, LocalDisk, MemoryDisk, remove_partial_files,
+    write_atomic,
 };
 use kedge_trust::Seqno;
 
@@ -62,18 +63,18 @@ fn a_power_loss_drops_keeps_or_tears_only_what_was_not_synced() {
 
 #[test]
 fn a_note_is_old_or_new_after_a_crash_at_any_write() {
-    let reach = |seqno| Reach {
+    let reach = |seqno| HighWaterMark {
         identity: identity(),
         seqno: Seqno(seqno),
     };
     for (seed, writes) in (0..20).flat_map(|seed| (0..6).map(move |writes| (seed, writes))) {
         let disk = MemoryDisk::new(seed);
-        assert_eq!(Reach::read(&disk).unwrap(), None);
+        assert_eq!(HighWaterMark::read(&disk).unwrap(), None);
         reach(1).write(&disk).unwrap();
         disk.fail_after(writes);
         let written = reach(2).write(&disk).is_ok();
         let disk = disk.power_loss();
-        let found = Reach::read(&disk).unwrap().unwrap();
+        let found = HighWaterMark::read(&disk).unwrap().unwrap();
         let allowed = found == reach(2) || (found == reach(1) && !written);
         assert!(allowed, "seed {seed}, {writes} writes");
         remove_partial_files(&disk).unwrap();
@@ -85,11 +86,14 @@ fn a_note_is_old_or_new_after_a_crash_at_any_write() {
 fn a_damaged_note_is_an_error_and_never_absent() {
     let disk = MemoryDisk::new(0);
     let (identity, seqno) = (identity(), Seqno(9));
-    Reach { identity, seqno }.write(&disk).unwrap();
-    for bit in 0..disk.length(Reach::FILE).unwrap() * 8 {
+    HighWaterMark { identity, seqno }.write(&disk).unwrap();
+    for bit in 0..disk.length(HighWaterMark::FILE).unwrap() * 8 {
         let disk = disk.backup();
-        disk.flip_bit(Reach::FILE, bit).unwrap();
-        assert!(matches!(Reach::read(&disk), Err(Error::Damaged { .. })));
+        disk.flip_bit(HighWaterMark::FILE, bit).unwrap();
+        assert!(matches!(
+            HighWaterMark::read(&disk),
+            Err(Error::Damaged { .. })
+        ));
     }
 }
 
@@ -97,13 +101,13 @@ fn a_damaged_note_is_an_error_and_never_absent() {
 fn a_file_from_a_newer_release_is_named_as_such() {
     let disk = MemoryDisk::new(0);
     let (identity, seqno) = (identity(), Seqno(9));
-    Reach { identity, seqno }.write(&disk).unwrap();
+    HighWaterMark { identity, seqno }.write(&disk).unwrap();
     let upgrade = |bytes: &mut Vec<u8>| {
         bytes[3] = 2;
         let check = crc32fast::hash(&bytes[..12]);
         bytes[12..16].copy_from_slice(&check.to_be_bytes());
     };
-    disk.tamper(Reach::FILE, upgrade).unwrap();
-    let found = Reach::read(&disk);
+    disk.tamper(HighWaterMark::FILE, upgrade).unwrap();
+    let found = HighWaterMark::read(&disk);
     assert!(matches!(found, Err(Error::NewerFormat { version: 2, .. })));
 }

@@ -6,7 +6,7 @@ use kedge_books::{
     Batch, Change, Committed, Executor, Member, NewAccount, Payment, Request, Signer, State,
 };
 use kedge_store::{
-    Cut, Disk, Entry, EntryId, Head, Index, Log, Membership, Payload, Result, Sealer, Shelf,
+    Cut, Disk, Entry, EntryId, FileSource, Head, Index, Log, Membership, Payload, Result, Sealer,
     Staged, Tail, snapshot,
 };
 use kedge_trust::{
@@ -53,21 +53,21 @@ pub fn members(count: u8) -> Membership {
     }))
 }
 
-pub fn tail(shelf: &dyn Shelf) -> Tail {
-    Tail::read(shelf, &identity()).unwrap().unwrap()
+pub fn tail(source: &dyn FileSource) -> Tail {
+    Tail::read(source, &identity()).unwrap().unwrap()
 }
 
-pub fn entries_on(shelf: &dyn Shelf) -> Vec<Entry> {
-    tail(shelf).entries().cloned().collect()
+pub fn entries_on(source: &dyn FileSource) -> Vec<Entry> {
+    tail(source).entries().cloned().collect()
 }
 
 /// An entry, with what committing it gave.
-pub type Step = (Entry, Option<Committed>);
+pub type AppliedEntry = (Entry, Option<Committed>);
 
 /// Makes the entries of one epoch.
 #[derive(Clone)]
 pub struct Ledger {
-    pub steps: Vec<Step>,
+    pub steps: Vec<AppliedEntry>,
     pub term: Term,
     /// The epoch that receipts claim.
     pub epoch: Epoch,
@@ -247,8 +247,8 @@ impl Node {
 }
 
 /// Verifies a snapshot, and returns its state's digest.
-pub fn digest_of(shelves: &[&dyn Shelf], seqno: Seqno) -> Result<Hash> {
-    let file = snapshot::SnapshotFile::read(shelves[0], &snapshot::name(seqno))?;
+pub fn digest_of(sources: &[&dyn FileSource], seqno: Seqno) -> Result<Hash> {
+    let file = snapshot::SnapshotFile::read(sources[0], &snapshot::name(seqno))?;
     let proven = file.receipt.verify(&anchor(), None).unwrap();
-    Ok(snapshot::load(shelves, &file.packing, &proven.evidence().unwrap())?.digest())
+    Ok(snapshot::load(sources, &file.packing, &proven.evidence().unwrap())?.digest())
 }

@@ -4,8 +4,8 @@ use std::path::Path;
 
 use kedge_books::{Delta, Executor, State};
 use kedge_store::{
-    Entry, LEDGER, LocalDisk, Log, MemoryDisk, PIECES, Reach, SNAPSHOTS, Sealed, SegmentFile,
-    Shelf, snapshot, write_atomic,
+    Entry, FileSource, HighWaterMark, LEDGER, LocalDisk, Log, MemoryDisk, PIECES, SNAPSHOTS,
+    Sealed, SegmentFile, snapshot, write_atomic,
 };
 
 use crate::fixture::{Ledger, Node, digest_of, identity, members, tail};
@@ -50,7 +50,10 @@ fn a_version_1_directory_opens_whole() {
     let tail = tail(&disk);
     replay(&mut executor, &tail.segments[0].entries);
     assert_eq!(tail.membership().unwrap().1, members(3));
-    assert_eq!(Reach::read(&disk).unwrap().unwrap().seqno, executor.tip());
+    assert_eq!(
+        HighWaterMark::read(&disk).unwrap().unwrap().seqno,
+        executor.tip()
+    );
 }
 
 #[test]
@@ -71,11 +74,11 @@ fn write_golden_files() {
     }
     node.follow().unwrap();
     let (identity, seqno) = (identity(), tail(&disk).last_seqno());
-    Reach { identity, seqno }.write(&disk).unwrap();
+    HighWaterMark { identity, seqno }.write(&disk).unwrap();
     copy_directory(&disk, &golden());
 }
 
-fn copy_directory(from: &dyn Shelf, to: &dyn kedge_store::Disk) {
+fn copy_directory(from: &dyn FileSource, to: &dyn kedge_store::Disk) {
     for folder in ["", LEDGER, SNAPSHOTS, PIECES] {
         for (name, length) in from.list(folder).unwrap() {
             write_atomic(to, &name, &from.read(&name, 0..length).unwrap()).unwrap();

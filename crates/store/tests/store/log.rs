@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use kedge_store::{
-    Disk, Entry, Error, Index, LEDGER, Log, MemoryDisk, Payload, Result, SET_ASIDE, Shelf, Tail,
+    Disk, Entry, Error, FileSource, Index, LEDGER, Log, MemoryDisk, Payload, Result, SET_ASIDE,
+    Tail,
 };
 
 use crate::fixture::{Ledger, entries_on, genesis_head, identity, members, tail};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kedge_books::{State, parties};
 use kedge_store::{
-    Cut, Entry, Error, Index, Log, MemoryDisk, Sealed, Sealer, SegmentFile, SegmentName, Shelf,
+    Cut, Entry, Error, FileSource, Index, Log, MemoryDisk, Sealed, Sealer, SegmentFile, SegmentName,
 };
 use kedge_trust::{Seqno, TrustedRoot, leaf, merkle};
 

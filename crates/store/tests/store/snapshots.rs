@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use kedge_books::State;
 use kedge_store::{
-    Disk, Error, MemoryDisk, PIECES, Retention, SNAPSHOTS, Sealer, Shelf,
+    Disk, Error, FileSource, MemoryDisk, PIECES, Retention, SNAPSHOTS, Sealer,
     snapshot::{self, PieceFile, SnapshotFile},
     write_atomic,
 };
@@ -283,7 +283,7 @@ fn a_packing_of_another_state_is_refused() {
 }
 
 #[test]
-fn each_piece_comes_from_whichever_shelf_has_it_whole() {
+fn each_piece_comes_from_whichever_source_has_it_whole() {
     let one = MemoryDisk::new(0);
     let mut node = node(&one, MANY);
     node.snapshot().unwrap();

@@ -15,8 +15,8 @@ use tokio::time::{sleep, sleep_until};
 use super::Service;
 use super::audit::Checksum;
 use super::load::Pace;
+use crate::admin::recover::Flags;
 use crate::cluster::{Cluster, Launch, Node};
-use crate::machine::recover::Flags;
 use crate::synth::workload::account_id;
 
 /// How many times its even share the greedy bank tries to send, and to read.

@@ -73,7 +73,7 @@ impl Command {
     pub fn run(self, out: Output) -> anyhow::Result<()> {
         let Self::Payments(arguments) = self;
         // The banks' own stalls on huge pages would count as the service's latency.
-        crate::machine::allow_huge_pages(false);
+        crate::admin::allow_huge_pages(false);
         let report = crate::block_on(async {
             if let Some(dir) = &arguments.dir {
                 return arguments.measure(&Cluster::at(dir)?, out).await;

@@ -12,8 +12,8 @@ use tokio::runtime::Handle;
 use super::audit::{self, Checksum};
 use super::batch::Batch;
 use super::load::{Load, Pace, Running, Sender};
+use crate::client::connection::from_folder;
 use crate::cluster::Cluster;
-use crate::everyday::connection::from_folder;
 use crate::output::Output;
 use crate::synth::workload::{self, BANKS, References, Skew, bank_name};
 
@@ -74,7 +74,10 @@ impl Service {
         out.say(format_args!("Opening {} accounts.", traffic.accounts));
         open_accounts(&operator, traffic.accounts).await?;
         let before = operator.directory().await?.as_of;
-        let lanes: Vec<_> = banks.iter().map(|_| kedge_node::lanes::next()).collect();
+        let lanes: Vec<_> = banks
+            .iter()
+            .map(|_| kedge_node::https_threads::next())
+            .collect();
         Ok(Self {
             operator,
             banks,

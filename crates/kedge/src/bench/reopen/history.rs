@@ -11,8 +11,8 @@ use rustix::fs::{Advice, fadvise};
 use serde::de::IgnoredAny;
 use walkdir::WalkDir;
 
+use crate::admin::folder::{DATA, IDENTITY};
 use crate::cluster::Cluster;
-use crate::machine::folder::{DATA, IDENTITY};
 use crate::subcommand::Subcommand;
 
 /// How many balances are read back through the API after each run.

@@ -35,7 +35,7 @@ pub struct Arguments {
         value_delimiter = ',',
         default_value = "oldest,newest,full-replay"
     )]
-    from: Vec<Origin>,
+    from: Vec<StartingPoint>,
     /// Runs from each; the worst is reported
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
@@ -48,7 +48,7 @@ pub struct Arguments {
 
 #[derive(clap::ValueEnum, Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
-enum Origin {
+enum StartingPoint {
     /// The oldest snapshot, with every other snapshot and all sidecars gone
     Oldest,
     /// The newest snapshot
@@ -66,7 +66,7 @@ struct Figures {
 
 #[derive(Serialize)]
 struct Series {
-    from: Origin,
+    from: StartingPoint,
     worst_seconds: f64,
     runs: Vec<Run>,
 }
@@ -134,14 +134,14 @@ impl Arguments {
         &self,
         cluster: &Cluster,
         history: &History,
-        from: Origin,
+        from: StartingPoint,
         scratch: &Path,
     ) -> anyhow::Result<Run> {
         let data = match from {
-            Origin::Oldest => history.with_only_its_oldest_snapshot(scratch)?,
-            Origin::Newest | Origin::FullReplay => history.data(),
+            StartingPoint::Oldest => history.with_only_its_oldest_snapshot(scratch)?,
+            StartingPoint::Newest | StartingPoint::FullReplay => history.data(),
         };
-        let words = if from == Origin::FullReplay {
+        let words = if from == StartingPoint::FullReplay {
             "up --full-replay"
         } else {
             "up"
@@ -169,7 +169,7 @@ impl Arguments {
 
         let used_snapshot = report.snapshot.is_some();
         ensure!(
-            used_snapshot == (from != Origin::FullReplay),
+            used_snapshot == (from != StartingPoint::FullReplay),
             "it did not start from {from}:\n{report}"
         );
         history.check(&report, cluster).await?;
@@ -212,7 +212,7 @@ async fn first_payment(cluster: &Cluster) -> anyhow::Result<()> {
     Ok(())
 }
 
-impl fmt::Display for Origin {
+impl fmt::Display for StartingPoint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
             Self::Oldest => "the oldest snapshot",

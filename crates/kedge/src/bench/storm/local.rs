@@ -12,8 +12,8 @@ use tokio::time::sleep;
 use super::Arguments;
 use super::figures::Storm;
 use super::watch::{LEAD_IN, Watcher};
+use crate::admin::recover::{Flags, Recovery};
 use crate::cluster::{Cluster, Launch, Shape};
-use crate::machine::recover::{Flags, Recovery};
 use crate::output::Output;
 
 const RECOVERIES: usize = 20;

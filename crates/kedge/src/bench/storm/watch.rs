@@ -15,8 +15,8 @@ use tokio::time::sleep;
 use super::check;
 use super::figures::{Seeded, Spread, Storm};
 use crate::bench::payments::{Service, Traffic};
+use crate::client::connection::from_folder;
 use crate::cluster::Cluster;
-use crate::everyday::connection::from_folder;
 use crate::output::Output;
 use crate::synth::workload;
 

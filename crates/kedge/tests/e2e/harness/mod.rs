@@ -15,7 +15,7 @@ pub use disks::{Backup, alter, files_under, state_in};
 pub use witness::Witness;
 
 /// How long a test waits for what must happen. It only ends a hung test; it measures nothing.
-const PATIENCE: Duration = Duration::from_secs(180);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// Polls until `probe` gives a value.
 #[track_caller]
@@ -25,7 +25,7 @@ pub fn eventually<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
         if let Some(value) = probe() {
             return value;
         }
-        assert!(start.elapsed() < PATIENCE, "gave up waiting: {what}");
+        assert!(start.elapsed() < WAIT_TIMEOUT, "gave up waiting: {what}");
         std::thread::sleep(Duration::from_millis(20));
     }
 }

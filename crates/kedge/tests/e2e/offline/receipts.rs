@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use kedge_store::snapshot::SnapshotFile;
-use kedge_store::{Reach, SegmentFile, Tail};
+use kedge_store::{HighWaterMark, SegmentFile, Tail};
 
 use super::history::{History, edit, flip, remove, sidecar_of};
 use crate::harness::kedge;
@@ -56,7 +56,7 @@ fn a_newer_receipt_makes_a_rolled_back_ledger_refuse_and_say_how_much_is_missing
         disk.path(&third.head().open_name().to_string()),
     )
     .unwrap();
-    remove(disk.path(Reach::FILE));
+    remove(disk.path(HighWaterMark::FILE));
     history.snapshots()[2..].iter().for_each(remove);
     let end = Tail::read(&disk, &history.anchor().fingerprint())
         .unwrap()

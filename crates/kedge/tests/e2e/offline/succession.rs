@@ -4,8 +4,8 @@ use std::fs;
 use std::sync::Arc;
 
 use kedge_books::Signer;
-use kedge_restore::{Finished, Opening, Options, Restored, Sources, own_log, restore};
-use kedge_store::{LocalDisk, Membership, Shelf, Tail};
+use kedge_restore::{Finished, FirstSegment, Options, Restored, Sources, own_log, restore};
+use kedge_store::{FileSource, LocalDisk, Membership, Tail};
 use kedge_trust::{Completeness, Endorsement, Link, ServiceKey};
 
 use super::history::History;
@@ -28,7 +28,7 @@ fn finished(history: &History) -> Finished {
     restored.finish(&tail).unwrap()
 }
 
-fn mint(finished: &mut Finished) -> (Signer, Opening) {
+fn mint(finished: &mut Finished) -> (Signer, FirstSegment) {
     let (ledger, epoch) = (finished.head().ledger, finished.head().epoch.next());
     let signer = Signer {
         key: Arc::new(ServiceKey::generate()),
@@ -83,7 +83,7 @@ fn an_opening_that_endorses_another_ledger_end_or_is_another_keys_writes_nothing
         &signer.key,
     ));
     let (_, rival) = mint(&mut finished(&history));
-    let spliced = Opening {
+    let spliced = FirstSegment {
         head: sound.head,
         entries: rival.entries.clone(),
     };

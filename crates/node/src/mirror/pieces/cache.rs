@@ -15,7 +15,7 @@ use kedge_store::{Disk, PIECES};
 use kedge_trust::{Anchor, Receipt};
 use tokio::sync::mpsc;
 
-use super::holding::{Checked, Form};
+use super::held_snapshot::{Checked, Form};
 use super::{HeldSnapshot, PieceNumber, proven_evidence};
 use crate::tasks::offload;
 
@@ -29,7 +29,7 @@ const BATCH: usize = 16;
 /// A piece has reached the disk by the time that this many more have been written.
 const ON_THEIR_WAY: usize = 24;
 
-enum Job {
+enum CacheWrite {
     Write(PieceFile, Bytes),
     Save(Arc<HeldSnapshot>),
 }
@@ -37,7 +37,7 @@ enum Job {
 pub struct Cache {
     disk: Arc<dyn Disk>,
     /// One job for each piece in memory at most. They are done in order.
-    jobs: mpsc::UnboundedSender<Job>,
+    jobs: mpsc::UnboundedSender<CacheWrite>,
 }
 
 impl Cache {
@@ -47,32 +47,37 @@ impl Cache {
         Self { disk, jobs }
     }
 
-    /// The pieces of `holding` that the disk seems to have, and then each as it is read.
+    /// The pieces of `held_snapshot` that the disk seems to have, and then each as it is read.
     pub async fn read(
         &self,
-        holding: &Arc<HeldSnapshot>,
+        held_snapshot: &Arc<HeldSnapshot>,
     ) -> (Vec<PieceNumber>, mpsc::Receiver<Stored>) {
         let disk = self.disk.clone();
         let present = offload(move || present(&*disk)).await.unwrap_or_default();
-        let files = PieceFile::all_in(holding.outline()).enumerate();
+        let files = PieceFile::all_in(held_snapshot.outline()).enumerate();
         let stored: Vec<_> = files
             .filter(|(_, file)| present.contains(&(file.name(), file.length.into())))
             .collect();
         let numbers = stored.iter().map(|(number, _)| *number).collect();
         let (sender, receiver) = mpsc::channel(BATCH);
-        tokio::spawn(read_all(self.disk.clone(), holding.clone(), stored, sender));
+        tokio::spawn(read_all(
+            self.disk.clone(),
+            held_snapshot.clone(),
+            stored,
+            sender,
+        ));
         (numbers, receiver)
     }
 
     /// Stores a piece that has just arrived.
     pub fn write(&self, piece: &Checked) {
         let (file, bytes) = piece.file();
-        let _ = self.jobs.send(Job::Write(file, bytes));
+        let _ = self.jobs.send(CacheWrite::Write(file, bytes));
     }
 
     /// Makes a whole snapshot the only one on the disk.
-    pub fn save(&self, holding: Arc<HeldSnapshot>) {
-        let _ = self.jobs.send(Job::Save(holding));
+    pub fn save(&self, held_snapshot: Arc<HeldSnapshot>) {
+        let _ = self.jobs.send(CacheWrite::Save(held_snapshot));
     }
 
     /// The disk's snapshot with its receipt, if the anchor vouches for it.
@@ -97,18 +102,18 @@ impl Cache {
 
 async fn read_all(
     disk: Arc<dyn Disk>,
-    holding: Arc<HeldSnapshot>,
+    held_snapshot: Arc<HeldSnapshot>,
     files: Vec<(PieceNumber, PieceFile)>,
     results: mpsc::Sender<Stored>,
 ) {
     for batch in files.chunks(BATCH) {
-        let (disk, holding, batch) = (disk.clone(), holding.clone(), batch.to_vec());
+        let (disk, held_snapshot, batch) = (disk.clone(), held_snapshot.clone(), batch.to_vec());
         let read = move |(number, file): (PieceNumber, PieceFile)| {
             let bytes = disk.read(&file.name(), 0..file.length.into()).ok();
             disk.uncache(&file.name());
             (
                 number,
-                bytes.and_then(|bytes| holding.check(number, Form::Plain(bytes))),
+                bytes.and_then(|bytes| held_snapshot.check(number, Form::Plain(bytes))),
             )
         };
         for stored in offload(move || batch.into_iter().map(read).collect::<Vec<_>>()).await {
@@ -119,7 +124,7 @@ async fn read_all(
     }
 }
 
-async fn work(disk: Arc<dyn Disk>, mut queue: mpsc::UnboundedReceiver<Job>) {
+async fn work(disk: Arc<dyn Disk>, mut queue: mpsc::UnboundedReceiver<CacheWrite>) {
     let mut writer = Writer {
         disk,
         cached: VecDeque::new(),
@@ -148,10 +153,10 @@ struct Writer {
 }
 
 impl Writer {
-    fn run(&mut self, job: Job) {
+    fn run(&mut self, job: CacheWrite) {
         let done = match job {
-            Job::Write(file, bytes) => self.write(file, &bytes),
-            Job::Save(holding) => self.save(&holding),
+            CacheWrite::Write(file, bytes) => self.write(file, &bytes),
+            CacheWrite::Save(held_snapshot) => self.save(&held_snapshot),
         };
         if let (Err(error), false) = (&done, self.failing) {
             tracing::warn!(
@@ -175,27 +180,29 @@ impl Writer {
         Ok(())
     }
 
-    fn save(&mut self, holding: &HeldSnapshot) -> Outcome {
+    fn save(&mut self, held_snapshot: &HeldSnapshot) -> Outcome {
         let disk = self.disk.clone();
         let present = present(&*disk)?;
-        for (number, file) in PieceFile::all_in(holding.outline()).enumerate() {
+        for (number, file) in PieceFile::all_in(held_snapshot.outline()).enumerate() {
             if !present.contains(&(file.name(), file.length.into())) {
                 self.write(
                     file,
-                    &holding.piece(number).ok_or("the snapshot is not whole")?,
+                    &held_snapshot
+                        .piece(number)
+                        .ok_or("the snapshot is not whole")?,
                 )?;
             }
         }
-        let offer = holding.offer();
+        let offer = held_snapshot.offer();
         let outline = PieceFile::of(&offer.outline);
         self.write(outline, &offer.outline)?;
         let packing = Packing {
             outline,
             deltas: Vec::new(),
-            end: holding.outline().frontier.clone(),
+            end: held_snapshot.outline().frontier.clone(),
         };
         let needed: BTreeSet<String> = packing
-            .files(holding.outline())
+            .files(held_snapshot.outline())
             .map(|file| file.name())
             .collect();
         let file = SnapshotFile {

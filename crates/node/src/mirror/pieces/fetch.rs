@@ -15,7 +15,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::holding::Checked;
+use super::held_snapshot::Checked;
 use super::link::{Event, Fetcher};
 use super::picker::{Picker, Share, SourceId};
 use super::{Cache, HeldSnapshot, PieceNumber, Stock, Verified};
@@ -150,15 +150,18 @@ impl Fetch<'_> {
         Err(Unavailable)
     }
 
-    /// Fetches every piece of `holding` that the disk lacks, and serves it meanwhile.
-    pub async fn complete(mut self, holding: &Arc<HeldSnapshot>) -> Result<Fetched, Unavailable> {
-        self.swarm.stock.add(holding.clone());
+    /// Fetches every piece of `held_snapshot` that the disk lacks, and serves it meanwhile.
+    pub async fn complete(
+        mut self,
+        held_snapshot: &Arc<HeldSnapshot>,
+    ) -> Result<Fetched, Unavailable> {
+        self.swarm.stock.add(held_snapshot.clone());
         // A neighbour that comes late is offered this one too, although the mirror has gone on.
-        self.swarm.stock.hold(holding.seqno()).await;
-        self.chosen.send_replace(Some(holding.clone()));
+        self.swarm.stock.hold(held_snapshot.seqno()).await;
+        self.chosen.send_replace(Some(held_snapshot.clone()));
         let share = Share::new(self.position.place, self.position.fleet.min(GATEWAYS));
         let mut picker = Picker::new(
-            holding
+            held_snapshot
                 .outline()
                 .pieces
                 .iter()
@@ -167,22 +170,22 @@ impl Fetch<'_> {
             rand::random(),
             Instant::now(),
         );
-        let (stored, mut from_disk) = self.swarm.cache.read(holding).await;
+        let (stored, mut from_disk) = self.swarm.cache.read(held_snapshot).await;
         stored.into_iter().for_each(|number| picker.reserve(number));
         let mut requests = BTreeMap::new();
         while !picker.is_complete() {
             tokio::select! {
                 Some((number, read)) = from_disk.recv() => match read {
-                    Some(piece) => self.accept(&mut picker, holding, None, piece),
+                    Some(piece) => self.accept(&mut picker, held_snapshot, None, piece),
                     None => picker.release(number),
                 },
                 event = self.next_event() => match event {
                     Some((id, Event::Joined(sender))) => drop(requests.insert(id, sender)),
                     Some((id, Event::Has(pieces))) => {
                         picker.offered(id, &pieces, Instant::now());
-                        self.shed(&picker, holding, &pieces);
+                        self.shed(&picker, held_snapshot, &pieces);
                     }
-                    Some((id, Event::Piece(piece))) => self.accept(&mut picker, holding, Some(id), piece),
+                    Some((id, Event::Piece(piece))) => self.accept(&mut picker, held_snapshot, Some(id), piece),
                     Some((id, Event::Lost)) => picker.lost(id),
                     Some((_, Event::Offered(_))) | None => {}
                 },
@@ -192,7 +195,7 @@ impl Fetch<'_> {
                 let _ = requests[&id].send(number);
             }
             if self.hunger() > if picker.is_owed() { ENDLESS } else { HOPELESS } {
-                self.swarm.stock.remove(holding.seqno());
+                self.swarm.stock.remove(held_snapshot.seqno());
                 return Err(Unavailable);
             }
         }
@@ -202,7 +205,7 @@ impl Fetch<'_> {
     fn accept(
         &mut self,
         picker: &mut Picker,
-        holding: &Arc<HeldSnapshot>,
+        held_snapshot: &Arc<HeldSnapshot>,
         from: Option<SourceId>,
         piece: Checked,
     ) {
@@ -214,25 +217,25 @@ impl Fetch<'_> {
             None => &mut tally.disk,
             Some(SourceId::Mirror(_)) => &mut tally.mirrors,
             Some(SourceId::Replica(_)) => &mut tally.replicas,
-        } += holding.size(number).unwrap_or(0);
+        } += held_snapshot.size(number).unwrap_or(0);
         if new {
             if from.is_some() {
                 self.swarm.cache.write(&piece);
             }
-            self.fetched.pieces.push(holding.insert(piece));
+            self.fetched.pieces.push(held_snapshot.insert(piece));
             self.fed.send_replace(Instant::now());
-            self.shed(picker, holding, &[number]);
+            self.shed(picker, held_snapshot, &[number]);
         }
     }
 
     /// Frees the packed copies of those `pieces` that the neighbours all have. A mirror that is
     /// slower than they are thus keeps none, and touches that much less new memory.
-    fn shed(&self, picker: &Picker, holding: &HeldSnapshot, pieces: &[PieceNumber]) {
+    fn shed(&self, picker: &Picker, held_snapshot: &HeldSnapshot, pieces: &[PieceNumber]) {
         let neighbours = ACTIVE_NEIGHBOURS.min(self.position.neighbours.len());
         pieces
             .iter()
             .filter(|&&number| picker.holders(number) >= neighbours)
-            .for_each(|&number| holding.shed(number));
+            .for_each(|&number| held_snapshot.shed(number));
     }
 
     fn verify(&self, offer: Offer, floor: Seqno) -> Option<Verified> {
@@ -241,7 +244,7 @@ impl Fetch<'_> {
             verified.inspect_err(|error| tracing::warn!("an offered snapshot is refused: {error}"));
         verified
             .ok()
-            .filter(|verified| verified.holding.seqno() >= floor)
+            .filter(|verified| verified.held_snapshot.seqno() >= floor)
     }
 
     fn hunger(&self) -> Duration {

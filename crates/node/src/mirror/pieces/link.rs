@@ -10,10 +10,10 @@ use kedge_trust::Fingerprint;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
-use super::holding::{Checked, Form};
+use super::held_snapshot::{Checked, Form};
 use super::picker::SourceId;
 use super::{HeldSnapshot, PieceNumber};
-use crate::mirror::wire::{self, Ask, Give, HEARTBEAT, Offer, Opening, Reader, Writer, lie};
+use crate::mirror::wire::{self, Ask, Give, HEARTBEAT, Offer, Reader, StreamPurpose, Writer, lie};
 use crate::peer::Network;
 
 /// If no snapshot is chosen by then, the source is asked again: it may have a newer one to offer.
@@ -51,7 +51,7 @@ impl Fetcher {
         let stream = wire::open(
             &*self.network,
             peer,
-            Opening::Pieces {
+            StreamPurpose::Pieces {
                 identity: self.identity,
                 insist,
             },
@@ -70,14 +70,14 @@ impl Fetcher {
         let chosen = timeout(OFFER_STANDS, chosen.wait_for(Option::is_some))
             .await?
             .map(|chosen| chosen.clone());
-        let holding = chosen.ok().flatten().ok_or(io::ErrorKind::Interrupted)?;
-        writer.send(&Ask::Hold(holding.seqno())).await?;
+        let held_snapshot = chosen.ok().flatten().ok_or(io::ErrorKind::Interrupted)?;
+        writer.send(&Ask::Hold(held_snapshot.seqno())).await?;
         // The picker's window bounds this queue.
         let (requests, to_ask) = mpsc::unbounded_channel();
         self.report(id, Event::Joined(requests)).await;
         tokio::select! {
             ended = ask(writer, to_ask) => ended,
-            ended = self.listen(id, reader, &holding) => ended,
+            ended = self.listen(id, reader, &held_snapshot) => ended,
         }
     }
 
@@ -85,13 +85,14 @@ impl Fetcher {
         &self,
         id: SourceId,
         mut reader: Reader,
-        holding: &HeldSnapshot,
+        held_snapshot: &HeldSnapshot,
     ) -> io::Result<Infallible> {
         loop {
             let event = match reader.message().await? {
-                Give::Have(pieces) if holding.could_have(&pieces) => Event::Has(pieces),
-                Give::Piece { number, size } if holding.could_pack_into(number, size) => {
-                    let checked = holding.check(number, Form::Packed(reader.body(size).await?));
+                Give::Have(pieces) if held_snapshot.could_have(&pieces) => Event::Has(pieces),
+                Give::Piece { number, size } if held_snapshot.could_pack_into(number, size) => {
+                    let checked =
+                        held_snapshot.check(number, Form::Packed(reader.body(size).await?));
                     Event::Piece(checked.ok_or_else(|| {
                         lie(format!(
                             "piece {number} does not match the snapshot's outline"

@@ -5,7 +5,7 @@
 
 mod cache;
 mod fetch;
-mod holding;
+mod held_snapshot;
 mod link;
 mod picker;
 mod serve;
@@ -13,7 +13,7 @@ mod stock;
 
 pub use cache::Cache;
 pub use fetch::{Fetched, Swarm, Unavailable};
-pub use holding::{HeldSnapshot, Verified, proven_evidence};
+pub use held_snapshot::{HeldSnapshot, Verified, proven_evidence};
 pub use picker::PieceNumber;
 pub use serve::{Gate, Ungated, serve};
 pub use stock::Stock;

@@ -13,7 +13,7 @@ use crate::mirror::wire::{Ask, Give, HEARTBEAT, Reader, Writer, lie};
 /// News of pieces is gathered for this long, since a packet costs more than its bytes.
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(15);
 /// How long a peer may wait for a snapshot that this node is about to have.
-const PATIENCE: Duration = Duration::from_secs(5);
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Decides when a piece may go, given its size packed and plain.
 pub trait Gate: Sync {
@@ -34,18 +34,18 @@ pub async fn serve(
     stock: &Stock,
     gate: &impl Gate,
 ) -> io::Result<()> {
-    let offered = timeout(PATIENCE, stock.recommended()).await?;
+    let offered = timeout(SNAPSHOT_TIMEOUT, stock.recommended()).await?;
     writer.send(&Give::Offer(offered.offer().clone())).await?;
     let Ask::Hold(seqno) = reader.message().await? else {
         return Err(lie("a piece was asked for before its snapshot"));
     };
-    let holding = timeout(PATIENCE, stock.hold(seqno)).await?;
+    let held_snapshot = timeout(SNAPSHOT_TIMEOUT, stock.hold(seqno)).await?;
     drop(offered);
     // An honest peer asks for each piece once, so this queue never blocks its heartbeats.
-    let (asks, asked) = mpsc::channel(holding.len() + 1);
+    let (asks, asked) = mpsc::channel(held_snapshot.len() + 1);
     tokio::select! {
         ended = listen(reader, asks) => ended,
-        ended = give(writer, &holding, asked, gate) => ended,
+        ended = give(writer, &held_snapshot, asked, gate) => ended,
     }
 }
 
@@ -61,11 +61,11 @@ async fn listen(mut reader: Reader, asks: mpsc::Sender<PieceNumber>) -> io::Resu
 
 async fn give(
     mut writer: Writer,
-    holding: &HeldSnapshot,
+    held_snapshot: &HeldSnapshot,
     mut asked: mpsc::Receiver<PieceNumber>,
     gate: &impl Gate,
 ) -> io::Result<()> {
-    let mut arrivals = holding.arrivals();
+    let mut arrivals = held_snapshot.arrivals();
     let mut told = 0;
     let mut pace = interval(ANNOUNCE_EVERY);
     pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -74,7 +74,7 @@ async fn give(
         let news = arrivals.borrow_and_update()[told..].to_vec();
         told += news.len();
         match wanted {
-            Some(number) => give_piece(&mut writer, holding, number, news, gate).await?,
+            Some(number) => give_piece(&mut writer, held_snapshot, number, news, gate).await?,
             None => writer.send(&Give::Have(news)).await?,
         }
         pace.reset();
@@ -92,18 +92,18 @@ async fn give(
 
 async fn give_piece(
     writer: &mut Writer,
-    holding: &HeldSnapshot,
+    held_snapshot: &HeldSnapshot,
     number: PieceNumber,
     news: Vec<PieceNumber>,
     gate: &impl Gate,
 ) -> io::Result<()> {
-    let (bytes, plain) = holding
+    let (bytes, plain) = held_snapshot
         .packed(number)
         .await
-        .zip(holding.size(number))
+        .zip(held_snapshot.size(number))
         .ok_or_else(|| lie(format!("piece {number} was not offered")))?;
     let size = bytes.len();
-    let mut pass = std::pin::pin!(gate.pass(size as u64, plain, holding));
+    let mut pass = std::pin::pin!(gate.pass(size as u64, plain, held_snapshot));
     while timeout(HEARTBEAT, &mut pass).await.is_err() {
         writer.send(&Give::Have(Vec::new())).await?;
     }

@@ -19,7 +19,7 @@ const NEWEST: usize = 2;
 const RALLY: Duration = Duration::from_secs(15);
 
 struct Stocked {
-    holding: Arc<HeldSnapshot>,
+    held_snapshot: Arc<HeldSnapshot>,
     /// The snapshot before it.
     previous: Option<Seqno>,
     first_used: Option<Instant>,
@@ -37,17 +37,17 @@ pub struct Stock(watch::Sender<Vec<Stocked>>);
 
 impl Stock {
     /// Adds a snapshot, and lets go of those that nobody needs.
-    pub fn add(&self, holding: Arc<HeldSnapshot>) {
+    pub fn add(&self, held_snapshot: Arc<HeldSnapshot>) {
         self.0.send_modify(|all| {
-            all.retain(|stocked| stocked.holding.seqno() != holding.seqno());
-            let seqnos = all.iter().map(|stocked| stocked.holding.seqno());
-            let previous = seqnos.filter(|seqno| *seqno < holding.seqno()).max();
+            all.retain(|stocked| stocked.held_snapshot.seqno() != held_snapshot.seqno());
+            let seqnos = all.iter().map(|stocked| stocked.held_snapshot.seqno());
+            let previous = seqnos.filter(|seqno| *seqno < held_snapshot.seqno()).max();
             all.push(Stocked {
-                holding,
+                held_snapshot,
                 previous,
                 first_used: None,
             });
-            all.sort_by_key(|stocked| stocked.holding.seqno());
+            all.sort_by_key(|stocked| stocked.held_snapshot.seqno());
             thin(all, NEWEST);
         });
     }
@@ -60,7 +60,7 @@ impl Stock {
 
     pub fn remove(&self, seqno: Seqno) {
         self.0
-            .send_modify(|all| all.retain(|stocked| stocked.holding.seqno() != seqno));
+            .send_modify(|all| all.retain(|stocked| stocked.held_snapshot.seqno() != seqno));
     }
 
     pub fn clear(&self) {
@@ -71,7 +71,7 @@ impl Stock {
         self.0
             .borrow()
             .last()
-            .map(|stocked| stocked.holding.clone())
+            .map(|stocked| stocked.held_snapshot.clone())
     }
 
     /// The oldest snapshot that is kept, if only for one slow peer.
@@ -79,7 +79,7 @@ impl Stock {
         self.0
             .borrow()
             .first()
-            .map(|stocked| stocked.holding.seqno())
+            .map(|stocked| stocked.held_snapshot.seqno())
     }
 
     /// The oldest snapshot that is still worth starting on. Another node may have rallied a moment
@@ -87,7 +87,7 @@ impl Stock {
     pub fn floor(&self) -> Option<Seqno> {
         let all = self.0.borrow();
         let worth = |(age, stocked): (usize, &Stocked)| {
-            let own = stocked.holding.seqno();
+            let own = stocked.held_snapshot.seqno();
             match stocked.rallies() {
                 true => stocked.previous.or(Some(own)),
                 false => (age < NEWEST).then_some(own),
@@ -110,7 +110,7 @@ impl Stock {
     pub async fn hold(&self, seqno: Seqno) -> Arc<HeldSnapshot> {
         self.take(|all| {
             all.iter()
-                .position(|stocked| stocked.holding.seqno() == seqno)
+                .position(|stocked| stocked.held_snapshot.seqno() == seqno)
         })
         .await
     }
@@ -119,7 +119,7 @@ impl Stock {
         let mut changes = self.0.subscribe();
         loop {
             match self.take_now(&choose) {
-                Some(holding) => return holding,
+                Some(held_snapshot) => return held_snapshot,
                 None => changes.changed().await.expect("the sender is self"),
             }
         }
@@ -130,7 +130,7 @@ impl Stock {
         self.0.send_if_modified(|all| {
             if let Some(index) = choose(all) {
                 all[index].first_used.get_or_insert_with(Instant::now);
-                taken = Some(all[index].holding.clone());
+                taken = Some(all[index].held_snapshot.clone());
             }
             false
         });
@@ -148,6 +148,6 @@ fn thin(all: &mut Vec<Stocked>, newest: usize) {
     let mut newer = all.len();
     all.retain(|stocked| {
         newer -= 1;
-        newer < newest || stocked.rallies() || Arc::strong_count(&stocked.holding) > 1
+        newer < newest || stocked.rallies() || Arc::strong_count(&stocked.held_snapshot) > 1
     });
 }

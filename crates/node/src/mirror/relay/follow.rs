@@ -18,7 +18,7 @@ use crate::mirror::backoff::{Backoff, jittered};
 use crate::mirror::pieces::proven_evidence;
 use crate::mirror::position::Position;
 use crate::mirror::race::Race;
-use crate::mirror::wire::{self, Feed, Opening, Reader, is_lie, lie};
+use crate::mirror::wire::{self, Feed, Reader, StreamPurpose, is_lie, lie};
 use crate::peer::Network;
 
 /// A parent that misses three heartbeats is left.
@@ -29,7 +29,7 @@ const QUIET_FOR_A_READ: Duration = Duration::from_millis(1200);
 const HEAD_START: Duration = Duration::from_secs(4);
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 /// At its start, a mirror leaves the replicas alone this long for each level of the tree above it.
-/// Its parents may be about to start too, and each seat that changes hands costs a replica a backlog.
+/// Its parents may be about to start too, and each slot that changes hands costs a replica a backlog.
 const DEFERENCE: Duration = Duration::from_millis(300);
 /// How often an orphan asks whether its own parent is back.
 const HOMESICK: Duration = Duration::from_secs(10);
@@ -122,7 +122,7 @@ impl Follower {
     }
 
     async fn ask(&self, candidate: &Candidate) -> io::Result<Answer> {
-        let opening = Opening::Feed {
+        let opening = StreamPurpose::Feed {
             identity: self.anchor.fingerprint(),
             after: self.end(),
             insist: candidate.insist,
@@ -140,7 +140,7 @@ impl Follower {
         timeout(ANSWER_WITHIN, answer).await?
     }
 
-    /// Listens to `parent`, or to the mirror's own parent once that has a seat, until the stream
+    /// Listens to `parent`, or to the mirror's own parent once that has a slot, until the stream
     /// fails. Returns the key of the last parent.
     async fn stay(
         &self,

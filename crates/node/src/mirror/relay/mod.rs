@@ -19,8 +19,8 @@ pub use follow::Follower;
 pub use run::{RUN_BYTES, Run, runs_of};
 pub use serve::{Supply, serve};
 
-/// A mirror's seats for followers: its own children, and as many orphans.
-pub const SEATS: usize = 2 * super::position::FAN_OUT;
+/// A mirror's slots for followers: its own children, and as many orphans.
+pub const SLOTS: usize = 2 * super::position::FAN_OUT;
 
 /// What a node has to relay.
 pub struct Relayed<T> {

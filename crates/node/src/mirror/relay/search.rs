@@ -1,8 +1,8 @@
 //! The order in which a mirror asks others for the live feed.
 //!
 //! It tries its parent, the parent's stand-ins, the followers among the replicas and last the
-//! leader. A node with no free seat names those that it feeds, which are alive and so are tried
-//! next. Each referral leads down the tree and the tree has leaves, so a search ends with a seat.
+//! leader. A node with no free slot names those that it feeds, which are alive and so are tried
+//! next. Each referral leads down the tree and the tree has leaves, so a search ends with a slot.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -26,7 +26,7 @@ pub struct Candidate {
 pub struct Search {
     me: Member,
     queue: VecDeque<Candidate>,
-    /// Referrals from replicas wait here, since another replica may have a free seat.
+    /// Referrals from replicas wait here, since another replica may have a free slot.
     deferred: Vec<Member>,
     replicas_left: usize,
     seen: BTreeSet<Fingerprint>,
@@ -37,7 +37,7 @@ impl Search {
     /// `shunned` has failed this mirror, and is left out.
     pub fn new(position: &Position, shunned: &BTreeSet<Fingerprint>) -> Self {
         let mut replicas = position.replicas.clone();
-        // Roots start at different replicas, which have few seats each.
+        // Roots start at different replicas, which have few slots each.
         let start = position.place.checked_rem(replicas.len()).unwrap_or(0);
         replicas.rotate_left(start);
         let parents = position
@@ -69,7 +69,7 @@ impl Search {
         }
     }
 
-    /// `by` had no seat, and feeds `others`.
+    /// `by` had no slot, and feeds `others`.
     pub fn referred(&mut self, by: &Member, others: Vec<Member>) {
         if self.replicas.contains(by) && self.replicas_left > 0 {
             self.deferred.extend(others);
@@ -117,25 +117,25 @@ mod tests {
 
     use super::*;
     use crate::mirror::position::tests::fleet;
-    use crate::mirror::relay::SEATS;
-    use crate::mirror::seats::{Claim, Seat, Seats};
+    use crate::mirror::relay::SLOTS;
+    use crate::mirror::slots::{Claim, StreamSlot, StreamSlots};
 
-    /// Lets every living mirror search, in a random order, until none is without a seat.
+    /// Lets every living mirror search, in a random order, until none is without a slot.
     fn settle(
         living: &mut [Position],
         random: &mut StdRng,
-    ) -> BTreeMap<Fingerprint, (Member, Seat)> {
+    ) -> BTreeMap<Fingerprint, (Member, StreamSlot)> {
         let replicas = living[0].replicas.iter().map(|replica| (replica.key, 1));
         let nodes = living
             .iter()
-            .map(|position| (position.me.key, SEATS))
+            .map(|position| (position.me.key, SLOTS))
             .chain(replicas);
         let nodes: BTreeMap<_, _> = nodes
-            .map(|(key, seats)| (key, (Seats::default(), seats)))
+            .map(|(key, slots)| (key, (StreamSlots::default(), slots)))
             .collect();
-        let mut upstream: BTreeMap<Fingerprint, (Member, Seat)> = BTreeMap::new();
+        let mut upstream: BTreeMap<Fingerprint, (Member, StreamSlot)> = BTreeMap::new();
         for _pass in 0..50 {
-            upstream.retain(|_, (_, seat)| !seat.is_lost());
+            upstream.retain(|_, (_, slot)| !slot.is_lost());
             living.shuffle(random);
             for position in living.iter() {
                 let mut search = Search::new(position, &BTreeSet::new());
@@ -143,7 +143,7 @@ mod tests {
                     let Some(Candidate { member, insist }) = search.next() else {
                         break;
                     };
-                    let Some((seats, capacity)) = nodes.get(&member.key) else {
+                    let Some((slots, capacity)) = nodes.get(&member.key) else {
                         continue;
                     };
                     let claim = if position.replicas.contains(&member) {
@@ -153,8 +153,8 @@ mod tests {
                     } else {
                         Claim::Stranger
                     };
-                    match seats.take(&position.me, claim, *capacity) {
-                        Ok(seat) => drop(upstream.insert(position.me.key, (member, seat))),
+                    match slots.take(&position.me, claim, *capacity) {
+                        Ok(slot) => drop(upstream.insert(position.me.key, (member, slot))),
                         Err(others) => search.referred(&member, others),
                     }
                 }
@@ -175,7 +175,7 @@ mod tests {
                 let path = std::iter::successors(Some(&position.me), |node| {
                     upstream
                         .get(&node.key)
-                        .filter(|(_, seat)| !seat.is_lost())
+                        .filter(|(_, slot)| !slot.is_lost())
                         .map(|(up, _)| up)
                 });
                 let top = path.take(20).last().unwrap();

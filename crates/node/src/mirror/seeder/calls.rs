@@ -6,12 +6,12 @@ use std::sync::atomic::Ordering;
 use kedge_books::Member;
 use kedge_trust::{Code, Fingerprint};
 
-use super::{CALL_SEATS, Situation, Visit};
+use super::{CALL_SLOTS, ReplicaStatus, Visit};
 use crate::Refusal;
-use crate::crew::Crew;
 use crate::mirror::position::Position;
 use crate::mirror::wire::{CALL_LIMITS, Call, Introduction, Replied, Reply};
 use crate::peer::{self, Stream};
+use crate::pool::Pool;
 use crate::tls::host_and_port;
 
 impl Visit {
@@ -19,8 +19,8 @@ impl Visit {
         let accept = |call| std::future::ready(self.clone().metered(call));
         let serving = peer::serve(stream, CALL_LIMITS, accept);
         self.seeder
-            .call_seats
-            .serve(&self.mirror, CALL_SEATS, serving)
+            .call_slots
+            .serve(&self.mirror, CALL_SLOTS, serving)
             .await
     }
 
@@ -58,12 +58,12 @@ impl Visit {
 
     async fn introduce(
         &self,
-        situation: Situation,
+        situation: ReplicaStatus,
         spki: Vec<u8>,
     ) -> Result<Introduction, Refusal> {
         let mirror = self.mirror.clone();
         let place = move || place(&mirror, &situation, &spki);
-        let (position, certificate) = Crew::Introductions.run(place).await?;
+        let (position, certificate) = Pool::Introductions.run(place).await?;
         self.stock_up().await;
         self.seeder.stock.rally();
         let as_of = self.seeder.relay.borrow().end();
@@ -80,7 +80,7 @@ impl Visit {
 /// host that the operator admitted, so a mirror can pass for nobody else.
 fn place(
     mirror: &Member,
-    situation: &Situation,
+    situation: &ReplicaStatus,
     spki: &[u8],
 ) -> Result<(Position, Vec<u8>), Refusal> {
     let unknown = || {

@@ -1,6 +1,6 @@
 //! A replica's side of the fleet: it seeds the swarm, roots the relay tree, and vouches for reads.
 //!
-//! What it spends does not grow with the fleet. Streams are limited by seats, snapshot bytes by a
+//! What it spends does not grow with the fleet. Streams are limited by slots, snapshot bytes by a
 //! [`Budget`], and pieces wait while consensus needs the machine. None of it needs a leader except
 //! confirming a read.
 
@@ -20,23 +20,23 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-pub use source::{Situation, Snapshot, Source};
+pub use source::{ReplicaStatus, Snapshot, Source};
 
 use self::budget::{Budget, cost};
 use super::pieces::{self, Gate, HeldSnapshot, Stock};
 use super::position::GATEWAYS;
 use super::relay::{self, Backlog, Relay, Span};
-use super::seats::{Claim, Seats};
-use super::wire::{self, Feed, Meter, Opening, Reader, Writer};
+use super::slots::{Claim, StreamSlots};
+use super::wire::{self, Feed, Meter, Reader, StreamPurpose, Writer};
 use crate::peer::Stream;
 use crate::tasks::offload;
 
 /// Streams of the live feed from all replicas together.
 const FEEDS: usize = 8;
 /// Streams of pieces from one replica: the gateways, and a few that starve.
-const PIECE_SEATS: usize = GATEWAYS + 4;
+const PIECE_SLOTS: usize = GATEWAYS + 4;
 /// Connections for calls to one replica. Three replicas have room for 1,500 mirrors.
-const CALL_SEATS: usize = 512;
+const CALL_SLOTS: usize = 512;
 /// Reads of history that one replica answers for mirrors at once.
 const FORWARDED_READS: usize = 64;
 /// A replica stops handing over snapshots when the last mirror is revoked. After this many cuts,
@@ -72,9 +72,9 @@ pub struct Seeder {
     /// Held while the disk is searched for a snapshot.
     loading: tokio::sync::Mutex<()>,
     budget: Budget,
-    piece_seats: Seats,
-    feed_seats: Seats,
-    call_seats: Seats,
+    piece_slots: StreamSlots,
+    feed_slots: StreamSlots,
+    call_slots: StreamSlots,
     forwarded_reads: Semaphore,
     meter: Arc<Meter>,
     closed: CancellationToken,
@@ -96,9 +96,9 @@ impl Seeder {
             unpublished: AtomicUsize::new(0),
             loading: tokio::sync::Mutex::new(()),
             budget: Budget::new(Instant::now()),
-            piece_seats: Seats::default(),
-            feed_seats: Seats::default(),
-            call_seats: Seats::default(),
+            piece_slots: StreamSlots::default(),
+            feed_slots: StreamSlots::default(),
+            call_slots: StreamSlots::default(),
             forwarded_reads: Semaphore::new(FORWARDED_READS),
             meter: Arc::default(),
             closed: CancellationToken::new(),
@@ -132,14 +132,14 @@ impl Seeder {
 
     /// Takes each snapshot when it is published.
     pub fn published(&self, snapshot: Snapshot) {
-        let holding = Arc::new(HeldSnapshot::of_state(
+        let held_snapshot = Arc::new(HeldSnapshot::of_state(
             snapshot.receipt.to_bytes().into(),
             snapshot.state,
         ));
-        self.stock.add(holding.clone());
+        self.stock.add(held_snapshot.clone());
         self.unpublished.store(0, Ordering::Relaxed);
         self.relay.send_modify(|relayed| {
-            relayed.publish(holding.seqno(), holding.offer().receipt.clone());
+            relayed.publish(held_snapshot.seqno(), held_snapshot.offer().receipt.clone());
             relayed.trim(self.stock.oldest().min(self.stock.floor()));
         });
     }
@@ -193,14 +193,15 @@ impl Visit {
         let meter = self.seeder.meter.clone();
         match opening {
             opening if !opening.suits(&situation.signer.key.public().fingerprint()) => Ok(()),
-            Opening::Calls => self.answer_calls(stream).await,
-            Opening::Pieces { insist: false, .. } | Opening::Feed { insist: false, .. }
+            StreamPurpose::Calls => self.answer_calls(stream).await,
+            StreamPurpose::Pieces { insist: false, .. }
+            | StreamPurpose::Feed { insist: false, .. }
                 if spared =>
             {
                 Ok(())
             }
-            Opening::Pieces { .. } => self.seed(wire::split(stream, meter)).await,
-            Opening::Feed { after, insist, .. } => {
+            StreamPurpose::Pieces { .. } => self.seed(wire::split(stream, meter)).await,
+            StreamPurpose::Feed { after, insist, .. } => {
                 let claim = Claim::at_replica(insist);
                 self.feed(wire::split(stream, meter).1, after, claim, replicas)
                     .await
@@ -212,8 +213,8 @@ impl Visit {
         self.stock_up().await;
         let serving = pieces::serve(reader, writer, &self.seeder.stock, self);
         self.seeder
-            .piece_seats
-            .serve(&self.mirror, PIECE_SEATS, serving)
+            .piece_slots
+            .serve(&self.mirror, PIECE_SLOTS, serving)
             .await
     }
 
@@ -229,11 +230,11 @@ impl Visit {
         }
         match self
             .seeder
-            .feed_seats
+            .feed_slots
             .take(&self.mirror, claim, (FEEDS / replicas).max(1))
         {
-            Ok(seat) => {
-                seat.while_held(relay::serve(writer, after, &self.seeder.relay, self))
+            Ok(slot) => {
+                slot.while_held(relay::serve(writer, after, &self.seeder.relay, self))
                     .await
             }
             Err(others) => writer.send(&Feed::Full(others)).await,

@@ -14,7 +14,7 @@ use crate::api::query::{Answer, Query};
 pub trait Source: Send + Sync {
     /// How the replica stands now, or `None` while it has no verified state or lacks the service
     /// key. It needs no leader. Called for every message, so it must be cheap.
-    fn situation(&self) -> Option<Situation>;
+    fn situation(&self) -> Option<ReplicaStatus>;
 
     /// The newest snapshot on the replica's disk. May block. Called only when the replica has
     /// published none lately.
@@ -33,7 +33,7 @@ pub trait Source: Send + Sync {
 
 /// What a replica is at one moment.
 #[derive(Clone)]
-pub struct Situation {
+pub struct ReplicaStatus {
     pub signer: Signer,
     /// As of the replica's commit point.
     pub directory: Arc<Directory>,

@@ -167,8 +167,8 @@ impl Running {
     /// How much of its snapshot the mirror has, from 0 to 1.
     pub fn fetched(&self) -> f64 {
         let newest = self.mirror.swarm.stock.newest();
-        newest.map_or(0.0, |holding| {
-            holding.bytes_held() as f64 / holding.bytes() as f64
+        newest.map_or(0.0, |held_snapshot| {
+            held_snapshot.bytes_held() as f64 / held_snapshot.bytes() as f64
         })
     }
 }

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use crate::Refusal;
 use crate::api::query::{Answer, Query};
 use crate::mirror::packing::pack;
-use crate::mirror::{Seeder, Situation, Snapshot, Source};
+use crate::mirror::{ReplicaStatus, Seeder, Snapshot, Source};
 
 /// Enough for 16 chunks, so 34 pieces.
 pub const ACCOUNTS: u64 = 256_000;
@@ -27,7 +27,7 @@ pub fn account(number: u64) -> String {
     format!("{:016x}", number.wrapping_mul(0x9e37_79b9_7f4a_7c15))
 }
 
-struct Books {
+struct LedgerState {
     executor: Executor,
     tree: Nodes,
     signer: Signer,
@@ -41,7 +41,7 @@ struct Books {
 }
 
 pub struct Ledger {
-    books: Mutex<Books>,
+    books: Mutex<LedgerState>,
     pub has_leader: AtomicBool,
     pub strained: AtomicBool,
 }
@@ -65,7 +65,7 @@ impl Ledger {
         changes.push(Change::SnapshotEvery(SNAPSHOT_EVERY));
         changes.extend(replicas.iter().cloned().map(Change::AddReplica));
         changes.extend(mirrors.iter().cloned().map(Change::AddMirror));
-        let mut books = Books {
+        let mut books = LedgerState {
             executor: Executor::new(kedge_books::State::empty()),
             tree: Nodes::new(),
             signer,
@@ -171,7 +171,7 @@ impl Ledger {
     }
 }
 
-impl Books {
+impl LedgerState {
     fn commit(&mut self, requests: &[Request]) -> Block {
         let (block, _) = self.executor.execute(requests, &self.signer, Term(1));
         self.tree
@@ -219,13 +219,13 @@ impl Books {
 
 #[async_trait]
 impl Source for Ledger {
-    fn situation(&self) -> Option<Situation> {
+    fn situation(&self) -> Option<ReplicaStatus> {
         let books = self.books.lock();
         let (signer, directory) = (
             books.signer.clone(),
             books.executor.state().directory().clone(),
         );
-        Some(Situation {
+        Some(ReplicaStatus {
             signer,
             directory,
             leading: false,

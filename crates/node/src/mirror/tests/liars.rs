@@ -22,7 +22,7 @@ use crate::mirror::pieces::{self, Ungated};
 use crate::mirror::position::Position;
 use crate::mirror::relay::runs_of;
 use crate::mirror::wire::{
-    self, Ask, Call, Feed, Give, HEARTBEAT, Introduction, Opening, Replied, Reply,
+    self, Ask, Call, Feed, Give, HEARTBEAT, Introduction, Replied, Reply, StreamPurpose,
 };
 use crate::peer::{self, Stream};
 use crate::service::Service;
@@ -60,7 +60,7 @@ async fn deceive(
             .map(drop);
     }
     let (mut reader, mut writer) = wire::split(stream, Arc::default());
-    if let Opening::Feed { after, .. } = opening {
+    if let StreamPurpose::Feed { after, .. } = opening {
         writer.send(&Feed::Seated).await?;
         if let Lie::WrongBytes = lie {
             forged_run(after).put(&mut writer).await?;
@@ -70,24 +70,24 @@ async fn deceive(
             sleep(HEARTBEAT).await;
         }
     }
-    let holding = mirror.swarm.stock.recommended().await;
-    let mut offer = holding.offer().clone();
+    let held_snapshot = mirror.swarm.stock.recommended().await;
+    let mut offer = held_snapshot.offer().clone();
     if let Lie::WrongOutline = lie {
-        let mut outline = holding.outline().clone();
+        let mut outline = held_snapshot.outline().clone();
         outline.pieces[0].size = u32::MAX;
         offer.outline = outline.encode().into();
     }
     writer.send(&Give::Offer(offer)).await?;
     writer
-        .send(&Give::Have((0..holding.len()).collect()))
+        .send(&Give::Have((0..held_snapshot.len()).collect()))
         .await?;
     loop {
         let Ask::Piece(number) = reader.message().await? else {
             continue;
         };
         count();
-        let mut bytes = holding.piece(number).unwrap_or_default().to_vec();
-        bytes.resize(holding.size(number).unwrap() as usize, 0);
+        let mut bytes = held_snapshot.piece(number).unwrap_or_default().to_vec();
+        bytes.resize(held_snapshot.size(number).unwrap() as usize, 0);
         *bytes.last_mut().unwrap() ^= 1;
         let bytes = pack(&bytes);
         let size = if let Lie::AbsurdPiece = lie {
@@ -175,8 +175,8 @@ async fn a_lying_introducer_cannot_make_a_read_stale() {
                 ready(ready(Replied::Ok((identity, reply))))
             };
             let _ended = match wire::opening(&mut stream).await {
-                Ok(Opening::Calls) => peer::serve(stream, wire::CALL_LIMITS, answer).await,
-                Ok(Opening::Pieces { .. }) => {
+                Ok(StreamPurpose::Calls) => peer::serve(stream, wire::CALL_LIMITS, answer).await,
+                Ok(StreamPurpose::Pieces { .. }) => {
                     let (reader, writer) = wire::split(stream, Arc::default());
                     pieces::serve(reader, writer, &mirror.swarm.stock, &Ungated).await
                 }
@@ -205,9 +205,9 @@ async fn no_bytes_from_an_admitted_mirror_harm_a_node() {
             Seqno(random.random::<u64>() >> random.random_range(0..64)),
         );
         let opening = match seed % 3 {
-            0 => Opening::Calls,
-            1 => Opening::Pieces { identity, insist },
-            _ => Opening::Feed {
+            0 => StreamPurpose::Calls,
+            1 => StreamPurpose::Pieces { identity, insist },
+            _ => StreamPurpose::Feed {
                 identity,
                 after: if seed % 5 == 0 {
                     Seqno(u64::MAX)

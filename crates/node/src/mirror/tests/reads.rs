@@ -6,7 +6,7 @@ use tokio::time::sleep;
 use super::fleet::{Fleet, until};
 use super::ledger::account;
 use super::seconds;
-use crate::mirror::wire::{self, Feed, Opening};
+use crate::mirror::wire::{self, Feed, StreamPurpose};
 use crate::service::Service;
 
 #[tokio::test(start_paused = true)]
@@ -66,11 +66,11 @@ async fn a_revoked_mirror_gets_nothing_more_from_anyone() {
     let identity = fleet.ledger.anchor().fingerprint();
     for node in fleet.replicas.iter().chain(&fleet.mirrors[..4]) {
         for opening in [
-            Opening::Pieces {
+            StreamPurpose::Pieces {
                 identity,
                 insist: true,
             },
-            Opening::Feed {
+            StreamPurpose::Feed {
                 identity,
                 after: seen,
                 insist: true,

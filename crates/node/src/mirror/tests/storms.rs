@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use kedge_store::{MemoryDisk, PIECES, Shelf};
+use kedge_store::{FileSource, MemoryDisk, PIECES};
 use kedge_trust::Code;
 use tokio::time::sleep;
 

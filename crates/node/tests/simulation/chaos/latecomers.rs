@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_node::service::Readiness;
-use kedge_store::Shelf;
+use kedge_store::FileSource;
 use kedge_trust::{Epoch, Fingerprint};
 
 use crate::world::{Machine, World};

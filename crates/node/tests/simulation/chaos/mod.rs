@@ -15,7 +15,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::runner::for_seeds;
-use crate::world::{PATIENCE, SECOND, Shape, TICK, World};
+use crate::world::{SECOND, Shape, TICK, WAIT_TIMEOUT, World};
 use faults::FAULTS;
 pub use latecomers::Latecomers;
 
@@ -150,7 +150,7 @@ impl Chaos {
             world.operator.kill_all();
             let before = world.banks.acknowledged();
             let flows = |world: &World| world.banks.acknowledged() > before + 10;
-            if world.operator.is_unfinished() || !world.run_until(PATIENCE / 4, flows) {
+            if world.operator.is_unfinished() || !world.run_until(WAIT_TIMEOUT / 4, flows) {
                 let restored = self
                     .losses
                     .iter()

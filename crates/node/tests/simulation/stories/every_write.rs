@@ -8,7 +8,7 @@ use kedge_trust::Seqno;
 
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;
-use crate::world::{PATIENCE, Shape, World};
+use crate::world::{Shape, WAIT_TIMEOUT, World};
 
 /// The one world whose writes are counted.
 const WORLD: u64 = 1;
@@ -46,7 +46,7 @@ fn interrupt(world: &mut World, victims: &[usize], writes: u64, seqno: Seqno) ->
             .filter_map(|place| world.machines[*place].status());
         statuses.all(|status| status.snapshot_seqno >= Some(seqno))
     };
-    let is_over = world.run_until(PATIENCE / 10, is_over);
+    let is_over = world.run_until(WAIT_TIMEOUT / 10, is_over);
     let has_failed = victims
         .iter()
         .any(|place| !world.machines[*place].is_running());

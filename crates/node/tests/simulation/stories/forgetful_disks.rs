@@ -6,7 +6,7 @@ use kedge_trust::Code;
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;
 use crate::tampering::open_segments;
-use crate::world::{Machine, PATIENCE, SECOND, World};
+use crate::world::{Machine, SECOND, WAIT_TIMEOUT, World};
 
 /// Leaves the newest payments on exactly four of seven replicas. Returns those and the others.
 fn four_hold_more(world: &mut World) -> (Vec<usize>, Vec<usize>) {
@@ -114,7 +114,7 @@ fn a_recovery_does_without_a_segment_that_only_one_replica_had_sealed() {
             if let Some(place) = (0..3).find(is_ahead) {
                 break place;
             }
-            assert!(world.now < PATIENCE, "the replicas always seal in step");
+            assert!(world.now < WAIT_TIMEOUT, "the replicas always seal in step");
         };
         world.machines.iter_mut().for_each(Machine::kill);
         let disk = &world.machines[lone].disk;

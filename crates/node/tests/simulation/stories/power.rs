@@ -1,6 +1,6 @@
 //! Power cuts, rotten logs and full disks lose nothing, and need no recovery.
 
-use kedge_store::{Disk, SET_ASIDE, Shelf, Tail};
+use kedge_store::{Disk, FileSource, SET_ASIDE, Tail};
 
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;

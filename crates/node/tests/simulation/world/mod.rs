@@ -15,7 +15,7 @@ use std::time::Duration;
 use kedge_books::{Change, Member, Signer};
 use kedge_node::replica;
 use kedge_node::service::{Role, Service};
-use kedge_restore::Opening;
+use kedge_restore::FirstSegment;
 use kedge_store::{Archive, Membership, MemoryDisk};
 use kedge_trust::{Anchor, Epoch, Fingerprint, LedgerId, ServiceKey};
 use rand::rngs::StdRng;
@@ -32,7 +32,7 @@ use crate::runner;
 pub const TICK: Duration = Duration::from_millis(2);
 pub const SECOND: Duration = Duration::from_secs(1);
 /// How long the service may take over anything that it must do by itself.
-pub const PATIENCE: Duration = Duration::from_secs(40);
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(40);
 pub const OPERATOR: Fingerprint = Fingerprint([0xAA; 32]);
 
 #[derive(Clone, Copy, Debug)]
@@ -129,7 +129,7 @@ impl World {
             Change::SnapshotEvery(shape.snapshot_every),
         ];
         changes.extend(banks::admissions().chain(members.clone().map(Change::AddReplica)));
-        let genesis = Opening::genesis(signer, Membership::of(members), changes).unwrap();
+        let genesis = FirstSegment::genesis(signer, Membership::of(members), changes).unwrap();
         for Machine {
             disk,
             vault,
@@ -186,7 +186,7 @@ impl World {
     /// Runs until `is_done`, which the service has promised.
     #[track_caller]
     pub fn expect(&mut self, what: &str, is_done: impl Fn(&Self) -> bool) {
-        let is_done = self.run_until(PATIENCE, is_done);
+        let is_done = self.run_until(WAIT_TIMEOUT, is_done);
         assert!(is_done, "never so: {what}\n{}", self.describe());
     }
 
@@ -215,10 +215,10 @@ impl World {
     where
         F: Future<Output = Result<T, kedge_node::Refusal>> + Send + 'static,
     {
-        let (end, mut refusal) = (self.now + PATIENCE, None);
+        let (end, mut refusal) = (self.now + WAIT_TIMEOUT, None);
         for place in places.into_iter().cycle() {
             if let Some(mut task) = self.machines[place].request(&request) {
-                self.run_until(PATIENCE, |_| task.is_finished());
+                self.run_until(WAIT_TIMEOUT, |_| task.is_finished());
                 match task.outcome() {
                     Outcome::Done(Ok(answer)) => return answer,
                     Outcome::Done(Err(last)) => refusal = Some(last),

@@ -16,7 +16,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use kedge_books::Member;
 use kedge_node::peer::{Network, Stream};
-use kedge_store::Shelf;
+use kedge_store::FileSource;
 use kedge_trust::Fingerprint;
 use parking_lot::Mutex;
 use rand::rngs::{SmallRng, StdRng};
@@ -30,7 +30,7 @@ pub type Route = (Fingerprint, Fingerprint);
 /// A running node, as the network sees it.
 pub struct Listener {
     pub accept: mpsc::UnboundedSender<(Fingerprint, Stream)>,
-    pub files: Arc<dyn Shelf>,
+    pub files: Arc<dyn FileSource>,
 }
 
 #[derive(Clone)]
@@ -219,7 +219,7 @@ impl Network for Port {
         Ok(end(number))
     }
 
-    fn shelf(&self, peer: &Member) -> Option<Arc<dyn Shelf>> {
+    fn source(&self, peer: &Member) -> Option<Arc<dyn FileSource>> {
         Some(Arc::new(PeerFiles {
             net: self.net.clone(),
             route: (self.key, peer.key),
@@ -297,7 +297,7 @@ struct PeerFiles {
 }
 
 impl PeerFiles {
-    fn reach(&self) -> io::Result<Arc<dyn Shelf>> {
+    fn reach(&self) -> io::Result<Arc<dyn FileSource>> {
         let wires = self.net.0.lock();
         let listener = wires.listeners.get(&self.route.1);
         let listener = listener.filter(|_| wires.is_open(self.route));
@@ -308,7 +308,7 @@ impl PeerFiles {
     }
 }
 
-impl Shelf for PeerFiles {
+impl FileSource for PeerFiles {
     fn label(&self) -> String {
         self.name.clone()
     }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use crate::shelf;
+use crate::source;
 
 const SECTOR: usize = 512;
 
@@ -73,7 +73,7 @@ impl Medium {
 
     pub fn list(&self, folder: &str) -> Vec<(String, u64)> {
         (self.names.iter())
-            .filter(|(name, _)| shelf::split(name).0 == folder)
+            .filter(|(name, _)| source::split(name).0 == folder)
             .map(|(name, inode)| (name.clone(), self.length(*inode)))
             .collect()
     }
@@ -194,6 +194,6 @@ impl Renaming {
 
     fn touches(&self, folder: &str) -> bool {
         let mut names = self.from.iter().chain(&self.to);
-        names.any(|name| shelf::split(name).0 == folder)
+        names.any(|name| source::split(name).0 == folder)
     }
 }

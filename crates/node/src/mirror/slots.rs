@@ -1,6 +1,6 @@
 //! A hard limit on the streams that one node serves.
 //!
-//! When every seat is taken, a mirror with a better claim unseats the one with the worst. So the
+//! When every slot is taken, a mirror with a better claim unseats the one with the worst. So the
 //! mirrors nearest the replicas are the lowest in rank, and whoever is refused is referred to
 //! living mirrors that it may follow.
 
@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::position::Rank;
 
-/// Why a mirror should have a seat. The earlier variant wins, and then the lower rank.
+/// Why a mirror should have a slot. The earlier variant wins, and then the lower rank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Claim {
     /// The node is the mirror's own parent in the tree.
@@ -24,7 +24,7 @@ pub enum Claim {
 }
 
 impl Claim {
-    /// A replica sends its whole backlog to each mirror that it seats, so its seats change hands
+    /// A replica sends its whole backlog to each mirror that it slots, so its slots change hands
     /// only for a mirror that nobody else would take.
     pub fn at_replica(insists: bool) -> Self {
         if insists {
@@ -38,7 +38,7 @@ impl Claim {
 struct Occupant {
     member: Member,
     claim: Claim,
-    /// Cancelled when the seat is lost or given up.
+    /// Cancelled when the slot is lost or given up.
     vacated: CancellationToken,
 }
 
@@ -48,14 +48,14 @@ impl Occupant {
     }
 }
 
-/// The seats of one node for one kind of stream.
+/// The slots of one node for one kind of stream.
 #[derive(Clone, Default)]
-pub struct Seats(Arc<Mutex<Vec<Occupant>>>);
+pub struct StreamSlots(Arc<Mutex<Vec<Occupant>>>);
 
-/// A taken seat, given up when dropped.
-pub struct Seat(CancellationToken);
+/// A taken slot, given up when dropped.
+pub struct StreamSlot(CancellationToken);
 
-impl Seats {
+impl StreamSlots {
     /// Seats `member`, or returns those who keep it out. A mirror holds one seat at most, so its
     /// new stream replaces one that died silently.
     pub fn take(
@@ -63,7 +63,7 @@ impl Seats {
         member: &Member,
         claim: Claim,
         capacity: usize,
-    ) -> Result<Seat, Vec<Member>> {
+    ) -> Result<StreamSlot, Vec<Member>> {
         let mut occupants = self.0.lock();
         for old in occupants
             .iter()
@@ -93,10 +93,10 @@ impl Seats {
                 .map(|occupant| occupant.member.clone())
                 .collect());
         }
-        Ok(Seat(vacated))
+        Ok(StreamSlot(vacated))
     }
 
-    /// Runs `serving` for as long as `member` has a seat, if it gets one.
+    /// Runs `serving` for as long as `member` has a slot, if it gets one.
     pub async fn serve(
         &self,
         member: &Member,
@@ -104,14 +104,14 @@ impl Seats {
         serving: impl Future<Output = io::Result<()>>,
     ) -> io::Result<()> {
         match self.take(member, Claim::Stranger, capacity) {
-            Ok(seat) => seat.while_held(serving).await,
+            Ok(slot) => slot.while_held(serving).await,
             Err(_) => Ok(()),
         }
     }
 }
 
-impl Seat {
-    /// Runs `serving` for as long as the seat is held.
+impl StreamSlot {
+    /// Runs `serving` for as long as the slot is held.
     pub async fn while_held(
         &self,
         serving: impl Future<Output = io::Result<()>>,
@@ -125,7 +125,7 @@ impl Seat {
     }
 }
 
-impl Drop for Seat {
+impl Drop for StreamSlot {
     fn drop(&mut self) {
         self.0.cancel();
     }
@@ -138,23 +138,23 @@ mod tests {
 
     #[test]
     fn a_better_claim_unseats_the_worst_and_the_refused_learn_whom_to_ask() {
-        let (seats, fleet) = (Seats::default(), members("mirror", 12));
-        let child = seats.take(&fleet[11], Claim::Child, 2).unwrap();
-        let stranger = seats.take(&fleet[5], Claim::Stranger, 2).unwrap();
-        let referred = seats.take(&fleet[9], Claim::Stranger, 2).err().unwrap();
+        let (slots, fleet) = (StreamSlots::default(), members("mirror", 12));
+        let child = slots.take(&fleet[11], Claim::Child, 2).unwrap();
+        let stranger = slots.take(&fleet[5], Claim::Stranger, 2).unwrap();
+        let referred = slots.take(&fleet[9], Claim::Stranger, 2).err().unwrap();
         assert_eq!(referred, [fleet[11].clone(), fleet[5].clone()]);
 
-        let senior = seats.take(&fleet[1], Claim::Stranger, 2).unwrap();
+        let senior = slots.take(&fleet[1], Claim::Stranger, 2).unwrap();
         assert!(stranger.is_lost() && !child.is_lost());
         drop(senior);
-        assert!(seats.take(&fleet[9], Claim::Stranger, 2).is_ok());
+        assert!(slots.take(&fleet[9], Claim::Stranger, 2).is_ok());
     }
 
     #[test]
-    fn a_mirror_with_others_to_ask_takes_only_a_free_seat() {
-        let (seats, fleet) = (Seats::default(), members("mirror", 12));
+    fn a_mirror_with_others_to_ask_takes_only_a_free_slot() {
+        let (slots, fleet) = (StreamSlots::default(), members("mirror", 12));
         let take =
-            |mirror: usize, insists| seats.take(&fleet[mirror], Claim::at_replica(insists), 1);
+            |mirror: usize, insists| slots.take(&fleet[mirror], Claim::at_replica(insists), 1);
         let seated = take(5, false).unwrap();
         assert!(take(1, false).is_err());
         assert!(take(9, true).is_err());
@@ -163,10 +163,10 @@ mod tests {
     }
 
     #[test]
-    fn a_mirror_holds_one_seat_at_most() {
-        let (seats, fleet) = (Seats::default(), members("mirror", 1));
-        let first = seats.take(&fleet[0], Claim::Stranger, 2).unwrap();
-        let second = seats.take(&fleet[0], Claim::Stranger, 2).unwrap();
+    fn a_mirror_holds_one_slot_at_most() {
+        let (slots, fleet) = (StreamSlots::default(), members("mirror", 1));
+        let first = slots.take(&fleet[0], Claim::Stranger, 2).unwrap();
+        let second = slots.take(&fleet[0], Claim::Stranger, 2).unwrap();
         assert!(first.is_lost() && !second.is_lost());
     }
 }

@@ -13,23 +13,23 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::tasks::cores;
 
-const MOST_LANES: usize = 16;
+const MOST_THREADS: usize = 16;
 
-/// The lane for the next connection. Each starts when it is first needed.
+/// The thread for the next connection. Each starts when it is first needed.
 pub fn next() -> &'static Handle {
-    static LANES: [OnceLock<Runtime>; MOST_LANES] = [const { OnceLock::new() }; MOST_LANES];
+    static THREADS: [OnceLock<Runtime>; MOST_THREADS] = [const { OnceLock::new() }; MOST_THREADS];
     static TURN: AtomicUsize = AtomicUsize::new(0);
-    let count = cores().div_ceil(2).min(MOST_LANES);
+    let count = cores().div_ceil(2).min(MOST_THREADS);
     let start = || {
-        let mut lane = Builder::new_multi_thread();
-        let lane = lane.worker_threads(1).thread_name("https").enable_all();
-        lane.build().expect("the system can start a few threads")
+        let mut thread = Builder::new_multi_thread();
+        let thread = thread.worker_threads(1).thread_name("https").enable_all();
+        thread.build().expect("the system can start a few threads")
     };
-    let lane = &LANES[TURN.fetch_add(1, Ordering::Relaxed) % count];
-    lane.get_or_init(start).handle()
+    let thread = &THREADS[TURN.fetch_add(1, Ordering::Relaxed) % count];
+    thread.get_or_init(start).handle()
 }
 
-/// Has the current lane watch a socket that another thread accepted.
+/// Has the current thread watch a socket that another thread accepted.
 pub(crate) fn adopt(socket: &mut TcpStream) -> io::Result<()> {
     let copy = std::os::fd::AsFd::as_fd(socket).try_clone_to_owned()?;
     *socket = TcpStream::from_std(copy.into())?;

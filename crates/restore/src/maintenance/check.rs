@@ -11,7 +11,7 @@ use kedge_trust::{BlockHeader, Chain, PublicKey, Seqno};
 
 use super::survey::Segment;
 use crate::Error;
-use crate::history::{Origin, Stocked};
+use crate::history::{SourceKind, Stocked};
 
 /// Where a copy goes wrong, and how.
 type Fault = (Seqno, String);
@@ -31,7 +31,7 @@ pub(super) fn check_whole(
     let signer = chain
         .epoch_of(sealed.first())
         .and_then(|epoch| chain.key_of(epoch));
-    let signer = signer.filter(|_| holding.origin != Origin::Disk);
+    let signer = signer.filter(|_| holding.origin != SourceKind::Disk);
     check_summary(&sealed, segment, chain)
         .and_then(|()| check_blocks(&sealed, &parts, signer))
         .and_then(|()| check_stripes(&sealed, &parts))

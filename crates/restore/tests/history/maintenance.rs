@@ -1,18 +1,18 @@
-//! The custodian keeps history whole, and never gives up a copy that it cannot do without.
+//! Maintenance keeps history whole, and never gives up a copy that it cannot do without.
 
 use std::sync::atomic::Ordering;
 
-use kedge_restore::{Custodian, Custody, History, Share, Step, Vetted};
+use kedge_restore::{History, Maintenance, MaintenanceOutcome, MaintenanceStatus, Share, Vetted};
 use kedge_store::{Disk, SegmentName, snapshot, write_atomic};
 
 use crate::fixture::{FORGERY, LEDGER, Ledger, Probe, all_pages};
 
-/// Steps until the custodian has long had nothing to do but retry.
-fn settle(custodian: &mut Custodian, history: &History) -> Custody {
+/// Steps until maintenance has long had nothing to do but retry.
+fn settle(maintenance: &mut Maintenance, history: &History) -> MaintenanceStatus {
     for _ in 0..1000 {
-        custodian.step(history, Share::ALL);
+        maintenance.step(history, Share::ALL);
     }
-    custodian.status()
+    maintenance.status()
 }
 
 fn has_snapshot_at(disk: &Probe, segment: usize) {
@@ -23,9 +23,9 @@ fn has_snapshot_at(disk: &Probe, segment: usize) {
 fn an_empty_disk_is_filled_from_whichever_peers_have_true_copies() {
     let (disk, liar) = (LEDGER.disk(|_| false), FORGERY.disk(|_| true));
     write_atomic(&*liar, &LEDGER.files[7].0, &LEDGER.with_false_payments(7)).unwrap();
-    let (history, mut custodian) = (LEDGER.history(&disk, None), Custodian::new(None));
+    let (history, mut maintenance) = (LEDGER.history(&disk, None), Maintenance::new(None));
     history.set_peers(vec![liar.clone(), LEDGER.disk(|number| number > 7)]);
-    let partial = settle(&mut custodian, &history);
+    let partial = settle(&mut maintenance, &history);
     assert!(!partial.history_complete && partial.problem.is_some());
     assert!(disk.files() == LEDGER.files[8..]);
     history.set_peers(vec![
@@ -33,7 +33,7 @@ fn an_empty_disk_is_filled_from_whichever_peers_have_true_copies() {
         LEDGER.disk(|number| number % 2 == 0),
         LEDGER.disk(|number| number % 2 == 1),
     ]);
-    let whole = settle(&mut custodian, &history);
+    let whole = settle(&mut maintenance, &history);
     assert!(
         whole.history_complete && !whole.scrubbing && whole.problem.is_none(),
         "{whole:?}"
@@ -51,8 +51,8 @@ fn only_a_budget_lets_a_replica_lean_on_the_archive() {
         has_snapshot_at(&disk, 30);
         let history = LEDGER.history(&disk, Some(&archive));
         history.set_peers(vec![LEDGER.disk(|number| number >= 10)]);
-        let custody = settle(&mut Custodian::new(budget), &history);
-        assert!(custody.history_complete && custody.unarchived == 0);
+        let status = settle(&mut Maintenance::new(budget), &history);
+        assert!(status.history_complete && status.unarchived == 0);
         assert!(disk.files() == LEDGER.files[first_kept..] && archive.files() == LEDGER.files);
     }
 }
@@ -83,13 +83,13 @@ fn the_scrub_repairs_the_disk_and_the_archive_from_each_other() {
         &LEDGER.spliced(alike, delta, false_delta),
     )
     .unwrap();
-    let custody = settle(
-        &mut Custodian::new(None),
+    let status = settle(
+        &mut Maintenance::new(None),
         &LEDGER.history(&disk, Some(&archive)),
     );
     assert!(disk.files() == LEDGER.files && archive.files() == LEDGER.files);
     assert_eq!(
-        (custody.repaired, custody.scrubbing, custody.problem),
+        (status.repaired, status.scrubbing, status.problem),
         (6, false, None)
     );
 }
@@ -97,26 +97,26 @@ fn the_scrub_repairs_the_disk_and_the_archive_from_each_other() {
 #[test]
 fn damage_with_no_good_copy_is_reported_and_the_file_is_left_alone() {
     let disk = LEDGER.disk(|_| true);
-    let (history, mut custodian) = (LEDGER.history(&disk, None), Custodian::new(None));
-    assert!(settle(&mut custodian, &history).history_complete);
+    let (history, mut maintenance) = (LEDGER.history(&disk, None), Maintenance::new(None));
+    assert!(settle(&mut maintenance, &history).history_complete);
     disk.disk.flip_bit(&LEDGER.files[3].0, 80_000).unwrap();
     let damaged = disk.files();
     assert!(all_pages(&history, 10_000, None).is_err());
-    let custody = settle(&mut custodian, &history);
-    assert!(!custody.history_complete && custody.problem.is_some() && disk.files() == damaged);
+    let status = settle(&mut maintenance, &history);
+    assert!(!status.history_complete && status.problem.is_some() && disk.files() == damaged);
     history.set_peers(vec![LEDGER.disk(|_| true)]);
-    assert!(settle(&mut custodian, &history).history_complete && disk.files() == LEDGER.files);
+    assert!(settle(&mut maintenance, &history).history_complete && disk.files() == LEDGER.files);
 }
 
 #[test]
 fn a_later_scrub_finds_a_segment_that_was_deleted() {
     let disk = LEDGER.disk(|_| true);
-    let (history, mut custodian) = (LEDGER.history(&disk, None), Custodian::new(None));
+    let (history, mut maintenance) = (LEDGER.history(&disk, None), Maintenance::new(None));
     history.set_peers(vec![LEDGER.disk(|_| true)]);
-    settle(&mut custodian, &history);
+    settle(&mut maintenance, &history);
     disk.remove(&LEDGER.files[3].0).unwrap();
-    custodian.scrub_again(&history);
-    assert!(settle(&mut custodian, &history).history_complete && disk.files() == LEDGER.files);
+    maintenance.scrub_again(&history);
+    assert!(settle(&mut maintenance, &history).history_complete && disk.files() == LEDGER.files);
 }
 
 #[test]
@@ -128,11 +128,11 @@ fn a_segment_sealed_here_is_first_read_back_by_the_next_scrub() {
     let (chain, open) = (LEDGER.chain.clone(), LEDGER.open.clone());
     let history = History::new(disk.clone(), None, chain, open, vetted);
     history.set_peers(vec![LEDGER.disk(|_| true)]);
-    let mut custodian = Custodian::new(None);
-    let first = settle(&mut custodian, &history);
+    let mut maintenance = Maintenance::new(None);
+    let first = settle(&mut maintenance, &history);
     assert_eq!((first.repaired, first.scrubbing), (0, false));
-    custodian.scrub_again(&history);
-    assert_eq!(settle(&mut custodian, &history).repaired, 1);
+    maintenance.scrub_again(&history);
+    assert_eq!(settle(&mut maintenance, &history).repaired, 1);
     assert!(disk.files() == LEDGER.files);
 }
 
@@ -146,19 +146,19 @@ fn a_budget_drops_only_what_the_archive_gives_back_and_no_snapshot_needs() {
     )
     .unwrap();
     has_snapshot_at(&disk, 30);
-    let (history, mut custodian) = (
+    let (history, mut maintenance) = (
         LEDGER.history(&disk, Some(&archive)),
-        Custodian::new(Some(1)),
+        Maintenance::new(Some(1)),
     );
     archive.down.store(true, Ordering::Relaxed);
-    let custody = settle(&mut custodian, &history);
+    let status = settle(&mut maintenance, &history);
     assert!(
-        custody.history_complete && !custody.scrubbing && custody.problem.is_some(),
-        "{custody:?}"
+        status.history_complete && !status.scrubbing && status.problem.is_some(),
+        "{status:?}"
     );
     assert!(disk.files() == LEDGER.files);
     archive.down.store(false, Ordering::Relaxed);
-    assert!(settle(&mut custodian, &history).history_complete);
+    assert!(settle(&mut maintenance, &history).history_complete);
     assert!(disk.files() == LEDGER.files[30..] && archive.files() == LEDGER.files);
     assert!(all_pages(&history, 10_000, None).unwrap() == LEDGER.leaves);
 }
@@ -173,7 +173,7 @@ fn once_the_disk_is_released_nothing_on_it_changes() {
     let (history, before) = (LEDGER.history(&disk, Some(&archive)), disk.files());
     history.set_peers(vec![LEDGER.disk(|_| true)]);
     history.release_disk();
-    settle(&mut Custodian::new(Some(1)), &history);
+    settle(&mut Maintenance::new(Some(1)), &history);
     assert!(disk.files() == before);
 }
 
@@ -183,17 +183,18 @@ fn power_loss_at_any_write_to_the_archive_leaves_every_segment_somewhere() {
         let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|number| number > 5));
         has_snapshot_at(&disk, 8);
         archive.disk.fail_after(writes);
-        let (history, mut custodian) = (
+        let (history, mut maintenance) = (
             LEDGER.history(&disk, Some(&archive)),
-            Custodian::new(Some(1)),
+            Maintenance::new(Some(1)),
         );
         for _ in 0..24 {
-            custodian.step(&history, Share::ALL);
+            maintenance.step(&history, Share::ALL);
         }
         let survivors = [disk.disk.power_loss(), archive.disk.power_loss()];
         for (name, bytes) in &LEDGER.files {
             let holds = |disk| {
-                kedge_store::Shelf::read(disk, name, 0..u64::MAX).is_ok_and(|found| found == bytes)
+                kedge_store::FileSource::read(disk, name, 0..u64::MAX)
+                    .is_ok_and(|found| found == bytes)
             };
             assert!(survivors.iter().any(holds), "{name} after {writes} writes");
         }
@@ -203,14 +204,17 @@ fn power_loss_at_any_write_to_the_archive_leaves_every_segment_somewhere() {
 #[test]
 fn replicas_take_turns_to_upload_and_cover_for_one_that_is_down() {
     let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|_| false));
-    let (history, mut custodian) = (LEDGER.history(&disk, Some(&archive)), Custodian::new(None));
+    let (history, mut maintenance) = (
+        LEDGER.history(&disk, Some(&archive)),
+        Maintenance::new(None),
+    );
     let share = Share { rank: 2, of: 7 };
-    while custodian.status().scrubbed == 0 {
-        custodian.step(&history, share);
+    while maintenance.status().scrubbed == 0 {
+        maintenance.step(&history, share);
     }
     assert!((1..LEDGER.files.len() / 2).contains(&archive.files().len()));
     let idle = (0..200)
-        .filter(|_| custodian.step(&history, share) == Step::Idle)
+        .filter(|_| maintenance.step(&history, share) == MaintenanceOutcome::Idle)
         .count();
     assert!(idle > 0 && archive.files() == LEDGER.files);
 }
@@ -224,7 +228,7 @@ fn a_banks_page_skips_stripes_only_on_the_word_of_a_checked_index() {
     );
     assert!(all_pages(&history, 10_000, Some("rare")).unwrap() == rare);
     let unchecked = disk.take_bytes_read();
-    settle(&mut Custodian::new(None), &history);
+    settle(&mut Maintenance::new(None), &history);
     disk.take_bytes_read();
     assert!(all_pages(&history, 10_000, Some("rare")).unwrap() == rare);
     let checked = disk.take_bytes_read();
@@ -255,7 +259,7 @@ fn a_false_index_in_the_archive_hides_no_payment_from_its_bank() {
         LEDGER.readable_by(Some("rare")),
     );
     assert!(all_pages(&history, 10_000, Some("rare")).unwrap() == rare);
-    let custody = settle(&mut Custodian::new(Some(u64::MAX)), &history);
-    assert!(!custody.history_complete);
+    let status = settle(&mut Maintenance::new(Some(u64::MAX)), &history);
+    assert!(!status.history_complete);
     assert!(all_pages(&history, 10_000, Some("rare")).unwrap() == rare);
 }

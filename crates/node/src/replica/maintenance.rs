@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Member;
-use kedge_restore::{Custodian, History, Share, Sources, Step, own_log, write_sidecars};
-use kedge_store::{Gentle, ReplicaId};
+use kedge_restore::{
+    History, Maintenance, MaintenanceOutcome, Share, Sources, own_log, write_sidecars,
+};
+use kedge_store::{ReplicaId, ThrottledDisk};
 use kedge_trust::{Chain, Seqno};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -15,69 +17,79 @@ use tokio_util::task::TaskTracker;
 
 use super::Replica;
 use crate::Refusal;
-use crate::engine::{Engine, Kept};
+use crate::engine::{Engine, SealProgress};
 use crate::tasks::offload;
 
 const IDLE: Duration = Duration::from_millis(500);
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
-/// Upkeep yields to payments: it moves at most this many bytes a second, half of the time.
+/// MaintenanceTask yields to payments: it moves at most this many bytes a second, half of the time.
 const BYTES_A_SECOND: f64 = 200e6;
 
-pub struct Custody {
+pub struct MaintenanceHandle {
     history: History,
-    kept: watch::Receiver<Kept>,
-    status: watch::Receiver<kedge_restore::Custody>,
+    seal_progress: watch::Receiver<SealProgress>,
+    status: watch::Receiver<kedge_restore::MaintenanceStatus>,
     stopping: CancellationToken,
     task: TaskTracker,
 }
 
-impl Custody {
+impl MaintenanceHandle {
     pub fn start(replica: &Arc<Replica>, engine: &Arc<Engine>) -> Self {
-        let (setup, kept) = (&replica.host.setup, engine.kept.clone());
-        let (chain, open) = (Chain::clone(&engine.core.chain), kept.borrow().open.clone());
+        let (setup, seal_progress) = (&replica.host.setup, engine.seal_progress.clone());
+        let (chain, open) = (
+            Chain::clone(&engine.core.chain),
+            seal_progress.borrow().open.clone(),
+        );
         let history = History::new(
-            Arc::new(Gentle(setup.disk.clone())),
+            Arc::new(ThrottledDisk(setup.disk.clone())),
             setup.archive.clone(),
             chain,
             open,
-            kept.borrow().vetted.clone(),
+            seal_progress.borrow().vetted.clone(),
         );
         let (report, status) = watch::channel(Default::default());
         let (stopping, task) = (CancellationToken::new(), TaskTracker::new());
-        let upkeep = Upkeep {
+        let maintenance = MaintenanceTask {
             replica: replica.clone(),
             engine: engine.clone(),
-            acquaintances: replica.contacts(),
-            history: history.at(kept.borrow().open.clone()),
+            former_peers: replica.contacts(),
+            history: history.at(seal_progress.borrow().open.clone()),
             report,
             stopping: stopping.clone(),
         };
-        task.spawn(stopping.clone().run_until_cancelled_owned(upkeep.run()));
+        task.spawn(
+            stopping
+                .clone()
+                .run_until_cancelled_owned(maintenance.run()),
+        );
         task.close();
         Self {
             history,
-            kept,
+            seal_progress,
             status,
             stopping,
             task,
         }
     }
 
-    /// The committed history, as far as the keeper has come.
+    /// The committed history, as far as the sealer task has come.
     pub fn history(&self) -> History {
-        self.history.at(self.kept.borrow().open.clone())
+        self.history.at(self.seal_progress.borrow().open.clone())
     }
 
     /// The committed history, once it reaches `seqno`.
     pub async fn history_to(&self, seqno: Seqno) -> Result<History, Refusal> {
-        let mut kept = self.kept.clone();
-        kept.borrow().hurry_to(seqno);
-        let reached = kept.wait_for(|kept| kept.seqno >= seqno).await.map(drop);
+        let mut seal_progress = self.seal_progress.clone();
+        seal_progress.borrow().hurry_to(seqno);
+        let reached = seal_progress
+            .wait_for(|seal_progress| seal_progress.seqno >= seqno)
+            .await
+            .map(drop);
         reached.map_err(|_| Refusal::catching_up("this replica is restarting; try another"))?;
         Ok(self.history())
     }
 
-    pub fn status(&self) -> kedge_restore::Custody {
+    pub fn status(&self) -> kedge_restore::MaintenanceStatus {
         self.status.borrow().clone()
     }
 
@@ -91,19 +103,19 @@ impl Custody {
     }
 }
 
-struct Upkeep {
+struct MaintenanceTask {
     replica: Arc<Replica>,
     engine: Arc<Engine>,
     /// After a recovery onto new machines, only replicas that no longer vote hold early history.
-    acquaintances: Vec<Member>,
+    former_peers: Vec<Member>,
     history: History,
-    report: watch::Sender<kedge_restore::Custody>,
+    report: watch::Sender<kedge_restore::MaintenanceStatus>,
     stopping: CancellationToken,
 }
 
-impl Upkeep {
+impl MaintenanceTask {
     async fn run(self) {
-        let mut custodian = Custodian::new(self.replica.host.setup.disk_budget);
+        let mut maintenance = Maintenance::new(self.replica.host.setup.disk_budget);
         let (mut company, mut share) = (Default::default(), Share::ALL);
         let (mut pause, mut scrub_began) = (Duration::ZERO, Instant::now());
         let mut has_sidecars = false;
@@ -114,11 +126,12 @@ impl Upkeep {
                 self.report.borrow().history_complete,
             );
             if now != company {
-                share = self.consort_with(&now.0, now.1);
+                share = self.set_peers(&now.0, now.1);
                 company = now;
             }
             let (history, began) = (
-                self.history.at(self.engine.kept.borrow().open.clone()),
+                self.history
+                    .at(self.engine.seal_progress.borrow().open.clone()),
                 Instant::now(),
             );
             let scrub_due = began >= scrub_began + SCRUB_EVERY && !self.report.borrow().scrubbing;
@@ -126,33 +139,35 @@ impl Upkeep {
                 scrub_began = began;
             }
             let step;
-            (custodian, step) = offload(move || {
+            (maintenance, step) = offload(move || {
                 if scrub_due {
-                    custodian.scrub_again(&history);
+                    maintenance.scrub_again(&history);
                 }
-                let step = custodian.step(&history, share);
-                (custodian, step)
+                let step = maintenance.step(&history, share);
+                (maintenance, step)
             })
             .await;
-            self.note(custodian.status());
+            self.note(maintenance.status());
             if !has_sidecars
                 && self.engine.core.signer.epoch.0 > 0
-                && step == Step::Idle
+                && step == MaintenanceOutcome::Idle
                 && self.replica.open().is_ok()
             {
                 has_sidecars = true;
                 self.refresh_sidecars().await;
             }
             pause = match step {
-                Step::Idle => IDLE,
-                Step::Worked { bytes } => Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND)
-                    .max(began.elapsed().min(IDLE)),
+                MaintenanceOutcome::Idle => IDLE,
+                MaintenanceOutcome::Worked { bytes } => {
+                    Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND)
+                        .max(began.elapsed().min(IDLE))
+                }
             };
         }
     }
 
     /// Tells the history whom to ask for what it lacks, and gives this replica's share of upkeep.
-    fn consort_with(&self, members: &BTreeMap<ReplicaId, Member>, is_complete: bool) -> Share {
+    fn set_peers(&self, members: &BTreeMap<ReplicaId, Member>, is_complete: bool) -> Share {
         let own = self.replica.host.id;
         let peers = members
             .iter()
@@ -160,14 +175,14 @@ impl Upkeep {
             .map(|(_, peer)| peer);
         let is_former = |known: &&Member| !members.contains_key(&ReplicaId::of(&known.key));
         let former = self
-            .acquaintances
+            .former_peers
             .iter()
             .filter(|_| !is_complete)
             .filter(is_former);
-        let shelves = peers
+        let file_sources = peers
             .chain(former)
-            .map(|peer| self.replica.shelf_of(peer, &self.stopping));
-        self.history.set_peers(shelves.collect());
+            .map(|peer| self.replica.source_of(peer, &self.stopping));
+        self.history.set_peers(file_sources.collect());
         Share {
             rank: members.range(..own).count(),
             of: members.len(),
@@ -182,7 +197,7 @@ impl Upkeep {
             let (disk, sources) = (
                 host.setup.disk.clone(),
                 Sources {
-                    shelves: host.own_shelves(),
+                    sources: host.own_sources(),
                 },
             );
             write_sidecars(
@@ -198,7 +213,7 @@ impl Upkeep {
         }
     }
 
-    fn note(&self, status: kedge_restore::Custody) {
+    fn note(&self, status: kedge_restore::MaintenanceStatus) {
         let before = self.report.send_replace(status.clone());
         if status.repaired > before.repaired {
             self.replica

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use serde::de::DeserializeOwned;
 
-use crate::machine::folder;
+use crate::admin::folder;
 
 /// Room for a few million rows.
 pub const LARGEST_LIST: usize = 256 << 20;

@@ -10,7 +10,7 @@ use kedge_trust::{Evidence, Hash, Seqno, leaf};
 
 use super::{LONGEST_WAIT, Setback};
 use crate::Error;
-use crate::history::{History, Library, Origin};
+use crate::history::{History, Library, SourceKind};
 
 /// Summaries read in one step.
 const BATCH: u64 = 64;
@@ -45,8 +45,8 @@ impl Segment {
 
     /// Takes the listings' word for where it is.
     pub fn look(&mut self, library: &Library) {
-        self.local = !self.local_damaged && library.find(Origin::Disk, self.name).is_some();
-        self.archived = library.find(Origin::Archive, self.name).is_some();
+        self.local = !self.local_damaged && library.find(SourceKind::Disk, self.name).is_some();
+        self.archived = library.find(SourceKind::Archive, self.name).is_some();
     }
 }
 

@@ -57,11 +57,11 @@ pub struct Flags {
     pub accept_loss_after: Option<u64>,
     /// For drills: kill this command after that step, as a power cut would
     #[arg(long, value_name = "STEP")]
-    pub die_after: Option<Step>,
+    pub die_after: Option<RecoverCommand>,
 }
 
 #[derive(clap::ValueEnum, Clone, Copy)]
-pub enum Step {
+pub enum RecoverCommand {
     Fence,
     Choose,
     Mint,
@@ -227,14 +227,14 @@ impl AnchorFile for Published {
     }
 }
 
-impl From<Step> for Milestone {
-    fn from(step: Step) -> Self {
+impl From<RecoverCommand> for Milestone {
+    fn from(step: RecoverCommand) -> Self {
         match step {
-            Step::Fence => Self::Fence,
-            Step::Choose => Self::Choose,
-            Step::Mint => Self::Mint,
-            Step::Record => Self::Record,
-            Step::Publish => Self::Publish,
+            RecoverCommand::Fence => Self::Fence,
+            RecoverCommand::Choose => Self::Choose,
+            RecoverCommand::Mint => Self::Mint,
+            RecoverCommand::Record => Self::Record,
+            RecoverCommand::Publish => Self::Publish,
         }
     }
 }

@@ -8,14 +8,14 @@ use std::{io, ops::Range, sync::Arc};
 use bytes::Bytes;
 
 use super::{Disk, DiskFile};
-use crate::shelf::Shelf;
+use crate::source::FileSource;
 
 const STEP: usize = 512 << 10;
 
 /// The same files as another disk's, with new ones written in small synced steps.
-pub struct Gentle(pub Arc<dyn Disk>);
+pub struct ThrottledDisk(pub Arc<dyn Disk>);
 
-impl Shelf for Gentle {
+impl FileSource for ThrottledDisk {
     fn label(&self) -> String {
         self.0.label()
     }
@@ -29,7 +29,7 @@ impl Shelf for Gentle {
     }
 }
 
-impl Disk for Gentle {
+impl Disk for ThrottledDisk {
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
         Ok(Box::new(Stepped(self.0.create(name)?)))
     }

@@ -12,7 +12,7 @@ use kedge_store::{EntryId, ReplicaId};
 use crate::rules::disks::{Voters, is_majority};
 
 #[derive(Default)]
-pub struct Rota {
+pub struct SendOrder {
     /// The followers that vote, by how far their logs reach: the furthest first, and equals in the
     /// order of arrival.
     order: Vec<(ReplicaId, Option<EntryId>)>,
@@ -20,7 +20,7 @@ pub struct Rota {
     needed: Option<usize>,
 }
 
-impl Rota {
+impl SendOrder {
     /// Notes that `follower` holds the log up to `last`, and says whether it has just come to go
     /// first.
     pub fn note(
@@ -68,13 +68,13 @@ mod tests {
     fn first_after(voters: &[&[u64]], answers: &[(u64, u64)]) -> Vec<u64> {
         let set = |ids: &&[u64]| ids.iter().copied().map(ReplicaId).collect();
         let voters: Vec<_> = voters.iter().map(set).collect();
-        let mut rota = Rota::default();
+        let mut send_order = SendOrder::default();
         for &(follower, index) in answers {
             let (term, index) = (Term(1), Index(index));
             let last = Some(EntryId { term, index });
-            rota.note(&voters, ReplicaId(0), ReplicaId(follower), last);
+            send_order.note(&voters, ReplicaId(0), ReplicaId(follower), last);
         }
-        let is_first = |follower: &u64| rota.goes_first(ReplicaId(*follower));
+        let is_first = |follower: &u64| send_order.goes_first(ReplicaId(*follower));
         (1..=5).filter(is_first).collect()
     }
 

@@ -9,11 +9,11 @@ use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Code, Completeness};
 use tokio::time::{Instant, sleep};
 
-use super::census::{Choice, Surveys};
+use super::choose_log::{Choice, Surveys};
 use super::gather::gather;
 use super::roster::{Roster, id_of};
 use crate::Refusal;
-use crate::protocol::{Call, Minted, Prepare, Roll, Step, Survey};
+use crate::protocol::{Call, DiskReport, Minted, Prepare, RecoveryStep, Roll};
 use crate::rules::disks;
 use crate::rules::fence::Ballot;
 
@@ -22,12 +22,12 @@ const OPENING: Duration = Duration::from_secs(60);
 /// Once the service is open, how long the command waits for the other replicas to be open too.
 const GRACE: Duration = Duration::from_secs(1);
 
-pub struct Heirs<'a> {
+pub struct NewReplicas<'a> {
     roster: &'a Roster<'a>,
     pub members: Vec<Member>,
 }
 
-impl<'a> Heirs<'a> {
+impl<'a> NewReplicas<'a> {
     /// Those that the operator named, or else the voters of the chosen log.
     pub fn new(roster: &'a Roster<'a>, choice: &Choice) -> Self {
         let kept = choice
@@ -58,12 +58,12 @@ impl<'a> Heirs<'a> {
         if enough(&Surveys::new()) {
             return Ok(());
         }
-        let look = Step::Look {
+        let look = RecoveryStep::Look {
             anchor: self.roster.anchor(),
         };
         let absent = self.ids().filter(|id| !seen.contains_key(id));
         let late = gather(
-            absent.map(|id| self.roster.ask::<Survey>(id, look.clone())),
+            absent.map(|id| self.roster.ask::<DiskReport>(id, look.clone())),
             enough,
             Duration::ZERO,
         )
@@ -93,13 +93,13 @@ impl<'a> Heirs<'a> {
         choice: &Choice,
     ) -> Result<(ReplicaId, Report), Refusal> {
         let others = fenced.iter().filter(|(id, _)| **id != choice.holder);
-        let step = Step::Prepare(Prepare {
+        let step = RecoveryStep::Prepare(Prepare {
             anchor: self.roster.anchor(),
             ballot,
             holder: self.roster.member(choice.holder).clone(),
             last: choice.log.last,
             shared: others
-                .filter_map(|(_, survey)| survey.holding.as_ref()?.last)
+                .filter_map(|(_, survey)| survey.log_summary.as_ref()?.last)
                 .max(),
             sources: fenced
                 .keys()
@@ -130,7 +130,7 @@ impl<'a> Heirs<'a> {
         minter: ReplicaId,
     ) -> Result<(ReplicaId, String), Refusal> {
         let import = &self.roster.plan.import;
-        let mint = Step::Mint {
+        let mint = RecoveryStep::Mint {
             ballot,
             completeness,
             replicas: self.members.clone(),
@@ -140,7 +140,7 @@ impl<'a> Heirs<'a> {
         let minted: Minted = self.roster.ask(minter, mint).await.1?;
         tracing::info!("restored the state, and minted a new identity");
         let certificate = minted.certificate.clone();
-        let step = Step::Install {
+        let step = RecoveryStep::Install {
             ballot,
             minted,
             minter: self.roster.member(minter).clone(),
@@ -163,8 +163,8 @@ impl<'a> Heirs<'a> {
         // One that a rival has fenced ends the wait too, since the others may then never open.
         let opened = gather(asked, |ended| !ended.is_empty(), GRACE).await;
         match opened.answers.values().max() {
-            Some(Opening::Done) => Ok(()),
-            Some(Opening::Fenced) => Err(Refusal::superseded()),
+            Some(OpenOutcome::Done) => Ok(()),
+            Some(OpenOutcome::Fenced) => Err(Refusal::superseded()),
             None => Err(opened.shortfall("open")),
         }
     }
@@ -174,8 +174,8 @@ impl<'a> Heirs<'a> {
         anchor: &Anchor,
         id: ReplicaId,
         first: bool,
-    ) -> Result<Opening, Refusal> {
-        let step = Step::Open {
+    ) -> Result<OpenOutcome, Refusal> {
+        let step = RecoveryStep::Open {
             certificate: anchor.pem().into(),
             first,
         };
@@ -183,8 +183,8 @@ impl<'a> Heirs<'a> {
         let (roll, began) = (Call::Roll(anchor.fingerprint()), Instant::now());
         while began.elapsed() < OPENING {
             match self.roster.call::<Roll>(id, &roll).await.1 {
-                Ok(answer) if answer.presence.fenced => return Ok(Opening::Fenced),
-                Ok(answer) if answer.is_cleared() => return Ok(Opening::Done),
+                Ok(answer) if answer.presence.fenced => return Ok(OpenOutcome::Fenced),
+                Ok(answer) if answer.is_cleared() => return Ok(OpenOutcome::Done),
                 Err(refusal) if !refusal.is(Code::CatchingUp) => return Err(refusal),
                 _ => sleep(Duration::from_millis(5) + began.elapsed() / 20).await,
             }
@@ -198,7 +198,7 @@ impl<'a> Heirs<'a> {
 
 /// How one replica's wait to open has ended, the better last.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Opening {
+enum OpenOutcome {
     Fenced,
     Done,
 }

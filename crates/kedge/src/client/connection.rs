@@ -7,7 +7,7 @@ use anyhow::Context;
 use kedge_client::{Client, Settings};
 use kedge_node::config::OperatorConfig;
 
-use crate::machine::folder::Folder;
+use crate::admin::folder::Folder;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use kedge_books::{Committed, State};
 use kedge_restore::Vetted;
 use kedge_store::snapshot::Staged;
-use kedge_store::{Cut, Entry, Index, OpenPart, Reach, Sealer, SegmentFile};
+use kedge_store::{Cut, Entry, HighWaterMark, Index, OpenPart, Sealer, SegmentFile};
 use kedge_trust::{Evidence, Receipt, Seqno, leaf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
@@ -18,10 +18,10 @@ use super::sealed::OwnSegment;
 use super::writer::Write;
 use super::{Core, Ending};
 use crate::Refusal;
-use crate::crew::Crew;
 use crate::mirror::Snapshot;
+use crate::pool::Pool;
 
-/// Applying waits once the keeper is this many bytes behind: enough to ride out a few seconds of a
+/// Applying waits once the sealer task is this many bytes behind: enough to ride out a few seconds of a
 /// slow disk at a million payments a second.
 const BACKLOG_BYTES: u32 = 512 << 20;
 /// Cuts that wait for their evidence. An older one goes without a snapshot.
@@ -31,9 +31,9 @@ const WAITING_CUTS: usize = 16;
 const ROUND: Duration = Duration::from_millis(20);
 const ENTRIES_PER_ROUND: usize = 1024;
 
-/// How far the keeper has come.
+/// How far the sealer task has come.
 #[derive(Clone)]
-pub struct Kept {
+pub struct SealProgress {
     pub seqno: Seqno,
     /// Everything after the sealed segments, up to `seqno`.
     pub open: OpenPart,
@@ -47,8 +47,8 @@ pub struct Kept {
     wanted: watch::Sender<Seqno>,
 }
 
-impl Kept {
-    /// Asks the keeper not to rest before it has reached `seqno`.
+impl SealProgress {
+    /// Asks the sealer task not to rest before it has reached `seqno`.
     pub fn hurry_to(&self, seqno: Seqno) {
         if seqno > self.seqno {
             self.wanted
@@ -57,14 +57,14 @@ impl Kept {
     }
 }
 
-struct Fed {
+struct QueuedEntry {
     entry: Entry,
     committed: Option<Committed>,
     _room: OwnedSemaphorePermit,
 }
 
 pub struct Feed {
-    entries: mpsc::UnboundedSender<Fed>,
+    entries: mpsc::UnboundedSender<QueuedEntry>,
     room: Arc<Semaphore>,
 }
 
@@ -79,7 +79,7 @@ impl Feed {
             .await
             .map_err(io::Error::other)?;
         self.entries
-            .send(Fed {
+            .send(QueuedEntry {
                 entry,
                 committed,
                 _room,
@@ -97,23 +97,23 @@ struct Waiting {
     state: Option<State>,
 }
 
-pub struct Keeper {
+pub struct SealerTask {
     core: Arc<Core>,
     sealer: Sealer,
-    entries: mpsc::UnboundedReceiver<Fed>,
+    entries: mpsc::UnboundedReceiver<QueuedEntry>,
     waiting: VecDeque<Waiting>,
-    kept: watch::Sender<Kept>,
+    seal_progress: watch::Sender<SealProgress>,
 }
 
-impl Keeper {
+impl SealerTask {
     pub fn new(
         core: Arc<Core>,
         sealer: Sealer,
         snapshot: Option<(Evidence, u64)>,
-    ) -> (Self, Feed, watch::Receiver<Kept>) {
+    ) -> (Self, Feed, watch::Receiver<SealProgress>) {
         let (sender, entries) = mpsc::unbounded_channel();
         let open = sealer.open_part().clone();
-        let (kept, watched) = watch::channel(Kept {
+        let (seal_progress, watched) = watch::channel(SealProgress {
             seqno: open.seqno(),
             open,
             unattested: Vec::new(),
@@ -131,7 +131,7 @@ impl Keeper {
                 sealer,
                 entries,
                 waiting: VecDeque::new(),
-                kept,
+                seal_progress,
             },
             feed,
             watched,
@@ -142,9 +142,11 @@ impl Keeper {
     pub async fn run(mut self, first: Option<Cut>) {
         let (core, mut ending) = (self.core.clone(), self.core.ending.subscribe());
         if let Some(cut) = first {
-            (self, ()) = self.blocking(move |keeper| keeper.stage(&cut)).await;
+            (self, ()) = self
+                .blocking(move |sealer_task| sealer_task.stage(&cut))
+                .await;
         }
-        let mut wanted = self.kept.borrow().wanted.subscribe();
+        let mut wanted = self.seal_progress.borrow().wanted.subscribe();
         let mut batch = Vec::new();
         loop {
             tokio::select! {
@@ -161,7 +163,9 @@ impl Keeper {
             }
             let (fed, result);
             fed = std::mem::take(&mut batch);
-            (self, result) = self.blocking(move |keeper| keeper.follow(fed)).await;
+            (self, result) = self
+                .blocking(move |sealer_task| sealer_task.follow(fed))
+                .await;
             if let Err(refusal) = result {
                 return core.host.fail(refusal);
             }
@@ -181,7 +185,7 @@ impl Keeper {
         mut self,
         work: impl FnOnce(&mut Self) -> T + Send + 'static,
     ) -> (Self, T) {
-        Crew::Snapshots
+        Pool::Snapshots
             .run(move || {
                 let result = work(&mut self);
                 (self, result)
@@ -189,8 +193,8 @@ impl Keeper {
             .await
     }
 
-    fn follow(&mut self, batch: Vec<Fed>) -> Result<(), Refusal> {
-        for Fed {
+    fn follow(&mut self, batch: Vec<QueuedEntry>) -> Result<(), Refusal> {
+        for QueuedEntry {
             entry, committed, ..
         } in &batch
         {
@@ -221,7 +225,7 @@ impl Keeper {
     fn seal(&mut self, closing: &Entry, cut: &Cut) -> Result<(), Refusal> {
         let (disk, seqno) = (&*self.core.host.setup.disk, cut.evidence.seqno);
         cut.seal_in_place(disk)?;
-        Reach {
+        HighWaterMark {
             identity: self.core.identity,
             seqno,
         }
@@ -236,7 +240,7 @@ impl Keeper {
             .window
             .write()
             .seal(closing.id, seqno, segment);
-        (self.kept.borrow().vetted).add_own(cut.name(), cut.segment().stripes());
+        (self.seal_progress.borrow().vetted).add_own(cut.name(), cut.segment().stripes());
         self.report();
         Ok(())
     }
@@ -292,7 +296,8 @@ impl Keeper {
         {
             Some(Ok(())) => {
                 let snapshot = Some((recorded, self.sealer.snapshot_bytes()));
-                self.kept.send_modify(|kept| kept.snapshot = snapshot);
+                self.seal_progress
+                    .send_modify(|seal_progress| seal_progress.snapshot = snapshot);
             }
             Some(Err(error)) => self
                 .core
@@ -315,10 +320,10 @@ impl Keeper {
     }
 
     fn report(&self) {
-        self.kept.send_modify(|kept| {
-            kept.open = self.sealer.open_part().clone();
-            kept.seqno = kept.open.seqno();
-            kept.unattested = self.waiting.iter().map(|cut| cut.evidence).collect();
+        self.seal_progress.send_modify(|seal_progress| {
+            seal_progress.open = self.sealer.open_part().clone();
+            seal_progress.seqno = seal_progress.open.seqno();
+            seal_progress.unattested = self.waiting.iter().map(|cut| cut.evidence).collect();
         });
     }
 }

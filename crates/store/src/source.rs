@@ -14,9 +14,9 @@ pub const PIECES: &str = "snapshots/pieces";
 pub const SET_ASIDE: &str = "set-aside";
 
 /// Files by their names relative to a data directory, such as `ledger/…`: a disk, a backup, the
-/// archive or a peer. Nothing read from a shelf is trusted.
-pub trait Shelf: Send + Sync {
-    /// What to call this shelf in a message.
+/// archive or a peer. Nothing read from a source is trusted.
+pub trait FileSource: Send + Sync {
+    /// What to call this source in a message.
     fn label(&self) -> String;
 
     /// The files directly in `folder`, as full relative names (`ledger/…`) with their lengths,
@@ -28,7 +28,7 @@ pub trait Shelf: Send + Sync {
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
 
     /// Whether files come from a store of many servers, which is fast only if many are read at once.
-    fn is_spread(&self) -> bool {
+    fn is_object_store(&self) -> bool {
         false
     }
 }

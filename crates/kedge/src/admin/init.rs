@@ -11,7 +11,7 @@ use kedge_books::{Change, Member, Signer};
 use kedge_node::config::{ClusterConfig, Machine, NodeConfig, NodeRole, OperatorConfig};
 use kedge_node::host::KeyFolder;
 use kedge_node::replica;
-use kedge_restore::Opening;
+use kedge_restore::FirstSegment;
 use kedge_store::{LocalDisk, Membership};
 use kedge_trust::{Anchor, Code, Epoch, LedgerId, ServiceKey};
 use rayon::prelude::*;
@@ -140,7 +140,7 @@ pub fn found(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<()> {
     let membership = Membership::of(operator.replicas.iter().cloned());
     let mut changes = admissions(folder, cluster)?;
     changes.extend(operator.replicas.iter().cloned().map(Change::AddReplica));
-    let opening = Opening::genesis(&signer, membership, changes)?;
+    let opening = FirstSegment::genesis(&signer, membership, changes)?;
     operator.replicas.par_iter().try_for_each(|member| {
         let node = folder.node(&member.name);
         let (disk, vault) = (

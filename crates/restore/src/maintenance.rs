@@ -1,6 +1,6 @@
 //! Looks after sealed history in the background, one segment at a time.
 //!
-//! The custodian first *surveys*: it follows summaries back from the committed root, so it knows
+//! Maintenance first *surveys*: it follows summaries back from the committed root, so it knows
 //! which files are the ledger's and never touches another. Then, most urgent first, it fills in
 //! segments that neither the disk nor the archive holds, copies segments to the archive, drops
 //! local copies past the disk budget, and scrubs.
@@ -11,7 +11,7 @@
 //!   or replacing disks one by one would leave the archive's as the only copy.
 //! - A local copy is dropped only under a budget, and only just after the archive's copy was read
 //!   back and found to be the same bytes. Those that the newest snapshot needs always stay.
-//! - No failure stops it. The job is put off, reported in [`Custody::problem`] and tried again.
+//! - No failure stops it. The job is put off, reported in [`MaintenanceStatus::problem`] and tried again.
 
 mod check;
 mod jobs;
@@ -20,7 +20,7 @@ mod survey;
 use kedge_trust::Seqno;
 
 use crate::Error;
-use crate::history::{History, Origin};
+use crate::history::{History, SourceKind};
 use survey::{Segment, Survey};
 
 /// The most ticks before a job that keeps failing is tried again. A scrub is in no hurry, and each
@@ -52,7 +52,7 @@ impl Share {
 
 /// What one step did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Step {
+pub enum MaintenanceOutcome {
     /// It moved about this many bytes, and there may be more to do.
     Worked { bytes: u64 },
     /// There is nothing to do for now. Step again in half a second or so.
@@ -61,7 +61,7 @@ pub enum Step {
 
 /// How the history stands.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Custody {
+pub struct MaintenanceStatus {
     /// The disk and the archive hold every sealed segment, and none is known to be damaged.
     pub history_complete: bool,
     /// The sealed segments surveyed so far.
@@ -78,22 +78,25 @@ pub struct Custody {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Job {
+enum MaintenanceJob {
     Fill,
     Upload,
     Drop,
     Scrub,
 }
 
-impl Job {
+impl MaintenanceJob {
     /// Which of a segment's setbacks holds this job up. The archive's failures hold up only its own.
     fn lane(self) -> usize {
-        usize::from(matches!(self, Job::Upload | Job::Drop))
+        usize::from(matches!(
+            self,
+            MaintenanceJob::Upload | MaintenanceJob::Drop
+        ))
     }
 }
 
 /// One replica's upkeep of its history, for as long as one identity lasts.
-pub struct Custodian {
+pub struct Maintenance {
     disk_budget: Option<u64>,
     survey: Survey,
     /// The only clock. It ticks at each step that has nothing more urgent to do than scrub.
@@ -105,10 +108,10 @@ pub struct Custodian {
     has_archive: bool,
 }
 
-impl Custodian {
+impl Maintenance {
     /// With no budget, the disk gets and keeps every segment.
     pub fn new(disk_budget: Option<u64>) -> Self {
-        Custodian {
+        Maintenance {
             disk_budget,
             survey: Survey::default(),
             now: 0,
@@ -120,15 +123,15 @@ impl Custodian {
     }
 
     /// Does the most urgent job, which reads or writes one segment at most a few times.
-    pub fn step(&mut self, history: &History, share: Share) -> Step {
+    pub fn step(&mut self, history: &History, share: Share) -> MaintenanceOutcome {
         self.has_archive = history.library().archive.is_some();
         if let Some(bytes) = self.survey.step(history, self.now) {
-            return Step::Worked { bytes };
+            return MaintenanceOutcome::Worked { bytes };
         }
         self.survey.doubt(&history.library().take_suspects());
         let Some((job, last)) = self.choose(history, share) else {
             self.now += 1;
-            return Step::Idle;
+            return MaintenanceOutcome::Idle;
         };
         let (now, scrubs) = (self.now, self.scrubs);
         let segment = self
@@ -144,14 +147,15 @@ impl Custodian {
             repaired: 0,
         };
         let outcome = match job {
-            Job::Fill => work.fill(),
-            Job::Upload => work.upload(),
-            Job::Drop => work.drop_local(),
-            Job::Scrub => work.scrub(in_share),
+            MaintenanceJob::Fill => work.fill(),
+            MaintenanceJob::Upload => work.upload(),
+            MaintenanceJob::Drop => work.drop_local(),
+            MaintenanceJob::Scrub => work.scrub(in_share),
         };
         self.repaired += work.repaired;
         let bytes = work.bytes;
-        let in_no_hurry = job == Job::Scrub && segment.is_held() && !segment.local_damaged;
+        let in_no_hurry =
+            job == MaintenanceJob::Scrub && segment.is_held() && !segment.local_damaged;
         let longest = if in_no_hurry {
             LONGEST_SCRUB_WAIT
         } else {
@@ -162,16 +166,18 @@ impl Custodian {
             .err()
             .map(|error| Setback::new(&error, now, setback.as_ref(), longest));
         match (job, setback) {
-            (Job::Scrub, _) => self.now += 1,
-            (Job::Upload | Job::Drop, Some(setback)) => self.archive_rests_until = setback.retry_at,
+            (MaintenanceJob::Scrub, _) => self.now += 1,
+            (MaintenanceJob::Upload | MaintenanceJob::Drop, Some(setback)) => {
+                self.archive_rests_until = setback.retry_at
+            }
             _ => {}
         }
-        Step::Worked { bytes }
+        MaintenanceOutcome::Worked { bytes }
     }
 
     /// History is filled in and scrubbed newest first, and leaves the disk oldest first.
-    fn choose(&self, history: &History, share: Share) -> Option<(Job, Seqno)> {
-        let due = |job: Job| {
+    fn choose(&self, history: &History, share: Share) -> Option<(MaintenanceJob, Seqno)> {
+        let due = |job: MaintenanceJob| {
             let is_due =
                 move |segment: &&Segment| Setback::allows(&segment.setbacks[job.lane()], self.now);
             self.survey
@@ -188,18 +194,21 @@ impl Custodian {
         let to_drop = || {
             let before =
                 (archive_ready && self.is_over_budget()).then(|| newest_snapshot(history))??;
-            due(Job::Drop)
+            due(MaintenanceJob::Drop)
                 .find(|(_, segment)| segment.local && segment.archived && segment.last < before)
         };
-        due(Job::Fill)
+        due(MaintenanceJob::Fill)
             .rfind(|(_, segment)| !segment.is_held())
             .or_else(|| {
-                due(Job::Scrub).rfind(|(_, segment)| segment.doubted || segment.local_damaged)
+                due(MaintenanceJob::Scrub)
+                    .rfind(|(_, segment)| segment.doubted || segment.local_damaged)
             })
-            .or_else(|| due(Job::Upload).find(|(_, segment)| to_upload(segment)))
+            .or_else(|| due(MaintenanceJob::Upload).find(|(_, segment)| to_upload(segment)))
             .or_else(to_drop)
-            .or_else(|| due(Job::Fill).rfind(|(_, segment)| self.is_wanted_here(segment)))
-            .or_else(|| due(Job::Scrub).rfind(|(_, segment)| !segment.scrubbed))
+            .or_else(|| {
+                due(MaintenanceJob::Fill).rfind(|(_, segment)| self.is_wanted_here(segment))
+            })
+            .or_else(|| due(MaintenanceJob::Scrub).rfind(|(_, segment)| !segment.scrubbed))
             .map(|(job, segment)| (job, segment.last))
     }
 
@@ -220,22 +229,22 @@ impl Custodian {
     /// Starts another scrub of everything.
     pub fn scrub_again(&mut self, history: &History) {
         self.scrubs += 1;
-        history.library().relist(Origin::Disk);
-        history.library().relist(Origin::Archive);
+        history.library().relist(SourceKind::Disk);
+        history.library().relist(SourceKind::Archive);
         for segment in self.survey.segments.values_mut() {
             (segment.scrubbed, segment.setbacks) = (false, [None, None]);
             segment.look(history.library());
         }
     }
 
-    pub fn status(&self) -> Custody {
+    pub fn status(&self) -> MaintenanceStatus {
         let segments = || self.survey.segments.values();
         let count =
             |test: fn(&Segment) -> bool| segments().filter(|segment| test(segment)).count() as u64;
         let setback = segments()
             .find_map(|segment| segment.setbacks.iter().flatten().next())
             .or(self.survey.setback.as_ref());
-        Custody {
+        MaintenanceStatus {
             history_complete: self.survey.is_complete() && segments().all(Segment::is_held),
             segments: count(|_| true),
             scrubbed: count(|segment| segment.scrubbed),

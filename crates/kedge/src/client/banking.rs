@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::connection::Connection;
 use super::table::{self, layout, word};
-use crate::machine::folder;
+use crate::admin::folder;
 use crate::output::Output;
 
 #[derive(clap::Args)]

@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, oneshot};
 use crate::tasks::{cores, offload};
 
 #[derive(Clone, Copy)]
-pub enum Crew {
+pub enum Pool {
     /// Executes blocks, which callers wait for.
     Blocks,
     /// Seals segments and makes snapshots, at a low priority.
@@ -35,8 +35,8 @@ static REJOINING: LazyLock<ThreadPool> = LazyLock::new(|| pool("rejoining", 4, 1
 const INTRODUCTIONS_QUEUED: usize = 4;
 static INTRODUCTION_PLACES: Semaphore = Semaphore::const_new(INTRODUCTIONS_QUEUED);
 
-impl Crew {
-    /// Like [`offload`], with any parallel part of `work` kept to this crew.
+impl Pool {
+    /// Like [`offload`], with any parallel part of `work` kept to this pool.
     pub async fn run<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> T {
         if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
             return offload(work).await;
@@ -85,14 +85,14 @@ mod tests {
     async fn callers_that_hang_up_leave_no_pile_of_introductions() {
         static DONE: AtomicUsize = AtomicUsize::new(0);
         let (release, held) = mpsc::channel::<()>();
-        let busy = Crew::Introductions.run(move || held.recv());
+        let busy = Pool::Introductions.run(move || held.recv());
         assert!(busy.now_or_never().is_none());
         for _ in 0..1000 {
-            let call = Crew::Introductions.run(|| DONE.fetch_add(1, Ordering::Relaxed));
+            let call = Pool::Introductions.run(|| DONE.fetch_add(1, Ordering::Relaxed));
             assert!(call.now_or_never().is_none());
         }
         drop(release);
-        let last = Crew::Introductions.run(|| DONE.load(Ordering::Relaxed));
+        let last = Pool::Introductions.run(|| DONE.load(Ordering::Relaxed));
         assert!(last.await < INTRODUCTIONS_QUEUED);
     }
 }

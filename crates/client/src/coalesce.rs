@@ -16,7 +16,7 @@ const LONGEST_GAP: Duration = Duration::from_millis(2);
 const MEMORY: u32 = 64;
 
 #[derive(Default)]
-pub(crate) struct Convoy {
+pub(crate) struct Coalescer {
     usual_latency: Duration,
     /// Between requests, counting no pause as more than twice the longest gap.
     usual_pause: Duration,
@@ -24,7 +24,7 @@ pub(crate) struct Convoy {
     departure: Option<Instant>,
 }
 
-impl Convoy {
+impl Coalescer {
     pub(crate) fn note_latency(&mut self, latency: Duration) {
         blend(&mut self.usual_latency, latency);
     }
@@ -60,11 +60,11 @@ mod tests {
 
     /// How many microseconds each request waits, given when it is ready.
     fn waits<const N: usize>(latency_ms: u64, ready_at: [u64; N]) -> [u128; N] {
-        let (mut convoy, start) = (Convoy::default(), Instant::now());
-        (0..1000).for_each(|_| convoy.note_latency(Duration::from_millis(latency_ms)));
+        let (mut coalescer, start) = (Coalescer::default(), Instant::now());
+        (0..1000).for_each(|_| coalescer.note_latency(Duration::from_millis(latency_ms)));
         ready_at.map(|micros| {
             let now = start + Duration::from_micros(micros);
-            convoy.join(now).map_or(0, |at| (at - now).as_micros())
+            coalescer.join(now).map_or(0, |at| (at - now).as_micros())
         })
     }
 

@@ -20,7 +20,7 @@ use crate::rules::fence::Fence;
 const FILE: &str = "standing";
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct DurableState {
     /// The key of the replica whose disk this is.
     owner: Fingerprint,
     /// The identities of whose logs this disk holds everything that its replica acknowledged.
@@ -33,7 +33,7 @@ pub struct Standing {
     pub retired: BTreeSet<Fingerprint>,
 }
 
-impl Standing {
+impl DurableState {
     fn empty(owner: Fingerprint) -> Self {
         let (counts_for, vote, fences, opened, retired) = Default::default();
         Self {
@@ -83,37 +83,37 @@ pub fn stale(supplied: &Fingerprint, found: &Fingerprint) -> Refusal {
 }
 
 /// The note on disk, and a copy in memory that is never ahead of it.
-pub struct StandingFile {
+pub struct DurableStateFile {
     disk: Arc<dyn Disk>,
-    current: ArcSwap<Standing>,
+    current: ArcSwap<DurableState>,
     writing: Mutex<()>,
 }
 
-impl StandingFile {
+impl DurableStateFile {
     pub fn read(disk: Arc<dyn Disk>, owner: Fingerprint) -> Result<Self, Refusal> {
-        let standing = match read_note::<Standing>(&*disk, FILE) {
+        let durable_state = match read_note::<DurableState>(&*disk, FILE) {
             Ok(Some(own)) if own.owner == owner => own,
-            Ok(Some(copied)) => Standing {
+            Ok(Some(copied)) => DurableState {
                 owner,
                 counts_for: BTreeSet::new(),
                 vote: None,
                 ..copied
             },
-            Ok(None) => Standing::empty(owner),
+            Ok(None) => DurableState::empty(owner),
             Err(error @ kedge_store::Error::Damaged { .. }) => {
                 tracing::warn!("{error}; this disk does not count until it has caught up");
-                Standing::empty(owner)
+                DurableState::empty(owner)
             }
             Err(error) => return Err(error.into()),
         };
         Ok(Self {
             disk,
-            current: ArcSwap::from_pointee(standing),
+            current: ArcSwap::from_pointee(durable_state),
             writing: Mutex::new(()),
         })
     }
 
-    pub fn get(&self) -> Arc<Standing> {
+    pub fn get(&self) -> Arc<DurableState> {
         self.current.load_full()
     }
 
@@ -125,13 +125,13 @@ impl StandingFile {
     }
 
     /// Changes the note durably. Blocks.
-    pub fn update<T>(&self, change: impl FnOnce(&mut Standing) -> T) -> Result<T, Refusal> {
+    pub fn update<T>(&self, change: impl FnOnce(&mut DurableState) -> T) -> Result<T, Refusal> {
         let _one_at_a_time = self.writing.lock();
-        let mut standing = Standing::clone(&self.get());
-        let result = change(&mut standing);
-        if standing != *self.get() {
-            write_note(&*self.disk, FILE, &standing)?;
-            self.current.store(Arc::new(standing));
+        let mut durable_state = DurableState::clone(&self.get());
+        let result = change(&mut durable_state);
+        if durable_state != *self.get() {
+            write_note(&*self.disk, FILE, &durable_state)?;
+            self.current.store(Arc::new(durable_state));
         }
         Ok(result)
     }
@@ -151,9 +151,9 @@ mod tests {
     const PARENT: Fingerprint = Fingerprint([2; 32]);
     const IDENTITY: Fingerprint = Fingerprint([3; 32]);
 
-    fn fill(standing: &mut Standing) {
-        standing.open(IDENTITY, [PARENT]);
-        standing.vote = Some((
+    fn fill(durable_state: &mut DurableState) {
+        durable_state.open(IDENTITY, [PARENT]);
+        durable_state.vote = Some((
             IDENTITY,
             Candidacy {
                 term: Term(7),
@@ -169,7 +169,7 @@ mod tests {
             certificate: "a certificate".into(),
             replicas: vec![replica],
         };
-        let fence = standing.fences.entry(IDENTITY).or_default();
+        let fence = durable_state.fences.entry(IDENTITY).or_default();
         fence
             .record(
                 Ballot {
@@ -181,10 +181,10 @@ mod tests {
             .unwrap();
     }
 
-    fn read(bytes: &[u8], owner: Fingerprint) -> Arc<Standing> {
+    fn read(bytes: &[u8], owner: Fingerprint) -> Arc<DurableState> {
         let folder = tempfile::tempdir().unwrap();
         std::fs::write(folder.path().join(FILE), bytes).unwrap();
-        StandingFile::read(Arc::new(LocalDisk::new(folder.path())), owner)
+        DurableStateFile::read(Arc::new(LocalDisk::new(folder.path())), owner)
             .unwrap()
             .get()
     }
@@ -192,7 +192,7 @@ mod tests {
     #[test]
     fn the_golden_note_opens_whole_and_is_what_is_written_today() {
         let folder = tempfile::tempdir().unwrap();
-        let file = StandingFile::read(Arc::new(LocalDisk::new(folder.path())), OWNER).unwrap();
+        let file = DurableStateFile::read(Arc::new(LocalDisk::new(folder.path())), OWNER).unwrap();
         file.update(fill).unwrap();
         assert_eq!(std::fs::read(folder.path().join(FILE)).unwrap(), GOLDEN);
         assert_eq!(read(GOLDEN, OWNER), file.get());

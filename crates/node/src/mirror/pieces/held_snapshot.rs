@@ -34,12 +34,12 @@ pub fn proven_evidence(receipt: &[u8], anchor: &Anchor) -> Result<ProvenEvidence
 }
 
 enum Content {
-    Fetched(RwLock<Vec<Option<Kept>>>),
+    Fetched(RwLock<Vec<Option<HeldPiece>>>),
     State(State),
 }
 
 #[derive(Clone)]
-struct Kept {
+struct HeldPiece {
     /// At first, the form in which the piece came.
     form: Form,
     /// Its plain bytes, if the state holds them anyway.
@@ -64,7 +64,7 @@ pub struct HeldSnapshot {
 
 /// A snapshot to be fetched, whose outline the ledger's evidence vouches for.
 pub struct Verified {
-    pub holding: Arc<HeldSnapshot>,
+    pub held_snapshot: Arc<HeldSnapshot>,
     evidence: ProvenEvidence,
 }
 
@@ -77,7 +77,7 @@ impl Verified {
         let outline = outline.ok_or(Unproven::Outline(evidence.seqno))?;
         let content = Content::Fetched(RwLock::new(vec![None; outline.pieces.len()]));
         Ok(Self {
-            holding: Arc::new(HeldSnapshot::new(
+            held_snapshot: Arc::new(HeldSnapshot::new(
                 offer.receipt,
                 outline,
                 content,
@@ -89,7 +89,7 @@ impl Verified {
 
     /// Joins the pieces, and checks the result as a replica checks a snapshot from its disk.
     pub fn load(self, pieces: Vec<Piece>) -> Result<State, StateError> {
-        Unverified::from_pieces(pieces, self.holding.outline.frontier.clone())?
+        Unverified::from_pieces(pieces, self.held_snapshot.outline.frontier.clone())?
             .verify(&self.evidence)
     }
 }
@@ -227,7 +227,7 @@ impl HeldSnapshot {
         let shared = matches!(piece.entry().id, PieceId::Accounts(_)).then_some(bytes);
         if let Content::Fetched(pieces) = &self.content
             && pieces.write()[number]
-                .replace(Kept { form, shared })
+                .replace(HeldPiece { form, shared })
                 .is_none()
         {
             self.arrivals.send_modify(|held| held.push(number));

@@ -8,33 +8,33 @@ use kedge_trust::{Code, Completeness};
 
 use super::Plan;
 use crate::Refusal;
-use crate::protocol::Survey;
-use crate::rules::disks::{self, Attestation, Holding, Holdings, TooFew};
+use crate::protocol::DiskReport;
+use crate::rules::disks::{self, Attestation, LogSummaries, LogSummary, TooFew};
 
-pub type Surveys = BTreeMap<ReplicaId, Survey>;
+pub type Surveys = BTreeMap<ReplicaId, DiskReport>;
 
 /// The log to recover.
 pub struct Choice {
     pub holder: ReplicaId,
-    pub log: Holding,
+    pub log: LogSummary,
     /// The voters of its newest membership; mid-change, of the one being changed to.
     pub replicas: Vec<Member>,
     pub completeness: Completeness,
 }
 
-pub fn holdings(surveys: &Surveys) -> Holdings {
+pub fn log_summaries(surveys: &Surveys) -> LogSummaries {
     surveys
         .iter()
-        .filter_map(|(id, survey)| Some((*id, survey.holding.clone()?)))
+        .filter_map(|(id, survey)| Some((*id, survey.log_summary.clone()?)))
         .collect()
 }
 
 /// Whether more answers could not improve the grounds for going ahead.
 pub fn is_ample(surveys: &Surveys) -> bool {
-    let holdings = holdings(surveys);
-    let grounds = |(_, best)| disks::completeness(&holdings, best, Attestation::default());
+    let log_summaries = log_summaries(surveys);
+    let grounds = |(_, best)| disks::completeness(&log_summaries, best, Attestation::default());
     matches!(
-        disks::best(&holdings).map(grounds),
+        disks::best(&log_summaries).map(grounds),
         Some(Ok(Completeness::Quorum { .. }))
     )
 }
@@ -53,8 +53,8 @@ pub fn choose(plan: &Plan, surveys: &Surveys, silence: &[Refusal]) -> Result<Cho
     if let Some(stale) = trouble(Code::StaleIdentity) {
         return Err(stale);
     }
-    let holdings = holdings(surveys);
-    let Some((holder, log)) = disks::best(&holdings) else {
+    let log_summaries = log_summaries(surveys);
+    let Some((holder, log)) = disks::best(&log_summaries) else {
         // Empty disks know no identity, so any other trouble says more.
         let causes = [
             Code::LedgerDamaged,
@@ -70,7 +70,7 @@ pub fn choose(plan: &Plan, surveys: &Surveys, silence: &[Refusal]) -> Result<Cho
             Some(trouble) => return Err(trouble.clone()),
             None => Completeness::Quorum { disks: 1, of: 1 },
         },
-        None => disks::completeness(&holdings, log, plan.attestation).map_err(|found| {
+        None => disks::completeness(&log_summaries, log, plan.attestation).map_err(|found| {
             let short = too_few(plan, found, surveys, &surveys[&holder].members);
             // A replica that turned the key away still has its disk, which is no loss to accept.
             match trouble(Code::NotAdmitted) {
@@ -163,7 +163,7 @@ fn absences(surveys: &Surveys, members: &[Member]) -> String {
     for member in members {
         let reason = match surveys.get(&ReplicaId::of(&member.key)) {
             None => "no answer",
-            Some(survey) if survey.holding.as_ref().is_some_and(|held| held.counts) => continue,
+            Some(survey) if survey.log_summary.as_ref().is_some_and(|held| held.counts) => continue,
             Some(survey) => {
                 (survey.trouble.as_ref()).map_or("not caught up", |trouble| &trouble.message)
             }

@@ -1,13 +1,13 @@
-//! What the custodian does to one segment. Each job is safe to kill and to repeat.
+//! What maintenance does to one segment. Each job is safe to kill and to repeat.
 
 use bytes::Bytes;
-use kedge_store::{InFile, LEDGER, Sealed, Shelf, write_atomic};
+use kedge_store::{FileSource, InFile, LEDGER, Sealed, write_atomic};
 
 use super::check::check_whole;
 use super::survey::Segment;
 use crate::Error;
-use crate::catalogue::Shelved;
-use crate::history::{History, Library, Origin, Stocked};
+use crate::catalogue::SegmentCopy;
+use crate::history::{History, Library, SourceKind, Stocked};
 
 pub(super) struct Work<'a> {
     pub history: &'a History,
@@ -29,7 +29,7 @@ impl<'a> Work<'a> {
     pub fn fill(&mut self) -> Result<(), Error> {
         let (library, name) = (self.library(), self.segment.name);
         let bytes = library.first_good_in(
-            &[Origin::Peer, Origin::Archive],
+            &[SourceKind::Peer, SourceKind::Archive],
             self.segment.last,
             |holding| {
                 if holding.copy.file.name != name {
@@ -37,11 +37,11 @@ impl<'a> Work<'a> {
                         .copy
                         .damaged(name.first(), "it is not a segment of the committed ledger"));
                 }
-                self.check(holding, self.read(&*holding.copy.shelf)?)
+                self.check(holding, self.read(&*holding.copy.source)?)
             },
         )?;
         library.change_disk(|disk| write_atomic(disk, &name.to_string(), &bytes))?;
-        library.note(Origin::Disk, name, Some(bytes.len() as u64));
+        library.note(SourceKind::Disk, name, Some(bytes.len() as u64));
         if std::mem::take(&mut self.segment.local_damaged) {
             tracing::info!(%name, "repaired a segment on this disk");
             self.repaired += 1;
@@ -60,7 +60,7 @@ impl<'a> Work<'a> {
         };
         match Sealed::open(&**archive, &name.to_string(), length) {
             Ok(_) => {
-                library.note(Origin::Archive, name, Some(length));
+                library.note(SourceKind::Archive, name, Some(length));
                 self.segment.archived = true;
                 Ok(())
             }
@@ -99,7 +99,7 @@ impl<'a> Work<'a> {
                 .and_then(|()| disk.sync_folder(LEDGER))
                 .in_file(&file)
         })?;
-        library.note(Origin::Disk, name, None);
+        library.note(SourceKind::Disk, name, None);
         (self.segment.local, self.segment.scrubbed) = (false, true);
         Ok(())
     }
@@ -119,7 +119,7 @@ impl<'a> Work<'a> {
     }
 
     fn scrub_archived(&mut self, own: Option<Bytes>) -> Result<(), Error> {
-        if let Copy::Good(_) = self.examine(Origin::Archive)? {
+        if let Copy::Good(_) = self.examine(SourceKind::Archive)? {
             return Ok(());
         }
         self.segment.archived = false;
@@ -132,7 +132,7 @@ impl<'a> Work<'a> {
 
     /// The disk's copy, checked whole, and fetched first if it is damaged or absent.
     fn good_local(&mut self) -> Result<Bytes, Error> {
-        match self.examine(Origin::Disk) {
+        match self.examine(SourceKind::Disk) {
             Ok(Copy::Good(bytes)) => {
                 // With an archive, the scrub has its copy to see to as well.
                 self.segment.scrubbed |= self.library().archive.is_none();
@@ -145,7 +145,7 @@ impl<'a> Work<'a> {
         }
         self.segment.local = false;
         self.fill()?;
-        match self.examine(Origin::Disk)? {
+        match self.examine(SourceKind::Disk)? {
             Copy::Good(bytes) => Ok(bytes),
             Copy::Damaged | Copy::Absent => {
                 (self.segment.local, self.segment.local_damaged) = (false, true);
@@ -159,13 +159,13 @@ impl<'a> Work<'a> {
     }
 
     /// Reads and checks the copy on the disk or in the archive. An error is a failure to read.
-    fn examine(&mut self, origin: Origin) -> Result<Copy, Error> {
+    fn examine(&mut self, origin: SourceKind) -> Result<Copy, Error> {
         let library = self.library();
-        let shelf: std::sync::Arc<dyn Shelf> = match (origin, &library.archive) {
-            (Origin::Archive, Some(archive)) => archive.clone(),
+        let source: std::sync::Arc<dyn FileSource> = match (origin, &library.archive) {
+            (SourceKind::Archive, Some(archive)) => archive.clone(),
             _ => library.disk.clone(),
         };
-        let bytes = match self.read(&*shelf) {
+        let bytes = match self.read(&*source) {
             Err(Error::Storage { cause, .. }) if cause.is_not_found() => return Ok(Copy::Absent),
             other => other?,
         };
@@ -176,7 +176,7 @@ impl<'a> Work<'a> {
         match self.check(
             &Stocked {
                 origin,
-                copy: Shelved { shelf, file },
+                copy: SegmentCopy { source, file },
             },
             bytes,
         ) {
@@ -198,12 +198,12 @@ impl<'a> Work<'a> {
         Ok(bytes)
     }
 
-    fn read(&self, shelf: &dyn Shelf) -> Result<Bytes, Error> {
+    fn read(&self, source: &dyn FileSource) -> Result<Bytes, Error> {
         let file = self.segment.name.to_string();
-        shelf
+        source
             .read(&file, 0..u64::MAX)
             .in_file(&file)
-            .map_err(|error| Error::storage(shelf, error))
+            .map_err(|error| Error::storage(source, error))
     }
 
     fn put(&mut self, bytes: Bytes) -> Result<(), Error> {
@@ -214,7 +214,7 @@ impl<'a> Work<'a> {
                 .put(&file, bytes)
                 .in_file(&file)
                 .map_err(|error| Error::storage(&**archive, error))?;
-            library.note(Origin::Archive, name, Some(length));
+            library.note(SourceKind::Archive, name, Some(length));
             self.segment.archived = true;
             self.bytes += length;
         }

@@ -8,7 +8,7 @@ use kedge_trust::{Code, Fingerprint};
 use serde_json::json;
 
 use super::connection::Connection;
-use crate::machine::folder::{KeyFiles, key_in_certificate};
+use crate::admin::folder::{KeyFiles, key_in_certificate};
 use crate::output::{Output, Refusal};
 
 #[derive(clap::Subcommand)]
