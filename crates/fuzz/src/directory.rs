@@ -6,10 +6,8 @@
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use kedge_restore::{
-    History, Maintenance, MaintenanceOutcome, Options, Share, Sources, Vetted, audit, inspect,
-    own_log, restore,
-};
+use kedge_history::{History, Maintenance, MaintenanceOutcome, Share, Vetted};
+use kedge_restore::{Options, Sources, audit, inspect, own_log, restore};
 use kedge_store::{MemoryDisk, Sealed, SegmentName, write_atomic};
 use kedge_trust::Seqno;
 

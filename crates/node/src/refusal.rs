@@ -104,3 +104,9 @@ impl From<kedge_restore::Error> for Refusal {
         Self::new(error.code(), error.to_string())
     }
 }
+
+impl From<kedge_history::Error> for Refusal {
+    fn from(error: kedge_history::Error) -> Self {
+        Self::new(error.code(), error.to_string())
+    }
+}

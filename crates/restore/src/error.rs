@@ -48,9 +48,6 @@ pub enum Error {
         places: String,
     },
 
-    #[error("no segment that holds seqno {seqno} is in {places}; put it back from a backup")]
-    NotHeld { seqno: Seqno, places: String },
-
     #[error(
         "the ledger in {place} stops at seqno {last}, without the open segment of identity \
          {identity}; put back its newest segments from another replica or a backup, and try again"
@@ -116,7 +113,6 @@ impl Error {
             Error::StaleIdentity { .. } => Code::StaleIdentity,
             Error::Damaged { .. }
             | Error::Missing { .. }
-            | Error::NotHeld { .. }
             | Error::NoLog { .. }
             | Error::CutShort { .. } => Code::LedgerDamaged,
             Error::Diverged { .. } => Code::LedgerDamaged,

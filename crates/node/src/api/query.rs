@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use kedge_books::{Principal, Signer, Transaction, View, parties};
-use kedge_restore::History;
+use kedge_history::History;
 use kedge_trust::{Code, Seqno};
 use kedge_wire::{Account, ChannelPosition, Channels, Listing, MAX_PAGE, NamedChannel, Page};
 use serde::{Deserialize, Serialize};

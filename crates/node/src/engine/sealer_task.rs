@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::{Committed, State};
-use kedge_restore::Vetted;
+use kedge_history::Vetted;
 use kedge_store::snapshot::Staged;
 use kedge_store::{Cut, Entry, HighWaterMark, Index, OpenPart, Sealer, SegmentFile};
 use kedge_trust::{Evidence, Receipt, Seqno, leaf};

@@ -5,9 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Member;
-use kedge_restore::{
-    History, Maintenance, MaintenanceOutcome, Share, Sources, own_log, write_sidecars,
-};
+use kedge_history::{History, Maintenance, MaintenanceOutcome, MaintenanceStatus, Share};
+use kedge_restore::{Sources, own_log, write_sidecars};
 use kedge_store::{ReplicaId, ThrottledDisk};
 use kedge_trust::{Chain, Seqno};
 use tokio::sync::watch;
@@ -28,7 +27,7 @@ const BYTES_A_SECOND: f64 = 200e6;
 pub struct MaintenanceHandle {
     history: History,
     seal_progress: watch::Receiver<SealProgress>,
-    status: watch::Receiver<kedge_restore::MaintenanceStatus>,
+    status: watch::Receiver<MaintenanceStatus>,
     stopping: CancellationToken,
     task: TaskTracker,
 }
@@ -89,7 +88,7 @@ impl MaintenanceHandle {
         Ok(self.history())
     }
 
-    pub fn status(&self) -> kedge_restore::MaintenanceStatus {
+    pub fn status(&self) -> MaintenanceStatus {
         self.status.borrow().clone()
     }
 
@@ -109,7 +108,7 @@ struct MaintenanceTask {
     /// After a recovery onto new machines, only replicas that no longer vote hold early history.
     former_peers: Vec<Member>,
     history: History,
-    report: watch::Sender<kedge_restore::MaintenanceStatus>,
+    report: watch::Sender<MaintenanceStatus>,
     stopping: CancellationToken,
 }
 
@@ -213,7 +212,7 @@ impl MaintenanceTask {
         }
     }
 
-    fn note(&self, status: kedge_restore::MaintenanceStatus) {
+    fn note(&self, status: MaintenanceStatus) {
         let before = self.report.send_replace(status.clone());
         if status.repaired > before.repaired {
             self.replica

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use kedge_restore::{History, Maintenance, MaintenanceOutcome, MaintenanceStatus, Share, Vetted};
+use kedge_history::{History, Maintenance, MaintenanceOutcome, MaintenanceStatus, Share, Vetted};
 use kedge_store::{Disk, SegmentName, snapshot, write_atomic};
 
 use crate::fixture::{FORGERY, LEDGER, Ledger, Probe, all_pages};

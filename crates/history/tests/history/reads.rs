@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use kedge_restore::{History, Vetted};
+use kedge_history::{History, Vetted};
 use kedge_store::write_atomic;
 use kedge_trust::{Chain, Epoch, Receipt, Seqno};
 use rand::prelude::*;

@@ -6,8 +6,8 @@ use kedge_store::{FileSource, InFile, LEDGER, Sealed, write_atomic};
 use super::check::check_whole;
 use super::survey::Segment;
 use crate::Error;
-use crate::catalogue::SegmentCopy;
-use crate::history::{History, Library, SourceKind, Stocked};
+use crate::copy::SegmentCopy;
+use crate::view::{History, Library, SourceKind, Stocked};
 
 pub(super) struct Work<'a> {
     pub history: &'a History,

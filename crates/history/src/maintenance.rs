@@ -20,7 +20,7 @@ mod survey;
 use kedge_trust::Seqno;
 
 use crate::Error;
-use crate::history::{History, SourceKind};
+use crate::view::{History, SourceKind};
 use survey::{Segment, Survey};
 
 /// The most ticks before a job that keeps failing is tried again. A scrub is in no hurry, and each

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 // The system's clock, unless a simulation has put its own in place.
 use tokio::time::Instant;
 
-use crate::catalogue::SegmentCopy;
+use crate::copy::SegmentCopy;
 
 /// Reads of a segment that is nowhere must not keep other machines busy with listing.
 const RELIST_AFTER: Duration = Duration::from_secs(1);

@@ -10,7 +10,7 @@ use kedge_trust::{Evidence, Hash, Seqno, leaf};
 
 use super::{LONGEST_WAIT, Setback};
 use crate::Error;
-use crate::history::{History, Library, SourceKind};
+use crate::view::{History, Library, SourceKind};
 
 /// Summaries read in one step.
 const BATCH: u64 = 64;

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use kedge_books::{
     Batch, Change, Executor, Member, NewAccount, Payment, Request, Signer, State, parties,
 };
-use kedge_restore::{FirstSegment, History, Page, Succession, Vetted};
+use kedge_history::{History, Page, Vetted};
+use kedge_restore::{FirstSegment, Succession};
 use kedge_store::{
     Archive, Cut, Disk, DiskFile, Entry, EntryId, FileSource, Index, Membership, MemoryDisk,
     OpenPart, Payload, Sealed, Sealer, write_atomic,
@@ -264,7 +265,7 @@ pub fn all_pages(
     history: &History,
     limit: usize,
     bank: Option<&str>,
-) -> Result<Vec<Bytes>, kedge_restore::Error> {
+) -> Result<Vec<Bytes>, kedge_history::Error> {
     let (mut all, mut from) = (Vec::new(), Some(Seqno(1)));
     while let Some(seqno) = from {
         let Page { leaves, next } = history.page(seqno, limit, bank)?;

@@ -11,7 +11,7 @@ use kedge_trust::{BlockHeader, Chain, PublicKey, Seqno};
 
 use super::survey::Segment;
 use crate::Error;
-use crate::history::{SourceKind, Stocked};
+use crate::view::{SourceKind, Stocked};
 
 /// Where a copy goes wrong, and how.
 type Fault = (Seqno, String);
