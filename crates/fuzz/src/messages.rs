@@ -6,7 +6,7 @@ use kedge_books::{Batch, Change, Member, NewAccount, Payment, Principal, Request
 use kedge_node::api::query::{HistoryQuery, Query};
 use kedge_node::mirror::wire;
 use kedge_node::peer;
-use kedge_node::protocol::{self, Append, Call, RecoveryStep, ServiceCall, Vote};
+use kedge_node::protocol::{self, Append, Call, ServiceCall, Submit, Vote, steps::Look};
 use kedge_node::rules::clearance::Candidacy;
 use kedge_restore::{FirstSegment, Report};
 use kedge_store::ReplicaId;
@@ -52,7 +52,8 @@ fn framed<T: DeserializeOwned>(frame: &[u8]) {
 
 /// Whatever request a leader takes from a follower, every replica can replay the block it makes.
 fn call(frame: &[u8]) {
-    let Ok((_, Call::Service(_, ServiceCall::Submit(_, request)))) = peer::decode(frame) else {
+    let Ok((_, Call::Service(_, ServiceCall::Submit(Submit(_, request))))) = peer::decode(frame)
+    else {
         return;
     };
     let signer = Signer {
@@ -89,15 +90,18 @@ pub fn seeds() -> Vec<Vec<u8>> {
     };
     let service = requests()
         .into_iter()
-        .map(|request| ServiceCall::Submit(key, request));
+        .map(|request| Submit(key, request).into());
     let calls = service
         .chain([ServiceCall::Append(append)])
         .map(|call| Call::Service(key, call));
     let look = Call::Recovery(
         key,
-        Box::new(RecoveryStep::Look {
-            anchor: SAMPLE.anchor.pem().into(),
-        }),
+        Box::new(
+            Look {
+                anchor: SAMPLE.anchor.pem().into(),
+            }
+            .into(),
+        ),
     );
     let query = Query::History(HistoryQuery::Receipt(Seqno(5)));
     let receipt = SAMPLE.snapshots[0].0.receipt.to_bytes().into();

@@ -15,7 +15,7 @@ use kedge_trust::Evidence;
 use tokio::time::sleep;
 
 use super::{Ending, Engine};
-use crate::protocol::{Call, ServiceCall};
+use crate::protocol::{OwnEvidence, Request as _};
 use crate::rules::disks::is_majority;
 
 const RETRY: Duration = Duration::from_millis(25);
@@ -69,7 +69,7 @@ async fn agreed(engine: &Engine, own: Evidence) -> Option<Evidence> {
         &engine.core.host,
         engine.core.log.window.read().membership(),
     );
-    let call = Call::Service(engine.core.identity, ServiceCall::Evidence(own.seqno));
+    let call = OwnEvidence(own.seqno).under(engine.core.identity);
     let others = membership.members.iter().filter(|(id, _)| **id != host.id);
     let mut answers: FuturesUnordered<_> = others
         .map(|(id, member)| async {

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::Engine;
 use super::sequencer::Proposal;
-use crate::protocol::{Call, Roll};
+use crate::protocol::{CallRoll, Request as _};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const ROLL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -125,7 +125,7 @@ async fn is_cleared(engine: &Engine, member: &Member) -> bool {
     }
     let roll = host
         .connection(member)
-        .ask::<Roll>(&Call::Roll(engine.core.identity), ROLL_TIMEOUT)
+        .ask(&CallRoll.under(engine.core.identity), ROLL_TIMEOUT)
         .await;
     roll.is_ok_and(|roll| roll.is_cleared())
 }

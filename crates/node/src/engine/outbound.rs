@@ -21,7 +21,9 @@ use tokio::time::timeout;
 use super::Core;
 use super::types::{self, RaftVote, Types};
 use crate::Refusal;
-use crate::protocol::{Append, Appended, Call, Connection, ServiceCall, VoteAsked, VoteGiven};
+use crate::protocol::{
+    Append, Appended, Connection, PreVote, Reach, Request, ServiceCall, VoteAsked, VoteGiven,
+};
 
 /// Messages in flight to one follower.
 const PIPELINE: usize = 8;
@@ -62,10 +64,6 @@ fn unreachable(refusal: Refusal) -> Unreachable<Types> {
 }
 
 impl Peer {
-    fn call(&self, call: ServiceCall) -> Call {
-        Call::Service(self.core.identity, call)
-    }
-
     /// Sends entries behind those sent before, and returns the wait for the follower's answer.
     async fn send(
         &self,
@@ -85,7 +83,7 @@ impl Peer {
         };
         let reply = self
             .own
-            .send(&self.call(ServiceCall::Append(append)), patience)
+            .send(&append.under(self.core.identity), patience)
             .await;
         async move {
             let answer = reply.await.map_err(unreachable)?;
@@ -137,10 +135,10 @@ impl Peer {
         let _ = timeout(HEAD_START, promoted).await;
     }
 
-    async fn ask_vote(
+    async fn ask_vote<R: Request<Family = ServiceCall, Reply = VoteGiven>>(
         &self,
         request: VoteRequest<Types>,
-        kind: fn(VoteAsked) -> ServiceCall,
+        kind: fn(VoteAsked) -> R,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let asked = VoteAsked {
             vote: types::vote(request.vote),
@@ -150,9 +148,9 @@ impl Peer {
         if !self.core.clearance().may_vote(asked.vote.candidacy) {
             Err(unreachable(Refusal::catching_up("this replica is suspect")))?;
         }
-        let given: VoteGiven = self
+        let given = self
             .shared
-            .ask(&self.call(kind(asked)), BRIEF)
+            .ask(&kind(asked).under(self.core.identity), BRIEF)
             .await
             .map_err(unreachable)?;
         Ok(VoteResponse::new(
@@ -207,7 +205,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.ask_vote(request, ServiceCall::Vote).await
+        self.ask_vote(request, std::convert::identity).await
     }
 
     async fn pre_vote(
@@ -215,7 +213,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.ask_vote(request, ServiceCall::PreVote).await
+        self.ask_vote(request, PreVote).await
     }
 
     async fn full_snapshot(
@@ -231,10 +229,11 @@ impl RaftNetworkV2<Types> for Peer {
                 .last_log_id
                 .expect("only a base is a snapshot"),
         );
-        let call = self.call(ServiceCall::Reach {
+        let call = Reach {
             vote: types::vote(vote),
             base,
-        });
+        }
+        .under(self.core.identity);
         let vote = self.own.ask(&call, BRIEF).await.map_err(unreachable)?;
         Ok(SnapshotResponse::new(types::raft_vote(vote)))
     }

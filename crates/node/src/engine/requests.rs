@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::{Reply, Request};
+use crate::host::Host;
+use kedge_books::{Member, Reply, Request};
 use kedge_store::EntryId;
 use kedge_trust::{Code, Fingerprint};
 use openraft::ReadPolicy;
-use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -15,7 +15,7 @@ use super::machine::Responder;
 use super::sequencer::Proposal;
 use super::{Applied, Engine, types};
 use crate::Refusal;
-use crate::protocol::{Call, ServiceCall};
+use crate::protocol::{self, Confirm, Connection, ServiceCall, Submit};
 
 /// How long a request waits for its commit before its outcome is declared unknown.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -28,13 +28,17 @@ impl Engine {
         if self.is_leading() {
             return self.propose(Some(key), request).await;
         }
-        self.ask_leader(ServiceCall::Submit(key, request), COMMIT_TIMEOUT)
-            .await
-            .map_err(|refusal| match refusal.code {
-                Code::NoReply => Refusal::outcome_unknown(),
-                Code::OutcomeUnknown | Code::Overloaded | Code::UnknownKey => refusal,
-                _ => Refusal::no_leader(),
-            })
+        self.ask_leader(
+            Submit(key, request),
+            Host::forwarding_connection,
+            COMMIT_TIMEOUT,
+        )
+        .await
+        .map_err(|refusal| match refusal.code {
+            Code::NoReply => Refusal::outcome_unknown(),
+            Code::OutcomeUnknown | Code::Overloaded | Code::UnknownKey => refusal,
+            _ => Refusal::no_leader(),
+        })
     }
 
     /// Applies a request here, as the leader.
@@ -124,23 +128,21 @@ impl Engine {
         if self.is_leading() {
             return self.confirm().await;
         }
-        self.ask_leader(ServiceCall::Confirm, READ_TIMEOUT)
+        self.ask_leader(Confirm, Host::connection, READ_TIMEOUT)
             .await
             .map_err(|_| Refusal::no_leader())
     }
 
     /// Gives up as soon as another replica leads, since a paused leader never answers.
-    async fn ask_leader<T: DeserializeOwned>(
+    async fn ask_leader<R: protocol::Request<Family = ServiceCall>>(
         &self,
-        call: ServiceCall,
+        request: R,
+        connect: fn(&Host, &Member) -> Arc<Connection>,
         patience: Duration,
-    ) -> Result<T, Refusal> {
+    ) -> Result<R::Reply, Refusal> {
         let leader = self.leader().ok_or_else(Refusal::no_leader)?;
-        let connection = match call {
-            ServiceCall::Submit(..) => self.core.host.forwarding_connection(&leader),
-            _ => self.core.host.connection(&leader),
-        };
-        let call = Call::Service(self.core.identity, call);
+        let connection = connect(&self.core.host, &leader);
+        let call = request.under(self.core.identity);
         tokio::select! {
             biased;
             reply = connection.ask(&call, patience) => reply,

@@ -8,19 +8,11 @@ use kedge_books::Member;
 use kedge_store::ReplicaId;
 use kedge_trust::Code;
 use parking_lot::Mutex;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Call, Reply};
+use super::{Call, Reply, TypedCall};
 use crate::Refusal;
 use crate::peer::{CallError, Dialer, Network};
-
-/// Encodes the answer to a call.
-pub fn reply<T: Serialize>(answer: Result<T, Refusal>) -> Reply {
-    Ok(postcard::to_stdvec(&answer?)
-        .expect("replies have a postcard form")
-        .into())
-}
 
 /// One connection to one replica. A call that it never saw fails with `unreachable`, and one that
 /// it may have seen with `no_reply`.
@@ -41,19 +33,19 @@ impl Connection {
 
     pub async fn ask<T: DeserializeOwned>(
         &self,
-        call: &Call,
+        call: &TypedCall<T>,
         patience: Duration,
     ) -> Result<T, Refusal> {
-        open(&self.peer().name, self.0.call(call, patience).await)
+        open(&self.peer().name, self.0.call(&call.0, patience).await)
     }
 
     /// Queues a call behind those sent before it, and returns the wait for its reply.
     pub async fn send<T: DeserializeOwned>(
         &self,
-        call: &Call,
+        call: &TypedCall<T>,
         patience: Duration,
     ) -> impl Future<Output = Result<T, Refusal>> + use<T> {
-        let (sent, name) = (self.0.send(call).await, self.peer().name.clone());
+        let (sent, name) = (self.0.send(&call.0).await, self.peer().name.clone());
         async move { open(&name, async { sent?.reply(patience).await }.await) }
     }
 }

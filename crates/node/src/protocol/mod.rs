@@ -1,23 +1,27 @@
 //! What replicas say to each other, and what the recovery command says to them.
 //!
-//! Each call names the type of its reply. Every reply can also be a [`Refusal`].
+//! Each [`Request`] has the type of its reply. Every reply can also be a [`Refusal`].
 
 mod connection;
 mod consensus;
-mod steps;
+mod request;
+mod service;
+pub mod steps;
 
 use bytes::Bytes;
-use kedge_books::{Member, Request};
+use kedge_books::Member;
 use kedge_store::EntryId;
 use kedge_trust::{Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
 
-pub use connection::{Connection, Connections, reply};
+pub use connection::{Connection, Connections};
 pub use consensus::{Append, Appended, Vote, VoteAsked, VoteGiven};
+pub use request::{Request, TypedCall};
+pub use service::*;
 pub use steps::{Choices, DiskReport, Minted, Prepare, RecoveryStep, Successor};
 
+use self::request::requests;
 use crate::Refusal;
-use crate::rules::clearance::Candidacy;
 use crate::rules::roll_call::Presence;
 
 /// A postcard value of the type that the call names.
@@ -31,45 +35,62 @@ pub struct Start(pub u64);
 pub enum Call {
     /// For the replica's running service, which must be under this identity.
     Service(Fingerprint, ServiceCall),
-    /// [`Roll`].
-    Roll(Fingerprint),
-    /// The identity's private key in PEM, as a `String`. For replicas only.
-    Key(Fingerprint),
-    /// `Vec<(String, u64)>`: the names and sizes of the files in a folder.
-    List(String),
-    /// `Option<Bytes>`: part of a file, unless there is no such file.
-    Read { name: String, start: u64, end: u64 },
+    /// For the replica's process, about this identity.
+    Replica(Fingerprint, ReplicaCall),
+    Files(FileCall),
     /// From the operator only.
     Recovery(Fingerprint, Box<RecoveryStep>),
 }
 
+impl From<(Fingerprint, ServiceCall)> for Call {
+    fn from((identity, call): (Fingerprint, ServiceCall)) -> Self {
+        Self::Service(identity, call)
+    }
+}
+
+impl From<(Fingerprint, ReplicaCall)> for Call {
+    fn from((identity, call): (Fingerprint, ReplicaCall)) -> Self {
+        Self::Replica(identity, call)
+    }
+}
+
+impl From<(Fingerprint, RecoveryStep)> for Call {
+    fn from((identity, step): (Fingerprint, RecoveryStep)) -> Self {
+        Self::Recovery(identity, Box::new(step))
+    }
+}
+
+requests! {
+    pub enum ReplicaCall {
+        Roll(CallRoll) -> Roll,
+        Key(FetchKey) -> String,
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
-pub enum ServiceCall {
-    /// [`Appended`].
-    Append(Append),
-    /// [`VoteGiven`].
-    Vote(VoteAsked),
-    /// [`VoteGiven`], which binds nobody.
-    PreVote(VoteAsked),
-    /// [`Vote`]. The leader's log starts after `base`. A follower that lacks it refuses, and
-    /// fetches a snapshot.
-    Reach { vote: Vote, base: EntryId },
-    /// `()`: the replica has durably given a roll call its vote, from a disk that counts.
-    Promise {
-        candidacy: Candidacy,
-        last: Option<EntryId>,
-        start: Start,
-    },
-    /// `()`: the roll call has enough promises, so the replica may help its candidate.
-    Permit { candidacy: Candidacy, start: Start },
-    /// `EntryId`: an entry that the leader made after this call, once it is committed.
-    Vouch,
-    /// `kedge_books::Reply`, to a request from the holder of this key.
-    Submit(Fingerprint, Request),
-    /// `EntryId`: a commit point that covers everything acknowledged before this call.
-    Confirm,
-    /// `Option<Evidence>`: what the replica itself computed for the cut at this seqno.
-    Evidence(Seqno),
+pub struct CallRoll;
+
+/// Asks for the identity's private key, in PEM. For its replicas only.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FetchKey;
+
+requests! {
+    pub enum FileCall {
+        List(ListFiles) -> Vec<(String, u64)>,
+        Read(ReadFile) -> Option<Bytes>,
+    }
+}
+
+/// Asks for the names and sizes of the files in a folder.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListFiles(pub String);
+
+/// Asks for part of a file, unless there is no such file.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadFile {
+    pub name: String,
+    pub start: u64,
+    pub end: u64,
 }
 
 /// A replica's answer to the roll.

@@ -4,61 +4,93 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use kedge_books::{Change, Member};
-use kedge_restore::FirstSegment;
+use kedge_restore::{FirstSegment, Report};
 use kedge_store::EntryId;
 use kedge_trust::{Code, Completeness};
+use kedge_wire::Progress;
 use serde::{Deserialize, Serialize};
 
 use super::Start;
+use super::request::requests;
 use crate::Refusal;
 use crate::rules::disks::LogSummary;
 use crate::rules::fence::{Ballot, Fence};
 
-/// One step for the identity that is being recovered.
+requests! {
+    /// One step for the identity that is being recovered.
+    #[derive(Clone)]
+    pub enum RecoveryStep {
+        Look(Look) -> DiskReport,
+        Rehearse(Rehearse) -> Report,
+        Fence(RaiseFence) -> DiskReport,
+        Prepare(Prepare) -> Report,
+        Watch(Watch) -> Option<Progress>,
+        Mint(Mint) -> Minted,
+        Install(Install) -> (),
+        Record(Record) -> (),
+        Open(Open) -> (),
+    }
+}
+
+/// Changes nothing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum RecoveryStep {
-    /// [`DiskReport`]. Changes nothing.
-    Look { anchor: String },
-    /// `Report`: restores the replica's own log beside whatever it is doing. Changes nothing.
-    Rehearse {
-        anchor: String,
-        choices: Choices,
-        /// The log's last entry when it was looked at.
-        last: Option<EntryId>,
-    },
-    /// [`DiskReport`], taken once the fence is durable and the replica has stopped.
-    Fence {
-        anchor: String,
-        ballot: Ballot,
-        everyone: Vec<Member>,
-    },
-    /// `Report`: restores the chosen log.
-    Prepare(Prepare),
-    /// `Option<Progress>`: how far the restore has come. Changes nothing.
-    Watch,
-    /// [`Minted`]. With `replace_keys`, the opening block revokes every older operator and bank key.
-    Mint {
-        ballot: Ballot,
-        completeness: Completeness,
-        replicas: Vec<Member>,
-        changes: Vec<Change>,
-        replace_keys: bool,
-    },
-    /// `()`: the new epoch is durable on this disk, and still closed.
-    Install {
-        ballot: Ballot,
-        minted: Minted,
-        minter: Member,
-    },
-    /// `()`: the successor is durable, on a replica that has not restarted since its fence.
-    Record {
-        ballot: Ballot,
-        start: Start,
-        successor: Successor,
-    },
-    /// `()`: the operator has published this certificate, and supplies it as the replica's anchor.
-    /// The replica that is `first` calls the roll without waiting for stragglers.
-    Open { certificate: String, first: bool },
+pub struct Look {
+    pub anchor: String,
+}
+
+/// Restores the replica's own log beside whatever it is doing. Changes nothing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Rehearse {
+    pub anchor: String,
+    pub choices: Choices,
+    /// The log's last entry when it was looked at.
+    pub last: Option<EntryId>,
+}
+
+/// Answered once the fence is durable and the replica has stopped.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RaiseFence {
+    pub anchor: String,
+    pub ballot: Ballot,
+    pub everyone: Vec<Member>,
+}
+
+/// Asks how far the restore has come. Changes nothing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Watch;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Mint {
+    pub ballot: Ballot,
+    pub completeness: Completeness,
+    pub replicas: Vec<Member>,
+    pub changes: Vec<Change>,
+    /// The opening block revokes every older operator and bank key.
+    pub replace_keys: bool,
+}
+
+/// Answered once the new epoch is durable on this disk, and still closed.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Install {
+    pub ballot: Ballot,
+    pub minted: Minted,
+    pub minter: Member,
+}
+
+/// Answered once the successor is durable, on a replica that has not restarted since its fence.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Record {
+    pub ballot: Ballot,
+    pub start: Start,
+    pub successor: Successor,
+}
+
+/// The operator has published this certificate, and supplies it as the replica's anchor.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Open {
+    pub certificate: String,
+    /// This replica calls the roll without waiting for stragglers.
+    pub first: bool,
 }
 
 /// The operator's say in how the state is restored.
@@ -89,6 +121,7 @@ impl DiskReport {
     }
 }
 
+/// Restores the chosen log.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Prepare {
     pub anchor: String,
@@ -119,12 +152,12 @@ impl RecoveryStep {
     /// The attempt that the step belongs to, if it is one that a later attempt overrules.
     pub fn ballot(&self) -> Option<Ballot> {
         match self {
-            Self::Fence { ballot, .. }
+            Self::Fence(RaiseFence { ballot, .. })
             | Self::Prepare(Prepare { ballot, .. })
-            | Self::Mint { ballot, .. }
-            | Self::Install { ballot, .. }
-            | Self::Record { ballot, .. } => Some(*ballot),
-            Self::Look { .. } | Self::Watch | Self::Rehearse { .. } | Self::Open { .. } => None,
+            | Self::Mint(Mint { ballot, .. })
+            | Self::Install(Install { ballot, .. })
+            | Self::Record(Record { ballot, .. }) => Some(*ballot),
+            Self::Look(_) | Self::Watch(_) | Self::Rehearse(_) | Self::Open(_) => None,
         }
     }
 }

@@ -14,7 +14,8 @@ use super::new_replicas::NewReplicas;
 use super::roster::{Roster, id_of};
 use super::{AnchorFile, Milestone};
 use crate::Refusal;
-use crate::protocol::{Call, DiskReport, RecoveryStep, Roll, Successor};
+use crate::protocol::steps::{Look, RaiseFence, Record, Rehearse};
+use crate::protocol::{CallRoll, DiskReport, Request, Successor};
 use crate::rules::disks;
 use crate::rules::fence::{self, Ballot};
 
@@ -66,7 +67,7 @@ pub async fn run(
 async fn look(roster: &mut Roster<'_>) -> Result<Ballot, Refusal> {
     let (plan, anchor) = (roster.plan, roster.anchor());
     let seen = roster
-        .survey(|_| RecoveryStep::Look {
+        .survey(|_| Look {
             anchor: anchor.clone(),
         })
         .await;
@@ -75,13 +76,13 @@ async fn look(roster: &mut Roster<'_>) -> Result<Ballot, Refusal> {
         .check_running(&seen.answers)
         .await?;
     if !plan.choices.receipts.is_empty() {
-        let step = RecoveryStep::Rehearse {
+        let step = Rehearse {
             anchor,
             choices: plan.choices.clone(),
             last: choice.log.last,
         };
         // Any other failure may be this one disk's, which the others can make up for.
-        match roster.ask_long::<Report>(choice.holder, step).await.1 {
+        match roster.ask_long(choice.holder, step).await.1 {
             Err(refusal)
                 if matches!(
                     refusal.code,
@@ -106,7 +107,7 @@ async fn look(roster: &mut Roster<'_>) -> Result<Ballot, Refusal> {
 async fn fence(roster: &mut Roster<'_>, ballot: Ballot) -> Result<Fenced, Refusal> {
     let anchor = roster.anchor();
     let fenced = roster
-        .survey(|everyone| RecoveryStep::Fence {
+        .survey(|everyone| RaiseFence {
             anchor: anchor.clone(),
             ballot,
             everyone,
@@ -138,10 +139,10 @@ async fn confirm_fences(
 ) -> Result<(), Refusal> {
     let (log_summaries, call) = (
         choose_log::log_summaries(fenced),
-        Call::Roll(roster.plan.anchor.fingerprint()),
+        CallRoll.under(roster.plan.anchor.fingerprint()),
     );
     let confirm = async |(&id, survey): (&ReplicaId, &DiskReport)| {
-        let answer = roster.call::<Roll>(id, &call).await.1.and_then(|roll| {
+        let answer = roster.call(id, &call).await.1.and_then(|roll| {
             let restarted = || {
                 Refusal::new(
                     Code::NoReply,
@@ -179,16 +180,14 @@ async fn adoptable(
     };
     roster.learn(&successor.replicas);
     let identity = Anchor::from_pem(successor.certificate.as_bytes())?.fingerprint();
-    let look = Call::Recovery(
-        identity,
-        Box::new(RecoveryStep::Look {
-            anchor: successor.certificate.clone(),
-        }),
-    );
+    let look = Look {
+        anchor: successor.certificate.clone(),
+    }
+    .under(identity);
     let asked = successor
         .replicas
         .iter()
-        .map(|member| roster.call::<DiskReport>(id_of(member), &look));
+        .map(|member| roster.call(id_of(member), &look));
     let surveys = gather(asked, choose_log::is_ample, Duration::ZERO)
         .await
         .answers;
@@ -224,12 +223,12 @@ async fn conclude(
     let is_final =
         |recorded: BTreeSet<_>| disks::is_final(&log_summaries, &fenced.choice.log, &recorded);
     let asked = fenced.surveys.iter().map(|(id, survey)| {
-        let step = RecoveryStep::Record {
+        let step = Record {
             ballot: fenced.ballot,
             start: survey.start,
             successor: successor.clone(),
         };
-        roster.ask::<()>(*id, step)
+        roster.ask(*id, step)
     });
     let recorded = gather(
         asked,

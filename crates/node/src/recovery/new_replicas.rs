@@ -13,7 +13,8 @@ use super::choose_log::{Choice, Surveys};
 use super::gather::gather;
 use super::roster::{Roster, id_of};
 use crate::Refusal;
-use crate::protocol::{Call, DiskReport, Minted, Prepare, RecoveryStep, Roll};
+use crate::protocol::steps::{Install, Look, Mint, Open};
+use crate::protocol::{CallRoll, Prepare, Request};
 use crate::rules::disks;
 use crate::rules::fence::Ballot;
 
@@ -58,12 +59,12 @@ impl<'a> NewReplicas<'a> {
         if enough(&Surveys::new()) {
             return Ok(());
         }
-        let look = RecoveryStep::Look {
+        let look = Look {
             anchor: self.roster.anchor(),
         };
         let absent = self.ids().filter(|id| !seen.contains_key(id));
         let late = gather(
-            absent.map(|id| self.roster.ask::<DiskReport>(id, look.clone())),
+            absent.map(|id| self.roster.ask(id, look.clone())),
             enough,
             Duration::ZERO,
         )
@@ -93,7 +94,7 @@ impl<'a> NewReplicas<'a> {
         choice: &Choice,
     ) -> Result<(ReplicaId, Report), Refusal> {
         let others = fenced.iter().filter(|(id, _)| **id != choice.holder);
-        let step = RecoveryStep::Prepare(Prepare {
+        let step = Prepare {
             anchor: self.roster.anchor(),
             ballot,
             holder: self.roster.member(choice.holder).clone(),
@@ -106,7 +107,7 @@ impl<'a> NewReplicas<'a> {
                 .map(|id| self.roster.member(*id).clone())
                 .collect(),
             choices: self.roster.plan.choices.clone(),
-        });
+        };
         let agreed = |reports: &BTreeMap<ReplicaId, Report>| {
             let digest = |id: &ReplicaId| reports.get(id).map(|report| report.state_digest);
             let mut holder_first = [choice.holder]
@@ -130,17 +131,17 @@ impl<'a> NewReplicas<'a> {
         minter: ReplicaId,
     ) -> Result<(ReplicaId, String), Refusal> {
         let import = &self.roster.plan.import;
-        let mint = RecoveryStep::Mint {
+        let mint = Mint {
             ballot,
             completeness,
             replicas: self.members.clone(),
             changes: import.clone().unwrap_or_default(),
             replace_keys: import.is_some(),
         };
-        let minted: Minted = self.roster.ask(minter, mint).await.1?;
+        let minted = self.roster.ask(minter, mint).await.1?;
         tracing::info!("restored the state, and minted a new identity");
         let certificate = minted.certificate.clone();
-        let step = RecoveryStep::Install {
+        let step = Install {
             ballot,
             minted,
             minter: self.roster.member(minter).clone(),
@@ -175,14 +176,14 @@ impl<'a> NewReplicas<'a> {
         id: ReplicaId,
         first: bool,
     ) -> Result<OpenOutcome, Refusal> {
-        let step = RecoveryStep::Open {
+        let step = Open {
             certificate: anchor.pem().into(),
             first,
         };
-        self.roster.ask_long::<()>(id, step).await.1?;
-        let (roll, began) = (Call::Roll(anchor.fingerprint()), Instant::now());
+        self.roster.ask_long(id, step).await.1?;
+        let (roll, began) = (CallRoll.under(anchor.fingerprint()), Instant::now());
         while began.elapsed() < OPENING {
-            match self.roster.call::<Roll>(id, &roll).await.1 {
+            match self.roster.call(id, &roll).await.1 {
                 Ok(answer) if answer.presence.fenced => return Ok(OpenOutcome::Fenced),
                 Ok(answer) if answer.is_cleared() => return Ok(OpenOutcome::Done),
                 Err(refusal) if !refusal.is(Code::CatchingUp) => return Err(refusal),

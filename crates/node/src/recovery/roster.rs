@@ -15,7 +15,8 @@ use super::choose_log::{self, Surveys};
 use super::gather::{Gathered, gather};
 use crate::Refusal;
 use crate::peer::Network;
-use crate::protocol::{Call, Connection, Connections, DiskReport, RecoveryStep};
+use crate::protocol::steps::Watch;
+use crate::protocol::{Connection, Connections, DiskReport, RecoveryStep, Request, TypedCall};
 use crate::rules::disks;
 use crate::service::Progress;
 
@@ -77,7 +78,11 @@ impl<'a> Roster<'a> {
         self.plan.anchor.pem().into()
     }
 
-    pub async fn call<T: DeserializeOwned>(&self, id: ReplicaId, call: &Call) -> Answered<T> {
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        id: ReplicaId,
+        call: &TypedCall<T>,
+    ) -> Answered<T> {
         (
             id,
             self.connections
@@ -87,16 +92,20 @@ impl<'a> Roster<'a> {
         )
     }
 
-    pub async fn ask<T: DeserializeOwned>(&self, id: ReplicaId, step: RecoveryStep) -> Answered<T> {
+    pub async fn ask<S: Request<Family = RecoveryStep>>(
+        &self,
+        id: ReplicaId,
+        step: S,
+    ) -> Answered<S::Reply> {
         self.call(id, &self.for_anchor(step)).await
     }
 
     /// Asks for a step that includes a restore, or may be queued behind one.
-    pub async fn ask_long<T: DeserializeOwned>(
+    pub async fn ask_long<S: Request<Family = RecoveryStep>>(
         &self,
         id: ReplicaId,
-        step: RecoveryStep,
-    ) -> Answered<T> {
+        step: S,
+    ) -> Answered<S::Reply> {
         let (connection, call) = (self.connections.to(self.member(id)), self.for_anchor(step));
         tokio::select! {
             biased;
@@ -109,13 +118,10 @@ impl<'a> Roster<'a> {
     async fn watch(&self, id: ReplicaId) -> Refusal {
         // A connection of its own, since a late reply would end the one that the step is on.
         let connection = Connection::new(self.network.clone(), self.member(id).clone());
-        let (watch, mut heard) = (self.for_anchor(RecoveryStep::Watch), Instant::now());
+        let (watch, mut heard) = (self.for_anchor(Watch), Instant::now());
         loop {
             sleep(WATCH_INTERVAL).await;
-            match connection
-                .ask::<Option<Progress>>(&watch, STEP_TIMEOUT)
-                .await
-            {
+            match connection.ask(&watch, STEP_TIMEOUT).await {
                 Ok(progress) => {
                     heard = Instant::now();
                     progress.inspect(|progress| self.tell(id, progress));
@@ -146,9 +152,9 @@ impl<'a> Roster<'a> {
     }
 
     /// Asks every known replica, and then those that the best log names. `step` is given them all.
-    pub async fn survey(
+    pub async fn survey<S: Request<Family = RecoveryStep, Reply = DiskReport> + Clone>(
         &mut self,
-        step: impl Fn(Vec<Member>) -> RecoveryStep,
+        step: impl Fn(Vec<Member>) -> S,
     ) -> Gathered<DiskReport> {
         let mut all = Gathered {
             answers: Surveys::new(),
@@ -183,7 +189,7 @@ impl<'a> Roster<'a> {
         }
     }
 
-    fn for_anchor(&self, step: RecoveryStep) -> Call {
-        Call::Recovery(self.plan.anchor.fingerprint(), Box::new(step))
+    fn for_anchor<S: Request<Family = RecoveryStep>>(&self, step: S) -> TypedCall<S::Reply> {
+        step.under(self.plan.anchor.fingerprint())
     }
 }

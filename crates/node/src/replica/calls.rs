@@ -10,7 +10,11 @@ use kedge_trust::{Code, Fingerprint, Term};
 use super::{Replica, files};
 use crate::Refusal;
 use crate::engine::Engine;
-use crate::protocol::{Call, Reply, Roll, ServiceCall, Start, reply};
+use crate::protocol::{
+    Append, Call, CallRoll, Confirm, FetchKey, FileCall, ListFiles, OwnEvidence, Permit, PreVote,
+    Promise, Reach, ReadFile, ReplicaCall, Reply, Request, Roll, ServiceCall, Start, Submit,
+    VoteAsked, Vouch,
+};
 use crate::rules::clearance::Clearance;
 use crate::rules::roll_call::Presence;
 use crate::tasks::offload;
@@ -74,8 +78,10 @@ impl Replica {
     pub(super) async fn accept(self: &Arc<Self>, caller: Fingerprint, call: Call) -> Work {
         let is_allowed = match call {
             Call::Recovery(..) => self.is_operator(&caller),
-            Call::Roll(_) => self.is_replica(&caller) || self.is_operator(&caller),
-            Call::Key(identity) => self.may_hold_key(&identity, &caller),
+            Call::Replica(_, ReplicaCall::Roll(_)) => {
+                self.is_replica(&caller) || self.is_operator(&caller)
+            }
+            Call::Replica(identity, ReplicaCall::Key(_)) => self.may_hold_key(&identity, &caller),
             _ => self.is_replica(&caller),
         };
         if !is_allowed {
@@ -87,17 +93,23 @@ impl Replica {
                 Some(engine) => self.accept_for(engine, call).await,
                 None => done(Err(self.not_serving())),
             },
-            Call::Roll(identity) if self.is_reloading(&identity) => done(Err(self.not_serving())),
-            Call::Roll(identity) => done(reply(Ok(self.answer_roll(&identity)))),
-            Call::Key(identity) => {
+            Call::Replica(identity, ReplicaCall::Roll(_)) if self.is_reloading(&identity) => {
+                done(Err(self.not_serving()))
+            }
+            Call::Replica(identity, ReplicaCall::Roll(_)) => {
+                done(CallRoll::reply(Ok(self.answer_roll(&identity))))
+            }
+            Call::Replica(identity, ReplicaCall::Key(_)) => {
                 let key = self.host.setup.vault.get(&identity).map(|key| key.to_pem());
-                done(reply(
+                done(FetchKey::reply(
                     key.ok_or_else(|| Refusal::catching_up("no such key is here")),
                 ))
             }
-            Call::List(folder) => offload(move || reply(files::list(&*source, &folder))).boxed(),
-            Call::Read { name, start, end } => {
-                offload(move || reply(files::read(&*source, &name, start..end))).boxed()
+            Call::Files(FileCall::List(ListFiles(folder))) => {
+                offload(move || ListFiles::reply(files::list(&*source, &folder))).boxed()
+            }
+            Call::Files(FileCall::Read(ReadFile { name, start, end })) => {
+                offload(move || ReadFile::reply(files::read(&*source, &name, start..end))).boxed()
             }
             Call::Recovery(identity, step) => self.accept_step(caller, identity, *step),
         }
@@ -106,7 +118,7 @@ impl Replica {
     async fn accept_for(&self, engine: Arc<Engine>, call: ServiceCall) -> Work {
         let own_start = self.host.start;
         match call {
-            ServiceCall::Append(append) => engine.append(append).await.map(reply).boxed(),
+            ServiceCall::Append(append) => engine.append(append).await.map(Append::reply).boxed(),
             call => async move { answer(&engine, own_start, call).await }.boxed(),
         }
     }
@@ -133,23 +145,23 @@ impl Replica {
 async fn answer(engine: &Engine, own_start: Start, call: ServiceCall) -> Reply {
     let withheld = || Refusal::catching_up("this replica gives that roll call no vote");
     match call {
-        ServiceCall::Append(append) => reply(engine.append(append).await.await),
-        ServiceCall::Vote(asked) => reply(engine.vote(asked, true).await),
-        ServiceCall::PreVote(asked) => reply(engine.vote(asked, false).await),
-        ServiceCall::Reach { vote, base } => reply(engine.reach(vote, base).await),
-        ServiceCall::Promise {
+        ServiceCall::Append(append) => Append::reply(engine.append(append).await.await),
+        ServiceCall::Vote(asked) => VoteAsked::reply(engine.vote(asked, true).await),
+        ServiceCall::PreVote(PreVote(asked)) => PreVote::reply(engine.vote(asked, false).await),
+        ServiceCall::Reach(Reach { vote, base }) => Reach::reply(engine.reach(vote, base).await),
+        ServiceCall::Promise(Promise {
             candidacy,
             last,
             start,
-        } => {
+        }) => {
             let may = start == own_start && engine.log_summary().counts;
-            reply(
+            Promise::reply(
                 (may && engine.promise(candidacy, last).await?)
                     .then_some(())
                     .ok_or_else(withheld),
             )
         }
-        ServiceCall::Permit { candidacy, start } => {
+        ServiceCall::Permit(Permit { candidacy, start }) => {
             if start != own_start || engine.candidacy() != candidacy {
                 return Err(withheld());
             }
@@ -159,12 +171,14 @@ async fn answer(engine: &Engine, own_start: Start, call: ServiceCall) -> Reply {
                 .change_clearance(engine.core.identity, |clearance| {
                     clearance.permit(candidacy)
                 });
-            reply(Ok(()))
+            Permit::reply(Ok(()))
         }
-        ServiceCall::Vouch => reply(engine.barrier().await),
-        ServiceCall::Submit(key, request) => reply(engine.propose(Some(key), request).await),
-        ServiceCall::Confirm => reply(engine.confirm().await),
-        ServiceCall::Evidence(seqno) => reply(Ok(engine
+        ServiceCall::Vouch(_) => Vouch::reply(engine.barrier().await),
+        ServiceCall::Submit(Submit(key, request)) => {
+            Submit::reply(engine.propose(Some(key), request).await)
+        }
+        ServiceCall::Confirm(_) => Confirm::reply(engine.confirm().await),
+        ServiceCall::Evidence(OwnEvidence(seqno)) => OwnEvidence::reply(Ok(engine
             .seal_progress
             .borrow()
             .unattested

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Replica;
 use crate::Refusal;
 use crate::engine::{Ending, Engine};
-use crate::protocol::{Call, Roll, ServiceCall};
+use crate::protocol::{CallRoll, Permit, Promise, Request, Roll, TypedCall, Vouch};
 use crate::recovery::gather;
 use crate::rules::clearance::{Candidacy, Clearance};
 use crate::rules::disks;
@@ -59,7 +59,7 @@ impl Replica {
         identity: Fingerprint,
         enough: impl Fn(&Rolls) -> bool,
     ) -> Rolls {
-        let call = &Call::Roll(identity);
+        let call = &CallRoll.under(identity);
         let ask = async |member: Member| {
             let connection = self.host.connection(&member);
             (
@@ -181,9 +181,9 @@ impl Clearing<'_> {
         };
         let (connection, call) = (
             self.replica.host.connection(&leader),
-            Call::Roll(self.identity),
+            CallRoll.under(self.identity),
         );
-        let roll = connection.ask::<Roll>(&call, ROLL_TIMEOUT).await;
+        let roll = connection.ask(&call, ROLL_TIMEOUT).await;
         let is_misled = roll.is_ok_and(|roll| !roll.leading);
         if !is_misled {
             *checked = Instant::now();
@@ -302,7 +302,7 @@ impl Clearing<'_> {
         if self.clearance() != Clearance::Suspect {
             return;
         }
-        let call = Call::Service(self.identity, ServiceCall::Vouch);
+        let call = Vouch.under(self.identity);
         match self
             .replica
             .host
@@ -329,13 +329,10 @@ impl Clearing<'_> {
             return;
         }
         let own = self.engine.log_summary();
-        let ask = async |id: &ReplicaId, call: ServiceCall| {
-            let call = Call::Service(self.identity, call);
+        let ask = async |id: &ReplicaId, call: TypedCall<()>| {
             (
                 *id,
-                host.connection(&rolls[id].0)
-                    .ask::<()>(&call, SYNC_TIMEOUT)
-                    .await,
+                host.connection(&rolls[id].0).ask(&call, SYNC_TIMEOUT).await,
             )
         };
         let enough = |others: &BTreeMap<ReplicaId, ()>| {
@@ -349,11 +346,12 @@ impl Clearing<'_> {
         let asked = rolls.keys().map(|id| {
             ask(
                 id,
-                ServiceCall::Promise {
+                Promise {
                     candidacy,
                     last: own.last,
                     start: start(id),
-                },
+                }
+                .under(self.identity),
             )
         });
         let promised = gather(asked, enough, INTERVAL / 2).await.answers;
@@ -363,10 +361,11 @@ impl Clearing<'_> {
         let permits = promised.keys().map(|id| {
             ask(
                 id,
-                ServiceCall::Permit {
+                Permit {
                     candidacy,
                     start: start(id),
-                },
+                }
+                .under(self.identity),
             )
         });
         gather(permits, enough, INTERVAL / 2).await;

@@ -10,14 +10,13 @@ use kedge_books::Member;
 use kedge_store::{FileSource, LEDGER, PIECES, SNAPSHOTS};
 use kedge_trust::Code;
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::Replica;
 use crate::Refusal;
-use crate::protocol::{Call, Connection};
+use crate::protocol::{Connection, FileCall, ListFiles, ReadFile, Request, TypedCall};
 
 /// The most that one call reads.
 const CHUNK: u64 = 4 << 20;
@@ -90,7 +89,7 @@ struct PeerSource {
 }
 
 impl PeerSource {
-    fn ask<T: DeserializeOwned>(&self, call: &Call) -> io::Result<T> {
+    fn ask<R: Request<Family = FileCall>>(&self, request: R) -> io::Result<R::Reply> {
         if self
             .silent_since
             .lock()
@@ -101,9 +100,10 @@ impl PeerSource {
                 self.label()
             )));
         }
+        let call = TypedCall::for_files(request);
         let asking = self
             .cancelled
-            .run_until_cancelled(self.connection.ask(call, READ_TIMEOUT));
+            .run_until_cancelled(self.connection.ask(&call, READ_TIMEOUT));
         let answer = self
             .runtime
             .block_on(asking)
@@ -121,14 +121,14 @@ impl FileSource for PeerSource {
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
-        self.ask(&Call::List(folder.into()))
+        self.ask(ListFiles(folder.into()))
     }
 
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         let mut whole = BytesMut::new();
         loop {
             let start = range.start + whole.len() as u64;
-            let chunk: Option<Bytes> = self.ask(&Call::Read {
+            let chunk = self.ask(ReadFile {
                 name: name.into(),
                 start,
                 end: range.end,

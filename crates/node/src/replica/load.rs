@@ -23,7 +23,7 @@ use crate::engine::Loaded;
 use crate::host::Host;
 use crate::host::durable_state::stale;
 use crate::pool::Pool;
-use crate::protocol::{Call, Connection};
+use crate::protocol::{Connection, FetchKey, Request};
 use crate::recovery::gather;
 use crate::rules::clearance::Clearance;
 use crate::tasks::offload;
@@ -208,7 +208,7 @@ impl Replica {
                 self.host.address_of(holder),
             );
             let pem = connection
-                .ask::<String>(&Call::Key(*identity), KEY_TIMEOUT)
+                .ask(&FetchKey.under(*identity), KEY_TIMEOUT)
                 .await;
             (
                 connection.id(),

@@ -22,7 +22,8 @@ use crate::Refusal;
 use crate::engine::Loaded;
 use crate::host::Host;
 use crate::host::durable_state::DurableState;
-use crate::protocol::{Prepare, RecoveryStep, Reply, Start, Successor, reply};
+use crate::protocol::steps::{Install, Look, Mint, Open, RaiseFence, Record, Rehearse, Watch};
+use crate::protocol::{Prepare, RecoveryStep, Reply, Request, Start, Successor};
 use crate::rules::fence::{Ballot, Fence, Outbid};
 use crate::tasks::offload;
 
@@ -75,27 +76,31 @@ impl Replica {
         let replica = self.clone();
         let parse = |pem: String| Anchor::from_pem(pem.as_bytes());
         match step {
-            RecoveryStep::Look { anchor } => {
-                offload(move || reply(Ok(replica.survey(&parse(anchor)?).0))).boxed()
+            RecoveryStep::Look(Look { anchor }) => {
+                offload(move || Look::reply(Ok(replica.survey(&parse(anchor)?).0))).boxed()
             }
-            RecoveryStep::Watch => done(reply(Ok(self.restore_progress()))),
-            RecoveryStep::Rehearse {
+            RecoveryStep::Watch(_) => done(Watch::reply(Ok(self.restore_progress()))),
+            RecoveryStep::Rehearse(Rehearse {
                 anchor,
                 choices,
                 last,
-            } => async move {
+            }) => async move {
                 // The look reported entries that a running engine may not have written yet.
                 if let Some(engine) = replica.engine(&identity) {
                     engine.flush().await?;
                 }
-                offload(move || reply(replica.rehearse(&parse(anchor)?, choices, last))).await
+                offload(move || Rehearse::reply(replica.rehearse(&parse(anchor)?, choices, last)))
+                    .await
             }
             .boxed(),
-            RecoveryStep::Record {
+            RecoveryStep::Record(Record {
                 ballot,
                 start,
                 successor,
-            } => offload(move || reply(replica.record(identity, ballot, start, successor))).boxed(),
+            }) => {
+                offload(move || Record::reply(replica.record(identity, ballot, start, successor)))
+                    .boxed()
+            }
             step => self
                 .queue(operator, identity, step)
                 .unwrap_or_else(|refusal| done(Err(refusal))),
@@ -111,14 +116,14 @@ impl Replica {
         let durable_state = self.host.durable_state.get();
         match (&step, step.ballot()) {
             (_, Some(ballot)) => admit(&durable_state, &identity, ballot)?,
-            (RecoveryStep::Open { certificate, .. }, _)
+            (RecoveryStep::Open(Open { certificate, .. }), _)
                 if Anchor::from_pem(certificate.as_bytes())? == **self.anchor.load() =>
             {
-                return Ok(done(reply(Ok(()))));
+                return Ok(done(Open::reply(Ok(()))));
             }
             _ => durable_state.check_current(&identity)?,
         }
-        let is_fence = matches!(step, RecoveryStep::Fence { .. });
+        let is_fence = matches!(step, RecoveryStep::Fence(_));
         let (reply, replied) = oneshot::channel();
         // The lock keeps the supervisor from starting this very order before the cancellation.
         let job = self.job.lock();
@@ -179,11 +184,11 @@ impl Attempt {
             admit(&replica.host.durable_state.get(), &identity, ballot)?;
         }
         match step {
-            RecoveryStep::Fence {
+            RecoveryStep::Fence(RaiseFence {
                 anchor,
                 ballot,
                 everyone,
-            } => {
+            }) => {
                 *self = Self {
                     anchor_then: Some(replica.anchor.load().fingerprint()),
                     ..Self::default()
@@ -197,16 +202,18 @@ impl Attempt {
                 })
                 .await?;
                 self.fenced_log = log;
-                reply(Ok(survey))
+                RaiseFence::reply(Ok(survey))
             }
-            RecoveryStep::Prepare(prepare) => reply(self.prepare(replica, prepare, job).await),
-            RecoveryStep::Mint {
+            RecoveryStep::Prepare(prepare) => {
+                Prepare::reply(self.prepare(replica, prepare, job).await)
+            }
+            RecoveryStep::Mint(Mint {
                 ballot,
                 completeness,
                 replicas,
                 changes,
                 replace_keys,
-            } => {
+            }) => {
                 let finished = self.take_restored(&replica.host, ballot)?;
                 let changes = opening_changes(
                     &finished.executor.committed().directory(),
@@ -224,13 +231,13 @@ impl Attempt {
                     .map(|new_replica| (successor, new_replica.key))
                     .collect();
                 self.restored = Some((ballot, finished));
-                reply(Ok(minted))
+                Mint::reply(Ok(minted))
             }
-            RecoveryStep::Install {
+            RecoveryStep::Install(Install {
                 ballot,
                 minted,
                 minter,
-            } => {
+            }) => {
                 // By the time that a slow replica asks, the minter may have restarted.
                 let holders: Vec<_> = [minter].into_iter().chain(replica.contacts()).collect();
                 let finished = self.take_restored(&replica.host, ballot)?;
@@ -239,9 +246,9 @@ impl Attempt {
                     .await?;
                 let host = replica.host.clone();
                 self.installed = Some(offload(move || install(&host, finished, minted)).await?);
-                reply(Ok(()))
+                Install::reply(Ok(()))
             }
-            RecoveryStep::Open { certificate, first } => {
+            RecoveryStep::Open(Open { certificate, first }) => {
                 let successor = Anchor::from_pem(certificate.as_bytes())?;
                 let Self {
                     anchor_then,
@@ -256,12 +263,12 @@ impl Attempt {
                 replica.is_held.store(false, Ordering::SeqCst);
                 replica.import.lock().take();
                 replica.set_anchor(successor);
-                reply(Ok(()))
+                Open::reply(Ok(()))
             }
-            RecoveryStep::Look { .. }
-            | RecoveryStep::Watch
-            | RecoveryStep::Rehearse { .. }
-            | RecoveryStep::Record { .. } => {
+            RecoveryStep::Look(_)
+            | RecoveryStep::Watch(_)
+            | RecoveryStep::Rehearse(_)
+            | RecoveryStep::Record(_) => {
                 unreachable!("never queued")
             }
         }
