@@ -113,6 +113,12 @@ impl Chain {
         &self.links
     }
 
+    /// Whether the anchor is a drill's identity, which must leave the real service and its archive
+    /// alone.
+    pub fn is_drill(&self) -> bool {
+        (self.links().last()).is_some_and(|link| link.claims().completeness.is_drill())
+    }
+
     /// The links that join `seqno`'s epoch to the anchor: what a sidecar for it holds.
     pub fn links_since(&self, seqno: Seqno) -> &[Link] {
         &self.links[self

@@ -49,15 +49,24 @@ pub enum Completeness {
     MajorityAttested { disks: u32, of: u32 },
     /// Too few, and the operator accepted the loss of anything past `after`.
     LossAccepted { disks: u32, of: u32, after: Seqno },
+    /// It did not: this is a practice copy of the ledger up to `after`, and the real service may
+    /// have gone on. Every identity that descends from a drill is one too.
+    Drill { disks: u32, of: u32, after: Seqno },
 }
 
 impl Completeness {
+    /// Whether the identity is a practice copy.
+    pub fn is_drill(self) -> bool {
+        matches!(self, Self::Drill { .. })
+    }
+
     fn to_value(self) -> Value {
         let (case, disks, of, after) = match self {
             Self::Quorum { disks, of } => ("quorum", disks, of, None),
             Self::MajorityRunning { disks, of } => ("majority_running", disks, of, None),
             Self::MajorityAttested { disks, of } => ("majority_attested", disks, of, None),
             Self::LossAccepted { disks, of, after } => ("loss_accepted", disks, of, Some(after)),
+            Self::Drill { disks, of, after } => ("drill", disks, of, Some(after)),
         };
         let fields = [case.into(), disks.into(), of.into()].into_iter();
         Value::Array(fields.chain(after.map(|seqno| seqno.0.into())).collect())
@@ -72,6 +81,10 @@ impl Completeness {
             "loss_accepted" => {
                 let after = Seqno(fields.number()?);
                 Some(Self::LossAccepted { disks, of, after })
+            }
+            "drill" => {
+                let after = Seqno(fields.number()?);
+                Some(Self::Drill { disks, of, after })
             }
             _ => None,
         }

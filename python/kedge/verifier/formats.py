@@ -204,7 +204,11 @@ def _require_envelope(
 
 
 def _completeness(case: object, disks: object, of: object, *after: object) -> list[Any]:
-    known = (case == "loss_accepted" and len(after) == 1) or (case in COMPLETE_CASES and not after)
+    known = (
+        len(after) == 1
+        if case in ("loss_accepted", "drill")
+        else case in COMPLETE_CASES and not after
+    )
     _require(known, "a link's completeness is unknown")
     return [case, _uint(disks, 32), _uint(of, 32), *map(_uint, after)]
 

@@ -156,6 +156,7 @@ fn disks(completeness: Completeness) -> String {
         Completeness::LossAccepted { disks, of, after } => {
             format!("{disks} of {of} disks, LOSS ACCEPTED after seqno {after}")
         }
+        Completeness::Drill { after, .. } => format!("a copy up to seqno {after}, as a DRILL"),
     }
 }
 
@@ -163,7 +164,7 @@ pub fn tone_of_reign(reign: &Reign) -> Tone {
     match (reign.standing, reign.completeness) {
         (Kinship::Dangling, _) => Tone::Harmless,
         (Kinship::Unendorsed, _) => Tone::Bad,
-        (_, Some(Completeness::LossAccepted { .. })) => Tone::Warning,
+        (_, Some(Completeness::LossAccepted { .. } | Completeness::Drill { .. })) => Tone::Warning,
         (Kinship::Anchor, _) => Tone::Chosen,
         (Kinship::Endorsed, _) => Tone::Plain,
     }
