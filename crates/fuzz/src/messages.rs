@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kedge_books::{Batch, Change, Member, NewAccount, Payment, Principal, Request, Signer};
+use kedge_mirror::wire;
 use kedge_node::api::query::{HistoryQuery, Query};
-use kedge_node::mirror::wire;
 use kedge_node::peer;
 use kedge_node::protocol::{self, Append, Call, ServiceCall, Submit, Vote, steps::Look};
 use kedge_node::rules::clearance::Candidacy;

@@ -3,27 +3,15 @@
 //! This file only parses and dispatches. Each group of commands is a module with a
 //! `Command` enum and a `run` method; [`output`] holds the conventions that they share.
 
-mod admin;
-mod bench;
-mod client;
-mod cluster;
-mod demo;
-mod inspect;
-mod offline;
-mod output;
-mod subcommand;
-mod synth;
-
 use std::io::Write;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use clap_complete::Shell;
-use kedge_trust::Code;
+#[cfg(feature = "bench")]
+use kedge_bench::{bench, demo, synth};
+use kedge_commands::output::{self, Output};
+use kedge_commands::{admin, block_on, client, cluster, inspect, offline};
 use serde_json::json;
-use tokio::runtime::Runtime;
-use tokio::signal::unix::{SignalKind, signal};
-
-use crate::output::{Output, Refusal};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -46,6 +34,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// See the whole story on a real local cluster: payments, 24 disasters, and an old snapshot
+    #[cfg(feature = "bench")]
     Demo(demo::Arguments),
     /// Run a whole service on this machine
     #[command(subcommand)]
@@ -59,9 +48,11 @@ enum Command {
     #[command(flatten)]
     Client(client::Command),
     #[command(flatten)]
+    #[cfg(feature = "bench")]
     Synth(synth::Command),
     /// Run a benchmark
     #[command(subcommand)]
+    #[cfg(feature = "bench")]
     Bench(bench::Command),
     /// Print a completion script for a shell
     Completions {
@@ -96,13 +87,16 @@ impl Command {
 
     fn run(self, out: Output) -> anyhow::Result<()> {
         match self {
+            #[cfg(feature = "bench")]
             Self::Demo(arguments) => block_on(arguments.run(out)),
             Self::Cluster(command) => block_on(command.run(out)),
             Self::Admin(command) => command.run(out),
             Self::Offline(command) => command.run(out),
             Self::Inspect(command) => command.run(out),
             Self::Client(command) => command.run(out),
+            #[cfg(feature = "bench")]
             Self::Synth(command) => command.run(out),
+            #[cfg(feature = "bench")]
             Self::Bench(command) => command.run(out),
             Self::Completions { shell } => completions(shell, out),
         }
@@ -114,38 +108,6 @@ fn completions(shell: Shell, out: Output) -> anyhow::Result<()> {
     clap_complete::generate(shell, &mut Arguments::command(), "kedge", &mut script);
     let script = String::from_utf8(script)?;
     out.print(&json!({ "script": script }), &script)
-}
-
-/// Runs the asynchronous part of a command to its end.
-fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    run_on(Runtime::new()?, work)
-}
-
-fn run_on<T>(runtime: Runtime, work: impl Future<Output = T>) -> T {
-    let result = runtime.block_on(work);
-    // Dropping a runtime waits for its blocking tasks, which may never end.
-    runtime.shutdown_background();
-    result
-}
-
-/// Ends at the first SIGINT or SIGTERM from now on, which then no longer ends the process.
-fn interruption() -> std::io::Result<impl Future<Output = ()>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
-}
-
-/// Turns an interruption of `work` into an error, so that the caller can clean up.
-async fn unless_interrupted<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    tokio::select! {
-        () = interruption()? => Err(Refusal::new(Code::Interrupted, "interrupted").into()),
-        result = work => result,
-    }
 }
 
 #[cfg(test)]

@@ -1,14 +1,14 @@
-//! Consensus, disaster recovery, mirrors and the HTTPS API of a Kedge node.
+//! Consensus, disaster recovery and the HTTPS API of a Kedge node.
 
 pub mod api;
 pub mod config;
 mod engine;
+pub mod feed;
 pub mod files;
 pub mod host;
 pub mod https_threads;
-pub mod mirror;
 pub mod peer;
-mod pool;
+pub mod pool;
 pub mod protocol;
 pub mod recovery;
 mod refusal;

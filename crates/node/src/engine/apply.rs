@@ -68,7 +68,7 @@ impl Applier {
             io::Error::other(what)
         })?;
         if let Some(block) = entry.block() {
-            self.core.seeder.committed(block);
+            self.core.subscriber.committed(block);
         }
         self.feed.send(entry, committed).await
     }

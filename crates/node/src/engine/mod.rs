@@ -45,8 +45,8 @@ use tokio_util::task::TaskTracker;
 pub use sealer_task::SealProgress;
 pub use start::Loaded;
 
+use crate::feed::Subscriber;
 use crate::host::Host;
-use crate::mirror::Seeder;
 use crate::rules::clearance::{Candidacy, Clearance};
 use crate::rules::disks::{self, LogSummary};
 use crate::tasks::Batched;
@@ -85,7 +85,7 @@ pub struct Core {
     /// As of the commit point.
     pub directory: ArcSwap<Directory>,
     pub applied: watch::Sender<Applied>,
-    pub seeder: Arc<Seeder>,
+    pub subscriber: Arc<dyn Subscriber>,
     machine: Arc<RwLock<machine::Machine>>,
     log: log::RaftLog,
     ending: watch::Sender<Option<Ending>>,
@@ -170,7 +170,7 @@ impl Engine {
     /// Stops all activity. Once this returns, nothing of this engine touches the disk again.
     pub async fn stop(&self) {
         self.core.end(Ending::Halted("it was stopped".into()));
-        self.core.seeder.close();
+        self.core.subscriber.close();
         let mut tasks = std::mem::take(&mut *self.tasks.lock());
         tasks.shutdown().await;
         let _ = self.raft.shutdown().await;

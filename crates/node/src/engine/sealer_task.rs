@@ -18,7 +18,7 @@ use super::sealed::OwnSegment;
 use super::writer::Write;
 use super::{Core, Ending};
 use crate::Refusal;
-use crate::mirror::Snapshot;
+use crate::feed::Snapshot;
 use crate::pool::Pool;
 
 /// Applying waits once the sealer task is this many bytes behind: enough to ride out a few seconds of a
@@ -284,7 +284,7 @@ impl SealerTask {
             return Ok(());
         }
         if let Some(state) = cut.state {
-            self.core.seeder.published(Snapshot {
+            self.core.subscriber.published(Snapshot {
                 receipt: receipt.clone(),
                 state,
             });

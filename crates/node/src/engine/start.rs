@@ -22,7 +22,6 @@ use super::writer::Writer;
 use super::{Applied, Core, Ending, Engine, attest, members, sequencer};
 use crate::Refusal;
 use crate::host::Host;
-use crate::mirror::Seeder;
 use crate::protocol::Vote;
 use crate::rules::clearance::Candidacy;
 use crate::tasks::{Batched, offload};
@@ -91,7 +90,7 @@ impl Engine {
             chain: Arc::new(chain),
             directory: ArcSwap::new(executor.committed().directory()),
             applied: watch::Sender::new(applied),
-            seeder: Seeder::new(),
+            subscriber: (host.setup.subscribe)(),
             machine: Arc::new(RwLock::new(Machine::new(executor, head.previous))),
             ending: watch::Sender::new(None),
             contact: None.into(),

@@ -7,6 +7,7 @@ use kedge_store::{Archive, Disk, FileSource};
 use kedge_trust::Fingerprint;
 
 use super::Vault;
+use crate::feed::Subscriber;
 use crate::peer::Network;
 use crate::recovery::AnchorFile;
 
@@ -32,6 +33,8 @@ pub struct Setup {
     pub anchor: Arc<dyn AnchorFile>,
     pub vault: Arc<dyn Vault>,
     pub network: Arc<dyn Network>,
+    /// Gives each engine the follower of its commits.
+    pub subscribe: fn() -> Arc<dyn Subscriber>,
     /// A random number, new at every start.
     pub start: u64,
 }

@@ -38,7 +38,7 @@ impl Running {
 
     fn describe(&self, status: &mut Status) {
         let (engine, maintenance) = (&self.engine, self.maintenance.status());
-        let (membership, served) = (engine.membership(), engine.core.seeder.served());
+        let (membership, served) = (engine.membership(), engine.core.subscriber.served());
         let voters = membership
             .members
             .iter()
@@ -170,7 +170,7 @@ impl Service for Replica {
                 running
                     .engine
                     .core
-                    .seeder
+                    .subscriber
                     .clone()
                     .serve(running, key, stream)
                     .await;

@@ -34,9 +34,9 @@ use tokio_util::task::TaskTracker;
 
 use crate::Refusal;
 use crate::engine::Engine;
+use crate::feed::Served;
 use crate::host::durable_state::DurableStateFile;
 use crate::host::{Host, Setup, Vault};
-use crate::mirror::Served;
 use job::{Order, SupervisorJob};
 use maintenance::MaintenanceHandle;
 

@@ -8,7 +8,7 @@ use kedge_trust::{Seqno, leaf};
 use super::Running;
 use crate::Refusal;
 use crate::api::query::{Answer, Query};
-use crate::mirror::{ReplicaStatus, Snapshot, Source};
+use crate::feed::{ReplicaStatus, Snapshot, Source};
 use crate::rules::clearance::Clearance;
 
 /// How many bytes of old blocks are read for a mirror at a time.

@@ -189,7 +189,10 @@ impl Replica {
         self.running.store(None);
         engine.stop().await;
         running.maintenance.stop().await;
-        let (served, total) = (engine.core.seeder.served(), &mut self.outlook.lock().served);
+        let (served, total) = (
+            engine.core.subscriber.served(),
+            &mut self.outlook.lock().served,
+        );
         total.snapshot_bytes += served.snapshot_bytes;
         total.bytes += served.bytes;
         Ok(ending)

@@ -125,6 +125,7 @@ impl Machine {
             anchor: self.certificate.clone(),
             vault: self.vault.clone(),
             network: net.port(self.member.key),
+            subscribe: kedge_mirror::Seeder::start,
             start: self.random.random(),
         }
     }

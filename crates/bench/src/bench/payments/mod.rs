@@ -1,0 +1,163 @@
+//! `kedge bench payments`: load through the public API, with every answer checked and the ledger
+//! audited afterwards.
+
+mod audit;
+mod batch;
+mod faults;
+mod load;
+mod memory;
+mod reads;
+mod service;
+mod tally;
+
+use std::fmt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use kedge_commands::cluster::{Cluster, Shape};
+use kedge_commands::output::Output;
+use serde::Serialize;
+pub(super) use service::{Service, Traffic};
+pub(super) use tally::Figures;
+use tokio::time::sleep_until;
+
+use self::faults::Fault;
+
+/// Seconds of load before the figures begin, while connections open and caches fill.
+const WARM_UP: usize = 2;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Time payments and reads through the HTTPS API, then audit the ledger
+    Payments(Arguments),
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// How long to measure, and as long again with a fault
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u16).range(1..))]
+    seconds: u16,
+    #[command(flatten)]
+    traffic: Traffic,
+    /// After a quiet stretch, measure another with this fault
+    #[arg(long)]
+    fault: Option<Fault>,
+    /// Load the running service in this operator's folder rather than a temporary cluster. The
+    /// made-up accounts and payments stay in its ledger for ever
+    #[arg(long, value_name = "DIR", conflicts_with = "Shape")]
+    dir: Option<PathBuf>,
+    /// Where to put the temporary cluster
+    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
+    scratch: PathBuf,
+    #[command(flatten, next_help_heading = "The temporary cluster")]
+    shape: Shape,
+}
+
+#[derive(Serialize)]
+struct Report {
+    accounts: u64,
+    quiet: Figures,
+    faulty: Option<Figures>,
+    /// What the fault itself did, in words.
+    fault: Option<String>,
+    /// The longest time in which nothing was acknowledged.
+    longest_silence_ms: u128,
+    /// The largest replica's resident memory as each quarter of the quiet stretch ended.
+    replica_memory_mib: Vec<u64>,
+    reads: Vec<reads::Timing>,
+    payments_audited: u64,
+    timeline: Vec<Figures>,
+}
+
+impl Command {
+    pub fn run(self, out: Output) -> anyhow::Result<()> {
+        let Self::Payments(arguments) = self;
+        // The banks' own stalls on huge pages would count as the service's latency.
+        kedge_commands::admin::allow_huge_pages(false);
+        let report = kedge_commands::block_on(async {
+            if let Some(dir) = &arguments.dir {
+                return arguments.measure(&Cluster::at(dir)?, out).await;
+            }
+            let dir = tempfile::TempDir::with_prefix_in("kedge-bench-", &arguments.scratch)?;
+            let cluster = Cluster::at(dir.path())?;
+            let run = async {
+                cluster.up(&arguments.shape).await?;
+                arguments.measure(&cluster, out).await
+            };
+            cluster.for_the_length_of(run).await
+        })?;
+        out.print(&report, &report)
+    }
+}
+
+impl Arguments {
+    async fn measure(&self, cluster: &Cluster, out: Output) -> anyhow::Result<Report> {
+        let service = Service::prepare(cluster, &self.traffic, out).await?;
+        let seconds = usize::from(self.seconds);
+        let quiet = WARM_UP..WARM_UP + seconds;
+        let faulty = quiet.end..quiet.end + seconds;
+
+        out.say("Sending payments.");
+        let running = service
+            .start(self.fault.map_or(0, Fault::banks_taken))
+            .await?;
+        let at = |second: f64| running.started() + Duration::from_secs_f64(second);
+        let mut replica_memory_mib = Vec::new();
+        for quarter in 1..=4 {
+            sleep_until(at(WARM_UP as f64 + (seconds * quarter) as f64 / 4.0).into()).await;
+            replica_memory_mib.extend(memory::largest_replica_mib(cluster));
+        }
+        let effect = match self.fault {
+            Some(fault) => Some(
+                fault
+                    .inflict(cluster, &service, at(faulty.end as f64))
+                    .await?,
+            ),
+            None => None,
+        };
+        let tally = running.stop().await?;
+
+        out.say("Timing reads, then auditing the ledger.");
+        let reads = reads::time(&service).await?;
+        let mut acknowledged = tally.checksum;
+        acknowledged += effect
+            .as_ref()
+            .map(|effect| effect.acknowledged)
+            .unwrap_or_default();
+        service.audit(acknowledged).await?;
+        Ok(Report {
+            accounts: self.traffic.accounts,
+            quiet: tally.figures(quiet),
+            faulty: effect.as_ref().map(|_| tally.figures(faulty)),
+            fault: effect.map(|effect| effect.story),
+            longest_silence_ms: tally.longest_silence.as_millis(),
+            replica_memory_mib,
+            reads,
+            payments_audited: acknowledged.count,
+            timeline: tally.timeline(),
+        })
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "audited: {} payments on {} accounts",
+            self.payments_audited, self.accounts
+        )?;
+        let reads: Vec<_> = self.reads.iter().map(ToString::to_string).collect();
+        writeln!(f, "reads, p50/p99 ms: {}", reads.join(", "))?;
+        writeln!(
+            f,
+            "largest replica, MiB, by quarter: {:?}",
+            self.replica_memory_mib
+        )?;
+        writeln!(f, "longest silence: {} ms", self.longest_silence_ms)?;
+        writeln!(f, "quiet: {}", self.quiet)?;
+        if let (Some(fault), Some(figures)) = (&self.fault, &self.faulty) {
+            writeln!(f, "fault: {fault}\nfaulty: {figures}")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,196 @@
+//! A service under test: its clients, its made-up accounts, and the traffic to send it.
+
+use std::ops::Range;
+
+use anyhow::{Context, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use kedge_client::Client;
+use kedge_client::wire::{AccountResult, MAX_ITEMS};
+use kedge_commands::client::connection::from_folder;
+use kedge_commands::cluster::Cluster;
+use kedge_commands::output::Output;
+use kedge_trust::Seqno;
+use tokio::runtime::Handle;
+
+use super::audit::{self, Checksum};
+use super::batch::Batch;
+use super::load::{Load, Pace, Running, Sender};
+use crate::synth::workload::{self, BANKS, References, Skew, bank_name};
+
+const REQUESTS_WHILE_OPENING: usize = 8;
+
+#[derive(clap::Args, Clone)]
+pub struct Traffic {
+    /// Accounts to open
+    #[arg(long, default_value_t = 10_000_000, value_parser = clap::value_parser!(u64).range(BANKS as u64..=u32::MAX.into()))]
+    pub accounts: u64,
+    #[arg(long, default_value = "zipf")]
+    pub skew: Skew,
+    /// Payments a second, whether or not earlier ones were answered
+    #[arg(long, default_value_t = 30_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rate: u32,
+    /// Send as fast as the service answers, with one request in flight on each channel
+    #[arg(long, conflicts_with = "rate")]
+    pub peak: bool,
+    /// Payments in a request, or `mixed` for sizes from 1 to 1,000
+    #[arg(long, default_value = "mixed")]
+    pub batch: Batch,
+    #[arg(long, default_value = "long")]
+    pub references: References,
+    /// Channels for each bank [default: 256, or 1 with --peak]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=2048))]
+    pub channels: Option<u16>,
+    /// Fixes the payments [default: a new one each time]
+    #[arg(long)]
+    pub seed: Option<u64>,
+}
+
+pub struct Service {
+    pub operator: Client,
+    pub banks: Vec<Client>,
+    /// A thread for each bank's connections and requests, as if it had a machine to itself.
+    lanes: Vec<&'static Handle>,
+    pub traffic: Traffic,
+    /// The last transaction before this run's payments.
+    pub before: Seqno,
+}
+
+impl Service {
+    /// Opens the accounts, unless an earlier run did.
+    pub async fn prepare(
+        cluster: &Cluster,
+        traffic: &Traffic,
+        out: Output,
+    ) -> anyhow::Result<Self> {
+        let operator = Client::new(from_folder(&cluster.folder, None)?)?;
+        let client = |bank| {
+            Ok(Client::new(from_folder(
+                &cluster.folder,
+                Some(&bank_name(bank)),
+            )?)?)
+        };
+        let banks = (0..BANKS).map(client).collect::<anyhow::Result<Vec<_>>>();
+        let banks = banks.with_context(|| format!("the benchmark needs {BANKS} banks' keys"))?;
+        out.say(format_args!("Opening {} accounts.", traffic.accounts));
+        open_accounts(&operator, traffic.accounts).await?;
+        let before = operator.directory().await?.as_of;
+        let lanes: Vec<_> = banks
+            .iter()
+            .map(|_| kedge_node::https_threads::next())
+            .collect();
+        Ok(Self {
+            operator,
+            banks,
+            lanes,
+            traffic: traffic.clone(),
+            before,
+        })
+    }
+
+    /// Starts the traffic, from all banks but the first `skipped`, each with its even share.
+    pub async fn start(&self, skipped: usize) -> anyhow::Result<Running> {
+        let Traffic {
+            rate,
+            peak,
+            channels,
+            ..
+        } = self.traffic;
+        let channels = channels.unwrap_or(if peak { 1 } else { 256 });
+        let mut senders = Vec::new();
+        for bank in skipped..self.banks.len() {
+            senders.push(self.sender(bank, channels.into()).await?);
+        }
+        let pace = match peak {
+            true => Pace::UpTo(f64::INFINITY),
+            false => Pace::Open(f64::from(rate) * senders.len() as f64 / self.banks.len() as f64),
+        };
+        Ok(self.load(senders, pace))
+    }
+
+    pub(super) async fn sender(&self, bank: usize, channels: usize) -> anyhow::Result<Sender> {
+        let lane = self.lanes[bank];
+        let opening = Sender::new(self.banks[bank].clone(), bank, lane, channels);
+        lane.spawn(opening).await?
+    }
+
+    pub(super) fn load(&self, senders: Vec<Sender>, pace: Pace) -> Running {
+        let seed = self.traffic.seed.unwrap_or_else(rand::random);
+        let Traffic {
+            accounts,
+            skew,
+            references,
+            ..
+        } = self.traffic;
+        Load::start(
+            workload::Traffic::new(accounts, skew, references),
+            senders,
+            self.traffic.batch,
+            seed,
+            pace,
+        )
+    }
+
+    /// Fails unless the ledger's payments since [`Self::prepare`] are exactly those acknowledged.
+    pub async fn audit(&self, acknowledged: Checksum) -> anyhow::Result<()> {
+        // From the ledger's first payment, since balances depend on earlier runs too.
+        let mut from = self.before.next();
+        for (bank, lane) in self.banks.iter().zip(&self.lanes) {
+            let first = lane.spawn(first_payment(bank.clone())).await??;
+            from = from.min(first.unwrap_or(from));
+        }
+        audit::audit(
+            &self.operator,
+            self.traffic.accounts,
+            from,
+            self.before,
+            acknowledged,
+        )
+        .await
+    }
+}
+
+async fn first_payment(bank: Client) -> anyhow::Result<Option<Seqno>> {
+    let mut next = Some(Seqno(1));
+    while let Some(from) = next {
+        let page = bank.transactions(from, 1).await?;
+        if let Some(first) = page.transactions.first() {
+            return Ok(Some(first.seqno));
+        }
+        next = page.next;
+    }
+    Ok(None)
+}
+
+/// The last account opens after all the others, so that it shows whether they are open.
+async fn open_accounts(operator: &Client, count: u64) -> anyhow::Result<()> {
+    let last = count - 1;
+    if operator.account(&workload::account_id(last)).await.is_ok() {
+        return Ok(());
+    }
+    let spawn = |first| {
+        tokio::spawn(open(
+            operator.clone(),
+            first..last.min(first + MAX_ITEMS as u64),
+        ))
+    };
+    let requests = stream::iter((0..last).step_by(MAX_ITEMS)).map(spawn);
+    requests
+        .buffered(REQUESTS_WHILE_OPENING)
+        .map(|joined| joined?)
+        .try_collect::<()>()
+        .await?;
+    open(operator.clone(), last..count).await
+}
+
+async fn open(operator: Client, numbers: Range<u64>) -> anyhow::Result<()> {
+    let accounts: Vec<_> = numbers.map(workload::account).collect();
+    let results = operator.open_accounts(&accounts).await?;
+    let refused = results
+        .iter()
+        .any(|result| matches!(result, AccountResult::Rejected { .. }));
+    ensure!(
+        !refused,
+        "some of the benchmark's account ids are taken on other terms"
+    );
+    Ok(())
+}

@@ -1,0 +1,5 @@
+//! The commands that exercise Kedge: `demo`, `synth` and `bench`. They drive the product's own code.
+
+pub mod bench;
+pub mod demo;
+pub mod synth;

@@ -1,0 +1,287 @@
+//! `kedge node`: one process for one replica or mirror.
+//!
+//! This file joins a node to the operating system: its files, port, signals and limits.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use kedge_mirror::{MirrorNode, Seeder};
+use kedge_node::api;
+use kedge_node::config::{NodeConfig, NodeRole};
+use kedge_node::host::{self, KeyFolder};
+use kedge_node::recovery::AnchorPath;
+use kedge_node::replica::Replica;
+use kedge_node::service::{Readiness, Service};
+use kedge_node::tasks::cores;
+use kedge_node::tls::{NodeKey, TlsNetwork, host_and_port};
+use kedge_store::{Archive, LocalDisk};
+use kedge_trust::Code;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use serde_json::json;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::info;
+
+use super::folder;
+use super::presence::Presence;
+use crate::output::{Output, Refusal};
+
+/// How long a predecessor that was just killed may keep the port or the data directory.
+const HANDOVER: Duration = Duration::from_secs(3);
+/// Room for every mirror and bank to reconnect at once.
+const BACKLOG: u32 = 4096;
+/// Threads for consensus and peers. More spend their time waking each other.
+const MOST_WORKERS: usize = 3;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The node's settings, as `kedge init` wrote them
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Take no part in the service, only in a recovery. If none has begun when standard input
+    /// closes, exit
+    #[arg(long)]
+    hold: bool,
+    /// Offer this data directory's history to `kedge recover --import`. It is only read
+    #[arg(long, value_name = "DATA_DIR", requires = "hold")]
+    from: Option<PathBuf>,
+    /// Leave the caller's session, and lock this file while listening
+    #[arg(long, value_name = "FILE", hide = true)]
+    detach: Option<PathBuf>,
+}
+
+impl Arguments {
+    pub fn run(self, out: Output) -> anyhow::Result<()> {
+        if self.detach.is_some() {
+            rustix::process::setsid()?;
+        }
+        end_at_any_panic();
+        allow_many_connections();
+        let config = NodeConfig::load(&self.config)?;
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        if std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
+            runtime.worker_threads(cores().min(MOST_WORKERS));
+        }
+        crate::run_on(runtime.enable_all().build()?, self.serve(&config))?;
+        out.print(
+            &json!({"stopped": config.name}),
+            format_args!("{} stopped.", config.name),
+        )
+    }
+
+    async fn serve(&self, config: &NodeConfig) -> anyhow::Result<()> {
+        let stop = crate::interruption()?;
+        // A write past a file size limit must be an error, as on a full disk, and not a core dump.
+        let _too_large = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
+        let key = NodeKey::load(&config.certificate, &config.key)?;
+        // Held until the process ends, since threads may still be writing after `serve` returns.
+        std::mem::forget(patiently(|| lock_data(&config.data)).await?);
+        let listener = patiently(|| listen(config)).await?;
+        let node = Node::start(self, config, &key)?;
+        let presence = self.detach.as_deref().map(Presence::announce).transpose()?;
+        info!("{} is listening on {}", config.name, config.listen);
+
+        let failure = tokio::select! {
+            _ = api::serve(listener, key, node.service()) => None,
+            () = stop => None,
+            () = huge_pages_while_closed(node.service()), if config.role != NodeRole::Mirror => None,
+            () = node.released(), if self.hold => None,
+            failure = node.failed() => Some(failure),
+        };
+        presence.map(Presence::leave).transpose()?;
+        match failure {
+            Some(failure) => Err(failure.into()),
+            None => node.shut_down().await,
+        }
+    }
+}
+
+enum Node {
+    Replica(Arc<Replica>),
+    Mirror(Arc<MirrorNode>),
+}
+
+impl Node {
+    fn start(arguments: &Arguments, config: &NodeConfig, key: &NodeKey) -> anyhow::Result<Self> {
+        let (name, peers) = (config.name.clone(), config.peers.clone());
+        let network = Arc::new(TlsNetwork::new(key));
+        let disk = Arc::new(LocalDisk::new(&config.data));
+        let anchor = Arc::new(AnchorPath(config.identity.clone()));
+        if config.role == NodeRole::Mirror {
+            if arguments.hold {
+                bail!(Refusal::new(
+                    Code::BadSettings,
+                    "a mirror takes no part in a recovery; drop --hold"
+                ));
+            }
+            // They would fill the allocator's gaps with real memory, and on one core of a virtual
+            // machine touching new memory is half the cost of a fetch.
+            super::allow_huge_pages(false);
+            let setup = kedge_mirror::Setup {
+                name,
+                spki: key.spki(),
+                network,
+                disk,
+                peers,
+            };
+            return Ok(Self::Mirror(MirrorNode::start(setup, anchor)?));
+        }
+        let import = arguments
+            .from
+            .as_ref()
+            .map(|from| Arc::new(LocalDisk::new(from)) as _);
+        let keys = config
+            .key
+            .parent()
+            .context("the key's path has no folder")?;
+        Ok(Self::Replica(Replica::start(host::Setup {
+            name,
+            key: key.fingerprint(),
+            spki: key.spki(),
+            host: host_and_port(&config.url)?.0,
+            operator: folder::key_in_certificate(&config.operator)?,
+            peers,
+            disk,
+            archive: config
+                .archive
+                .as_deref()
+                .map(Archive::open)
+                .transpose()?
+                .map(Arc::new),
+            disk_budget: config.disk_budget.map(|size| size.as_u64()),
+            import,
+            hold: arguments.hold,
+            anchor,
+            vault: Arc::new(KeyFolder(keys.into())),
+            network,
+            subscribe: Seeder::start,
+            start: rand::random(),
+        })?))
+    }
+
+    fn service(&self) -> Arc<dyn Service> {
+        match self {
+            Self::Replica(replica) => replica.clone(),
+            Self::Mirror(mirror) => mirror.clone(),
+        }
+    }
+
+    /// Ends if standard input closes before any recovery has reached this node.
+    async fn released(&self) {
+        let _ = tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await;
+        if !matches!(self, Self::Replica(replica) if replica.is_held()) {
+            std::future::pending().await
+        }
+    }
+
+    async fn failed(&self) -> Refusal {
+        match self {
+            Self::Replica(replica) => replica.failed().await,
+            Self::Mirror(_) => std::future::pending().await,
+        }
+    }
+
+    async fn shut_down(&self) -> anyhow::Result<()> {
+        match self {
+            Self::Replica(replica) => replica.shutdown().await,
+            Self::Mirror(mirror) => mirror.stop(),
+        }
+        Ok(())
+    }
+}
+
+/// Huge pages speed up a restore. But a thread that faults on one stalls while 2 MiB is zeroed,
+/// which an open node's callers would wait for; so it keeps those that it has, and takes no more.
+async fn huge_pages_while_closed(service: Arc<dyn Service>) {
+    loop {
+        super::allow_huge_pages(service.status().state != Readiness::Open);
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// A node with a dead task may look alive. The release profile aborts too, but a build from a
+/// package does not carry the workspace's profiles.
+fn end_at_any_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+fn allow_many_connections() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // Where the system refuses, the node runs under the limit that it was given.
+    let _ = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    );
+}
+
+/// Repeats `claim` for as long as what it wants may be about to be given up.
+async fn patiently<T>(claim: impl Fn() -> Result<T, Refusal>) -> Result<T, Refusal> {
+    let since = Instant::now();
+    loop {
+        match claim() {
+            Err(refusal)
+                if matches!(refusal.code, Code::DataInUse | Code::PortInUse)
+                    && since.elapsed() < HANDOVER =>
+            {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            claimed => return claimed,
+        }
+    }
+}
+
+/// Locks the directory itself, so that a backup or an emptied disk carries no stale lock.
+fn lock_data(data: &Path) -> Result<File, Refusal> {
+    let failed = |error| {
+        Refusal::new(
+            Code::IoError,
+            format!("cannot use {}: {error}", data.display()),
+        )
+    };
+    let directory = fs::create_dir_all(data)
+        .and_then(|()| File::open(data))
+        .map_err(failed)?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(TryLockError::Error(error)) => Err(failed(error)),
+        Err(TryLockError::WouldBlock) => Err(Refusal::new(
+            Code::DataInUse,
+            format!(
+                "another node is running on {}; stop it first",
+                data.display()
+            ),
+        )),
+    }
+}
+
+fn listen(config: &NodeConfig) -> Result<TcpListener, Refusal> {
+    let address = config.listen;
+    let bind = || {
+        let socket = if address.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    bind().map_err(|error: io::Error| {
+        let (code, next) = match error.kind() {
+            io::ErrorKind::AddrInUse => (Code::PortInUse, "stop the program that listens there"),
+            _ => (Code::IoError, "check `listen` in the node's settings"),
+        };
+        Refusal::new(code, format!("cannot listen on {address}: {error}; {next}"))
+    })
+}

@@ -1,0 +1,191 @@
+//! What a mirror serves to other mirrors: pieces, the feed, and introductions.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::{Directory, Member};
+use kedge_node::Refusal;
+use kedge_node::peer::{self, Stream};
+use kedge_trust::{Fingerprint, Seqno};
+use tokio::time::timeout;
+
+use super::pieces::{self, Ungated};
+use super::position::{ACTIVE_NEIGHBOURS, Position};
+use super::relay::{self, Gone, RUN_BYTES, Relay, Run, Supply};
+use super::slots::Claim;
+use super::wire::{self, Call, Feed, Introduction, Replied, Reply, StreamPurpose, Writer};
+use super::{Mirror, admitted};
+
+/// Room for every neighbour, stand-ins included.
+const PIECE_SLOTS: usize = 2 * ACTIVE_NEIGHBOURS + 4;
+const CALL_SLOTS: usize = 256;
+/// In a storm a peer may come a moment before this mirror knows of it, or has a feed to give.
+const EARLY: Duration = Duration::from_secs(8);
+
+/// What a mirror knows of the others.
+#[derive(Clone)]
+pub(super) struct Fleet {
+    pub position: Arc<Position>,
+    listing: Listing,
+}
+
+#[derive(Clone)]
+enum Listing {
+    /// Only the peers in the position are known, as of this seqno.
+    Introduced(Seqno),
+    Own(Arc<Directory>),
+}
+
+impl Fleet {
+    pub fn introduced(position: Arc<Position>, as_of: Seqno) -> Self {
+        Self {
+            position,
+            listing: Listing::Introduced(as_of),
+        }
+    }
+
+    /// `None` if `directory` does not list the mirror that holds `key`.
+    pub fn listed(key: &Fingerprint, directory: Arc<Directory>) -> Option<Self> {
+        let position = Arc::new(Position::in_directory(key, &directory)?);
+        Some(Self {
+            position,
+            listing: Listing::Own(directory),
+        })
+    }
+
+    /// Takes the mirror's own directory as of `seqno`, unless the introduction was newer. Returns
+    /// whether anything changed.
+    fn learn(&mut self, directory: &Arc<Directory>, seqno: Seqno) -> bool {
+        match &self.listing {
+            Listing::Introduced(as_of) if seqno < *as_of => return false,
+            Listing::Own(known) if Arc::ptr_eq(known, directory) => return false,
+            _ => self.listing = Listing::Own(directory.clone()),
+        }
+        if let Some(position) = Position::in_directory(&self.position.me.key, directory) {
+            self.position = Arc::new(position);
+        }
+        true
+    }
+
+    fn admitted(&self, key: &Fingerprint) -> Option<Member> {
+        match &self.listing {
+            Listing::Introduced(_) => self.position.dependant(key).cloned(),
+            Listing::Own(directory) => admitted(directory, key),
+        }
+    }
+}
+
+impl Supply for Relay<Run> {
+    async fn runs_after(&self, seqno: Seqno) -> Result<Vec<Run>, Gone> {
+        self.borrow().read(seqno, RUN_BYTES)
+    }
+}
+
+impl Mirror {
+    pub(super) fn position(&self) -> Option<Arc<Position>> {
+        self.fleet
+            .borrow()
+            .as_ref()
+            .map(|fleet| fleet.position.clone())
+    }
+
+    /// Takes the mirror's own directory as of `seqno`.
+    pub(super) fn learn(&self, directory: &Arc<Directory>, seqno: Seqno) {
+        self.fleet.send_if_modified(|fleet| {
+            fleet
+                .as_mut()
+                .is_some_and(|fleet| fleet.learn(directory, seqno))
+        });
+    }
+
+    /// Serves a stream from the holder of `key` for as long as that is an admitted mirror.
+    pub(super) async fn host(&self, key: Fingerprint, stream: Stream) -> io::Result<()> {
+        let mut fleet = self.fleet.subscribe();
+        let admitted =
+            |fleet: &Option<Fleet>| fleet.as_ref().and_then(|fleet| fleet.admitted(&key));
+        let known = timeout(EARLY, fleet.wait_for(Option::is_some))
+            .await?
+            .ok()
+            .and_then(|fleet| admitted(&fleet));
+        let peer = known.ok_or(io::ErrorKind::PermissionDenied)?;
+        tokio::select! {
+            ended = self.serve(&peer, stream) => ended,
+            _revoked = fleet.wait_for(|fleet| admitted(fleet).is_none()) => Ok(()),
+            () = self.stopped.cancelled() => Ok(()),
+        }
+    }
+
+    async fn serve(&self, peer: &Member, mut stream: Stream) -> io::Result<()> {
+        match wire::opening(&mut stream).await? {
+            opening if !opening.suits(&self.swarm.anchor.fingerprint()) => Ok(()),
+            StreamPurpose::Calls => {
+                let answer =
+                    |call| std::future::ready(std::future::ready(self.answer(peer, &call)));
+                self.call_slots
+                    .serve(
+                        peer,
+                        CALL_SLOTS,
+                        peer::serve(stream, wire::CALL_LIMITS, answer),
+                    )
+                    .await
+            }
+            StreamPurpose::Pieces { .. } => {
+                let (reader, writer) = wire::split(stream, self.meter.clone());
+                let serving = pieces::serve(reader, writer, &self.swarm.stock, &Ungated);
+                self.piece_slots.serve(peer, PIECE_SLOTS, serving).await
+            }
+            StreamPurpose::Feed { after, .. } => {
+                self.feed(peer, after, wire::split(stream, self.meter.clone()).1)
+                    .await
+            }
+        }
+    }
+
+    async fn feed(&self, peer: &Member, after: Seqno, mut writer: Writer) -> io::Result<()> {
+        let relay = &self.follower.relay;
+        let _ = timeout(
+            EARLY,
+            relay
+                .subscribe()
+                .wait_for(|relayed| relayed.backlog.is_some()),
+        )
+        .await;
+        if relay.borrow().read(after, 0).is_err() {
+            return writer.send(&Feed::Gone).await;
+        }
+        let own = self
+            .position()
+            .is_some_and(|position| position.children.contains(peer));
+        match self.feed_slots.take(
+            peer,
+            if own { Claim::Child } else { Claim::Stranger },
+            relay::SLOTS,
+        ) {
+            Ok(slot) => {
+                slot.while_held(relay::serve(writer, after, relay, relay))
+                    .await
+            }
+            Err(others) => writer.send(&Feed::Full(others)).await,
+        }
+    }
+
+    /// A mirror with a directory can introduce others, so a restart does not hang on the replicas.
+    fn answer(&self, peer: &Member, call: &Call) -> Replied {
+        let refusal =
+            || Refusal::catching_up(format!("{} is a mirror, and cannot answer that", self.name));
+        let (Call::Introduce { .. }, Some(applied)) = (call, self.books.applied()) else {
+            return Err(refusal());
+        };
+        let introduction = Introduction {
+            position: Position::in_directory(&peer.key, &applied.directory).ok_or_else(refusal)?,
+            as_of: applied.seqno,
+            floor: self.swarm.stock.floor(),
+            certificate: None,
+        };
+        Ok((
+            self.swarm.anchor.fingerprint(),
+            Reply::Introduction(Box::new(introduction)),
+        ))
+    }
+}

@@ -1,0 +1,125 @@
+//! Committed blocks under one signed [`Dispatch`]: what a relay checks, keeps and passes on whole.
+
+use std::io;
+
+use bytes::{Buf, Bytes};
+use kedge_books::{Block, Signer};
+use kedge_trust::{Anchor, Dispatch, Epoch, Hash, Seqno};
+
+use super::Span;
+use super::backlog::up_to;
+use crate::packing::{pack, unpack};
+use crate::wire::{Feed, Reader, Writer, lie};
+
+/// A run ends with the block that takes it to this size.
+pub const RUN_BYTES: usize = 1 << 20;
+
+/// Exists only with a signature that was made here or checked against the anchor.
+#[derive(Clone)]
+pub struct Run {
+    dispatch: Dispatch,
+    signed: Bytes,
+    /// The blocks, each after its length in four bytes, packed.
+    body: Bytes,
+}
+
+/// Signs consecutive blocks, which must be committed and not empty.
+pub fn runs_of(mut blocks: &[Block], signer: &Signer) -> Vec<Run> {
+    let mut runs = Vec::new();
+    while !blocks.is_empty() {
+        let run = up_to(RUN_BYTES, blocks.iter().cloned());
+        blocks = &blocks[run.len()..];
+        runs.push(Run::sign(&run, signer));
+    }
+    runs
+}
+
+impl Run {
+    fn sign(blocks: &[Block], signer: &Signer) -> Self {
+        let mut body = Vec::with_capacity(blocks.iter().map(|block| 4 + block.encoded_len()).sum());
+        for block in blocks {
+            body.extend_from_slice(&(block.encoded_len() as u32).to_be_bytes());
+            block.encode(&mut body);
+        }
+        let (unpacked, body) = (body.len() as u64, pack(&body));
+        let dispatch = Dispatch {
+            ledger: signer.ledger,
+            epoch: signer.epoch,
+            first: blocks[0].first,
+            last: blocks[blocks.len() - 1].last(),
+            unpacked,
+            bytes: body.len() as u64,
+            hash: Hash(blake3::hash(&body).into()),
+        };
+        Self {
+            signed: dispatch.sign(&signer.key),
+            dispatch,
+            body,
+        }
+    }
+
+    /// Reads the blocks that follow a signed dispatch. Their length is under its signature.
+    pub async fn receive(signed: Bytes, reader: &mut Reader, anchor: &Anchor) -> io::Result<Self> {
+        let dispatch = Dispatch::verify(&signed, anchor).map_err(lie)?;
+        let body = reader.body(dispatch.bytes as usize).await?;
+        if blake3::hash(&body) != dispatch.hash.0 {
+            return Err(lie(format!(
+                "the blocks from seqno {} are not those signed for",
+                dispatch.first
+            )));
+        }
+        Ok(Self {
+            dispatch,
+            signed,
+            body,
+        })
+    }
+
+    pub async fn put(&self, writer: &mut Writer) -> io::Result<()> {
+        writer
+            .put(&Feed::Run(self.signed.clone()), &self.body)
+            .await
+    }
+
+    /// The signer's epoch.
+    pub fn epoch(&self) -> Epoch {
+        self.dispatch.epoch
+    }
+
+    pub fn blocks(&self) -> io::Result<Vec<Block>> {
+        let mut rest = unpack(&self.body, self.dispatch.unpacked as usize)?;
+        let next = || {
+            let length = rest.try_get_u32().ok()? as usize;
+            Some(Block::decode(rest.split_to(length.min(rest.len()))).map_err(lie))
+        };
+        std::iter::from_fn(next).collect()
+    }
+}
+
+impl Span for Run {
+    fn first(&self) -> Seqno {
+        self.dispatch.first
+    }
+
+    fn last(&self) -> Seqno {
+        self.dispatch.last
+    }
+
+    fn bytes(&self) -> usize {
+        self.body.len()
+    }
+}
+
+impl Span for Block {
+    fn first(&self) -> Seqno {
+        self.first
+    }
+
+    fn last(&self) -> Seqno {
+        Block::last(self)
+    }
+
+    fn bytes(&self) -> usize {
+        self.signature.len() + self.leaves.len()
+    }
+}

@@ -1,0 +1,213 @@
+//! A mirror's life: fetch a snapshot, follow the ledger from it, and start again after a setback.
+//!
+//! A mirror that falls too far behind, or whose state goes wrong, starts a new round. That is
+//! cheap, because it fetches only the pieces that its disk lacks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::{Member, State};
+use kedge_node::Refusal;
+use kedge_node::tasks::offload;
+use kedge_trust::{Receipt, Seqno};
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Mirror;
+use super::backoff::Backoff;
+use super::host::Fleet;
+use super::pieces::{Fetched, HeldSnapshot, Unavailable};
+use super::relay::{Backlog, Gone};
+use super::wire::Introduction;
+
+/// How often the disk is brought up to the newest snapshot.
+const SAVE_EVERY: Duration = Duration::from_secs(60);
+const LONGEST_GRACE: Duration = Duration::from_secs(8);
+const ALARMS_KEPT: usize = 16;
+
+/// Why a round ended.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Setback {
+    #[error(transparent)]
+    NotIntroduced(#[from] Refusal),
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
+    #[error("this mirror fell too far behind the ledger, and is fetching a newer snapshot")]
+    Behind,
+    #[error("this mirror's state is wrong, and is being fetched again: {0}")]
+    Diverged(String),
+}
+
+impl Setback {
+    pub fn diverged(cause: impl ToString) -> Self {
+        Self::Diverged(cause.to_string())
+    }
+}
+
+impl From<Gone> for Setback {
+    fn from(_: Gone) -> Self {
+        Self::Behind
+    }
+}
+
+impl Mirror {
+    pub(super) async fn live(self: Arc<Self>) {
+        tokio::join!(self.go_round(), self.keep_checking(), self.keep_saving());
+    }
+
+    async fn go_round(self: &Arc<Self>) {
+        let mut backoff = Backoff::up_to(Duration::from_secs(3));
+        let mut least = Seqno(0);
+        for round in 0_u64.. {
+            let Err(setback) = self.round(round == 0, least).await;
+            // A replica that has just restarted may go on offering the snapshot that would not do.
+            least = match (&setback, self.books.applied()) {
+                (Setback::Behind, Some(applied)) => applied.seqno.next(),
+                (Setback::Behind, None) => self.follower.end().next(),
+                _ => Seqno(0),
+            };
+            self.books.close();
+            self.follower
+                .relay
+                .send_modify(|relayed| relayed.backlog = None);
+            self.note(&setback);
+            if matches!(setback, Setback::Unavailable(_)) {
+                // The introduction may be to blame.
+                self.uplink.move_on();
+            }
+            backoff.wait().await;
+        }
+    }
+
+    fn note(&self, setback: &Setback) {
+        let mut condition = self.condition.lock();
+        let message = setback.to_string();
+        if condition.message.as_ref() != Some(&message) {
+            tracing::warn!("{message}");
+        }
+        if matches!(setback, Setback::Diverged(_)) && condition.alarms.len() < ALARMS_KEPT {
+            condition.alarms.push(message.clone());
+        }
+        condition.current = false;
+        condition.message = Some(message);
+    }
+
+    /// Takes no snapshot from before `least`.
+    async fn round(
+        self: &Arc<Self>,
+        first: bool,
+        least: Seqno,
+    ) -> Result<std::convert::Infallible, Setback> {
+        let asked = Instant::now();
+        let (state, following) = match self.introduce(&self.introducers()).await {
+            Ok(mut introduction) => {
+                introduction.floor = introduction.floor.map(|floor| floor.max(least));
+                self.join(introduction, asked.elapsed()).await?
+            }
+            Err(refusal) if first => self.resume_alone().await.ok_or(refusal)?,
+            Err(refusal) => return Err(refusal.into()),
+        };
+        let receipt = self
+            .swarm
+            .stock
+            .newest()
+            .and_then(|newest| Receipt::from_bytes(&newest.offer().receipt).ok());
+        tokio::select! {
+            ended = self.keep_books(state, receipt.map(|receipt| receipt.epoch())) => ended,
+            _gone = following => Err(Setback::Behind),
+        }
+    }
+
+    /// The configured peers, and any replica that the mirror has learnt of since.
+    fn introducers(&self) -> Vec<Member> {
+        let position = self.position();
+        let learnt = position.iter().flat_map(|position| &position.replicas);
+        let learnt = learnt.filter(|replica| !self.peers.contains(replica));
+        self.peers.iter().chain(learnt).cloned().collect()
+    }
+
+    pub(super) async fn introduce(&self, peers: &[Member]) -> Result<Introduction, Refusal> {
+        let (from, introduction) = self.uplink.introduce(peers, self.spki.clone()).await?;
+        if let Some(certificate) = &introduction.certificate {
+            self.condition.lock().certificate = Some((from, certificate.clone()));
+        }
+        Ok(introduction)
+    }
+
+    /// Fetches a snapshot, while the feed from its seqno on gathers in the backlog.
+    async fn join(
+        self: &Arc<Self>,
+        introduction: Introduction,
+        took: Duration,
+    ) -> Result<(State, AbortOnDropHandle<Gone>), Setback> {
+        let position = Arc::new(introduction.position);
+        self.fleet.send_replace(Some(Fleet::introduced(
+            position.clone(),
+            introduction.as_of,
+        )));
+        let Some(floor) = introduction.floor else {
+            return Ok((State::empty(), self.follow_from(Seqno(0))));
+        };
+        self.condition.lock().message = Some("fetching a snapshot".into());
+        let began = Instant::now();
+        // If connections are slow to start just now, opening more of them would make that worse.
+        let mut fetch = self.swarm.fetch(&position, LONGEST_GRACE.min(took * 2));
+        let verified = fetch.choose(floor).await?;
+        let (seqno, chosen) = (verified.held_snapshot.seqno(), began.elapsed());
+        let following = self.follow_from(seqno);
+        let Fetched { pieces, tally } = fetch.complete(&verified.held_snapshot).await?;
+        let fetched = began.elapsed();
+        self.condition.lock().message = Some("catching up with the ledger".into());
+        let state = offload(move || verified.load(pieces))
+            .await
+            .map_err(Setback::diverged)?;
+        tracing::info!(%seqno, ?chosen, ?fetched, loaded = ?began.elapsed(), ?tally, "fetched a snapshot");
+        Ok((state, following))
+    }
+
+    /// With nobody to introduce it, a mirror starts from its own disk, so that it can serve others.
+    /// It tries only in its first round: a snapshot that would not do then will not later.
+    async fn resume_alone(self: &Arc<Self>) -> Option<(State, AbortOnDropHandle<Gone>)> {
+        let (receipt, state) = self.swarm.cache.load(&self.swarm.anchor).await?;
+        self.fleet
+            .send_replace(Some(Fleet::listed(&self.key, state.directory().clone())?));
+        self.swarm
+            .stock
+            .add(Arc::new(HeldSnapshot::of_state(receipt, state.clone())));
+        let following = self.follow_from(state.seqno());
+        Some((state, following))
+    }
+
+    fn follow_from(self: &Arc<Self>, seqno: Seqno) -> AbortOnDropHandle<Gone> {
+        self.follower
+            .relay
+            .send_modify(|relayed| relayed.backlog = Some(Backlog::after(seqno)));
+        let mirror = self.clone();
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            let position = || {
+                mirror
+                    .position()
+                    .expect("a round has a position before it follows")
+            };
+            mirror.follower.follow(&position).await
+        }))
+    }
+
+    async fn keep_saving(&self) {
+        let mut saved = None;
+        loop {
+            self.books.opened().await;
+            let newest = self
+                .swarm
+                .stock
+                .newest()
+                .filter(|newest| newest.is_complete());
+            if let Some(newest) = newest.filter(|newest| Some(newest.seqno()) != saved) {
+                saved = Some(newest.seqno());
+                self.swarm.cache.save(newest);
+                sleep(SAVE_EVERY).await;
+            }
+            sleep(Duration::from_millis(200)).await;
+        }
+    }
+}

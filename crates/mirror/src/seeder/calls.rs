@@ -1,0 +1,101 @@
+//! Answering a mirror's calls: introductions, commit points and reads of history.
+
+use std::io;
+use std::sync::atomic::Ordering;
+
+use kedge_books::Member;
+use kedge_node::Refusal;
+use kedge_node::feed::ReplicaStatus;
+use kedge_node::peer::{self, Stream};
+use kedge_node::pool::Pool;
+use kedge_node::tls::host_and_port;
+use kedge_trust::{Code, Fingerprint};
+
+use super::{CALL_SLOTS, Visit};
+use crate::position::Position;
+use crate::wire::{CALL_LIMITS, Call, Introduction, Replied, Reply};
+
+impl Visit {
+    pub(super) async fn answer_calls(&self, stream: Stream) -> io::Result<()> {
+        let accept = |call| std::future::ready(self.clone().metered(call));
+        let serving = peer::serve(stream, CALL_LIMITS, accept);
+        self.seeder
+            .call_slots
+            .serve(&self.mirror, CALL_SLOTS, serving)
+            .await
+    }
+
+    async fn metered(self, call: Call) -> Replied {
+        let replied = self.answer(call).await;
+        let bytes =
+            postcard::serialize_with_flavor(&replied, postcard::ser_flavors::Size::default());
+        self.seeder
+            .meter
+            .bytes
+            .fetch_add(bytes.unwrap_or(0) as u64, Ordering::Relaxed);
+        replied
+    }
+
+    async fn answer(&self, call: Call) -> Replied {
+        let situation = self.source.situation();
+        let situation = situation
+            .ok_or_else(|| Refusal::catching_up("the replica has no verified ledger yet"))?;
+        let reply = match call {
+            Call::Introduce { spki } => {
+                Reply::Introduction(Box::new(self.introduce(situation.clone(), spki).await?))
+            }
+            Call::Confirm => Reply::Confirmed(self.source.confirm().await?),
+            Call::Query(caller, query) => {
+                let _room = self
+                    .seeder
+                    .forwarded_reads
+                    .try_acquire()
+                    .map_err(|_| Refusal::overloaded())?;
+                Reply::Answer(self.source.query(caller, query).await?)
+            }
+        };
+        Ok((situation.signer.key.public().fingerprint(), reply))
+    }
+
+    async fn introduce(
+        &self,
+        situation: ReplicaStatus,
+        spki: Vec<u8>,
+    ) -> Result<Introduction, Refusal> {
+        let mirror = self.mirror.clone();
+        let place = move || place(&mirror, &situation, &spki);
+        let (position, certificate) = Pool::Introductions.run(place).await?;
+        self.stock_up().await;
+        self.seeder.stock.rally();
+        let as_of = self.seeder.relay.borrow().end();
+        Ok(Introduction {
+            position,
+            as_of,
+            floor: self.seeder.stock.floor(),
+            certificate: Some(certificate),
+        })
+    }
+}
+
+/// A mirror's position, and its certificate. That is for the key that the stream proved and the
+/// host that the operator admitted, so a mirror can pass for nobody else.
+fn place(
+    mirror: &Member,
+    situation: &ReplicaStatus,
+    spki: &[u8],
+) -> Result<(Position, Vec<u8>), Refusal> {
+    let unknown = || {
+        Refusal::new(
+            Code::UnknownKey,
+            "the key is not that of an admitted mirror",
+        )
+    };
+    if Fingerprint::of_spki(spki) != mirror.key {
+        return Err(unknown());
+    }
+    let position = Position::in_directory(&mirror.key, &situation.directory).ok_or_else(unknown)?;
+    let (host, _port) = host_and_port(&mirror.url)?;
+    let certificate = situation.signer.key.issue(spki, &[host]);
+    let certificate = certificate.map_err(|error| Refusal::new(error.code(), error.to_string()))?;
+    Ok((position, certificate))
+}

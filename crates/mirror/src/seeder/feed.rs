@@ -1,0 +1,55 @@
+//! Turning a replica's committed blocks into signed runs.
+
+use std::time::Duration;
+
+use kedge_books::Block;
+use kedge_node::tasks::offload;
+use kedge_trust::Seqno;
+
+use super::Visit;
+use crate::relay::{Gone, RUN_BYTES, Run, Span, Supply, runs_of};
+
+/// Blocks are gathered for this long. Every mirror pays a signature check and a few packets for
+/// each run, whatever its size.
+const GATHER: Duration = Duration::from_millis(4);
+
+impl Visit {
+    /// Whether a mirror may follow on from `seqno`. From further back, a snapshot is cheaper.
+    pub(super) fn reaches_back_to(&self, seqno: Seqno) -> bool {
+        let in_memory = self.seeder.relay.borrow().read(seqno, 0).is_ok();
+        in_memory || self.seeder.stock.floor().is_none_or(|floor| floor <= seqno)
+    }
+
+    async fn blocks_after(&self, seqno: Seqno) -> Result<Vec<Block>, Gone> {
+        let recent = self.seeder.relay.borrow().read(seqno, RUN_BYTES);
+        if recent.is_ok() || !self.reaches_back_to(seqno) {
+            return recent;
+        }
+        let source = self.source.clone();
+        let Some(mut sealed) = offload(move || source.sealed_blocks(seqno.next())).await else {
+            // A replica that has only just started has yet to commit its open segment again.
+            return if self.seeder.relay.borrow().backlog.is_none() {
+                Ok(Vec::new())
+            } else {
+                Err(Gone)
+            };
+        };
+        sealed.retain(|block| block.count > 0 && block.last() > seqno);
+        Ok(sealed)
+    }
+}
+
+impl Supply for Visit {
+    async fn runs_after(&self, seqno: Seqno) -> Result<Vec<Run>, Gone> {
+        let mut blocks = self.blocks_after(seqno).await?;
+        if (1..RUN_BYTES).contains(&blocks.iter().map(Span::bytes).sum()) {
+            tokio::time::sleep(GATHER).await;
+            blocks = self.blocks_after(seqno).await?;
+        }
+        if blocks.is_empty() {
+            return Ok(Vec::new());
+        }
+        let situation = self.source.situation().ok_or(Gone)?;
+        Ok(offload(move || runs_of(&blocks, &situation.signer)).await)
+    }
+}

@@ -1,0 +1,255 @@
+//! A ledger without consensus, and replicas that do nothing but seed it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use async_trait::async_trait;
+use kedge_books::{
+    Batch, Block, Change, Executor, Member, NewAccount, Payment, Principal, Request, Signer,
+};
+use kedge_node::Refusal;
+use kedge_node::api::query::{Answer, Query};
+use kedge_node::feed::{ReplicaStatus, Snapshot, Source, Subscriber};
+use kedge_trust::merkle::Nodes;
+use kedge_trust::{
+    Anchor, Code, Epoch, Evidence, Fingerprint, Hash, LedgerId, Seqno, ServiceKey, Term,
+};
+use parking_lot::Mutex;
+
+use crate::Seeder;
+use crate::packing::pack;
+
+/// Enough for 16 chunks, so 34 pieces.
+pub const ACCOUNTS: u64 = 256_000;
+pub const SNAPSHOT_EVERY: u64 = 100;
+pub const BANK: &str = "bank";
+
+pub fn account(number: u64) -> String {
+    format!("{:016x}", number.wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
+struct LedgerState {
+    executor: Executor,
+    tree: Nodes,
+    signer: Signer,
+    sequence: u64,
+    last_cut: Seqno,
+    newest: Option<Snapshot>,
+    /// The blocks since the newest snapshot.
+    tail: Vec<Block>,
+    digests: Vec<(Seqno, Hash)>,
+    seeders: Vec<Arc<Seeder>>,
+}
+
+pub struct Ledger {
+    books: Mutex<LedgerState>,
+    pub has_leader: AtomicBool,
+    pub strained: AtomicBool,
+}
+
+impl Ledger {
+    pub fn new(replicas: &[Member], mirrors: &[Member]) -> Arc<Self> {
+        let key = Arc::new(ServiceKey::from_seed([1; 32]));
+        let signer = Signer {
+            key,
+            ledger: LedgerId([7; 16]),
+            epoch: Epoch(0),
+        };
+        let genesis = Request::Genesis {
+            ledger: signer.ledger,
+            key: signer.key.public(),
+        };
+        let mut changes = vec![Change::AddBank {
+            name: BANK.into(),
+            key: Fingerprint([9; 32]),
+        }];
+        changes.push(Change::SnapshotEvery(SNAPSHOT_EVERY));
+        changes.extend(replicas.iter().cloned().map(Change::AddReplica));
+        changes.extend(mirrors.iter().cloned().map(Change::AddMirror));
+        let mut books = LedgerState {
+            executor: Executor::new(kedge_books::State::empty()),
+            tree: Nodes::new(),
+            signer,
+            sequence: 0,
+            last_cut: Seqno(0),
+            newest: None,
+            tail: Vec::new(),
+            digests: Vec::new(),
+            seeders: Vec::new(),
+        };
+        let open = |number| NewAccount {
+            id: account(number),
+            bank: BANK.into(),
+            currency: "EUR".into(),
+            credit_limit: 1 << 40,
+        };
+        let accounts: Vec<_> = (0..ACCOUNTS).map(open).collect();
+        let mut requests = vec![genesis, Request::Changes(changes)];
+        requests.extend(
+            accounts
+                .chunks(8000)
+                .map(|some| Request::accounts(some.to_vec()).unwrap()),
+        );
+        books.commit(&requests);
+        Arc::new(Self {
+            books: Mutex::new(books),
+            has_leader: true.into(),
+            strained: false.into(),
+        })
+    }
+
+    pub fn anchor(&self) -> Anchor {
+        let signer = &self.books.lock().signer;
+        signer.key.anchor(signer.ledger, signer.epoch)
+    }
+
+    /// A replica's seeder, as after a restart: it has published nothing, and has a snapshot on disk.
+    pub fn seeder(&self) -> Arc<Seeder> {
+        let seeder = Seeder::new();
+        let mut books = self.books.lock();
+        books.tail.iter().for_each(|block| seeder.committed(block));
+        books.seeders.push(seeder.clone());
+        seeder
+    }
+
+    /// Pays between accounts of every chunk, so that every piece of balances changes.
+    pub fn pay(&self, count: u64) {
+        let mut books = self.books.lock();
+        books.sequence += 1;
+        let payment = |index: u64| Payment {
+            from: account((books.sequence + index * 16_001) % ACCOUNTS),
+            to: account(0),
+            amount: 1 + index,
+            currency: "EUR".into(),
+            reference: String::new(),
+        };
+        let payments: Vec<_> = (0..count).map(payment).collect();
+        let batch = Batch::new(BANK, "channel", books.sequence, &payments).unwrap();
+        books.commit(&[Request::Payments(batch)]);
+    }
+
+    pub fn change(&self, change: Change) {
+        self.books.lock().commit(&[Request::Changes(vec![change])]);
+    }
+
+    /// Changes the key, as a disaster recovery does.
+    pub fn recover(&self) {
+        let mut books = self.books.lock();
+        books.seeders.drain(..).for_each(|seeder| seeder.close());
+        books.signer.epoch = books.signer.epoch.next();
+        books.signer.key = Arc::new(ServiceKey::generate());
+        drop(books);
+        self.pay(SNAPSHOT_EVERY);
+    }
+
+    pub fn seqno(&self) -> Seqno {
+        self.books.lock().executor.tip()
+    }
+
+    pub fn balance(&self, id: &str) -> i64 {
+        self.books
+            .lock()
+            .executor
+            .committed()
+            .account(id)
+            .unwrap()
+            .balance
+    }
+
+    /// Every snapshot so far, with its digest.
+    pub fn snapshots(&self) -> Vec<(Seqno, Hash)> {
+        self.books.lock().digests.clone()
+    }
+
+    /// As the pieces travel.
+    pub fn snapshot_bytes(&self) -> u64 {
+        let mut state = self.books.lock().snapshot().unwrap().state;
+        let pieces = state.outline().pieces;
+        pieces
+            .iter()
+            .map(|piece| pack(&state.piece(piece.id).unwrap()).len() as u64)
+            .sum()
+    }
+}
+
+impl LedgerState {
+    fn commit(&mut self, requests: &[Request]) -> Block {
+        let (block, _) = self.executor.execute(requests, &self.signer, Term(1));
+        self.tree
+            .add_leaves(block.first.index(), &self.executor.commit().leaf_hashes);
+        self.seeders
+            .iter()
+            .for_each(|seeder| seeder.committed(&block));
+        self.tail.push(block.clone());
+        if block.closes.is_some() {
+            self.tail.clear();
+            self.publish();
+        }
+        block
+    }
+
+    fn publish(&mut self) {
+        let (seqno, digest) = (self.executor.tip(), self.executor.digest());
+        let state = self.executor.state().clone();
+        let after = std::mem::replace(&mut self.last_cut, seqno);
+        let block = self.commit(&[Request::Evidence(Evidence {
+            after,
+            seqno,
+            state: digest,
+            delta: digest,
+        })]);
+        let (size, root) = (block.last(), self.executor.state().frontier().root());
+        let path = self.tree.inclusion_proof(size.index(), size.0).unwrap();
+        let receipt = self
+            .signer
+            .receipt(size, root, block.leaf(size).unwrap(), path);
+        self.newest = Some(Snapshot { receipt, state });
+        self.digests.push((seqno, digest));
+        self.seeders
+            .iter()
+            .for_each(|seeder| seeder.published(self.snapshot().unwrap()));
+    }
+
+    fn snapshot(&self) -> Option<Snapshot> {
+        self.newest.as_ref().map(|newest| Snapshot {
+            receipt: newest.receipt.clone(),
+            state: newest.state.clone(),
+        })
+    }
+}
+
+#[async_trait]
+impl Source for Ledger {
+    fn situation(&self) -> Option<ReplicaStatus> {
+        let books = self.books.lock();
+        let (signer, directory) = (
+            books.signer.clone(),
+            books.executor.state().directory().clone(),
+        );
+        Some(ReplicaStatus {
+            signer,
+            directory,
+            leading: false,
+            strained: self.strained.load(Ordering::Relaxed),
+        })
+    }
+
+    fn load_snapshot(&self) -> Option<Snapshot> {
+        self.books.lock().snapshot()
+    }
+
+    fn sealed_blocks(&self, _seqno: Seqno) -> Option<Vec<Block>> {
+        None
+    }
+
+    async fn confirm(&self) -> Result<Seqno, Refusal> {
+        self.has_leader
+            .load(Ordering::Relaxed)
+            .then(|| self.seqno())
+            .ok_or_else(Refusal::no_leader)
+    }
+
+    async fn query(&self, _caller: Principal, _query: Query) -> Result<Answer, Refusal> {
+        Err(Refusal::new(Code::NotFound, "this ledger keeps no history"))
+    }
+}

@@ -1,0 +1,251 @@
+//! A mirror's calls: to be introduced to the fleet, to confirm a commit point, to read history.
+//!
+//! It keeps one connection, and moves to the next node when that fails. Mirrors start at different
+//! nodes, so the load is even. A reply made under another identity is never used.
+
+use std::fmt::Display;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use kedge_books::{Member, Principal};
+use kedge_node::Refusal;
+use kedge_node::api::query::{Answer, Query};
+use kedge_node::peer::{Dialer, Network, Stream};
+use kedge_trust::{Code, Fingerprint, Seqno};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::race::Race;
+use super::wire::{self, Call, Introduction, Replied, Reply, StreamPurpose};
+
+/// How long a node has to accept a connection before the next is tried as well.
+const HEAD_START: Duration = Duration::from_secs(2);
+/// A replica may first have to load a snapshot.
+const INTRODUCE_WITHIN: Duration = Duration::from_secs(6);
+const CONFIRM_WITHIN: Duration = Duration::from_secs(2);
+const ANSWER_WITHIN: Duration = Duration::from_secs(20);
+/// Nodes tried for a caller who is waiting.
+const ATTEMPTS: usize = 3;
+
+pub struct Uplink {
+    network: Arc<dyn Network>,
+    identity: Fingerprint,
+    /// Spreads the fleet over the nodes.
+    offset: usize,
+    current: Mutex<Current>,
+    /// Held while a connection is being made.
+    connecting: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct Current {
+    caller: Option<Arc<Dialer<Call, Replied>>>,
+    /// How many nodes the mirror has moved past.
+    moves: usize,
+    last_failure: Option<Instant>,
+}
+
+/// Hands over a stream that is already open, and opens any later ones for calls too.
+struct ForCalls {
+    network: Arc<dyn Network>,
+    first: Mutex<Option<Stream>>,
+}
+
+#[async_trait]
+impl Network for ForCalls {
+    async fn connect(&self, peer: &Member) -> io::Result<Stream> {
+        let first = self.first.lock().take();
+        match first {
+            Some(stream) => Ok(stream),
+            None => wire::open(&*self.network, peer, StreamPurpose::Calls).await,
+        }
+    }
+}
+
+impl Uplink {
+    pub fn new(network: Arc<dyn Network>, identity: Fingerprint, me: &Fingerprint) -> Self {
+        let offset = usize::from(u16::from_be_bytes([me.0[30], me.0[31]]));
+        Self {
+            network,
+            identity,
+            offset,
+            current: Mutex::default(),
+            connecting: tokio::sync::Mutex::default(),
+        }
+    }
+
+    /// Asks each of `peers` in turn, which may be replicas or mirrors, and says who answered.
+    pub async fn introduce(
+        &self,
+        peers: &[Member],
+        spki: Vec<u8>,
+    ) -> Result<(Fingerprint, Introduction), Refusal> {
+        match self
+            .call(
+                peers,
+                peers.len(),
+                &Call::Introduce { spki },
+                INTRODUCE_WITHIN,
+            )
+            .await?
+        {
+            (from, Reply::Introduction(introduction)) if introduction.position.is_plausible() => {
+                Ok((from, *introduction))
+            }
+            _ => {
+                self.move_on();
+                Err(unexpected())
+            }
+        }
+    }
+
+    /// A commit point that covers everything acknowledged before the call.
+    pub async fn confirm(&self, replicas: &[Member]) -> Result<Seqno, Refusal> {
+        match self
+            .call(replicas, ATTEMPTS, &Call::Confirm, CONFIRM_WITHIN)
+            .await?
+        {
+            (_, Reply::Confirmed(seqno)) => Ok(seqno),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn query(
+        &self,
+        replicas: &[Member],
+        caller: Principal,
+        query: Query,
+    ) -> Result<Answer, Refusal> {
+        match self
+            .call(
+                replicas,
+                ATTEMPTS,
+                &Call::Query(caller, query),
+                ANSWER_WITHIN,
+            )
+            .await?
+        {
+            (_, Reply::Answer(answer)) => Ok(answer),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// Makes the next call go to another node.
+    pub fn move_on(&self) {
+        let caller = self.current.lock().caller.clone();
+        caller.inspect(|caller| self.give_up_on(caller));
+    }
+
+    async fn call(
+        &self,
+        nodes: &[Member],
+        attempts: usize,
+        call: &Call,
+        patience: Duration,
+    ) -> Result<(Fingerprint, Reply), Refusal> {
+        let mut refusal = no_replica();
+        for _ in 0..attempts.min(nodes.len()) {
+            let caller = self.caller(nodes, attempts).await?;
+            let name = &caller.peer().name;
+            let replied = caller.call(call, patience).await;
+            let answered = replied.is_ok();
+            refusal = match replied {
+                Ok(Ok((identity, reply))) if identity == self.identity => {
+                    return Ok((caller.peer().key, reply));
+                }
+                Ok(Ok((identity, _))) => Refusal::recovering(format!(
+                    "{name} serves identity {identity}, and this mirror was given {}; after a \
+                     recovery, give it the new certificate",
+                    self.identity
+                )),
+                Ok(Err(refusal)) => refusal,
+                Err(error) => no_answer(caller.peer(), error),
+            };
+            if answered && !self.is_worth_moving(call, &refusal) {
+                break;
+            }
+            self.give_up_on(&caller);
+        }
+        Err(refusal)
+    }
+
+    /// The connection that is kept, or else one to the first of the next `tries` nodes to accept.
+    async fn caller(
+        &self,
+        nodes: &[Member],
+        tries: usize,
+    ) -> Result<Arc<Dialer<Call, Replied>>, Refusal> {
+        let _turn = self.connecting.lock().await;
+        let (kept, from) = {
+            let current = self.current.lock();
+            (current.caller.clone(), current.moves)
+        };
+        if let Some(kept) = kept.filter(|kept| nodes.contains(kept.peer())) {
+            return Ok(kept);
+        }
+        let open = |moves: usize| async move {
+            let node = &nodes[(self.offset + moves) % nodes.len()];
+            let opened = wire::open(&*self.network, node, StreamPurpose::Calls).await;
+            (moves, node, opened)
+        };
+        let mut turns = from..from + tries.min(nodes.len());
+        let mut race = Race::new(HEAD_START);
+        let mut refusal = no_replica();
+        while let Some((moves, node, opened)) = race.next(|| turns.next().map(open)).await {
+            match opened {
+                Ok(stream) => {
+                    let network = Arc::new(ForCalls {
+                        network: self.network.clone(),
+                        first: Mutex::new(Some(stream)),
+                    });
+                    let mut current = self.current.lock();
+                    current.moves = moves;
+                    let caller = Arc::new(Dialer::new(network, node.clone()));
+                    return Ok(current.caller.insert(caller).clone());
+                }
+                Err(error) => refusal = no_answer(node, error),
+            }
+        }
+        self.current.lock().moves = turns.end;
+        Err(refusal)
+    }
+
+    fn give_up_on(&self, caller: &Arc<Dialer<Call, Replied>>) {
+        let mut current = self.current.lock();
+        if current
+            .caller
+            .take_if(|kept| Arc::ptr_eq(kept, caller))
+            .is_some()
+        {
+            current.moves += 1;
+            current.last_failure = Some(Instant::now());
+        }
+    }
+
+    /// Whether to try another node after this refusal. In an election or a recovery none would
+    /// answer, and a fleet that kept going round them would bury them in handshakes.
+    fn is_worth_moving(&self, call: &Call, refusal: &Refusal) -> bool {
+        let about_the_node =
+            [Code::Recovering, Code::CatchingUp, Code::NoLeader].contains(&refusal.code);
+        let moved = self.current.lock().last_failure;
+        let settled = moved.is_none_or(|at| at.elapsed() > CONFIRM_WITHIN);
+        about_the_node && (settled || matches!(call, Call::Introduce { .. }))
+    }
+}
+
+fn no_replica() -> Refusal {
+    Refusal::catching_up("this mirror knows of no replica; list some under `peers`")
+}
+
+fn no_answer(node: &Member, error: impl Display) -> Refusal {
+    Refusal::catching_up(format!(
+        "{} does not answer this mirror ({error}); check that it runs, and that the mirror is admitted",
+        node.name
+    ))
+}
+
+fn unexpected() -> Refusal {
+    Refusal::catching_up("a peer's reply does not fit the call")
+}
