@@ -25,6 +25,7 @@ mod segment;
 pub mod snapshot;
 mod source;
 mod tail;
+mod unsealed;
 
 pub use archive::{Archive, S3Settings};
 pub use cut::Cut;
@@ -44,3 +45,4 @@ pub use segment::{
 pub use snapshot::{Packing, Retention, Staged};
 pub use source::{FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS};
 pub use tail::{Damage, OpenSegment, Tail};
+pub use unsealed::{UNSEALED, Unsealed, UnsealedName};

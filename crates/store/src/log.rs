@@ -67,7 +67,8 @@ impl Log {
         let current = closed.pop_back().expect("a tail has a segment");
         let identity = current.head.key.fingerprint();
         finish_replacing(&*disk, &identity)?;
-        set_aside(&*disk, &identity, Some(current.head.first()))?;
+        let own = tail.head().first()..=current.head.first();
+        set_aside(&*disk, &identity, |first| !own.contains(&first))?;
         if tail.damage.is_some() {
             keep_copy(&*disk, &current.name)?;
         }
@@ -315,7 +316,7 @@ fn finish_replacing(disk: &dyn Disk, identity: &Fingerprint) -> Result<()> {
         if let Some(name) = waiting.strip_suffix(REPLACEMENT) {
             // A killed process may have left its name unsynced.
             disk::sync_folder(disk, LEDGER)?;
-            set_aside(disk, identity, None)?;
+            set_aside(disk, identity, |_| true)?;
             disk.rename(&waiting, name).in_file(name)?;
             disk::sync_folder(disk, LEDGER)?;
         }
@@ -323,10 +324,14 @@ fn finish_replacing(disk: &dyn Disk, identity: &Fingerprint) -> Result<()> {
     Ok(())
 }
 
-/// Moves away the open files of `identity` that begin after `keep`, newest first.
-fn set_aside(disk: &dyn Disk, identity: &Fingerprint, keep: Option<Seqno>) -> Result<()> {
+/// Moves away the open files of `identity` whose first seqnos are `unwanted`, newest first.
+fn set_aside(
+    disk: &dyn Disk,
+    identity: &Fingerprint,
+    unwanted: impl Fn(Seqno) -> bool,
+) -> Result<()> {
     for file in SegmentFile::list(disk)?.iter().rev() {
-        if file.name.is_open_under(identity) && Some(file.name.first()) > keep {
+        if file.name.is_open_under(identity) && unwanted(file.name.first()) {
             let name = file.name.to_string();
             let aside = name_aside(disk, &name)?;
             disk.rename(&name, &aside).in_file(&name)?;

@@ -3,6 +3,9 @@
 //! A crash may leave an unfinished write at the very end of the log, which is dropped. Anything
 //! else that does not read is [`Damage`]: the log once went on, so its valid prefix must never pass
 //! for all of it.
+//!
+//! A copy that never deletes keeps open files whose segments have been sealed since. Such
+//! leftovers are passed over, but only where a sealed segment ends just where the log goes on.
 
 use std::fmt;
 
@@ -14,7 +17,7 @@ use crate::{
     entry::{Entry, EntryId, Membership},
     error::{Error, InFile, Result},
     frame::{self, FrameError},
-    segment::{Head, Position, SegmentName},
+    segment::{Head, Position, Prefix, SegmentName},
     source::{FileSource, LEDGER},
 };
 
@@ -32,6 +35,8 @@ pub struct Tail {
     pub segments: Vec<OpenSegment>,
     /// Set if the log went on after `segments`, but cannot be read there.
     pub damage: Option<Damage>,
+    /// Set if the last file ends in an unfinished write, or was cut short by a copy.
+    pub torn: Option<Damage>,
 }
 
 /// One open segment file.
@@ -67,7 +72,13 @@ impl Tail {
         Self {
             segments: vec![OpenSegment { head, entries }],
             damage: None,
+            torn: None,
         }
+    }
+
+    /// Reads the open segment `name` as if it were a whole log.
+    pub fn of_file(source: &dyn FileSource, name: &str) -> Result<Self> {
+        Self::of_files(source, &[name.to_owned()])
     }
 
     /// Reads the open segments of `identity`; `None` if there are none.
@@ -83,10 +94,28 @@ impl Tail {
     }
 
     fn read_once(source: &dyn FileSource, identity: &Fingerprint) -> Result<Option<Self>> {
-        let files = files_of(source, identity)?;
+        let names = names_in(source)?;
+        let files = own_files(&names, identity);
+        if files.is_empty() {
+            return Ok(None);
+        }
+        let (earlier, rest) = files.split_at(resumption(source, &names, &files));
+        let mut tail = Self::of_files(source, rest)?;
+        for name in earlier.iter().rev() {
+            match Self::of_file(source, name) {
+                Ok(before) if tail.extend_back(&before) => {}
+                Ok(_) | Err(Error::Damaged { .. }) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Some(tail))
+    }
+
+    fn of_files(source: &dyn FileSource, files: &[String]) -> Result<Self> {
         let mut tail = Self {
             segments: Vec::new(),
             damage: None,
+            torn: None,
         };
         for (place, name) in files.iter().enumerate() {
             // To its end rather than its listed length: a running node may have appended since.
@@ -97,7 +126,7 @@ impl Tail {
                 break;
             }
         }
-        Ok((!tail.segments.is_empty()).then_some(tail))
+        Ok(tail)
     }
 
     /// Adds as much of the next file as is valid.
@@ -118,7 +147,10 @@ impl Tail {
         match stop {
             None => Ok(None),
             Some((_, error @ FrameError::Version(_))) => Err(error).in_file(name),
-            Some((offset, error)) if is_last && is_torn(&file, offset, &error) => Ok(None),
+            Some((offset, error)) if is_last && is_torn(&file, offset, &error) => {
+                self.torn = Some(self.damage_at(name, offset, error.to_string()));
+                Ok(None)
+            }
             Some((offset, error)) => Ok(Some(self.damage_at(name, offset, error.to_string()))),
         }
     }
@@ -213,6 +245,29 @@ impl OpenSegment {
         self.end().next_head(&self.head, self.entries.last()?)
     }
 
+    /// Adds those of `entries` that come after the last one here, or none if they do not follow on.
+    pub fn extend(&mut self, entries: &[Entry]) -> Result<()> {
+        let mut position = self.end();
+        let next = position.next_index();
+        let new = &entries[entries.partition_point(|entry| entry.id.index < next)..];
+        new.iter().try_for_each(|entry| position.advance(entry))?;
+        if self
+            .entries
+            .last()
+            .into_iter()
+            .chain(new)
+            .rev()
+            .skip(1)
+            .any(Entry::closes)
+        {
+            return Err(Error::OutOfOrder(
+                "an entry follows the closing block".into(),
+            ));
+        }
+        self.entries.extend_from_slice(new);
+        Ok(())
+    }
+
     fn end(&self) -> Position {
         let mut position = Position::at(&self.head);
         self.entries.iter().for_each(|entry| position.skip(entry));
@@ -241,18 +296,42 @@ impl OpenSegment {
 
 /// The files of an identity's log, in order: its open segments, unless a replacement outranks them.
 pub(crate) fn files_of(source: &dyn FileSource, identity: &Fingerprint) -> Result<Vec<String>> {
-    let is_own = |name: &String| {
+    Ok(own_files(&names_in(source)?, identity))
+}
+
+fn names_in(source: &dyn FileSource) -> Result<Vec<String>> {
+    let listed = source.list(LEDGER).in_file(LEDGER)?;
+    Ok(listed.into_iter().map(|(name, _)| name).collect())
+}
+
+fn own_files(names: &[String], identity: &Fingerprint) -> Vec<String> {
+    let is_own = |name: &&String| {
         let parsed = SegmentName::parse(name.trim_end_matches(REPLACEMENT));
         parsed.is_some_and(|name| name.is_open_under(identity))
     };
-    let listed = source.list(LEDGER).in_file(LEDGER)?.into_iter();
-    let files: Vec<_> = listed.map(|(name, _)| name).filter(is_own).collect();
-    Ok(
-        match files.iter().rfind(|name| name.ends_with(REPLACEMENT)) {
-            Some(replacement) => vec![replacement.clone()],
-            None => files,
-        },
-    )
+    let files: Vec<_> = names.iter().filter(is_own).cloned().collect();
+    match files.iter().rfind(|name| name.ends_with(REPLACEMENT)) {
+        Some(replacement) => vec![replacement.clone()],
+        None => files,
+    }
+}
+
+/// The place of the last of `files` that begins where a sealed segment among `names` ends, or 0.
+/// The files before it add nothing to the ledger.
+fn resumption(source: &dyn FileSource, names: &[String], files: &[String]) -> usize {
+    let follows_sealed = |file: &String| {
+        let Ok(Head { start, .. }) = Head::read(source, file) else {
+            return false;
+        };
+        let root = Prefix::from(&start.root());
+        let ending = format!("-{:020}-{root}.segment", start.size());
+        let mut sealed = names.iter().filter(|name| name.ends_with(&ending));
+        sealed.any(|name| SegmentName::parse(name).is_some())
+    };
+    files[1..]
+        .iter()
+        .rposition(follows_sealed)
+        .map_or(0, |place| place + 1)
 }
 
 /// Whether an unfinished write explains the unreadable frame at `offset`.

@@ -13,7 +13,7 @@ use crate::{
 
 /// The first eight bytes of a root or a fingerprint: enough to tell files apart, not to trust them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Prefix(u64);
+pub struct Prefix(pub(crate) u64);
 
 impl From<&Hash> for Prefix {
     fn from(hash: &Hash) -> Self {

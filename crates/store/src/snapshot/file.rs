@@ -37,11 +37,12 @@ pub struct Listed {
 }
 
 /// The snapshots on a source, oldest first. One whose name is no number counts as the oldest.
+/// Hidden files are none: a Mac leaves a `._NAME` beside each file that it copies.
 pub fn list(source: &dyn FileSource) -> Result<Vec<Listed>> {
     let parse = |(name, _): (String, u64)| {
         let stem = source::split(&name).1.strip_suffix(".snapshot")?;
         let seqno = stem.parse().unwrap_or_default();
-        Some(Listed { name, seqno })
+        (!stem.starts_with('.')).then_some(Listed { name, seqno })
     };
     let files = source.list(SNAPSHOTS).in_file(SNAPSHOTS)?;
     let mut snapshots: Vec<_> = files.into_iter().filter_map(parse).collect();
