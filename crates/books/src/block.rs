@@ -1,18 +1,25 @@
 //! A run of consecutive leaves under one signature: the unit of consensus.
+//!
+//! A block stores a *record* for each leaf. In format 1 the record is the leaf. In format 2 the
+//! leaf also has a trailer, which follows from the block's [`Stamp`]. Only leaves are hashed, proved
+//! and handed to callers.
 
 use bytes::Bytes;
 use kedge_trust::merkle::{self, CompactRange, Frontier};
-use kedge_trust::{Hash, Seqno, leaf};
+use kedge_trust::{Format, Hash, Seqno, leaf};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::cache;
+use crate::stamp::Stamp;
 use crate::wire::{self, Malformed, Put, Reader};
 
 /// The tree is hashed, and a segment's index keeps it, in aligned runs of this many leaves.
 pub const TILE: u64 = 256;
 /// Bytes of leaves that are worth waking other threads for.
 const LARGE_BYTES: usize = 96 << 10;
+/// Set in an encoded block's count if a stamp follows it. No format 1 block holds that many leaves.
+const STAMPED: u32 = 1 << 31;
 
 /// A block's leaf hashes, and its part of each tile.
 type Hashed = (Vec<Hash>, Vec<CompactRange>);
@@ -27,8 +34,10 @@ pub struct Block {
     /// The seqno of the first leaf, or the one that it would have had.
     pub first: Seqno,
     pub count: u32,
-    /// Each leaf after its length in two bytes.
-    pub leaves: Bytes,
+    /// Present in format 2, unless the block is empty.
+    pub stamp: Option<Stamp>,
+    /// Each record after its length in two bytes.
+    pub records: Bytes,
     /// The tree at the end of this block, if its segment ends with it.
     pub closes: Option<Frontier>,
 }
@@ -44,30 +53,73 @@ impl Block {
         )
     }
 
-    pub fn leaves(&self) -> Leaves<'_> {
-        Leaves(Reader::new(&self.leaves))
+    /// The format of its leaves. For a block that closes a segment, that is the next one's format.
+    pub fn format(&self) -> Format {
+        self.stamp.map_or(Format::V1, |_| Format::V2)
     }
 
-    /// The leaf with that seqno, if it is in this block.
-    pub fn leaf(&self, seqno: Seqno) -> Option<&[u8]> {
-        self.leaves()
-            .nth(seqno.0.checked_sub(self.first.0)?.try_into().ok()?)
+    /// The header and the body of each leaf, as stored: enough to read a kind or the parties.
+    pub fn records(&self) -> Records<'_> {
+        Records(Reader::new(&self.records))
+    }
+
+    /// The whole leaves, in order. To hash them, [`Block::leaf_hashes`] is quicker.
+    pub fn leaves(&self) -> impl Iterator<Item = Bytes> + '_ {
+        self.leaves_from(self.first)
+    }
+
+    /// The whole leaves from `from` on. Those before it cost next to nothing.
+    pub fn leaves_from(&self, from: Seqno) -> impl Iterator<Item = Bytes> + '_ {
+        let skipped = from.0.saturating_sub(self.first.0).min(self.count.into());
+        let mut salter = self.stamp.map(|stamp| stamp.salter(skipped));
+        let records = self.records().enumerate().skip(skipped as usize);
+        records.map(move |(position, record)| match &mut salter {
+            Some(salter) => {
+                let (mut leaf, left) = (Vec::new(), (self.count as usize).saturating_sub(position));
+                salter.complete(record, left, &mut leaf);
+                leaf.into()
+            }
+            None => self.records.slice_ref(record),
+        })
+    }
+
+    /// The whole leaf with that seqno, if it is in this block.
+    pub fn leaf(&self, seqno: Seqno) -> Option<Bytes> {
+        (seqno >= self.first).then(|| self.leaves_from(seqno).next())?
+    }
+
+    /// The hash of each leaf, in order.
+    pub fn leaf_hashes(&self) -> Vec<Hash> {
+        self.hash_records(0, &self.records().collect::<Vec<_>>())
+    }
+
+    /// The leaf hashes of `records`, which are this block's from `position` on.
+    fn hash_records(&self, position: u64, records: &[&[u8]]) -> Vec<Hash> {
+        let Some(stamp) = &self.stamp else {
+            return records.iter().map(|leaf| merkle::leaf_hash(leaf)).collect();
+        };
+        let (mut salter, mut leaf) = (stamp.salter(position), Vec::new());
+        let hash = |(done, record): (usize, &&[u8])| {
+            salter.complete(record, records.len() - done, &mut leaf);
+            merkle::leaf_hash(&leaf)
+        };
+        records.iter().enumerate().map(hash).collect()
     }
 
     /// Whether the block is worth more than one thread.
     pub(crate) fn is_large(&self) -> bool {
-        self.leaves.len() >= LARGE_BYTES
+        self.records.len() >= LARGE_BYTES
     }
 
     /// Adds the leaves to `tree`. Works in parallel if there are enough.
     pub(crate) fn grow(&self, tree: &mut Frontier) -> Hashed {
-        cache::stream(&self.leaves);
-        let leaves: Vec<_> = self.leaves().collect();
-        let (start, end) = (tree.size(), tree.size() + leaves.len() as u64);
+        cache::stream(&self.records);
+        let records: Vec<_> = self.records().collect();
+        let (start, end) = (tree.size(), tree.size() + records.len() as u64);
         let hash = |tile: u64| {
             let (from, to) = (start.max(tile * TILE), end.min((tile + 1) * TILE));
-            let own = &leaves[(from - start) as usize..(to - start) as usize];
-            let hashes: Vec<_> = own.iter().map(|leaf| merkle::leaf_hash(leaf)).collect();
+            let own = &records[(from - start) as usize..(to - start) as usize];
+            let hashes = self.hash_records(from - start, own);
             (CompactRange::of_leaves(from, &hashes), hashes)
         };
         let tiles = start / TILE..end.div_ceil(TILE);
@@ -83,32 +135,38 @@ impl Block {
 
     /// How many bytes [`Block::encode`] appends.
     pub fn encoded_len(&self) -> usize {
-        16 + self.signature.len() + self.encoded_closes().len() + self.leaves.len()
+        let stamp = self.stamp.map_or(0, |_| Stamp::LEN);
+        16 + stamp + self.signature.len() + self.encoded_closes().len() + self.records.len()
     }
 
-    /// Appends the block to `out`. The leaves come last, and run to the end.
+    /// Appends the block to `out`. The records come last, and run to the end.
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.reserve(self.encoded_len());
         out.extend_from_slice(&self.first.0.to_le_bytes());
-        out.extend_from_slice(&self.count.to_le_bytes());
+        let count = self.count | self.stamp.map_or(0, |_| STAMPED);
+        out.extend_from_slice(&count.to_le_bytes());
+        self.stamp.iter().for_each(|stamp| stamp.put(out));
         out.put_medium(&self.signature);
         out.put_medium(&self.encoded_closes());
-        out.extend_from_slice(&self.leaves);
+        out.extend_from_slice(&self.records);
     }
 
     /// Reads a block that fills `bytes`, without copying. Checks the framing, and that the leaves
     /// carry the seqnos that the block claims; the signature is the caller's business.
     pub fn decode(bytes: Bytes) -> Result<Self, Malformed> {
         let mut reader = Reader::new(&bytes);
+        let (first, count) = (Seqno(reader.u64()?), reader.u32()?);
+        let stamp = (count & STAMPED != 0).then(|| Stamp::read(&mut reader));
         let block = Self {
-            first: Seqno(reader.u64()?),
-            count: reader.u32()?,
+            first,
+            count: count & !STAMPED,
+            stamp: stamp.transpose()?,
             signature: bytes.slice_ref(reader.medium()?),
             closes: match reader.medium()? {
                 [] => None,
                 frontier => Some(wire::unpack(frontier, "a block's frontier is unreadable")?),
             },
-            leaves: bytes.slice_ref(reader.rest()),
+            records: bytes.slice_ref(reader.rest()),
         };
         block.check_framing()?;
         Ok(block)
@@ -119,26 +177,34 @@ impl Block {
     }
 
     pub(crate) fn check_framing(&self) -> Result<(), Malformed> {
+        // No leaf would vouch for the stamp.
+        if self.count == 0 && self.stamp.is_some() {
+            return Err(Malformed("an empty block has a stamp"));
+        }
         let end = self
             .first
             .0
             .checked_add(self.count.into())
             .filter(|_| self.first.0 > 0);
-        let mut reader = Reader::new(&self.leaves);
+        let mut reader = Reader::new(&self.records);
         for seqno in self.first.0..end.ok_or(Malformed("a block's seqnos are out of range"))? {
-            if leaf::seqno(reader.medium()?) != Some(Seqno(seqno)) {
+            let record = reader.medium()?;
+            if leaf::seqno(record) != Some(Seqno(seqno)) {
                 return Err(Malformed("a leaf is out of place in its block"));
+            }
+            if leaf::is_marked(record) {
+                return Err(Malformed("a record is of no known kind"));
             }
         }
         reader.finish()
     }
 }
 
-/// The leaves of a [`Block`], in order.
+/// The records of a [`Block`], in order.
 #[derive(Clone, Debug)]
-pub struct Leaves<'a>(Reader<'a>);
+pub struct Records<'a>(Reader<'a>);
 
-impl<'a> Iterator for Leaves<'a> {
+impl<'a> Iterator for Records<'a> {
     type Item = &'a [u8];
 
     #[inline]
@@ -152,14 +218,16 @@ pub(crate) struct LeafWriter {
     bytes: Vec<u8>,
     first: Seqno,
     count: u32,
+    pub stamp: Option<Stamp>,
 }
 
 impl LeafWriter {
-    pub fn new(first: Seqno, capacity: usize) -> Self {
+    pub fn new(first: Seqno, stamp: Option<Stamp>, capacity: usize) -> Self {
         Self {
             bytes: Vec::with_capacity(capacity),
             first,
             count: 0,
+            stamp,
         }
     }
 
@@ -185,7 +253,8 @@ impl LeafWriter {
             signature: Bytes::new(),
             first: self.first,
             count: self.count,
-            leaves: self.bytes.into(),
+            stamp: self.stamp.filter(|_| self.count > 0),
+            records: self.bytes.into(),
             closes: None,
         }
     }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use kedge_trust::merkle::Frontier;
+use kedge_trust::{Format, Link, Time};
 
 use crate::bits::Bits;
 use crate::directory::{BankNumber, Directory};
@@ -20,6 +21,10 @@ pub struct Effects {
     pub(crate) before: Before,
     /// The tree afterwards.
     pub(crate) frontier: Frontier,
+    /// The format, the time and the links afterwards.
+    pub(crate) format: Format,
+    pub(crate) time: Time,
+    pub(crate) links: Arc<Vec<Link>>,
     /// The directory afterwards, if any change was recorded.
     pub(crate) directory: Option<Arc<Directory>>,
     /// The encoded terms of each account opened, after its length in two bytes.
@@ -36,6 +41,9 @@ pub struct Effects {
 #[derive(Clone, Debug)]
 pub(crate) struct Before {
     pub frontier: Frontier,
+    pub format: Format,
+    pub time: Time,
+    pub links: Arc<Vec<Link>>,
     pub directory: Arc<Directory>,
     pub accounts: usize,
 }
@@ -60,10 +68,16 @@ impl Effects {
         Self {
             before: Before {
                 frontier: state.frontier.clone(),
+                format: state.format,
+                time: state.time,
+                links: state.links.clone(),
                 directory: state.directory.clone(),
                 accounts: state.account_count(),
             },
             frontier: state.frontier.clone(),
+            format: state.format,
+            time: state.time,
+            links: state.links.clone(),
             directory: None,
             opened: Vec::new(),
             balances: Vec::with_capacity(2 * payments),
@@ -100,5 +114,7 @@ impl Effects {
         }
         state.directory = self.before.directory;
         state.frontier = self.before.frontier;
+        (state.format, state.time) = (self.before.format, self.before.time);
+        state.links = self.before.links;
     }
 }

@@ -3,8 +3,8 @@
 //! A payment's leaf stands alone: it names its request, its outcome and both banks, so that a
 //! receipt or a bank's page of history needs no state beside it.
 
-use kedge_trust::Hash;
 use kedge_trust::leaf::{self, Kind};
+use kedge_trust::{Hash, Time};
 
 use crate::batch::{Order, RequestOrigin};
 use crate::limits::MAX_AMOUNT;
@@ -18,6 +18,29 @@ pub(crate) fn open(leaf: &[u8]) -> Result<(Kind, &[u8]), Malformed> {
     Ok((kind, leaf::body(leaf)))
 }
 
+/// Splits a whole leaf of either format into its kind, its body and its time.
+pub(crate) fn open_leaf(leaf: &[u8]) -> Result<(Kind, &[u8], Option<Time>), Malformed> {
+    let (kind, body) = open(leaf)?;
+    let mut reader = Reader::new(body);
+    let has_trailer = match kind {
+        Kind::Payment => {
+            PaymentRecord::read_fields(&mut reader)?;
+            !reader.rest().len().is_multiple_of(size_of::<Hash>())
+        }
+        Kind::Account => AccountRecord::read_fields(&mut reader).map(|_| !reader.is_empty())?,
+        _ => leaf::is_marked(leaf),
+    };
+    if !has_trailer {
+        return Ok((kind, body, None));
+    }
+    let split = || {
+        let rest = &leaf[leaf::HEADER_LEN..];
+        let (body, trailer) = rest.split_at(rest.len().checked_sub(leaf::TRAILER_LEN)?);
+        Some((kind, body, leaf::time_in(trailer)?.known()))
+    };
+    split().ok_or(Malformed("a leaf's trailer is unreadable"))
+}
+
 /// The body of a payment's leaf.
 pub(crate) struct PaymentRecord<'a> {
     pub outcome: Outcome,
@@ -25,7 +48,7 @@ pub(crate) struct PaymentRecord<'a> {
     pub payee_bank: &'a [u8],
     pub origin: RequestOrigin<'a>,
     pub order: Order<'a>,
-    /// The digest of the whole request, on its last payment only.
+    /// The digest of the whole request, on its last payment only. Format 2 masks it.
     pub ends_request: Option<&'a [u8; 32]>,
 }
 
@@ -33,15 +56,22 @@ impl<'a> PaymentRecord<'a> {
     #[inline]
     pub fn read(body: &'a [u8]) -> Result<Self, Malformed> {
         let mut reader = Reader::new(body);
-        let record = Self {
-            outcome: Outcome::from_code(reader.u8()?)?,
-            payee_bank: reader.short()?,
-            origin: RequestOrigin::read(&mut reader)?,
-            order: Order::read(&mut reader)?,
-            ends_request: (!reader.is_empty()).then(|| reader.array()).transpose()?,
-        };
+        let mut record = Self::read_fields(&mut reader)?;
+        record.ends_request = (!reader.is_empty()).then(|| reader.array()).transpose()?;
         reader.finish()?;
         Ok(record)
+    }
+
+    /// Reads the fields that every payment has.
+    #[inline]
+    fn read_fields(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+        Ok(Self {
+            outcome: Outcome::from_code(reader.u8()?)?,
+            payee_bank: reader.short()?,
+            origin: RequestOrigin::read(reader)?,
+            order: Order::read(reader)?,
+            ends_request: None,
+        })
     }
 
     #[inline]
@@ -71,6 +101,12 @@ pub(crate) struct AccountRecord<'a> {
 impl<'a> AccountRecord<'a> {
     pub fn read(body: &'a [u8]) -> Result<Self, Malformed> {
         let mut reader = Reader::new(body);
+        let record = Self::read_fields(&mut reader)?;
+        reader.finish()?;
+        Ok(record)
+    }
+
+    fn read_fields(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         let record = Self {
             id: wire::text(reader.short()?)?,
             bank: wire::text(reader.short()?)?,
@@ -80,7 +116,6 @@ impl<'a> AccountRecord<'a> {
         if record.credit_limit > MAX_AMOUNT {
             return Err(Malformed("a credit limit is out of range"));
         }
-        reader.finish()?;
         Ok(record)
     }
 

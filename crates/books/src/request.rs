@@ -1,6 +1,6 @@
 //! What can be asked of the ledger, and what it answers.
 
-use kedge_trust::{Evidence, LedgerId, Link, PublicKey, Seqno};
+use kedge_trust::{Evidence, LedgerId, Link, PublicKey, Seqno, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::account::{AccountOutcome, NewAccount};
@@ -16,8 +16,15 @@ pub enum Request {
     Accounts(NewAccounts),
     Changes(Vec<Change>),
     Evidence(Evidence),
-    Genesis { ledger: LedgerId, key: PublicKey },
+    Genesis {
+        ledger: LedgerId,
+        key: PublicKey,
+    },
     Endorsement(Link),
+    /// Closes the segment and turns the newest format on. It does nothing if that is on already,
+    /// or if it shares its block with another request. It brings the links of the earlier epochs into
+    /// the state, oldest first, since format 1 kept none there.
+    Upgrade(Vec<Link>),
 }
 
 impl Request {
@@ -26,13 +33,13 @@ impl Request {
         accounts.try_into().map(Self::Accounts)
     }
 
-    /// The most seqnos that it can take.
+    /// How many things it asks for.
     pub fn items(&self) -> usize {
         match self {
             Self::Payments(batch) => batch.count(),
             Self::Accounts(accounts) => accounts.0.len(),
             Self::Changes(changes) => changes.len(),
-            Self::Evidence(_) | Self::Genesis { .. } | Self::Endorsement(_) => 1,
+            Self::Evidence(_) | Self::Genesis { .. } | Self::Endorsement(_) | Self::Upgrade(_) => 1,
         }
     }
 
@@ -81,6 +88,8 @@ pub enum Reply {
     /// The payments hold consecutive seqnos from `first`.
     Payments {
         first: Seqno,
+        /// `None` if they were recorded in format 1.
+        time: Option<Time>,
         outcomes: Vec<Outcome>,
     },
     /// The sequence number is neither the next one nor a faithful repeat of the last.

@@ -63,6 +63,8 @@ impl Shadow {
             changed.note_channel(change.bank, &change.after.name);
         }
         state.frontier.clone_from(&effects.frontier);
+        (state.format, state.time) = (effects.format, effects.time);
+        state.links.clone_from(&effects.links);
     }
 
     /// Ends a segment here: its delta, and the evidence that the ledger should record for it.

@@ -4,7 +4,8 @@
 
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{
-    Completeness, Epoch, Evidence, Fingerprint, Hash, LedgerId, Link, PublicKey, Seqno,
+    Completeness, Epoch, Evidence, Fingerprint, Format, Hash, LedgerId, Link, PublicKey, Seqno,
+    Time,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -20,6 +21,9 @@ use crate::wire::{self, Malformed};
 pub struct Transaction {
     #[schema(value_type = u64)]
     pub seqno: Seqno,
+    /// When it was recorded, in RFC 3339 and UTC. Null in format 1, and in the ledger's first block.
+    #[schema(value_type = Option<String>, format = DateTime, required)]
+    pub time: Option<Time>,
     #[serde(flatten)]
     pub detail: Detail,
 }
@@ -43,6 +47,11 @@ pub enum Detail {
     },
     Change {
         change: Change,
+    },
+    /// The ledger goes on in that format.
+    Upgrade {
+        #[schema(value_type = u8)]
+        format: Format,
     },
 }
 
@@ -148,7 +157,7 @@ impl RecordedEndorsement {
 impl Transaction {
     pub fn decode(leaf: &[u8]) -> Result<Self, Malformed> {
         let seqno = leaf::seqno(leaf).ok_or(Malformed("a leaf has no seqno"))?;
-        let (kind, body) = record::open(leaf)?;
+        let (kind, body, time) = record::open_leaf(leaf)?;
         let detail = match kind {
             Kind::Payment => Detail::Payment(RecordedPayment::read(body)?),
             Kind::Account => {
@@ -176,8 +185,18 @@ impl Transaction {
             Kind::Change => Detail::Change {
                 change: wire::unpack(body, "a change is unreadable")?,
             },
+            Kind::Upgrade => Detail::Upgrade {
+                format: body
+                    .first()
+                    .and_then(|&version| version.try_into().ok())
+                    .ok_or(Malformed("an upgrade is to no known format"))?,
+            },
         };
-        Ok(Self { seqno, detail })
+        Ok(Self {
+            seqno,
+            time,
+            detail,
+        })
     }
 
     pub fn payment(&self) -> Option<&RecordedPayment> {

@@ -3,7 +3,7 @@
 //! Fixed-width integers are little-endian, and varints are LEB128. Reading never panics and
 //! never allocates by a length that it has not seen the bytes for.
 
-use kedge_trust::Hash;
+use kedge_trust::{Hash, Time};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Bytes that are not in the format that was expected of them.
@@ -66,6 +66,10 @@ impl<'a> Reader<'a> {
     #[inline]
     pub fn u64(&mut self) -> Result<u64, Malformed> {
         Ok(u64::from_le_bytes(*self.array()?))
+    }
+
+    pub fn time(&mut self) -> Result<Time, Malformed> {
+        Time::decode(self.array()?).ok_or(Malformed("a time is out of range"))
     }
 
     #[inline]

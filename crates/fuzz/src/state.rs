@@ -29,7 +29,7 @@ pub fn block(input: &[u8]) {
     };
     block
         .leaves()
-        .for_each(|leaf| drop((Transaction::decode(leaf), parties(leaf))));
+        .for_each(|leaf| drop((Transaction::decode(&leaf), parties(&leaf))));
     let mut executor = before.clone();
     if executor.replay(&block).is_ok() {
         executor.rollback();

@@ -220,7 +220,7 @@ impl History {
 
 fn leaf_in(part: &OpenPart, seqno: Seqno) -> Bytes {
     let leaf = part.blocks_from(seqno).find_map(|block| block.leaf(seqno));
-    Bytes::copy_from_slice(leaf.expect("the part holds the seqno"))
+    leaf.expect("the part holds the seqno")
 }
 
 /// `nodes` are verified, and cover the whole of `tree` with the leaf's own tile opened.

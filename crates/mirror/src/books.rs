@@ -185,7 +185,7 @@ fn execute(
 }
 
 fn opens_epoch(block: &Block) -> bool {
-    block.leaves().next().and_then(leaf::kind) == Some(Kind::Endorsement)
+    block.records().next().and_then(leaf::kind) == Some(Kind::Endorsement)
 }
 
 /// Hashes in place, so that the executor remembers the hashes of the pieces that never change.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kedge_books::{Block, Delta};
 use kedge_store::{Entry, InFile, Payload, Sealed};
 use kedge_trust::ProvenEvidence;
-use kedge_trust::merkle::{self, CompactRange};
+use kedge_trust::merkle::CompactRange;
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -148,7 +148,8 @@ impl Segment {
 fn range_of(block: &Block) -> CompactRange {
     let mut range = CompactRange::new(block.first.index());
     block
-        .leaves()
-        .for_each(|leaf| range.push(merkle::leaf_hash(leaf)));
+        .leaf_hashes()
+        .into_iter()
+        .for_each(|hash| range.push(hash));
     range
 }

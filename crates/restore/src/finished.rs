@@ -122,7 +122,7 @@ impl Finished {
         }
         let bodies = |kind| {
             block
-                .leaves()
+                .records()
                 .filter(move |leaf| leaf::kind(leaf) == Some(kind))
                 .map(leaf::body)
         };
@@ -151,7 +151,7 @@ impl Finished {
 }
 
 fn evidence_in(opening: &FirstSegment) -> impl Iterator<Item = Evidence> {
-    let leaves = opening.block().into_iter().flat_map(Block::leaves);
+    let leaves = opening.block().into_iter().flat_map(Block::records);
     let records = leaves.filter(|leaf| leaf::kind(leaf) == Some(Kind::Evidence));
     records.filter_map(|leaf| Evidence::decode(leaf::body(leaf)).ok())
 }

@@ -41,7 +41,7 @@ pub(crate) fn check(ledger: &mut Ledger, tail: &Tail, options: &Options) -> Resu
         if leaf_in(&blocks, seqno).is_none() {
             blocks = blocks_around(ledger, tail, seqno, options)?;
         }
-        if leaf_in(&blocks, seqno) != Some(receipt.leaf()) {
+        if leaf_in(&blocks, seqno).as_deref() != Some(receipt.leaf()) {
             return Err(lacks(
                 file,
                 format!("is for another transaction than this ledger holds at seqno {seqno}"),
@@ -91,7 +91,7 @@ fn blocks_around(
         .map_or(Ok(Vec::new()), |segment| ledger.blocks(segment))
 }
 
-fn leaf_in(blocks: &[Block], seqno: Seqno) -> Option<&[u8]> {
+fn leaf_in(blocks: &[Block], seqno: Seqno) -> Option<bytes::Bytes> {
     blocks
         .get(blocks.partition_point(|block| block.last() < seqno))?
         .leaf(seqno)

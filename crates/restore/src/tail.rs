@@ -3,8 +3,8 @@
 use kedge_books::Block;
 use kedge_store::{Entry, Head, Tail};
 use kedge_trust::leaf::{self, Kind};
-use kedge_trust::merkle::{self, CompactRange, Frontier, RangeProof};
-use kedge_trust::{Anchor, BlockHeader, Hash, ProvenEvidence, TrustedRoot, TrustedSpan};
+use kedge_trust::merkle::{CompactRange, Frontier, RangeProof};
+use kedge_trust::{Anchor, BlockHeader, Hash, ProvenEvidence, Seqno, TrustedRoot, TrustedSpan};
 use rayon::prelude::*;
 
 use crate::Error;
@@ -110,7 +110,7 @@ struct Hashed {
 impl Hashed {
     fn new(block: &Block, anchor: &Anchor, head: &Head) -> kedge_trust::Result<Self> {
         let root = signed_root(&block.signature, anchor, head)?;
-        let leaf_hashes: Vec<Hash> = block.leaves().map(merkle::leaf_hash).collect();
+        let leaf_hashes: Vec<Hash> = block.leaf_hashes();
         let range = CompactRange::of_leaves(block.first.index(), &leaf_hashes);
         Ok(Hashed {
             root,
@@ -129,11 +129,13 @@ impl Hashed {
     }
 
     fn evidence(&self, block: &Block, span: &TrustedSpan) -> Vec<ProvenEvidence> {
-        let records = (block.first.index()..).zip(block.leaves());
+        let records = (block.first.index()..).zip(block.records());
         let records = records.filter(|(_, leaf)| leaf::kind(leaf) == Some(Kind::Evidence));
-        let prove = |(index, leaf)| {
+        let prove = |(index, _)| {
             let proof = RangeProof::build(&self.range, &self.leaf_hashes, index)?;
-            span.prove(leaf, &proof).ok()?.evidence()
+            span.prove(&block.leaf(Seqno(index + 1))?, &proof)
+                .ok()?
+                .evidence()
         };
         records.filter_map(prove).collect()
     }

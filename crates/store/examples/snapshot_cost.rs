@@ -110,7 +110,7 @@ impl Ledger {
         let leaf = open.blocks_from(size).find_map(|block| block.leaf(size));
         let (leaf, root) = (leaf.context("no evidence")?, open.frontier().root());
         let Signer { key, ledger, epoch } = &self.signer;
-        let receipt = Receipt::sign(key, *ledger, *epoch, size, root, leaf, path);
+        let receipt = Receipt::sign(key, *ledger, *epoch, size, root, &leaf, path);
         Ok(self.sealer.publish(disk, staged, &receipt)?)
     }
 

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use aws_lc_rs::hmac;
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
 use rcgen::SigningKey;
 use rustls_pki_types::PrivatePkcs8KeyDer;
@@ -89,6 +90,13 @@ impl ServiceKey {
     /// The public half.
     pub fn public(&self) -> PublicKey {
         self.public
+    }
+
+    /// A secret that only this key's holders can compute, and that is another for each `context`.
+    pub fn derive_secret(&self, context: &[u8]) -> [u8; 32] {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, self.pair.serialized_der());
+        let secret = hmac::sign(&key, context);
+        secret.as_ref().try_into().expect("SHA-256 gives 32 bytes")
     }
 
     pub(crate) fn sign(&self, message: &[u8]) -> Vec<u8> {

@@ -1,11 +1,23 @@
-//! The header that every transaction has in the Merkle tree: `seqno (u64 BE) | kind (u8) | body`.
+//! What every transaction is in the Merkle tree: `seqno (u64 BE) | kind (u8) | body`, and in
+//! format 2 a trailer, `time | salt`.
 //!
-//! The seqno is inside the leaf because a receipt's leaf index is not signed.
+//! The seqno is inside the leaf because a receipt's leaf index is not signed. The salt is there
+//! because a receipt's path holds its neighbour's hash, and an unsalted payment can be guessed.
+//!
+//! A payment or an account keeps its kind in format 2, so that the verifiers which banks already
+//! run still read it: its body says where it ends. Any other kind is marked as having a trailer.
 
-use crate::Seqno;
+use crate::{Seqno, Time};
 
 /// Bytes before a leaf's body.
 pub const HEADER_LEN: usize = 9;
+/// Bytes in a salt.
+pub const SALT_LEN: usize = 16;
+/// Bytes after a leaf's body in format 2.
+pub const TRAILER_LEN: usize = Time::LEN + SALT_LEN;
+
+/// Added to the kind of a format 2 leaf, unless it is a payment or an account.
+const MARK: u8 = 0x80;
 
 /// What a transaction is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -23,6 +35,8 @@ pub enum Kind {
     Genesis = 5,
     /// A change to the directory of keys and nodes.
     Change = 6,
+    /// The turning on of a newer format.
+    Upgrade = 7,
 }
 
 /// Appends a leaf's header to `out`. The body follows it.
@@ -30,6 +44,18 @@ pub enum Kind {
 pub fn put_header(out: &mut Vec<u8>, seqno: Seqno, kind: Kind) {
     out.extend_from_slice(&seqno.0.to_be_bytes());
     out.push(kind as u8);
+}
+
+/// Makes a format 2 leaf of `leaf`, which holds a header and a body.
+#[inline]
+pub fn put_trailer(leaf: &mut Vec<u8>, time: Time, salt: &[u8; SALT_LEN]) {
+    if let Some(kind) = leaf.get_mut(HEADER_LEN - 1)
+        && *kind > Kind::Account as u8
+    {
+        *kind |= MARK;
+    }
+    leaf.extend_from_slice(&time.encode());
+    leaf.extend_from_slice(salt);
 }
 
 /// The leaf's seqno, or `None` if it is too short to have a header.
@@ -45,16 +71,32 @@ pub fn kind(leaf: &[u8]) -> Option<Kind> {
     match leaf.get(HEADER_LEN - 1)? {
         1 => Some(Kind::Payment),
         2 => Some(Kind::Account),
-        3 => Some(Kind::Evidence),
-        4 => Some(Kind::Endorsement),
-        5 => Some(Kind::Genesis),
-        6 => Some(Kind::Change),
+        3 | 0x83 => Some(Kind::Evidence),
+        4 | 0x84 => Some(Kind::Endorsement),
+        5 | 0x85 => Some(Kind::Genesis),
+        6 | 0x86 => Some(Kind::Change),
+        7 | 0x87 => Some(Kind::Upgrade),
         _ => None,
     }
 }
 
-/// What follows the header; empty if the leaf is too short.
+/// Whether the leaf's kind says that it has a trailer.
+#[inline]
+pub fn is_marked(leaf: &[u8]) -> bool {
+    leaf.get(HEADER_LEN - 1)
+        .is_some_and(|kind| kind & MARK != 0)
+}
+
+/// What follows the header, less a marked leaf's trailer; empty if the leaf is too short.
 #[inline]
 pub fn body(leaf: &[u8]) -> &[u8] {
-    leaf.get(HEADER_LEN..).unwrap_or_default()
+    let trailer = if is_marked(leaf) { TRAILER_LEN } else { 0 };
+    let end = leaf.len().saturating_sub(trailer);
+    leaf.get(HEADER_LEN..end).unwrap_or_default()
+}
+
+/// The time in a trailer, or `None` if these bytes are no trailer.
+pub fn time_in(trailer: &[u8]) -> Option<Time> {
+    let (time, salt) = trailer.split_first_chunk()?;
+    Time::decode(time).filter(|_| salt.len() == SALT_LEN)
 }

@@ -24,6 +24,7 @@ mod dispatch;
 mod envelope;
 mod error;
 mod evidence;
+mod format;
 mod ids;
 mod keys;
 pub mod leaf;
@@ -32,6 +33,7 @@ pub mod merkle;
 mod proven;
 mod receipt;
 mod sidecar;
+mod time;
 
 pub use block::BlockHeader;
 pub use certificate::{
@@ -43,9 +45,11 @@ pub use code::Code;
 pub use dispatch::Dispatch;
 pub use error::{Error, Result};
 pub use evidence::Evidence;
+pub use format::{Format, UnknownFormat};
 pub use ids::{Epoch, Fingerprint, Hash, LedgerId, Seqno, Term};
 pub use keys::{PublicKey, ServiceKey};
 pub use link::{Completeness, Endorsement, Link};
 pub use proven::{ProvenEvidence, ProvenLeaf, TrustedRoot, TrustedSpan};
 pub use receipt::Receipt;
 pub use sidecar::Sidecar;
+pub use time::Time;

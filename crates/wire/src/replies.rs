@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kedge_books::{AccountOutcome, Member, Outcome, Reason, Transaction};
-use kedge_trust::{Fingerprint, Seqno};
+use kedge_trust::{Fingerprint, Seqno, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -34,6 +34,9 @@ pub struct Results<T> {
 pub struct PaymentResult {
     #[schema(value_type = u64)]
     pub seqno: Seqno,
+    /// When it was recorded, in RFC 3339 and UTC. Null in format 1.
+    #[schema(value_type = Option<String>, format = DateTime, required)]
+    pub time: Option<Time>,
     pub status: PaymentStatus,
     /// Why the payment was rejected.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -41,13 +44,14 @@ pub struct PaymentResult {
 }
 
 impl PaymentResult {
-    pub fn new(seqno: Seqno, outcome: Outcome) -> Self {
+    pub fn new(seqno: Seqno, time: Option<Time>, outcome: Outcome) -> Self {
         let status = match outcome {
             Outcome::Settled => PaymentStatus::Settled,
             Outcome::Rejected(_) => PaymentStatus::Rejected,
         };
         Self {
             seqno,
+            time,
             status,
             reason: outcome.reason(),
         }

@@ -217,9 +217,12 @@ impl<'a> Service<'a> {
         let (mut nodes, after) = (Nodes::new(), committed.frontier());
         nodes.add_frontier(before);
         nodes.add_leaves(before.size(), &committed.leaf_hashes);
-        let path = nodes.inclusion_proof(leaf::seqno(leaf)?.index(), after.size());
+        let path = nodes.inclusion_proof(leaf::seqno(&leaf)?.index(), after.size());
         let path = path.expect("the nodes cover the tree");
-        Some(self.signer.receipt(after.seqno(), after.root(), leaf, path))
+        Some(
+            self.signer
+                .receipt(after.seqno(), after.root(), &leaf, path),
+        )
     }
 }
 

@@ -6,7 +6,7 @@
 //! it are too, and so on to the last.
 //!
 //! Accounts are opened ahead of all payments, each of which sees only those before its own leaf.
-//! A block that changes the directory is rare, and is executed in order.
+//! A block that changes the directory or the format is rare, and is executed in order.
 
 use std::sync::Arc;
 
@@ -14,6 +14,7 @@ use kedge_trust::Seqno;
 use kedge_trust::leaf::Kind;
 use rayon::prelude::*;
 
+use super::format;
 use super::replay::{self, Divergence, Prepared, ReplayStep};
 use super::rules::{IndexedState, Plan, credited, debited};
 use crate::batch::RequestOrigin;
@@ -60,13 +61,13 @@ struct Scanned<'a> {
 
 impl<'a> Scanned<'a> {
     fn new(block: &'a Block) -> Self {
-        stream(&block.leaves);
+        stream(&block.records);
         let mut opens = Vec::new();
-        let is_plain = block.leaves().all(|leaf| match record::open(leaf) {
+        let is_plain = block.records().all(|leaf| match record::open(leaf) {
             Ok((Kind::Account, body)) => AccountRecord::read(body)
                 .map(|account| opens.push(account))
                 .is_ok(),
-            Ok((Kind::Change, _)) | Err(_) => false,
+            Ok((Kind::Change | Kind::Upgrade, _)) | Err(_) => false,
             Ok(_) => true,
         });
         Self {
@@ -85,6 +86,9 @@ impl<'a> Scanned<'a> {
 }
 
 fn replay_plain(books: &mut IndexedState, run: &[Scanned<'_>]) -> Result<(), Divergence> {
+    for scanned in run {
+        format::follow(&mut books.state, scanned.block)?;
+    }
     let placed = open_all(books, run)?;
     let tasks = placed
         .par_chunks(placed.len().div_ceil(TASKS))
@@ -150,7 +154,13 @@ impl<'a> Claims<'a> {
     fn of(books: &IndexedState, blocks: &[Placed<'a>]) -> Result<Self, Divergence> {
         let leaves: usize = blocks
             .iter()
-            .map(|(scanned, _)| scanned.block.leaves.len().min(scanned.block.count as usize))
+            .map(|(scanned, _)| {
+                scanned
+                    .block
+                    .records
+                    .len()
+                    .min(scanned.block.count as usize)
+            })
             .sum();
         let lanes = std::array::from_fn(|_| Vec::with_capacity(3 * leaves / LANES));
         let mut claims = Self {
@@ -204,6 +214,7 @@ impl<'a> Claims<'a> {
                 sequence: origin.sequence,
                 digest,
                 first,
+                time: prepared.time(),
                 outcomes,
             };
             self.requests.push((origin, Arc::new(channel)));

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use kedge_trust::leaf::Kind;
+use kedge_trust::{Format, Link, Seqno};
 
+use super::format;
 use super::rules::{IndexedState, Plan, Sent, Turn};
 use crate::account::{AccountOutcome, NewAccount};
 use crate::batch::Batch;
@@ -12,6 +14,7 @@ use crate::directory::{BankNumber, Change};
 use crate::effects::Effects;
 use crate::record::{AccountRecord, PaymentRecord};
 use crate::request::{Reply, Request};
+use crate::stamp::Stamp;
 use crate::state::channels::Channel;
 use crate::wire;
 
@@ -19,10 +22,17 @@ use crate::wire;
 pub(super) fn execute(
     books: &mut IndexedState,
     requests: &[Request],
+    stamp: Stamp,
     effects: &mut Effects,
 ) -> (Block, Vec<Reply>) {
-    let first = kedge_trust::Seqno(books.state.seqno().0 + 1);
-    let leaves = LeafWriter::new(first, requests.iter().map(Request::weight).sum());
+    let first = Seqno(books.state.seqno().0 + 1);
+    let is_upgrade =
+        matches!(requests, [Request::Upgrade(_)]) && books.state.format < Format::NEWEST;
+    let stamp = (is_upgrade || format::is_stamped(books.state.format)).then_some(Stamp {
+        time: stamp.time.max(books.state.time),
+        ..stamp
+    });
+    let leaves = LeafWriter::new(first, stamp, requests.iter().map(Request::weight).sum());
     let mut draft = Draft {
         books,
         effects,
@@ -56,9 +66,17 @@ pub(super) fn execute(
             Request::Endorsement(link) => {
                 replies.push(draft.record(Kind::Endorsement, link.bytes()))
             }
+            Request::Upgrade(links) => {
+                if is_upgrade {
+                    draft.upgrade(links);
+                }
+                replies.push(Reply::Recorded);
+            }
         }
     }
-    (draft.leaves.finish(), replies)
+    let block = draft.leaves.finish();
+    format::follow(&mut books.state, &block).expect("the block was made for this state");
+    (block, replies)
 }
 
 /// The payments of a run of batches, with a plan for each.
@@ -113,6 +131,7 @@ impl Draft<'_> {
             Turn::Repeat(last) if last.digest == *batch.digest() => {
                 return Reply::Payments {
                     first: last.first,
+                    time: last.time,
                     outcomes: last.outcomes.clone(),
                 };
             }
@@ -124,7 +143,10 @@ impl Draft<'_> {
             Turn::Conflict { expected } => return Reply::SequenceConflict { expected },
             Turn::TooManyChannels => return Reply::TooManyChannels,
         }
-        let first = self.leaves.next();
+        let (first, stamp) = (self.leaves.next(), self.leaves.stamp);
+        let time = stamp.and_then(|stamp| stamp.time.known());
+        let last = Seqno(first.0 + own.len() as u64 - 1);
+        let digest = stamp.map_or(*batch.digest(), |stamp| stamp.mask(last, *batch.digest()));
         let mut outcomes = Vec::with_capacity(own.len());
         for position in own.clone() {
             let outcome = self.books.settle(&planned.plans, position, self.effects);
@@ -134,7 +156,7 @@ impl Draft<'_> {
                 payee_bank: self.books.payee_bank(planned.plans[position], outcome),
                 origin,
                 order: planned.payments[position].order,
-                ends_request: (position + 1 == own.end).then_some(&batch.digest().0),
+                ends_request: (position + 1 == own.end).then_some(&digest.0),
             };
             self.leaves.push(Kind::Payment, |out| record.put(out));
         }
@@ -143,10 +165,15 @@ impl Draft<'_> {
             sequence: origin.sequence,
             digest: *batch.digest(),
             first,
+            time,
             outcomes: outcomes.clone(),
         };
         self.books.finish_request(bank, channel, self.effects);
-        Reply::Payments { first, outcomes }
+        Reply::Payments {
+            first,
+            time,
+            outcomes,
+        }
     }
 
     fn open(&mut self, account: &NewAccount) -> AccountOutcome {
@@ -168,6 +195,14 @@ impl Draft<'_> {
             self.record(Kind::Change, &wire::pack(change));
         }
         Ok(())
+    }
+
+    fn upgrade(&mut self, links: &[Link]) {
+        for position in 0..format::upgrade_records(self.leaves.next(), links.len()) {
+            let link = links.get(position as usize).map(Link::bytes);
+            let body = [&[Format::NEWEST.into()], link.unwrap_or_default()].concat();
+            self.record(Kind::Upgrade, &body);
+        }
     }
 
     fn record(&mut self, kind: Kind, body: &[u8]) -> Reply {

@@ -5,6 +5,7 @@
 
 mod bulk;
 mod execute;
+mod format;
 mod index;
 mod replay;
 mod rules;
@@ -14,6 +15,7 @@ mod view;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::merkle::{CompactRange, Frontier};
 use kedge_trust::{BlockHeader, Epoch, Hash, LedgerId, Receipt, Seqno, ServiceKey, Term};
@@ -25,6 +27,7 @@ use self::rules::IndexedState;
 use crate::block::Block;
 use crate::effects::Effects;
 use crate::request::{Reply, Request};
+use crate::stamp::Stamp;
 use crate::state::{Delta, State, StateError};
 
 /// An identity's private key, with the place that it signs for.
@@ -59,12 +62,13 @@ impl Committed {
     }
 
     /// The block's leaves of evidence. Most blocks are known to have none, and are not read.
-    pub fn evidence(&self) -> impl Iterator<Item = &[u8]> {
-        let leaves = self.effects.has_records.then(|| self.block.leaves());
-        leaves
+    pub fn evidence(&self) -> impl Iterator<Item = Bytes> {
+        let records = self.effects.has_records.then(|| self.block.records());
+        records
             .into_iter()
             .flatten()
-            .filter(|leaf| leaf::kind(leaf) == Some(Kind::Evidence))
+            .filter(|record| leaf::kind(record) == Some(Kind::Evidence))
+            .filter_map(|record| self.block.leaf(leaf::seqno(record)?))
     }
 
     /// The tree after the block.
@@ -130,16 +134,34 @@ impl Executor {
         self.books.state.digest()
     }
 
-    /// Executes `requests` in order as one signed, uncommitted block, with a reply to each.
+    /// [`Executor::execute_stamped`] with no clock and no randomness, as for an opening: the block
+    /// repeats the time before it, and its secret follows from the signer's key.
     pub fn execute(
         &mut self,
         requests: &[Request],
         signer: &Signer,
         term: Term,
     ) -> (Block, Vec<Reply>) {
+        let place = crate::wire::pack(&("kedge block secret", term, self.tip()));
+        let stamp = Stamp {
+            time: self.books.state.time,
+            secret: signer.key.derive_secret(&place),
+        };
+        self.execute_stamped(requests, signer, term, stamp)
+    }
+
+    /// Executes `requests` in order as one signed, uncommitted block, with a reply to each. If the
+    /// time before it is later than the stamp's, the block repeats that. Format 1 has no use for a stamp.
+    pub fn execute_stamped(
+        &mut self,
+        requests: &[Request],
+        signer: &Signer,
+        term: Term,
+        stamp: Stamp,
+    ) -> (Block, Vec<Reply>) {
         let commit = self.committed().seqno();
         let mut effects = self.journal(requests.iter().map(Request::items).sum());
-        let (mut block, replies) = execute::execute(&mut self.books, requests, &mut effects);
+        let (mut block, replies) = execute::execute(&mut self.books, requests, stamp, &mut effects);
         let (leaf_hashes, tiles) = block.grow(&mut effects.frontier);
         let header = BlockHeader {
             ledger: signer.ledger,
@@ -150,7 +172,7 @@ impl Executor {
             commit,
         };
         block.signature = header.sign(&signer.key);
-        block.closes = self.closes(term, &effects).cloned();
+        block.closes = self.closes(&block, term, &effects).cloned();
         self.push(Committed {
             block: block.clone(),
             leaf_hashes,
@@ -168,7 +190,7 @@ impl Executor {
         let header = BlockHeader::peek(&block.signature)
             .map_err(|_| diverges("the block's header is unreadable"))?;
         // The count is unchecked as yet, and every leaf takes two bytes at least.
-        let mut effects = self.journal((block.count as usize).min(block.leaves.len() / 2));
+        let mut effects = self.journal((block.count as usize).min(block.records.len() / 2));
         let mut tree = effects.frontier.clone();
         let mut settle = || replay::replay(&mut self.books, block, &mut effects);
         let (settled, (leaf_hashes, tiles)) = match block.is_large() {
@@ -180,7 +202,7 @@ impl Executor {
             if header.size != block.last() || header.root != effects.frontier.root() {
                 return Err(diverges("the block's header signs another tree"));
             }
-            if block.closes.as_ref() != self.closes(header.term, &effects) {
+            if block.closes.as_ref() != self.closes(block, header.term, &effects) {
                 return Err(diverges("the block is wrong about where its segment ends"));
             }
             Ok(())
@@ -290,19 +312,20 @@ impl Executor {
         effects
     }
 
-    fn push(&mut self, executed: Committed) {
-        self.books
-            .state
-            .frontier
-            .clone_from(&executed.effects.frontier);
+    fn push(&mut self, mut executed: Committed) {
+        let (state, effects) = (&mut self.books.state, &mut executed.effects);
+        state.frontier.clone_from(&effects.frontier);
+        (effects.format, effects.time) = (state.format, state.time);
+        effects.links.clone_from(&state.links);
         self.uncommitted.push_back(executed);
     }
 
-    /// The tree with which the segment ends, if the next block, with these effects, closes it.
+    /// The tree with which the segment ends, if the next `block`, with these effects, closes it.
     ///
     /// An opening block (term 0) never does, so that a dangling branch is one open file. Nor does
-    /// a block of evidence alone, which would call for more evidence without end.
-    fn closes<'a>(&self, term: Term, effects: &'a Effects) -> Option<&'a Frontier> {
+    /// a block of evidence alone, which would call for more evidence without end. An upgrade
+    /// always does, since a segment is in one format.
+    fn closes<'a>(&self, block: &Block, term: Term, effects: &'a Effects) -> Option<&'a Frontier> {
         let closing = self
             .uncommitted
             .iter()
@@ -310,7 +333,8 @@ impl Executor {
         let cut = closing.map_or(self.cut, |executed| executed.block.last());
         let is_full =
             effects.frontier.size() - cut.0 >= self.books.state.directory.snapshot_every();
-        (is_full && term > Term(0) && effects.has_business()).then_some(&effects.frontier)
+        let is_due = (is_full && effects.has_business()) || format::is_upgrade(block);
+        (is_due && term > Term(0)).then_some(&effects.frontier)
     }
 
     fn assert_all_committed(&self) {

@@ -4,8 +4,9 @@
 //! The steps are then taken in order here, or for a whole segment at once in [`super::bulk`].
 
 use kedge_trust::leaf::Kind;
-use kedge_trust::{Hash, Seqno};
+use kedge_trust::{Hash, Seqno, Time};
 
+use super::format;
 use super::rules::{IndexedState, Plan, Sent, Turn};
 use crate::account::AccountOutcome;
 use crate::batch::RequestOrigin;
@@ -15,6 +16,7 @@ use crate::directory::{BankNumber, Change};
 use crate::effects::Effects;
 use crate::payment::{Outcome, Reason};
 use crate::record::{self, AccountRecord, PaymentRecord};
+use crate::stamp::Stamp;
 use crate::state::channels::Channel;
 use crate::transaction::Transaction;
 use crate::wire::{self, Malformed};
@@ -44,6 +46,7 @@ pub(super) fn replay(
     block: &Block,
     effects: &mut Effects,
 ) -> Result<(), Divergence> {
+    format::follow(&mut books.state, block)?;
     Prepared::new(books, block, books.state.account_count())?.take_steps(books, effects)
 }
 
@@ -79,6 +82,8 @@ struct Claim<'a> {
 
 pub(super) struct Prepared<'a> {
     first: Seqno,
+    stamp: Option<Stamp>,
+    is_upgrade: bool,
     pub steps: Vec<ReplayStep<'a>>,
     /// How many accounts are open after the leaves read so far.
     open: usize,
@@ -96,12 +101,14 @@ const LATER_BANK: BankNumber = BankNumber(u16::MAX);
 impl<'a> Prepared<'a> {
     /// `open` accounts were opened before the block.
     pub fn new(books: &IndexedState, block: &'a Block, open: usize) -> Result<Self, Divergence> {
-        stream(&block.leaves);
+        stream(&block.records);
         block
             .check_framing()
             .map_err(|malformed| Divergence::at(block.first, malformed))?;
         let mut prepared = Self {
             first: block.first,
+            stamp: block.stamp,
+            is_upgrade: format::is_upgrade(block),
             steps: Vec::new(),
             open,
             payments: Vec::with_capacity(block.count as usize),
@@ -109,9 +116,9 @@ impl<'a> Prepared<'a> {
             plans: Vec::new(),
             request: None,
         };
-        for (seqno, leaf) in (block.first.0..).zip(block.leaves()) {
+        for (seqno, leaf) in (block.first.0..).zip(block.records()) {
             prepared
-                .read(books, leaf)
+                .read(books, Seqno(seqno), leaf)
                 .map_err(|malformed| Divergence::at(Seqno(seqno), malformed))?;
         }
         if prepared.request.is_some() {
@@ -122,6 +129,11 @@ impl<'a> Prepared<'a> {
         }
         prepared.plans = books.plan_all(&prepared.payments);
         Ok(prepared)
+    }
+
+    /// The time of the block's requests.
+    pub fn time(&self) -> Option<Time> {
+        self.stamp?.time.known()
     }
 
     /// Each payment's plan and claimed outcome, and whether its leaf names the payee's bank as
@@ -137,9 +149,16 @@ impl<'a> Prepared<'a> {
     }
 
     #[inline]
-    fn read(&mut self, books: &IndexedState, leaf: &'a [u8]) -> Result<(), Malformed> {
+    fn read(
+        &mut self,
+        books: &IndexedState,
+        seqno: Seqno,
+        leaf: &'a [u8],
+    ) -> Result<(), Malformed> {
         match record::open(leaf)? {
-            (Kind::Payment, body) => return self.read_payment(books, PaymentRecord::read(body)?),
+            (Kind::Payment, body) => {
+                return self.read_payment(books, seqno, PaymentRecord::read(body)?);
+            }
             _ if self.request.is_some() => return Err(Malformed("a request is interrupted")),
             (Kind::Account, body) => {
                 self.steps
@@ -153,7 +172,10 @@ impl<'a> Prepared<'a> {
                     _ => self.steps.push(ReplayStep::Changes(vec![change])),
                 }
             }
-            (Kind::Evidence | Kind::Endorsement | Kind::Genesis, _) => {
+            (Kind::Upgrade, _) if !self.is_upgrade => {
+                return Err(Malformed("an upgrade shares its block"));
+            }
+            (Kind::Evidence | Kind::Endorsement | Kind::Genesis | Kind::Upgrade, _) => {
                 Transaction::decode(leaf)?;
                 self.steps.push(ReplayStep::Record);
             }
@@ -165,6 +187,7 @@ impl<'a> Prepared<'a> {
     fn read_payment(
         &mut self,
         books: &IndexedState,
+        seqno: Seqno,
         record: PaymentRecord<'a>,
     ) -> Result<(), Malformed> {
         let (origin, bank, start) = *self.request.get_or_insert_with(|| {
@@ -190,7 +213,7 @@ impl<'a> Prepared<'a> {
         if let Some(digest) = record.request_digest() {
             self.steps.push(ReplayStep::Request {
                 origin,
-                digest,
+                digest: self.stamp.map_or(digest, |stamp| stamp.mask(seqno, digest)),
                 count: self.payments.len() - start,
             });
             self.request = None;
@@ -225,6 +248,7 @@ impl<'a> Prepared<'a> {
                         sequence: origin.sequence,
                         digest,
                         first: seqno,
+                        time: self.time(),
                         outcomes,
                     };
                     books.finish_request(bank, channel, effects);

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use kedge_trust::Seqno;
 use kedge_trust::merkle::Frontier;
+use kedge_trust::{Format, Seqno};
 
 use super::Committed;
 use super::rules::IndexedState;
@@ -30,6 +30,11 @@ impl<'a> View<'a> {
     pub fn frontier(&self) -> &'a Frontier {
         self.before()
             .map_or(&self.books.state.frontier, |before| &before.frontier)
+    }
+
+    pub fn format(&self) -> Format {
+        self.before()
+            .map_or(self.books.state.format, |before| before.format)
     }
 
     pub fn directory(&self) -> Arc<Directory> {

@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kedge_trust::{Hash, Seqno};
+use kedge_trust::{Hash, Seqno, Time};
 
 use crate::directory::BankNumber;
 use crate::payment::Outcome;
 use crate::wire::{self, Malformed, Put, Reader};
+
+/// Set in an encoded channel's first seqno if a time follows it.
+const TIMED: u64 = 1 << 63;
 
 /// The last request applied on a channel.
 #[derive(Debug, PartialEq, Eq)]
@@ -17,16 +20,21 @@ pub(crate) struct Channel {
     pub digest: Hash,
     /// The seqno of the request's first payment.
     pub first: Seqno,
+    /// `None` for a request that was recorded in format 1.
+    pub time: Option<Time>,
     pub outcomes: Vec<Outcome>,
 }
 
 impl Channel {
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (name, sequence) = (reader.short()?.into(), reader.u64()?);
+        let (digest, first) = (Hash(*reader.array()?), reader.u64()?);
         Ok(Self {
-            name: reader.short()?.into(),
-            sequence: reader.u64()?,
-            digest: Hash(*reader.array()?),
-            first: Seqno(reader.u64()?),
+            name,
+            sequence,
+            digest,
+            first: Seqno(first & !TIMED),
+            time: (first & TIMED != 0).then(|| reader.time()).transpose()?,
             outcomes: reader
                 .medium()?
                 .iter()
@@ -39,7 +47,9 @@ impl Channel {
         out.put_short(&self.name);
         out.extend_from_slice(&self.sequence.to_le_bytes());
         out.extend_from_slice(&self.digest.0);
-        out.extend_from_slice(&self.first.0.to_le_bytes());
+        let first = self.first.0 | self.time.map_or(0, |_| TIMED);
+        out.extend_from_slice(&first.to_le_bytes());
+        out.extend(self.time.into_iter().flat_map(Time::encode));
         out.put_medium(
             &self
                 .outcomes

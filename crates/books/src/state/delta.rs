@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kedge_trust::{Hash, Seqno};
+use kedge_trust::{Format, Hash, Seqno, Time};
 use rayon::prelude::*;
 
 use super::State;
@@ -21,6 +21,8 @@ use crate::wire::{self, Malformed, Put, Reader};
 
 /// The domain tag and format version with which a delta starts.
 const TAG: &[u8] = b"kedge delta 1\n";
+/// The same for a delta that leads to a state in format 2. The state's time follows it.
+const TAG_2: &[u8] = b"kedge delta 2\n";
 
 /// What takes the state at one cut to the state at the next. Cloning is cheap.
 #[derive(Clone)]
@@ -29,6 +31,8 @@ pub struct Delta {
     hash: Hash,
     after: Seqno,
     seqno: Seqno,
+    format: Format,
+    time: Time,
     directory: Range<usize>,
     channels: Range<usize>,
     /// In order of chunk.
@@ -45,10 +49,12 @@ struct Section {
 impl Delta {
     /// Hashes `bytes` and finds their parts, without copying. The parts are read when applied.
     pub fn decode(bytes: Bytes) -> Result<Self, Malformed> {
-        let body = bytes
-            .strip_prefix(TAG)
-            .ok_or(Malformed("not a delta of a known version"))?;
-        let mut reader = Reader::new(body);
+        let mut reader = Reader::new(&bytes);
+        let (format, time) = match reader.take(TAG.len()) {
+            Ok(TAG) => (Format::V1, Time::UNSET),
+            Ok(TAG_2) => (Format::V2, reader.time()?),
+            _ => return Err(Malformed("not a delta of a known version")),
+        };
         let part = |reader: &mut Reader<'_>| {
             let len = reader.long()?.len();
             let end = bytes.len() - reader.rest().len();
@@ -72,6 +78,8 @@ impl Delta {
             bytes,
             after,
             seqno,
+            format,
+            time,
             directory,
             channels,
             sections: sections.into(),
@@ -161,6 +169,9 @@ pub(super) fn apply_all(state: &mut State, deltas: &[Delta]) -> Result<(), Malfo
     if let Some(delta) = deltas.iter().rfind(|delta| !delta.directory.is_empty()) {
         state.directory =
             wire::unpack(delta.part(&delta.directory), "the directory is unreadable")?;
+    }
+    if let Some(last) = deltas.last() {
+        (state.format, state.time) = (last.format, last.time);
     }
     let (accounts, channels) = rayon::join(
         || apply_to_accounts(&mut state.accounts, deltas),
@@ -253,7 +264,10 @@ impl Changed {
             .map(|(index, chunk)| self.section(index, chunk))
             .collect();
 
-        let mut out = TAG.to_vec();
+        let mut out = match state.format {
+            Format::V1 => TAG.to_vec(),
+            Format::V2 => [TAG_2, &state.time.encode()].concat(),
+        };
         out.extend_from_slice(&self.after.0.to_le_bytes());
         out.extend_from_slice(&state.seqno().0.to_le_bytes());
         out.put_long(&if self.directory {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_trust::merkle::Frontier;
-use kedge_trust::{Hash, ProvenEvidence, Seqno};
+use kedge_trust::{Format, Hash, ProvenEvidence, Seqno, Time};
 
 use super::accounts::{BalanceColumn, Chunk, TermsColumn};
 use super::channels::Bucket;
@@ -29,6 +29,7 @@ enum Content {
     Channels(BankNumber, Bucket),
     Accounts(u32, TermsColumn),
     Balances(u32, BalanceColumn),
+    Clock((Format, Time)),
 }
 
 impl Piece {
@@ -54,6 +55,7 @@ impl Piece {
             PieceId::Balances(index) => {
                 Content::Balances(index, BalanceColumn::from_piece(&bytes, hash)?)
             }
+            PieceId::Clock => Content::Clock(wire::unpack(&bytes, "the clock is unreadable")?),
         };
         Ok(Self {
             entry: PieceEntry { id, size, hash },
@@ -99,6 +101,7 @@ impl Unverified {
                         ..Chunk::default()
                     });
                 }
+                Content::Clock(clock) => (state.format, state.time) = clock,
                 Content::Accounts(..) => return Err(INCOMPLETE.into()),
                 Content::Balances(index, balances) => {
                     chunks.get_mut(index as usize).ok_or(INCOMPLETE)?.balances = balances;

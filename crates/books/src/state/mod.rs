@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_trust::merkle::Frontier;
-use kedge_trust::{Hash, Seqno};
+use kedge_trust::{Format, Hash, Link, Seqno, Time};
 use rayon::prelude::*;
 
 pub use self::delta::Delta;
@@ -49,15 +49,27 @@ pub enum StateError {
 #[derive(Clone)]
 pub struct State {
     pub(crate) frontier: Frontier,
+    pub(crate) format: Format,
+    pub(crate) time: Time,
+    /// Every recovery's link, oldest first. Empty in format 1.
+    pub(crate) links: Arc<Vec<Link>>,
     pub(crate) directory: Arc<Directory>,
     pub(crate) accounts: Accounts,
     pub(crate) channels: Channels,
 }
 
 impl State {
-    /// The state before genesis.
+    /// The state before genesis, for following a ledger: its first block says which format it is in.
     pub fn empty() -> Self {
+        Self::new(Format::V1)
+    }
+
+    /// The state before genesis, for beginning a ledger in `format`.
+    pub fn new(format: Format) -> Self {
         Self {
+            format,
+            time: Time::UNSET,
+            links: Arc::default(),
             frontier: Frontier::default(),
             directory: Arc::default(),
             accounts: Accounts::default(),
@@ -72,6 +84,21 @@ impl State {
 
     pub fn frontier(&self) -> &Frontier {
         &self.frontier
+    }
+
+    /// The format in which the ledger goes on from here.
+    pub fn format(&self) -> Format {
+        self.format
+    }
+
+    /// The time of the last transaction.
+    pub fn time(&self) -> Time {
+        self.time
+    }
+
+    /// Every recovery's link, oldest first. Empty in format 1.
+    pub fn links(&self) -> &[Link] {
+        &self.links
     }
 
     pub fn directory(&self) -> &Arc<Directory> {
@@ -102,6 +129,13 @@ impl State {
             directory.len(),
             wire::blake3(&directory),
         )];
+        if let Some(clock) = self.piece(PieceId::Clock) {
+            pieces.push(PieceEntry::new(
+                PieceId::Clock,
+                clock.len(),
+                wire::blake3(&clock),
+            ));
+        }
         for (bank, bucket) in &mut self.channels.buckets {
             let (size, hash) = bucket.summary();
             pieces.push(PieceEntry::new(
@@ -155,6 +189,8 @@ impl State {
                 .into(),
             PieceId::Accounts(index) => chunk(index)?.terms.bytes().clone(),
             PieceId::Balances(index) => Bytes::copy_from_slice(chunk(index)?.balances.bytes()),
+            PieceId::Clock if self.format == Format::V1 => return None,
+            PieceId::Clock => wire::pack(&(self.format, self.time)).into(),
         })
     }
 

@@ -19,6 +19,8 @@ pub enum PieceId {
     Accounts(u32),
     /// The balances of a chunk of accounts.
     Balances(u32),
+    /// The format, and the time of the last transaction. A state in format 1 has no such piece.
+    Clock,
 }
 
 /// What an [`Outline`] says about one piece.

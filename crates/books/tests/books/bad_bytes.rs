@@ -29,11 +29,11 @@ fn a_damaged_block_is_refused_or_has_the_same_leaves() {
         for damaged in damaged(&encoded(&block)).filter_map(|bytes| Block::decode(bytes).ok()) {
             damaged
                 .leaves()
-                .for_each(|leaf| drop((Transaction::decode(leaf), parties(leaf))));
+                .for_each(|leaf| drop((Transaction::decode(&leaf), parties(&leaf))));
             if follower.replay(&damaged).is_ok() {
                 assert_eq!(
-                    (&damaged.leaves, &damaged.closes),
-                    (&block.leaves, &block.closes)
+                    (&damaged.records, &damaged.closes),
+                    (&block.records, &block.closes)
                 );
                 follower.rollback();
             }

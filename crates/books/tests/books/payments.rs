@@ -107,7 +107,7 @@ fn text_at_its_limits_comes_back_exactly_as_sent() {
         open([account(&name, "north", "EUR", MAX_AMOUNT)]),
         pay("north", &name, 1, std::slice::from_ref(&sent)),
     ]);
-    let transaction = Transaction::decode(leader.blocks[1].leaf(Seqno(7)).unwrap()).unwrap();
+    let transaction = Transaction::decode(&leader.blocks[1].leaf(Seqno(7)).unwrap()).unwrap();
     let recorded = transaction.payment().unwrap();
     assert_eq!(
         (recorded.payment(), &recorded.channel, recorded.outcome),
@@ -162,7 +162,7 @@ fn a_payee_may_read_a_payment_only_if_it_settled() {
     for (sequence, amount, readers) in [(1, 101, vec!["north"]), (2, 100, vec!["north", "south"])] {
         let (block, _) =
             leader.execute(&[pay("north", "gw", sequence, &[payment("n1", "s1", amount)])]);
-        let parties = parties(block.leaves().next().unwrap()).unwrap();
+        let parties = parties(block.records().next().unwrap()).unwrap();
         assert_eq!(
             ["north", "south", ""].map(|bank| parties.include(bank)),
             [true, readers.len() == 2, false]
@@ -174,7 +174,7 @@ fn a_payee_may_read_a_payment_only_if_it_settled() {
     }
     assert!(
         leader.blocks[0]
-            .leaves()
+            .records()
             .all(|leaf| parties(leaf).is_none())
     );
 }

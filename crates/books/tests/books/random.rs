@@ -4,7 +4,7 @@ use std::collections::{HashSet, VecDeque};
 
 use kedge_books::limits::MAX_AMOUNT;
 use kedge_books::*;
-use kedge_trust::{BlockHeader, ServiceKey, leaf, merkle};
+use kedge_trust::{BlockHeader, ServiceKey, leaf};
 use rand::prelude::*;
 
 use crate::harness::*;
@@ -281,10 +281,10 @@ fn histories_with_large_blocks_and_many_chunks_agree_too() {
 /// Changes one leaf a little: mostly its outcome, or a digit, which makes one account's id another's.
 fn falsify(blocks: &mut [Block], rng: &mut StdRng) -> Option<()> {
     let block = blocks.choose_mut(rng)?;
-    let leaf = block.leaves().choose(rng)?;
-    let start = leaf.as_ptr().addr() - block.leaves.as_ptr().addr();
+    let leaf = block.records().choose(rng)?;
+    let start = leaf.as_ptr().addr() - block.records.as_ptr().addr();
     let body = start + leaf::HEADER_LEN..start + leaf.len();
-    let mut bytes = block.leaves.to_vec();
+    let mut bytes = block.records.to_vec();
     let digit = body
         .clone()
         .filter(|&at| bytes[at].is_ascii_digit())
@@ -294,7 +294,7 @@ fn falsify(blocks: &mut [Block], rng: &mut StdRng) -> Option<()> {
         1 => bytes[body.start] = rng.random_range(0..=Reason::ALL.len() as u8),
         _ => bytes[digit?] = rng.random_range(b'0'..=b'9'),
     }
-    block.leaves = bytes.into();
+    block.records = bytes.into();
     Some(())
 }
 
@@ -304,8 +304,9 @@ fn replay_in_order(executor: &mut Executor, blocks: &[Block]) -> Result<(), Dive
     for block in blocks {
         let mut tree = executor.state().frontier().clone();
         block
-            .leaves()
-            .for_each(|leaf| tree.push(merkle::leaf_hash(leaf)));
+            .leaf_hashes()
+            .into_iter()
+            .for_each(|hash| tree.push(hash));
         let header = BlockHeader {
             root: tree.root(),
             ..BlockHeader::peek(&block.signature).unwrap()

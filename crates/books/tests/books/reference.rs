@@ -78,7 +78,11 @@ impl Reference {
                     .iter()
                     .map(|payment| self.pay(bank, payment))
                     .collect();
-                let reply = Reply::Payments { first, outcomes };
+                let reply = Reply::Payments {
+                    first,
+                    time: None,
+                    outcomes,
+                };
                 self.channels
                     .insert(key, (*sequence, payments.clone(), reply.clone()));
                 reply

@@ -182,6 +182,7 @@ impl Service for Node {
             .wait_for(|bank| *bank != Some(batch.bank()))
             .await;
         let settled = Reply::Payments {
+            time: None,
             first: Seqno(1),
             outcomes: vec![Outcome::Settled; batch.count()],
         };

@@ -77,7 +77,7 @@ fn check_blocks(sealed: &Sealed, parts: &Parts, signer: Option<PublicKey>) -> Re
         )?;
         let Some(block) = entry.block() else { continue };
         require(block.first == next, next, "its blocks are out of order")?;
-        block.leaves().for_each(|leaf| tiling.push(leaf));
+        block.leaves().for_each(|leaf| tiling.push(&leaf));
         if let Some(key) = signer {
             let header = BlockHeader::verify(&block.signature, &key)
                 .map_err(|error| (next, error.to_string()))?;
@@ -183,7 +183,7 @@ fn names_its_banks(stripes: &Stripes, stripe: &Stripe, entries: &[Entry]) -> boo
     let leaves = entries
         .iter()
         .filter_map(Entry::block)
-        .flat_map(|block| block.leaves());
+        .flat_map(|block| block.records());
     let mut banks: Vec<&[u8]> = Vec::new();
     for parties in leaves.filter_map(parties) {
         for bank in [parties.sender].into_iter().chain(parties.payee) {

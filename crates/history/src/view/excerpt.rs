@@ -122,7 +122,7 @@ fn leaves_in(entries: &[Entry], seqnos: RangeInclusive<Seqno>) -> Vec<Bytes> {
         let wanted = numbered
             .take_while(|(seqno, _)| seqno <= seqnos.end())
             .filter(|(seqno, _)| seqno >= seqnos.start());
-        leaves.extend(wanted.map(|(_, leaf)| block.leaves.slice_ref(leaf)));
+        leaves.extend(wanted.map(|(_, leaf)| leaf));
     }
     leaves
 }

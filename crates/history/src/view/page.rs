@@ -93,7 +93,7 @@ impl Scan<'_> {
             for block in part.entries_of(stripe).filter_map(Entry::block) {
                 (block.first.0..)
                     .zip(block.leaves())
-                    .for_each(|(seqno, leaf)| self.offer(Seqno(seqno), leaf));
+                    .for_each(|(seqno, leaf)| self.offer(Seqno(seqno), &leaf));
             }
             if self.is_done() {
                 return;

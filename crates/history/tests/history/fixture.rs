@@ -59,8 +59,7 @@ struct Writer {
 impl Writer {
     fn feed(&mut self, entry: Entry) {
         let committed = entry.block().map(|block| {
-            self.leaves
-                .extend(block.leaves().map(Bytes::copy_from_slice));
+            self.leaves.extend(block.leaves());
             self.executor.commit()
         });
         let cut = self.sealer.feed(&entry, committed.as_ref());

@@ -104,7 +104,7 @@ fn a_lagging_mirror_gets_the_blocks_as_they_were_written() {
             leaves.extend(
                 blocks
                     .iter()
-                    .flat_map(|block| block.leaves().map(<[u8]>::to_vec)),
+                    .flat_map(|block| block.leaves().map(Vec::from)),
             );
         }
         assert!(leaves == LEDGER.leaves);

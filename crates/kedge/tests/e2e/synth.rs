@@ -24,7 +24,7 @@ fn sealed_transactions(history: &History) -> Vec<(Transaction, usize)> {
         .filter_map(Entry::block)
         .flat_map(|block| block.leaves());
     leaves
-        .map(|leaf| (Transaction::decode(leaf).unwrap(), leaf.len()))
+        .map(|leaf| (Transaction::decode(&leaf).unwrap(), leaf.len()))
         .collect()
 }
 

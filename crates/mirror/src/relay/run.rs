@@ -120,6 +120,6 @@ impl Span for Block {
     }
 
     fn bytes(&self) -> usize {
-        self.signature.len() + self.leaves.len()
+        self.signature.len() + self.records.len()
     }
 }

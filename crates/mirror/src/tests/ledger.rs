@@ -202,7 +202,7 @@ impl LedgerState {
         let path = self.tree.inclusion_proof(size.index(), size.0).unwrap();
         let receipt = self
             .signer
-            .receipt(size, root, block.leaf(size).unwrap(), path);
+            .receipt(size, root, &block.leaf(size).unwrap(), path);
         self.newest = Some(Snapshot { receipt, state });
         self.digests.push((seqno, digest));
         self.seeders

@@ -105,7 +105,8 @@ fn forged_run(after: Seqno) -> crate::relay::Run {
         signature: Bytes::new(),
         first: after.next(),
         count: 1,
-        leaves: Bytes::new(),
+        stamp: None,
+        records: Bytes::new(),
         closes: None,
     };
     let signer = Signer {

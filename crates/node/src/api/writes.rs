@@ -142,10 +142,14 @@ async fn receive(
 
 fn respond(api: &Api, reply: Reply, items: usize) -> Result<Response, ApiError> {
     match reply {
-        Reply::Payments { first, outcomes } => {
+        Reply::Payments {
+            first,
+            time,
+            outcomes,
+        } => {
             api.metrics.payments.inc_by(outcomes.len() as u64);
             let results = (first.0..).map(Seqno).zip(outcomes);
-            let results = results.map(|(seqno, outcome)| PaymentResult::new(seqno, outcome));
+            let results = results.map(|(seqno, outcome)| PaymentResult::new(seqno, time, outcome));
             Ok(Json(Results {
                 results: results.collect(),
             })

@@ -204,7 +204,7 @@ impl SealerTask {
             let cut = self.sealer.feed(entry, committed.as_ref());
             for leaf in committed.iter().flat_map(Committed::evidence) {
                 let segment = cut.as_ref().map_or(self.sealer.open_part(), Cut::segment);
-                let receipt = self.receipt(segment, leaf);
+                let receipt = self.receipt(segment, &leaf);
                 self.compare(&receipt)?;
             }
             if let Some(cut) = cut {

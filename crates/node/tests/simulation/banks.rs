@@ -226,8 +226,12 @@ impl Payer {
             Code::CatchingUp,
             Code::Overloaded,
         ];
-        let (first, outcomes) = match reply {
-            Ok(Reply::Payments { first, outcomes }) => (first, outcomes),
+        let (first, time, outcomes) = match reply {
+            Ok(Reply::Payments {
+                first,
+                time,
+                outcomes,
+            }) => (first, time, outcomes),
             Err(refusal) if refusal.is(Code::OutcomeUnknown) => return self.is_in_doubt = true,
             Err(refusal) if NEVER_APPLIED.contains(&refusal.code) => return,
             other => panic!(
@@ -257,6 +261,7 @@ impl Payer {
                 outcome,
             });
             record.note_acknowledged(Transaction {
+                time,
                 seqno: Seqno(seqno),
                 detail,
             });

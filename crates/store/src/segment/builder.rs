@@ -88,7 +88,7 @@ impl SegmentBuilder {
     }
 
     fn push_hashes(&mut self, committed: &Committed) {
-        let evidence = committed.evidence().map(Bytes::copy_from_slice);
+        let evidence = committed.evidence();
         self.evidence.extend(evidence);
         self.leaf_hashes.extend(&committed.leaf_hashes);
         for part in &committed.tiles {

@@ -158,7 +158,7 @@ impl Ledger {
         let (size, root) = (self.executor.tip(), self.executor.state().frontier().root());
         let block = self.steps.last().unwrap().0.block().unwrap();
         let path = self.tree.inclusion_proof(size.index(), size.0).unwrap();
-        let (Signer { key, ledger, .. }, leaf) = (signer(), block.leaf(size).unwrap());
+        let (Signer { key, ledger, .. }, leaf) = (signer(), &block.leaf(size).unwrap());
         Receipt::sign(&key, ledger, self.epoch, size, root, leaf, path)
     }
 }

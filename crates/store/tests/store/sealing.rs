@@ -17,7 +17,7 @@ fn open(disk: &MemoryDisk, cut: &Cut) -> Sealed {
 
 fn leaves(entries: &[Entry]) -> impl Iterator<Item = &[u8]> {
     let blocks = entries.iter().filter_map(Entry::block);
-    blocks.flat_map(|block| block.leaves())
+    blocks.flat_map(|block| block.records())
 }
 
 /// A second segment of 3,000 payments, of which bank 1 sent only a few in the middle.
@@ -87,7 +87,7 @@ fn the_open_part_proves_each_of_its_leaves_and_never_changes() {
     let (end, mut nodes) = (part.frontier(), part.nodes());
     assert_eq!(end.size() - part.head().start.size(), 601);
     for seqno in (part.head().first().0..=end.size()).map(Seqno) {
-        let leaf = part.blocks_from(seqno).next().unwrap().leaf(seqno).unwrap();
+        let leaf = &part.blocks_from(seqno).next().unwrap().leaf(seqno).unwrap();
         part.add_tile_leaves(&mut nodes, seqno);
         let path = nodes.inclusion_proof(seqno.index(), end.size()).unwrap();
         let hash = merkle::leaf_hash(leaf);

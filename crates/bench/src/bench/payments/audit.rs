@@ -137,7 +137,7 @@ async fn read_stretch(
                     outcome,
                     ..
                 } = payment;
-                let result = PaymentResult::new(seqno, *outcome);
+                let result = PaymentResult::new(seqno, transaction.time, *outcome);
                 checksum += Checksum::of(
                     (bank, channel, *sequence),
                     payment.payment().borrowed(),

@@ -56,7 +56,7 @@ impl Forgery {
         let mut nodes = open.nodes();
         open.add_tile_leaves(&mut nodes, seqno);
         let path = nodes.inclusion_proof(seqno.index(), seqno.0).unwrap();
-        let leaf = open.blocks_from(seqno).next().unwrap().leaf(seqno).unwrap();
+        let leaf = &open.blocks_from(seqno).next().unwrap().leaf(seqno).unwrap();
         let root = open.frontier().root();
         let receipt = Receipt::sign(
             &signer.key,
