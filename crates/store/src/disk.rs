@@ -34,6 +34,10 @@ pub trait Disk: FileSource {
     /// Opens an existing file for appending.
     fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;
 
+    /// Writes a file's bytes over themselves, so that its next sync covers all of them, even those
+    /// that a failed sync left in memory only. A crash meanwhile harms no byte that was durable.
+    fn rewrite(&self, name: &str) -> io::Result<()>;
+
     /// The file's length.
     fn length(&self, name: &str) -> io::Result<u64>;
 

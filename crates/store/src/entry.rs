@@ -10,7 +10,10 @@ use kedge_books::{Block, Member};
 use kedge_trust::{Fingerprint, Term};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::frame::{self, FrameError, Kind};
+use crate::{
+    format::v1,
+    frame::{self, FrameError, Kind},
+};
 
 const BLANK: u8 = 0;
 const MEMBERS: u8 = 1;
@@ -131,7 +134,7 @@ impl Entry {
             Payload::Blank => out.put_u8(BLANK),
             Payload::Members(membership) => {
                 out.put_u8(MEMBERS);
-                frame::serialize(out, membership);
+                frame::serialize(out, &v1::Membership::from(membership));
             }
             Payload::Block(block) => {
                 out.put_u8(BLOCK);
@@ -176,7 +179,7 @@ impl Entry {
         };
         let payload = match body.try_get_u8().map_err(FrameError::malformed)? {
             BLANK if body.is_empty() => Payload::Blank,
-            MEMBERS => Payload::Members(frame::deserialize(&body)?),
+            MEMBERS => Payload::Members(frame::deserialize::<v1::Membership>(&body)?.into()),
             BLOCK => Payload::Block(Block::decode(body).map_err(FrameError::malformed)?),
             _ => return Err(FrameError::malformed("it is no known kind of entry")),
         };

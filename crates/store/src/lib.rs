@@ -17,6 +17,7 @@ mod cut;
 mod disk;
 mod entry;
 mod error;
+mod format;
 mod frame;
 mod log;
 mod note;

@@ -4,7 +4,9 @@
 //! - A file appears with its whole head or not at all, and only after the file before it is
 //!   durable to its closing block. So only the last file can end in an unfinished write.
 //! - After a failed write nothing more is written: a failed fsync cannot be retried, because the
-//!   kernel may have dropped the pages.
+//!   kernel may have marked the pages clean without writing them. For the same reason the last file
+//!   is written again when the log is opened.
+//! - A file is cut only at an offset that was read from it or written to it.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -63,15 +65,20 @@ impl Log {
     /// Whatever the files hold beyond `tail` is cut off. If that is damage, the files are copied to
     /// `set-aside/` first, and the caller must already have noted durably that this disk is behind.
     pub fn open(disk: Arc<dyn Disk>, tail: &Tail) -> Result<Self> {
-        let mut closed: VecDeque<_> = tail.segments.iter().map(Layout::of).collect();
-        let current = closed.pop_back().expect("a tail has a segment");
-        let identity = current.head.key.fingerprint();
+        let identity = tail.head().key.fingerprint();
         finish_replacing(&*disk, &identity)?;
+        let mut closed: VecDeque<_> = (tail.segments.iter())
+            .map(|segment| Layout::read(&*disk, segment))
+            .collect::<Result<_>>()?;
+        let current = closed.pop_back().expect("a tail has a segment");
         let own = tail.head().first()..=current.head.first();
         set_aside(&*disk, &identity, |first| !own.contains(&first))?;
         if tail.damage.is_some() {
             keep_copy(&*disk, &current.name)?;
         }
+        // A sync fails and the node stops. Restarted, it reads the entry from the page cache, and
+        // a second sync succeeds with nothing to write. It acknowledges, and a power cut takes it.
+        disk.rewrite(&current.name).in_file(&current.name)?;
         let file = current.reopen(&*disk)?;
         disk::sync_folder(&*disk, LEDGER)?;
         let mut log = Self::assemble(disk, closed, current, file);
@@ -175,9 +182,10 @@ impl Log {
     }
 
     fn push(&mut self, entry: &Entry) -> Result<()> {
+        let before = self.buffer.len();
         entry.encode(&mut self.buffer);
         self.end.skip(entry);
-        self.current.record(entry);
+        self.current.record(entry, self.buffer.len() - before);
         if let Some(head) = self.end.next_head(&self.current.head, entry) {
             self.flush()?;
             self.sync_file()?;
@@ -229,25 +237,38 @@ impl Log {
 }
 
 impl Layout {
-    fn new(head: Head) -> Self {
+    fn new(head: Head, head_length: usize) -> Self {
         Self {
             name: head.open_name().to_string(),
-            head_length: head.encode().len() as u64,
+            head_length: head_length as u64,
             head,
             marks: Vec::new(),
             memberships: Vec::new(),
         }
     }
 
-    fn of(segment: &OpenSegment) -> Self {
-        let mut layout = Self::new(segment.head.clone());
-        for entry in &segment.entries {
-            layout.record(entry);
+    /// Finds where the entries of `segment` lie in its file.
+    fn read(disk: &dyn Disk, segment: &OpenSegment) -> Result<Self> {
+        let name = segment.head.open_name().to_string();
+        let changed = || Error::damaged(&name, "it has changed since it was read");
+        let mut rest = disk.read(&name, 0..u64::MAX).in_file(&name)?;
+        let whole = rest.len();
+        if Head::take(&mut rest).in_file(&name)? != segment.head {
+            return Err(changed());
         }
-        layout
+        let mut layout = Self::new(segment.head.clone(), whole - rest.len());
+        for entry in &segment.entries {
+            let before = rest.len();
+            if Entry::take(&mut rest).ok().as_ref() != Some(entry) {
+                return Err(changed());
+            }
+            layout.record(entry, before - rest.len());
+        }
+        Ok(layout)
     }
 
-    fn record(&mut self, entry: &Entry) {
+    /// Notes the next entry, whose frame takes `length` bytes.
+    fn record(&mut self, entry: &Entry, length: usize) {
         let mut seqno = self.seqno();
         match &entry.payload {
             Payload::Blank => {}
@@ -257,7 +278,7 @@ impl Layout {
         self.marks.push(Mark {
             id: entry.id,
             seqno,
-            length: self.length() + entry.encoded_len() as u64,
+            length: self.length() + length as u64,
         });
     }
 
@@ -304,8 +325,9 @@ impl Layout {
 }
 
 fn start_file(disk: &dyn Disk, head: Head) -> Result<(Layout, Box<dyn DiskFile>)> {
-    let layout = Layout::new(head);
-    disk::write_atomic(disk, &layout.name, &layout.head.encode())?;
+    let bytes = head.encode();
+    let layout = Layout::new(head, bytes.len());
+    disk::write_atomic(disk, &layout.name, &bytes)?;
     let file = disk.open(&layout.name).in_file(&layout.name)?;
     Ok((layout, file))
 }

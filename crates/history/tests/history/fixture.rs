@@ -326,6 +326,10 @@ impl Disk for Probe {
         self.up()?.open(name)
     }
 
+    fn rewrite(&self, name: &str) -> io::Result<()> {
+        self.up()?.rewrite(name)
+    }
+
     fn length(&self, name: &str) -> io::Result<u64> {
         self.up()?.length(name)
     }

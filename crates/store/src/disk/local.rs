@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Read, Seek, SeekFrom, Write},
+    io::{self, BufRead, Read, Seek, SeekFrom, Write},
     iter,
     ops::Range,
     path::{Path, PathBuf},
@@ -95,6 +95,19 @@ impl Disk for LocalDisk {
         Ok(Box::new(
             File::options().append(true).open(self.path(name))?,
         ))
+    }
+
+    fn rewrite(&self, name: &str) -> io::Result<()> {
+        let path = self.path(name);
+        let mut reader = io::BufReader::with_capacity(1 << 20, File::open(&path)?);
+        let mut writer = File::options().write(true).open(path)?;
+        // Not `io::copy`, which lets the file system share the blocks and write nothing.
+        while let bytes @ [_, ..] = reader.fill_buf()? {
+            let length = bytes.len();
+            writer.write_all(bytes)?;
+            reader.consume(length);
+        }
+        Ok(())
     }
 
     fn length(&self, name: &str) -> io::Result<u64> {

@@ -188,6 +188,10 @@ impl Disk for MemoryDisk {
         Ok(self.file(self.reading()?.medium.find(name)?))
     }
 
+    fn rewrite(&self, name: &str) -> io::Result<()> {
+        self.writing()?.medium.rewrite(name)
+    }
+
     fn length(&self, name: &str) -> io::Result<u64> {
         Ok(self.reading()?.medium.bytes(name)?.len() as u64)
     }
@@ -228,7 +232,10 @@ impl DiskFile for MemoryFile {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.disk.writing()?.medium.sync(self.inode);
-        Ok(())
+        let synced = (self.disk.writing()).map(|mut device| device.medium.sync(self.inode));
+        if synced.is_err() {
+            self.disk.reading()?.medium.fail_sync(self.inode);
+        }
+        synced
     }
 }

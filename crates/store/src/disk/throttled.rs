@@ -38,6 +38,10 @@ impl Disk for ThrottledDisk {
         self.0.open(name)
     }
 
+    fn rewrite(&self, name: &str) -> io::Result<()> {
+        self.0.rewrite(name)
+    }
+
     fn length(&self, name: &str) -> io::Result<u64> {
         self.0.length(name)
     }

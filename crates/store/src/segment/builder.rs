@@ -223,7 +223,7 @@ impl SegmentBuilder {
             stripes: self.stripes.clone(),
             tiles: self.tiles().cloned().collect(),
         };
-        let mut footer = frame::of_value(frame::Kind::Index, &index);
+        let mut footer = index.encode();
         let delta_offset = self.body.end + footer.len() as u64;
         frame::put(&mut footer, frame::Kind::Delta, |out| out.extend(delta));
         let offsets = Offsets {

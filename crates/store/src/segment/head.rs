@@ -8,6 +8,7 @@ use super::SegmentName;
 use crate::{
     entry::{Entry, EntryId, Index, Membership, Payload},
     error::{Error, InFile, Result},
+    format::v1,
     frame::{self, FrameError, Kind},
     source::FileSource,
 };
@@ -61,11 +62,11 @@ impl Head {
 
     /// The head as the first frame of a segment.
     pub fn encode(&self) -> Vec<u8> {
-        frame::of_value(Kind::Head, self)
+        frame::of_value(Kind::Head, &v1::Head::from(self))
     }
 
     pub(crate) fn take(bytes: &mut Bytes) -> Result<Self, FrameError> {
-        frame::deserialize(&frame::take(bytes, Kind::Head)?)
+        frame::deserialize::<v1::Head>(&frame::take(bytes, Kind::Head)?).map(Self::from)
     }
 }
 

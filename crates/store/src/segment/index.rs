@@ -3,10 +3,15 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
+use bytes::Bytes;
 use kedge_trust::{Seqno, merkle::CompactRange};
 use serde::{Deserialize, Serialize};
 
-use crate::entry::Index;
+use crate::{
+    entry::Index,
+    format::v1,
+    frame::{self, FrameError, Kind},
+};
 
 /// A stripe ends with the entry that takes it past this many bytes.
 const STRIPE_BYTES: u64 = 32 << 10;
@@ -17,6 +22,17 @@ pub struct SegmentIndex {
     pub stripes: Stripes,
     /// The subtree hashes of each tile, in order. Together they cover the segment.
     pub tiles: Vec<CompactRange>,
+}
+
+impl SegmentIndex {
+    /// The index as a frame.
+    pub fn encode(&self) -> Vec<u8> {
+        frame::of_value(Kind::Index, &v1::SegmentIndex::from(self))
+    }
+
+    pub(super) fn decode(frame: Bytes) -> Result<Self, FrameError> {
+        frame::value::<v1::SegmentIndex>(frame, Kind::Index).map(Self::from)
+    }
 }
 
 /// A run of whole entries: the unit in which part of a segment is read.
@@ -33,9 +49,9 @@ pub struct Stripe {
 /// A segment's stripes, and the banks that each one concerns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stripes {
-    all: Vec<Stripe>,
+    pub(crate) all: Vec<Stripe>,
     /// One bit for each stripe, lowest first, set if the bank may read something there.
-    banks: BTreeMap<String, Vec<u8>>,
+    pub(crate) banks: BTreeMap<String, Vec<u8>>,
 }
 
 impl Stripes {

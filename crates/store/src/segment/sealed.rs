@@ -15,6 +15,7 @@ use super::{Head, SegmentIndex, SegmentName, head::LONGEST_RECORD};
 use crate::{
     entry::{Entry, EntryId},
     error::{Error, InFile, Result},
+    format::v1,
     frame::{self, FrameError, Kind},
     source::FileSource,
 };
@@ -59,7 +60,7 @@ impl Summary {
     /// Appends the summary and the trailer.
     pub fn encode(&self, out: &mut Vec<u8>) {
         let start = out.len();
-        frame::put_value(out, Kind::Summary, self);
+        frame::put_value(out, Kind::Summary, &v1::Summary::from(self));
         let length = (out.len() - start) as u64;
         frame::put(out, Kind::Trailer, |out| out.put_u64(length));
     }
@@ -98,7 +99,7 @@ impl Sealed {
         }
         let mut bytes = last(&bytes, footer).in_file(name)?;
         let body = frame::take(&mut bytes, Kind::Summary).in_file(name)?;
-        let summary: Summary = frame::deserialize(&body).in_file(name)?;
+        let summary = Summary::from(frame::deserialize::<v1::Summary>(&body).in_file(name)?);
         let offsets = summary.offsets;
         let starts = [offsets.entries, offsets.index, offsets.delta];
         if !starts.is_sorted() || offsets.delta > offsets.summary {
@@ -175,7 +176,7 @@ impl Sealed {
     pub fn index(&self, source: &dyn FileSource) -> Result<SegmentIndex> {
         let Offsets { index, delta, .. } = self.summary.offsets;
         let bytes = read_exact(source, &self.name, index..delta)?;
-        frame::value(bytes, Kind::Index).in_file(&self.name)
+        SegmentIndex::decode(bytes).in_file(&self.name)
     }
 
     /// All entries. Their blocks share the one buffer that was read.
@@ -200,13 +201,12 @@ impl Sealed {
         }
         let at = self.summary.offsets;
         let part = |from: u64, to: u64| file.slice(from as usize..to as usize);
-        let head: Head = frame::value(part(0, at.entries), Kind::Head).in_file(name)?;
-        if head != self.summary.head {
+        if part(0, at.entries) != self.summary.head.encode() {
             return Err(Error::damaged(name, "its head differs from its summary"));
         }
         Ok(Parts {
             entries: Entry::decode_all(part(at.entries, at.index)).in_file(name)?,
-            index: frame::value(part(at.index, at.delta), Kind::Index).in_file(name)?,
+            index: SegmentIndex::decode(part(at.index, at.delta)).in_file(name)?,
             delta: frame::body(part(at.delta, at.summary), Kind::Delta).in_file(name)?,
         })
     }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::PieceFile;
 use crate::{
     error::{Error, InFile, Result},
+    format::v1,
     frame::{self, Kind},
     source::{self, FileSource, SNAPSHOTS},
 };
@@ -83,12 +84,6 @@ pub struct SnapshotFile {
     pub packing: Packing,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Stored {
-    receipt: Vec<u8>,
-    packing: Packing,
-}
-
 impl SnapshotFile {
     pub fn read(source: &dyn FileSource, name: &str) -> Result<Self> {
         Self::decode(name, source.read(name, 0..LONGEST_FILE).in_file(name)?)
@@ -101,7 +96,9 @@ impl SnapshotFile {
 
     /// Decodes the bytes of a file, which errors call `name`.
     pub fn decode(name: &str, bytes: Bytes) -> Result<Self> {
-        let Stored { receipt, packing } = frame::value(bytes, Kind::Snapshot).in_file(name)?;
+        let v1::Snapshot { receipt, packing } =
+            frame::value(bytes, Kind::Snapshot).in_file(name)?;
+        let packing = Packing::from(packing);
         if packing.deltas.len() > MOST_DELTAS {
             return Err(Error::damaged(name, "it names too many deltas"));
         }
@@ -110,9 +107,9 @@ impl SnapshotFile {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let stored = Stored {
+        let stored = v1::Snapshot {
             receipt: self.receipt.to_bytes(),
-            packing: self.packing.clone(),
+            packing: (&self.packing).into(),
         };
         frame::of_value(Kind::Snapshot, &stored)
     }

@@ -5,7 +5,7 @@ use std::path::Path;
 use kedge_books::{Delta, Executor, State};
 use kedge_store::{
     Entry, FileSource, HighWaterMark, LEDGER, LocalDisk, Log, MemoryDisk, PIECES, SNAPSHOTS,
-    Sealed, SegmentFile, snapshot, write_atomic,
+    Sealed, Sealer, SegmentFile, snapshot, write_atomic,
 };
 
 use crate::fixture::{Ledger, Node, digest_of, identity, members, tail};
@@ -54,6 +54,31 @@ fn a_version_1_directory_opens_whole() {
         HighWaterMark::read(&disk).unwrap().unwrap().seqno,
         executor.tip()
     );
+}
+
+#[test]
+fn version_1_segments_and_snapshots_are_written_to_the_same_bytes_as_ever() {
+    let (disk, mut executor) = (golden(), Executor::new(State::empty()));
+    let mut sealer = None;
+    for segment in &SegmentFile::list(&disk).unwrap()[..3] {
+        let name = segment.name.to_string();
+        let file = disk.read(&name, 0..u64::MAX).unwrap();
+        let sealed = Sealed::parse(&name, &file).unwrap();
+        let sealer =
+            sealer.get_or_insert_with(|| Sealer::new(State::empty(), sealed.head().clone(), None));
+        let cuts = sealed.entries(&disk).unwrap().into_iter().map(|entry| {
+            let committed = entry.block().map(|block| {
+                executor.replay(block).unwrap();
+                executor.commit()
+            });
+            sealer.feed(&entry, committed.as_ref())
+        });
+        assert_eq!(Vec::from_iter(cuts.flatten())[0].bytes(), file, "{name}");
+
+        let name = snapshot::name(sealed.last());
+        let snapshot = snapshot::SnapshotFile::read(&disk, &name).unwrap();
+        assert_eq!(snapshot.encode(), disk.read(&name, 0..u64::MAX).unwrap());
+    }
 }
 
 #[test]

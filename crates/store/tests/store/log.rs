@@ -98,6 +98,45 @@ fn opening_makes_durable_what_a_killed_process_left_unsynced() {
 }
 
 #[test]
+fn a_restart_after_a_failed_sync_counts_nothing_that_is_only_in_memory() {
+    let entries = ledger().entries();
+    for (seed, synced) in (0..5).flat_map(|seed| (0..entries.len()).map(move |n| (seed, n))) {
+        let disk = written(seed, &entries[..synced]);
+        let mut log = reopen(&disk);
+        disk.fail_once_after(1);
+        let stored = log.append(&entries[synced..=synced]);
+        assert!(stored.and_then(|()| log.sync()).is_err());
+
+        let disk = disk.restart();
+        assert_eq!(reopen(&disk).last_id(), Some(entries[synced].id));
+        let found = entries_on(&disk.power_loss());
+        assert_eq!(found, entries[..=synced], "seed {seed}, entry {synced}");
+    }
+}
+
+#[test]
+fn a_log_is_cut_where_its_entries_lie_however_they_were_encoded() {
+    let entries = ledger().entries();
+    let disk = written(0, &entries[..3]);
+    // The same head, with its epoch as a varint of two bytes.
+    let padded = |file: &mut Vec<u8>| {
+        let length = genesis_head().encode().len() + 1;
+        file.splice(32..33, [0x80, 0]);
+        file[4..8].copy_from_slice(&(length as u32 - 16).to_be_bytes());
+        for (place, covered) in [(8, 16..length), (12, 0..12)] {
+            let checksum = crc32fast::hash(&file[covered]);
+            file[place..place + 4].copy_from_slice(&checksum.to_be_bytes());
+        }
+    };
+    let name = genesis_head().open_name().to_string();
+    disk.tamper(&name, padded).unwrap();
+    let mut log = reopen(&disk);
+    assert_eq!(entries_on(&disk), entries[..3]);
+    log.truncate_after(Some(Index(1))).unwrap();
+    assert_eq!(entries_on(&disk), entries[..2]);
+}
+
+#[test]
 fn a_truncated_log_is_the_log_that_never_went_further() {
     let entries = ledger().entries();
     for kept in 0..=entries.len() {

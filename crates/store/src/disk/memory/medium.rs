@@ -1,6 +1,6 @@
 //! What a fake disk shows, what it would keep through a power loss, and the difference.
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, ops::Range};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -29,6 +29,10 @@ struct Content {
     synced: usize,
     /// The durable bytes, if an unsynced truncation has cut into them.
     before_truncation: Option<Vec<u8>>,
+    /// What failed syncs gave up on. As on Linux it still reads, and no later sync writes it.
+    abandoned: Vec<Range<usize>>,
+    /// Whether `abandoned` has been written again since.
+    is_rewritten: bool,
 }
 
 /// A creation has no `from`, and a removal no `to`.
@@ -130,11 +134,30 @@ impl Medium {
             (content.before_truncation).get_or_insert_with(|| durable.to_vec());
             content.synced = length;
         }
+        for range in &mut content.abandoned {
+            range.end = range.end.min(length);
+        }
         content.bytes.resize(length, 0);
     }
 
+    pub fn rewrite(&mut self, name: &str) -> io::Result<()> {
+        let inode = self.find(name)?;
+        self.contents[inode.0].is_rewritten = true;
+        Ok(())
+    }
+
     pub fn sync(&mut self, inode: Inode) {
-        self.contents[inode.0].settle();
+        let content = &mut self.contents[inode.0];
+        if std::mem::take(&mut content.is_rewritten) {
+            content.abandoned.clear();
+        }
+        content.settle();
+    }
+
+    pub fn fail_sync(&mut self, inode: Inode) {
+        let content = &mut self.contents[inode.0];
+        content.abandoned.push(content.synced..content.bytes.len());
+        content.is_rewritten = false;
     }
 
     pub fn tamper(&mut self, name: &str, change: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
@@ -165,6 +188,13 @@ impl Content {
     }
 
     fn lose_power(&mut self, random: &mut StdRng) {
+        // What a sync has passed over since is a hole. The rest is an unsynced write like any other.
+        for range in self.abandoned.drain(..) {
+            if let Some(hole) = self.bytes.get_mut(range.start..range.end.min(self.synced)) {
+                hole.fill(0);
+            }
+        }
+        self.is_rewritten = false;
         let written = self.bytes.len();
         if let Some(old) = self.before_truncation.take().filter(|_| random.random()) {
             self.bytes = old;
