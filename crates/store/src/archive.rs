@@ -4,7 +4,9 @@
 //! Nothing read from it is trusted. An [`Archive::put`] that returns has made the whole file durable,
 //! and a reader never sees part of one.
 
+mod credentials;
 mod gateway;
+mod marker;
 mod s3;
 mod settings;
 
@@ -12,6 +14,8 @@ use std::{io, ops::Range, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 
+pub use credentials::Credentials;
+pub use marker::Marker;
 pub use settings::S3Settings;
 
 use crate::{

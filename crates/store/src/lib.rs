@@ -28,7 +28,7 @@ mod source;
 mod tail;
 mod unsealed;
 
-pub use archive::{Archive, S3Settings};
+pub use archive::{Archive, Credentials, Marker, S3Settings};
 pub use cut::Cut;
 #[cfg(feature = "faults")]
 pub use disk::MemoryDisk;

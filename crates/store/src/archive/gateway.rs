@@ -6,6 +6,7 @@
 use std::{
     io::{self, ErrorKind},
     ops::Range,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -13,13 +14,13 @@ use bytes::Bytes;
 use futures::StreamExt;
 use object_store::{
     ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
-    aws::{AmazonS3, AmazonS3Builder},
+    aws::{AmazonS3, AmazonS3Builder, Checksum},
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
 use parking_lot::Mutex;
 
-use super::S3Settings;
+use super::{S3Settings, credentials::Provider};
 
 /// How long a gateway that failed is tried only after the others.
 pub(super) const SHUNNED_FOR: Duration = Duration::from_secs(30);
@@ -54,16 +55,14 @@ impl Gateway {
         };
         // The keys are always given. Without them the library would ask a cloud's metadata address.
         let mut builder = AmazonS3Builder::new()
-            .with_access_key_id(&settings.access_key)
-            .with_secret_access_key(&settings.secret_key)
+            .with_credentials(Arc::new(Provider::new(settings.credentials.clone())))
+            // A bucket with Object Lock refuses an upload that has no checksum.
+            .with_checksum_algorithm(Checksum::SHA256)
             .with_region(&settings.region)
             .with_bucket_name(bucket)
             .with_client_options(options)
             .with_retry(no_retries)
             .with_unsigned_payload(true);
-        if let Some(token) = &settings.session_token {
-            builder = builder.with_token(token);
-        }
         if let Some(endpoint) = endpoint {
             builder = builder.with_endpoint(endpoint);
         }

@@ -2,6 +2,8 @@
 
 use std::{io, time::Duration};
 
+use super::Credentials;
+
 /// How to reach an S3 bucket. It has no `Debug`, since it holds a secret.
 #[derive(Clone)]
 pub struct S3Settings {
@@ -9,12 +11,7 @@ pub struct S3Settings {
     pub endpoints: Vec<String>,
     /// The bucket's region.
     pub region: String,
-    /// The access key's id.
-    pub access_key: String,
-    /// Its secret.
-    pub secret_key: String,
-    /// The token of temporary credentials.
-    pub session_token: Option<String>,
+    pub credentials: Credentials,
     /// How long a read may go without a byte before it is tried again.
     pub stall: Duration,
 }
@@ -25,8 +22,8 @@ impl S3Settings {
         Self::from_variables(|name| std::env::var(name).ok())
     }
 
-    /// Reads the `AWS_*` variables that `lookup` gives. The keys are required: Kedge never asks a
-    /// cloud's metadata address for any.
+    /// Reads the `AWS_*` variables that `lookup` gives. The keys, or a file that holds them, are
+    /// required: Kedge never asks a cloud's metadata address for any.
     pub fn from_variables(lookup: impl Fn(&str) -> Option<String>) -> io::Result<Self> {
         let optional = |name: &str| {
             let value = lookup(name)?.trim().to_owned();
@@ -36,19 +33,29 @@ impl S3Settings {
             optional(name).ok_or_else(|| {
                 invalid(format!(
                     "an S3 archive needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the \
-                     environment, and {name} is not set"
+                     environment, or else AWS_SHARED_CREDENTIALS_FILE, and {name} is not set"
                 ))
             })
         };
         let endpoints = optional("AWS_ENDPOINT").or_else(|| optional("AWS_ENDPOINT_URL"));
         let endpoints = endpoints.iter().flat_map(|list| list.split(','));
+        let endpoints = endpoints.map(endpoint).collect::<io::Result<_>>()?;
         let region = optional("AWS_REGION").or_else(|| optional("AWS_DEFAULT_REGION"));
+        let credentials = match optional("AWS_SHARED_CREDENTIALS_FILE") {
+            Some(path) if optional("AWS_ACCESS_KEY_ID").is_none() => Credentials::File {
+                path: path.into(),
+                profile: optional("AWS_PROFILE").unwrap_or_else(|| "default".to_owned()),
+            },
+            _ => Credentials::Fixed {
+                access_key: required("AWS_ACCESS_KEY_ID")?,
+                secret_key: required("AWS_SECRET_ACCESS_KEY")?,
+                session_token: optional("AWS_SESSION_TOKEN"),
+            },
+        };
         Ok(Self {
-            endpoints: endpoints.map(endpoint).collect::<io::Result<_>>()?,
+            endpoints,
             region: region.unwrap_or_else(|| "us-east-1".to_owned()),
-            access_key: required("AWS_ACCESS_KEY_ID")?,
-            secret_key: required("AWS_SECRET_ACCESS_KEY")?,
-            session_token: optional("AWS_SESSION_TOKEN"),
+            credentials,
             stall: Duration::from_secs(10),
         })
     }

@@ -7,7 +7,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kedge_store::{Archive, FileSource, MemoryDisk, S3Settings};
+use kedge_store::{Archive, Credentials, FileSource, MemoryDisk, S3Settings};
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 
 use unruly::{Mood, Unruly};
@@ -124,7 +124,11 @@ fn a_real_s3_server_is_an_archive() {
     assert_eq!(archive.list("many").unwrap().len(), 1050);
 
     let wrong = S3Settings {
-        secret_key: "not the secret".into(),
+        credentials: Credentials::Fixed {
+            access_key: seaweed::ACCESS_KEY.into(),
+            secret_key: "not the secret".into(),
+            session_token: None,
+        },
         ..settings
     };
     let refusal = Archive::on_s3("s3://kedge/a prefix", &wrong)
