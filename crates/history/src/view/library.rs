@@ -27,8 +27,6 @@ pub(crate) struct Library {
     racks: RwLock<Vec<Arc<Rack>>>,
     summaries: Recent<Sealed>,
     indexes: Recent<SegmentIndex>,
-    /// Segments of which a copy failed a read.
-    suspects: Mutex<HashSet<SegmentName>>,
     pub vetted: Vetted,
 }
 
@@ -47,7 +45,6 @@ impl Library {
             writable: Mutex::new(true),
             summaries: Recent::new(SUMMARIES_KEPT),
             indexes: Recent::new(INDEXES_KEPT),
-            suspects: Mutex::default(),
             vetted,
         }
     }
@@ -177,10 +174,10 @@ impl Library {
     }
 
     pub fn suspect(&self, name: SegmentName) {
-        self.suspects.lock().insert(name);
+        self.vetted.doubt(name);
     }
 
     pub fn take_suspects(&self) -> HashSet<SegmentName> {
-        std::mem::take(&mut self.suspects.lock())
+        self.vetted.take_doubted()
     }
 }

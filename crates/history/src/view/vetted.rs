@@ -17,6 +17,8 @@ struct Record {
     stripes: HashMap<SegmentName, Hash>,
     /// Those sealed here that no scrub has come to yet.
     fresh: HashSet<SegmentName>,
+    /// Those of which a copy failed a read.
+    doubted: HashSet<SegmentName>,
 }
 
 impl Vetted {
@@ -25,6 +27,15 @@ impl Vetted {
     pub fn add_own(&self, name: SegmentName, stripes: &Stripes) {
         self.add(name, stripes);
         self.0.lock().fresh.insert(name);
+    }
+
+    /// Has maintenance check a segment soon, since a copy of it failed a read.
+    pub fn doubt(&self, name: SegmentName) {
+        self.0.lock().doubted.insert(name);
+    }
+
+    pub(crate) fn take_doubted(&self) -> HashSet<SegmentName> {
+        std::mem::take(&mut self.0.lock().doubted)
     }
 
     pub(crate) fn add(&self, name: SegmentName, stripes: &Stripes) {

@@ -1,13 +1,13 @@
 //! Takes committed entries from Raft, in order, to the machine and on to the sealer task.
 //!
-//! Raft never builds or installs a snapshot here. The one that it knows of stands for the sealed
-//! ledger that the engine started from, and holds nothing: a follower that needs it restores.
+//! Raft never installs a snapshot here. The one that it knows of stands for the sealed ledger up
+//! to some cut, and holds nothing: a follower that needs it restores.
 
 use std::io;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt};
-use kedge_store::{Entry, Head};
+use kedge_store::{Entry, EntryId, Head, Membership, Payload};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 
@@ -19,22 +19,30 @@ use super::{Applied, Core, Ending, machine};
 pub struct Applier {
     core: Arc<Core>,
     feed: Feed,
+    /// Where Raft's snapshot ends.
     base: SnapshotMetaOf<Types>,
+    /// Where the newest segment closed, which is as far as a restore is sure to bring a follower.
+    closed: SnapshotMetaOf<Types>,
+    membership: StoredMembershipOf<Types>,
 }
 
 impl Applier {
     pub fn new(core: Arc<Core>, feed: Feed, head: &Head) -> Self {
-        let stored = |(id, members): &(_, _)| {
-            StoredMembershipOf::<Types>::new(
-                Some(types::log_id(*id)),
-                types::raft_membership(members),
-            )
-        };
         let base = SnapshotMetaOf::<Types> {
             last_log_id: head.previous.map(types::log_id),
-            last_membership: head.membership.as_ref().map(stored).unwrap_or_default(),
+            last_membership: head
+                .membership
+                .as_ref()
+                .map(|(id, members)| stored(*id, members))
+                .unwrap_or_default(),
         };
-        Self { core, feed, base }
+        Self {
+            core,
+            feed,
+            closed: base.clone(),
+            membership: base.last_membership.clone(),
+            base,
+        }
     }
 
     async fn commit(&mut self, entry: Entry) -> io::Result<()> {
@@ -70,13 +78,26 @@ impl Applier {
         if let Some(block) = entry.block() {
             self.core.subscriber.committed(block);
         }
+        if let Payload::Members(members) = &entry.payload {
+            self.membership = stored(entry.id, members);
+        }
+        if entry.closes() {
+            self.closed = SnapshotMetaOf::<Types> {
+                last_log_id: Some(types::log_id(entry.id)),
+                last_membership: self.membership.clone(),
+            };
+        }
         self.feed.send(entry, committed).await
     }
 }
 
+fn stored(id: EntryId, members: &Membership) -> StoredMembershipOf<Types> {
+    StoredMembershipOf::<Types>::new(Some(types::log_id(id)), types::raft_membership(members))
+}
+
 impl RaftStateMachine<Types> for Applier {
     type SnapshotData = ();
-    type SnapshotBuilder = Unbuilt;
+    type SnapshotBuilder = EmptySnapshot;
 
     /// Raft asks only as it starts.
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
@@ -104,8 +125,9 @@ impl RaftStateMachine<Types> for Applier {
         Ok(self.base.last_log_id.map(snapshot))
     }
 
-    async fn get_snapshot_builder(&mut self) -> Unbuilt {
-        Unbuilt
+    async fn get_snapshot_builder(&mut self) -> EmptySnapshot {
+        self.base = self.closed.clone();
+        EmptySnapshot(self.base.clone())
     }
 
     async fn install_snapshot(&mut self, _: &SnapshotMetaOf<Types>, (): ()) -> io::Result<()> {
@@ -113,12 +135,15 @@ impl RaftStateMachine<Types> for Applier {
     }
 }
 
-pub struct Unbuilt;
+pub struct EmptySnapshot(SnapshotMetaOf<Types>);
 
-impl openraft::RaftSnapshotBuilder<Types> for Unbuilt {
+impl openraft::RaftSnapshotBuilder<Types> for EmptySnapshot {
     type SnapshotData = ();
 
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, ()>> {
-        Err(io::ErrorKind::Unsupported.into())
+        Ok(SnapshotOf::<Types, ()> {
+            meta: self.0.clone(),
+            snapshot: (),
+        })
     }
 }

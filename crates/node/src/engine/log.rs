@@ -11,6 +11,7 @@ use openraft::{LogState, RaftLogReader};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
+use super::sealed::OwnSegment;
 use super::types::{self, LogId, RaftEntry, RaftVote, Types};
 use super::window::Window;
 use super::writer::{Write, Writer};
@@ -27,26 +28,23 @@ pub struct RaftLog {
     /// The last entry that Raft has appended in this run of the engine.
     pub appended: watch::Sender<Option<EntryId>>,
     vote: Arc<Mutex<Vote>>,
-    /// Where sealed segments lie: the disk, then the archive.
-    sources: Arc<[Arc<dyn FileSource>]>,
+    /// A sealed segment that a follower needs and that cannot be read, until Raft has given it up.
+    pub unreadable: watch::Sender<Option<OwnSegment>>,
+    disk: Arc<dyn FileSource>,
     /// The sealed segment that this reader is working through.
     reread: Arc<Vec<Entry>>,
 }
 
 impl RaftLog {
-    pub fn new(
-        window: Window,
-        writer: Writer,
-        vote: Vote,
-        sources: Vec<Arc<dyn FileSource>>,
-    ) -> Self {
+    pub fn new(window: Window, writer: Writer, vote: Vote, disk: Arc<dyn FileSource>) -> Self {
         let (window, vote) = (Arc::new(RwLock::new(window)), Arc::new(Mutex::new(vote)));
         Self {
             window,
             writer,
             appended: watch::Sender::new(None),
             vote,
-            sources: sources.into(),
+            unreadable: watch::Sender::new(None),
+            disk,
             reread: Arc::default(),
         }
     }
@@ -54,6 +52,12 @@ impl RaftLog {
     /// The replica's vote, as far as it is durable.
     pub fn vote(&self) -> Vote {
         *self.vote.lock()
+    }
+
+    /// Whether the entry after `previous` is being given up.
+    pub fn is_unreadable_after(&self, previous: Option<EntryId>) -> bool {
+        let unreadable = self.unreadable.borrow();
+        unreadable.is_some_and(|segment| Index::after(previous) <= segment.last)
     }
 
     /// Reads from `start` until `end` or `limit` bytes, or to the end of a sealed segment.
@@ -70,8 +74,12 @@ impl RaftLog {
         };
         let wanted = |entry: &&Entry| (start..end).contains(&entry.id.index.0);
         if !self.reread.iter().any(|entry| entry.id.index.0 == start) {
-            let sources = self.sources.clone();
-            self.reread = Arc::new(offload(move || segment.read(&sources)).await?);
+            let disk = self.disk.clone();
+            let read = offload(move || segment.read(&*disk)).await;
+            self.reread = Arc::new(read.inspect_err(|_| {
+                self.unreadable
+                    .send_modify(|first| _ = first.get_or_insert(segment));
+            })?);
         }
         Ok(take(self.reread.iter().filter(wanted), limit))
     }
@@ -114,12 +122,16 @@ impl RaftLogReader<Types> for RaftLog {
         Ok(entries)
     }
 
+    /// Raft reads through this for followers, and would stop at an error. With no entries it sends
+    /// an empty message instead, and [`super::sealed::skip_unreadable`] takes over.
     async fn limited_get_log_entries(
         &mut self,
         start: u64,
         end: u64,
     ) -> io::Result<Vec<RaftEntry>> {
-        self.read(start, end, MESSAGE_BYTES).await
+        let read = self.read(start, end, MESSAGE_BYTES).await;
+        let read = read.inspect_err(|error| tracing::warn!("a follower has to restore: {error}"));
+        Ok(read.unwrap_or_default())
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<RaftVote>> {
@@ -169,7 +181,7 @@ impl RaftLogStorage<Types> for RaftLog {
         self.writer.write(Write::TruncateAfter(last)).await
     }
 
-    /// The log is the ledger, so nothing is ever purged.
+    /// The log is the ledger, so no file is touched: Raft only stops asking for those entries.
     async fn purge(&mut self, _: LogId) -> io::Result<()> {
         Ok(())
     }

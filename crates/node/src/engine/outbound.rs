@@ -81,12 +81,19 @@ impl Peer {
             entries: request.entries.into_iter().map(types::entry).collect(),
             commit: request.leader_commit.map(types::entry_id),
         };
+        let is_stuck = !carries_entries && self.core.log.is_unreadable_after(append.previous);
         let reply = self
             .own
             .send(&append.under(self.core.identity), patience)
             .await;
         async move {
             let answer = reply.await.map_err(unreachable)?;
+            // Raft purges no entry that it still plans to send, and only a failure ends a plan.
+            if is_stuck && matches!(answer, Appended::Matched(_)) {
+                Err(unreachable(Refusal::catching_up(
+                    "its next entries are unreadable",
+                )))?;
+            }
             if let Appended::Matched(last) = answer
                 && carries_entries
             {

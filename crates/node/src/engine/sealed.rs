@@ -1,38 +1,75 @@
 //! Reads a segment's entries back for a follower that lags, once they have left memory.
 //!
-//! The copy may come from the archive, which is not trusted. A follower checks each block against
-//! its signature, but nothing signs an entry's id or a membership, and a member is handed the
-//! service key. So a copy is used only if its outline is the one that this replica sealed.
+//! No file is trusted. A follower checks each block against its signature, but nothing signs an
+//! entry's id or a membership, and a member is handed the service key. So a copy is used only if
+//! its outline is the one that this replica sealed.
+//!
+//! Only the disk is read, so that replication never waits for the archive. Where that fails, Raft
+//! gives up those entries, and a follower that needs them restores from a snapshot instead.
 
 use std::io;
 use std::sync::Arc;
 
-use kedge_store::{Entry, FileSource, Payload, Sealed, SegmentFile};
+use kedge_store::{Entry, FileSource, Index, Payload, Sealed, SegmentFile};
+
+use super::Engine;
 
 /// A segment that this run of the engine sealed.
 #[derive(Clone, Copy)]
 pub struct OwnSegment {
     file: SegmentFile,
+    /// Its last entry.
+    pub last: Index,
     outline: blake3::Hash,
 }
 
 impl OwnSegment {
     /// `entries` are all that `file` holds, as they were committed.
     pub fn new<'a>(file: SegmentFile, entries: impl IntoIterator<Item = &'a Entry>) -> Self {
-        let outline = outline(entries);
-        Self { file, outline }
+        let mut last = Index(0);
+        let outline = outline(entries.into_iter().inspect(|entry| last = entry.id.index));
+        Self {
+            file,
+            last,
+            outline,
+        }
     }
 
-    /// The entries, from the first source that has a true copy. Blocks.
-    pub fn read(&self, sources: &[Arc<dyn FileSource>]) -> io::Result<Vec<Entry>> {
-        let SegmentFile { name, length } = self.file;
-        let read = |source: &Arc<dyn FileSource>| {
-            let sealed = Sealed::open(&**source, &name.to_string(), length).ok()?;
-            let entries = sealed.entries(&**source).ok()?;
-            (outline(&entries) == self.outline).then_some(entries)
-        };
-        let entries = sources.iter().find_map(read);
-        entries.ok_or_else(|| io::Error::other(format!("no true copy of {name} is at hand")))
+    /// The entries, if `disk` has a true copy. Blocks.
+    pub fn read(&self, disk: &dyn FileSource) -> io::Result<Vec<Entry>> {
+        let name = self.file.name.to_string();
+        let entries = Sealed::open(disk, &name, self.file.length)?.entries(disk)?;
+        if outline(&entries) != self.outline {
+            return Err(io::Error::other(format!("{name} is not what was sealed")));
+        }
+        Ok(entries)
+    }
+}
+
+/// Has Raft purge the log up to each segment that cannot be read, and has that segment checked.
+pub async fn skip_unreadable(engine: Arc<Engine>) -> Option<()> {
+    let (unreadable, raft) = (&engine.core.log.unreadable, &engine.raft);
+    loop {
+        let segment = (*unreadable
+            .subscribe()
+            .wait_for(Option::is_some)
+            .await
+            .ok()?)?;
+        engine
+            .seal_progress
+            .borrow()
+            .vetted
+            .doubt(segment.file.name);
+        let (last, wait) = (Some(segment.last.0), raft.wait(None));
+        raft.trigger().snapshot().await.ok()?;
+        wait.metrics(|now| now.snapshot.map(|id| id.index) >= last, "snapshot")
+            .await
+            .ok()?;
+        raft.trigger().purge_log(segment.last.0).await.ok()?;
+        wait.metrics(|now| now.purged.map(|id| id.index) >= last, "purge")
+            .await
+            .ok()?;
+        unreadable.send_replace(None);
     }
 }
 
@@ -58,7 +95,7 @@ fn outline<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> blake3::Hash {
 mod tests {
     use kedge_books::{Executor, Member, Signer, State};
     use kedge_restore::FirstSegment;
-    use kedge_store::{Disk, Index, Membership, MemoryDisk, Sealer};
+    use kedge_store::{Disk, Membership, MemoryDisk, Sealer};
     use kedge_trust::{Epoch, Fingerprint, LedgerId, ServiceKey};
 
     use super::*;
@@ -101,7 +138,7 @@ mod tests {
             own.file == forged.file,
             "the name and length give nothing away"
         );
-        assert!(own.read(std::slice::from_ref(&false_copy)).is_err());
-        assert_eq!(own.read(&[false_copy, true_copy]).unwrap(), entries);
+        assert!(own.read(&*false_copy).is_err());
+        assert_eq!(own.read(&*true_copy).unwrap(), entries);
     }
 }

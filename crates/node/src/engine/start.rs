@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwap;
+use futures::FutureExt;
 use kedge_books::{Executor, Signer};
 use kedge_store::{Cut, HighWaterMark, Log, ReplicaId, Sealer, Tail};
 use kedge_trust::{Chain, Code, Evidence, ServiceKey, Term};
@@ -15,6 +16,7 @@ use super::apply::Applier;
 use super::log::RaftLog;
 use super::machine::Machine;
 use super::outbound::Outbound;
+use super::sealed::skip_unreadable;
 use super::sealer_task::SealerTask;
 use super::types::{Raft, Seeded};
 use super::window::Window;
@@ -146,6 +148,7 @@ impl Engine {
         tasks.spawn(sequencer::run(engine.clone(), proposed));
         tasks.spawn(members::run(engine.clone()));
         tasks.spawn(attest::run(engine.clone()));
+        tasks.spawn(skip_unreadable(engine.clone()).map(drop));
         tasks.spawn(watch_raft(engine.clone()));
         *engine.tasks.lock() = tasks;
         Ok(engine)
@@ -187,7 +190,7 @@ async fn open_log(host: &Arc<Host>, tail: Tail) -> Result<RaftLog, Refusal> {
             candidacy,
             won: false,
         },
-        host.own_sources(),
+        host.setup.disk.clone(),
     ))
 }
 

@@ -6,6 +6,7 @@ mod disks;
 mod fences;
 mod history;
 mod identity;
+mod lagging;
 mod membership;
 mod operators;
 mod snapshots;
