@@ -1,31 +1,31 @@
 //! Why a restore refuses. Each message says what was found, what was expected and what to do.
 
 use kedge_store::FileSource;
-use kedge_trust::{Code, Epoch, Fingerprint, Seqno};
+use kedge_trust::{Anchor, Code, Epoch, Fingerprint, Seqno};
 
-use crate::Rejected;
 use crate::sources::place;
+use crate::{Identity, Rejected};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error(
-        "the certificate supplied is identity {supplied}, which {place} does not know; {}",
-        newest_found(found)
-    )]
+    #[error("{place} holds nothing of identity {supplied}; {explanation}")]
     UnknownIdentity {
         supplied: Fingerprint,
         place: String,
-        found: Option<(Fingerprint, Epoch)>,
+        explanation: String,
     },
 
     #[error(
-        "the certificate supplied is identity {supplied}, but the later identity {found} (epoch \
-         {epoch}) has opened, and going on would drop its payments; supply that one's certificate"
+        "{witness} shows that identity {found} (epoch {epoch}) opened after identity {supplied}, \
+         and going on would drop its payments; supply that one's certificate or, if no recovery of \
+         yours made it, move its files away"
     )]
     StaleIdentity {
         supplied: Fingerprint,
         found: Fingerprint,
         epoch: Epoch,
+        /// The file that says so.
+        witness: String,
     },
 
     #[error(
@@ -59,12 +59,13 @@ pub enum Error {
     },
 
     #[error(
-        "the ledger in {place} ends at seqno {found}, but is known to reach seqno {known}; put \
-         back its newest segments from another replica or a backup, and try again"
+        "the ledger ends at seqno {found}, in {file}, but {witness} shows that it reached seqno \
+         {known}; put back its newest segments from another replica or a backup, and try again"
     )]
     CutShort {
-        place: String,
+        file: String,
         found: Seqno,
+        witness: String,
         known: Seqno,
     },
 
@@ -125,6 +126,37 @@ impl Error {
         }
     }
 
+    /// `newest` is the last identity that `place` does hold.
+    pub(crate) fn unknown(anchor: &Anchor, place: String, newest: Option<&Identity>) -> Error {
+        let explanation = match (newest, anchor.minted_for()) {
+            (None, _) => "it holds no ledger, so check the path and the mount".to_owned(),
+            (Some(newest), Some((ledger, _))) if ledger != newest.ledger => format!(
+                "it holds another service's ledger, {} under identity {}, and not ledger {ledger}, \
+                 so check that the disk and the certificate are the ones that you meant",
+                newest.ledger,
+                newest.fingerprint()
+            ),
+            (Some(newest), Some((_, epoch))) if epoch > newest.epoch => format!(
+                "it ends under identity {} (epoch {}), before epoch {epoch} opened. Add a newer \
+                 backup or the archive. If the opening never reached either, the way back is the \
+                 certificate that this one replaced, that of identity {0}",
+                newest.fingerprint(),
+                newest.epoch
+            ),
+            (Some(newest), _) => format!(
+                "its newest identity is {} (epoch {}). Add a newer backup or the archive, or else \
+                 go back to that one's certificate",
+                newest.fingerprint(),
+                newest.epoch
+            ),
+        };
+        Error::UnknownIdentity {
+            supplied: anchor.fingerprint(),
+            place,
+            explanation,
+        }
+    }
+
     pub(crate) fn damaged(file: impl ToString, seqno: Seqno, problem: impl ToString) -> Error {
         Error::Damaged {
             file: file.to_string(),
@@ -171,16 +203,5 @@ impl Error {
             place: source.label(),
             cause,
         }
-    }
-}
-
-fn newest_found(found: &Option<(Fingerprint, Epoch)>) -> String {
-    match found {
-        Some((identity, epoch)) => {
-            format!(
-                "its newest identity is {identity} (epoch {epoch}), so supply that one's certificate"
-            )
-        }
-        None => "it holds no ledger, so check the path".to_owned(),
     }
 }

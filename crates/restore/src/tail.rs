@@ -31,7 +31,7 @@ pub(crate) fn verify(
         return Err(Error::UnknownIdentity {
             supplied: anchor.fingerprint(),
             place: other.head.open_name().to_string(),
-            found: Some((other.head.key.fingerprint(), other.head.epoch)),
+            explanation: format!("it is of identity {}", other.head.key.fingerprint()),
         });
     }
     let mut frontier = head.start.clone();

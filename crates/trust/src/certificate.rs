@@ -1,6 +1,6 @@
 //! X.509 certificates: how keys travel to operators, banks and TLS libraries.
 //!
-//! Kedge reads nothing from a certificate but its public key. Names and dates are there for TLS
+//! Kedge trusts nothing in a certificate but its public key. Names and dates are there for TLS
 //! clients, so an expired or reissued certificate anchors a recovery as well as the original.
 
 use std::io::{self, Read};
@@ -12,11 +12,13 @@ use rcgen::{
 };
 use rustls_pki_types::CertificateDer;
 use rustls_pki_types::pem::{self, PemObject};
+use x509_parser::extensions::GeneralName;
 
 use crate::{Epoch, Error, Fingerprint, LedgerId, PublicKey, Result, ServiceKey};
 
 /// The longest PEM text that is read. A certificate is under a thousandth of it.
 const MAX_PEM_LEN: usize = 1 << 20;
+const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 /// The current identity, as the operator supplied it: the one key that is trusted outright.
@@ -27,11 +29,61 @@ pub struct Anchor {
 }
 
 impl Anchor {
-    /// Takes the key of the first certificate in `pem`.
+    /// Takes the key of the service's certificate in `pem`. Of several that Kedge minted for one
+    /// ledger, it takes the newest and forgets the others. Any other choice is refused.
     pub fn from_pem(pem: &[u8]) -> Result<Self> {
+        certificate_from_pem(pem)?;
+        let text = String::from_utf8_lossy(without_byte_order_mark(pem));
+        let starts: Vec<_> = text.match_indices(BEGIN).map(|(at, _)| at).collect();
+        if starts.len() <= 1 {
+            return Self::from_one(&text);
+        }
+        let mut anchors = Vec::new();
+        for (place, start) in starts.iter().enumerate() {
+            let one = &text[*start..starts.get(place + 1).map_or(text.len(), |end| *end)];
+            certificate_from_pem(one.as_bytes())?;
+            // A key of another type is no service's, as with an authority kept in the same file.
+            anchors.extend(Self::from_one(one));
+        }
+        let epoch = |anchor: &Self| anchor.minted_for().map(|(_, epoch)| epoch);
+        let newest = anchors.iter().max_by_key(|anchor| epoch(anchor));
+        let outranks = |newest: &Self, other: &Self| {
+            let minted = newest.minted_for().zip(other.minted_for());
+            newest == other || minted.is_some_and(|(new, old)| new.0 == old.0 && new.1 > old.1)
+        };
+        newest
+            .filter(|newest| anchors.iter().all(|other| outranks(newest, other)))
+            .cloned()
+            .ok_or_else(|| {
+                Error::Certificate(format!(
+                    "it holds more than one certificate ({}), and none is plainly the service's \
+                     newest; leave only that one in the file",
+                    starts.len()
+                ))
+            })
+    }
+
+    fn from_one(pem: &str) -> Result<Self> {
         Ok(Self {
-            key: PublicKey::from_certificate_pem(pem)?,
-            pem: String::from_utf8_lossy(without_byte_order_mark(pem)).into(),
+            key: PublicKey::from_certificate_pem(pem.as_bytes())?,
+            pem: pem.into(),
+        })
+    }
+
+    /// The ledger and epoch that the certificate names, unless it was reissued without them. They
+    /// are for telling certificates apart, and prove nothing about a ledger.
+    pub fn minted_for(&self) -> Option<(LedgerId, Epoch)> {
+        let der = certificate_from_pem(self.pem.as_bytes()).ok()?;
+        let (_, certificate) = x509_parser::parse_x509_certificate(&der).ok()?;
+        let names = certificate.subject_alternative_name().ok()??;
+        names.value.general_names.iter().find_map(|name| {
+            let GeneralName::URI(uri) = name else {
+                return None;
+            };
+            let (ledger, epoch) = uri
+                .strip_prefix("urn:kedge:ledger:")?
+                .split_once(":epoch:")?;
+            Some((ledger.parse().ok()?, Epoch(epoch.parse().ok()?)))
         })
     }
 
@@ -45,7 +97,7 @@ impl Anchor {
         self.key.fingerprint()
     }
 
-    /// The text that was supplied, less any byte-order mark.
+    /// The text that was supplied, less any byte-order mark and any other certificates.
     pub fn pem(&self) -> &str {
         &self.pem
     }
@@ -113,7 +165,7 @@ pub fn without_byte_order_mark(text: &[u8]) -> &[u8] {
 
 impl ServiceKey {
     /// This identity's certificate in PEM form: a CA, valid from 1975 to 4096. The same arguments
-    /// always give the same bytes. The ledger and epoch are in it only for people to read.
+    /// always give the same bytes. The ledger and epoch are in it only to tell it from others.
     pub fn certificate(&self, ledger: LedgerId, epoch: Epoch) -> String {
         let mut params = self.authority();
         let note = format!("urn:kedge:ledger:{ledger}:epoch:{epoch}");

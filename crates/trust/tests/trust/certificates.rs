@@ -30,6 +30,26 @@ fn a_certificate_anchors_however_it_was_saved() {
 }
 
 #[test]
+fn of_several_certificates_in_one_file_only_one_ledgers_newest_is_taken() {
+    let (ledger, new) = (LedgerId::generate(), ServiceKey::generate());
+    let other = |ledger, epoch| ServiceKey::generate().certificate(ledger, Epoch(epoch));
+    let (old, newest) = (other(ledger, 9), new.certificate(ledger, Epoch(10)));
+    let authority = generate_credentials("authority").certificate_pem;
+    for other in [&old, &newest, &authority] {
+        for text in [format!("{other}{newest}"), format!("{newest}{other}")] {
+            let anchor = Anchor::from_pem(text.as_bytes()).unwrap();
+            assert_eq!((anchor.key(), anchor.pem()), (new.public(), &*newest));
+        }
+    }
+    for rival in [other(ledger, 10), other(LedgerId::generate(), 2)] {
+        let refusal = Anchor::from_pem(format!("{newest}{rival}").as_bytes()).unwrap_err();
+        assert!(refusal.to_string().contains("more than one certificate"));
+    }
+    let cut = Anchor::from_pem(format!("{old}{}", &newest[..200]).as_bytes());
+    assert!(cut.unwrap_err().to_string().contains("cut short"));
+}
+
+#[test]
 fn what_is_not_a_services_certificate_is_refused_with_its_cause() {
     let (key, bank) = (ServiceKey::generate(), generate_credentials("bank01"));
     let pem = key.certificate(LedgerId::generate(), Epoch(0));

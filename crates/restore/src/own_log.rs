@@ -1,0 +1,184 @@
+//! The anchor's log on one disk, and the reasons not to take it for the ledger's end.
+//!
+//! Anyone can mint a key and endorse an old one, so a later identity's files prove nothing. They
+//! can only make a restore refuse, never make it accept, and the refusal names the file.
+
+use std::collections::BTreeMap;
+use std::iter::successors;
+
+use kedge_store::{FileSource, HighWaterMark, SegmentName, Tail};
+use kedge_trust::{Anchor, Fingerprint, Seqno};
+
+use crate::Error;
+use crate::identities::{Identity, identities, names_on, tips};
+use crate::sources::place;
+
+/// The anchor's own log on a source, unless the source shows that it is not the ledger's true end.
+///
+/// The anchor is stale if an identity of a later epoch has opened, or if it never opened itself
+/// and a rival of its own epoch has.
+pub fn own_log(source: &dyn FileSource, anchor: &Anchor) -> Result<Tail, Error> {
+    let (mark, tail) = read(source, anchor)?;
+    let names = names_on(source)?;
+    for stray in check_not_superseded(source, &names, &tail, mark.as_ref().ok())? {
+        tracing::warn!("{stray}");
+    }
+    check_whole(source, &tail, mark?).map(|()| tail)
+}
+
+/// Like [`own_log`], for a caller who has better evidence than files that the anchor is current.
+pub fn intact_log(source: &dyn FileSource, anchor: &Anchor) -> Result<Tail, Error> {
+    let (mark, tail) = read(source, anchor)?;
+    check_whole(source, &tail, mark?).map(|()| tail)
+}
+
+type Mark = Option<HighWaterMark>;
+
+/// The note is read first, since a running node moves it on only after its log.
+fn read(source: &dyn FileSource, anchor: &Anchor) -> Result<(Result<Mark, Error>, Tail), Error> {
+    let failed = |error| Error::reading(source, Seqno(0), error);
+    let mark = HighWaterMark::read(source).map_err(failed);
+    match Tail::read(source, &anchor.fingerprint()).map_err(failed)? {
+        Some(tail) => Ok((mark, tail)),
+        None => Err(without_a_log(source, anchor)?),
+    }
+}
+
+/// Refuses a log that is damaged, or that ends before the directory's note says that it does.
+pub(crate) fn check_whole(source: &dyn FileSource, tail: &Tail, mark: Mark) -> Result<(), Error> {
+    if let Some(damage) = &tail.damage {
+        let file = place(source, &damage.file);
+        return Err(Error::damaged(file, damage.after.next(), &damage.detail));
+    }
+    let Some(mark) = mark.filter(|mark| mark.seqno > tail.last_seqno()) else {
+        return Ok(());
+    };
+    // An ancestor's note is no guide: a recovery drops what was never committed.
+    if descends(source, tail.head().key.fingerprint(), mark.identity)? {
+        return Ok(());
+    }
+    let last = &tail.segments[tail.segments.len() - 1];
+    Err(Error::CutShort {
+        file: place(source, last.head.open_name()),
+        found: tail.last_seqno(),
+        witness: place(source, HighWaterMark::FILE),
+        known: mark.seqno,
+    })
+}
+
+fn descends(source: &dyn FileSource, child: Fingerprint, from: Fingerprint) -> Result<bool, Error> {
+    if child == from {
+        return Ok(false);
+    }
+    let parents: BTreeMap<_, _> = identities(source)?
+        .iter()
+        .filter_map(|child| Some((child.fingerprint(), child.parent()?.fingerprint())))
+        .collect();
+    let ancestors = successors(parents.get(&child), |child| parents.get(child));
+    Ok(ancestors.take(parents.len()).any(|other| *other == from))
+}
+
+/// Refuses `tail` if one of `names` shows that a later identity has opened. Gives a line for each
+/// file that claims so and is not believed.
+///
+/// A node notes its identity before it takes an entry from a leader. So where the note names the
+/// anchor, a lone file of a later identity was put there by something else, and a damaged one is no
+/// more than a crashed recovery's. Without that note, a damaged one puts this one disk in doubt,
+/// and does not speak for the others as a stale identity would.
+pub(crate) fn check_not_superseded(
+    source: &dyn FileSource,
+    names: &[SegmentName],
+    tail: &Tail,
+    mark: Option<&Mark>,
+) -> Result<Vec<String>, Error> {
+    let (head, supplied) = (tail.head(), tail.head().key.fingerprint());
+    let ran_last = mark.is_some_and(|mark| mark.is_some_and(|mark| mark.identity == supplied));
+    let is_later = |other: &Identity| {
+        let rival = other.epoch == head.epoch && other.key != head.key && !tail.has_opened();
+        other.ledger == head.ledger && (other.epoch > head.epoch || rival)
+    };
+    let (mut opened, mut strays, mut unreadable) = (Vec::new(), Vec::new(), None);
+    for later in tips(source, names).into_iter().filter(is_later) {
+        if !later.holds_own_link {
+            strays.push(later);
+            continue;
+        }
+        match later.opening(source) {
+            Some(true) => opened.push(later),
+            Some(false) => {}
+            None => unreadable = Some(later.witness),
+        }
+    }
+    match opened.as_slice() {
+        [] => {}
+        [_] if ran_last => strays.append(&mut opened),
+        [.., newest] => return Err(stale(source, supplied, newest)),
+    }
+    if let Some(name) = unreadable.filter(|_| !ran_last) {
+        let problem = "it belongs to a later identity, which may have opened";
+        return Err(Error::damaged(place(source, name), name.first(), problem));
+    }
+    let describe = |stray: Identity| {
+        format!(
+            "{} claims that identity {} (epoch {}) came after identity {supplied}, and nothing \
+             bears that out, so it is ignored; find out who put it there, and move it away",
+            place(source, stray.witness),
+            stray.fingerprint(),
+            stray.epoch
+        )
+    };
+    Ok(strays.into_iter().map(describe).collect())
+}
+
+/// Says why the source holds no open segment of the anchor's.
+pub(crate) fn without_a_log(source: &dyn FileSource, anchor: &Anchor) -> Result<Error, Error> {
+    let (supplied, mut known) = (anchor.fingerprint(), identities(source)?);
+    known.retain(|identity| identity.holds_own_link);
+    let epoch = known.iter().find_map(|other| match other.parent() {
+        _ if other.fingerprint() == supplied => Some((other.ledger, other.epoch.0)),
+        Some(parent) if parent == anchor.key() => {
+            Some((other.ledger, other.epoch.0.checked_sub(1)?))
+        }
+        _ => None,
+    });
+    // Another ledger's files say nothing about this one.
+    let ledger = epoch.map(|(ledger, _)| ledger);
+    let ledger = ledger.or(anchor.minted_for().map(|(ledger, _)| ledger));
+    if known.iter().any(|other| Some(other.ledger) == ledger) {
+        known.retain(|other| Some(other.ledger) == ledger);
+    }
+    let has_opened = |other: &&Identity| other.opening(source) == Some(true);
+    let opened = known.iter().rev().find(has_opened);
+    let ran_last =
+        matches!(HighWaterMark::read(source), Ok(Some(mark)) if mark.identity == supplied);
+    // A disk that was catching up may hold an ancestor's segments and none of this identity's.
+    let supersedes = |other: &&Identity| {
+        other.fingerprint() != supplied && epoch.is_some_and(|(_, epoch)| other.epoch.0 >= epoch)
+    };
+    Ok(match opened.filter(supersedes) {
+        Some(later) if !ran_last => stale(source, supplied, later),
+        _ if epoch.is_some() || ran_last => Error::NoLog {
+            identity: supplied,
+            place: source.label(),
+            last: sealed_end(source)?,
+        },
+        _ => Error::unknown(anchor, source.label(), opened.or(known.last())),
+    })
+}
+
+fn stale(source: &dyn FileSource, supplied: Fingerprint, later: &Identity) -> Error {
+    Error::StaleIdentity {
+        supplied,
+        found: later.fingerprint(),
+        epoch: later.epoch,
+        witness: place(source, later.witness),
+    }
+}
+
+fn sealed_end(source: &dyn FileSource) -> Result<Seqno, Error> {
+    let ends = names_on(source)?.into_iter().filter_map(|name| match name {
+        SegmentName::Sealed { last, .. } => Some(last),
+        SegmentName::Open { .. } => None,
+    });
+    Ok(ends.max().unwrap_or(Seqno(0)))
+}
