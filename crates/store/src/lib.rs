@@ -37,7 +37,7 @@ pub use entry::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
 pub use error::{Error, InFile, Result};
 pub use frame::FrameError;
 pub use log::Log;
-pub use note::{HighWaterMark, read_note, write_note};
+pub use note::{HighWaterMark, read_doubled_note, read_note, write_doubled_note, write_note};
 pub use sealer::Sealer;
 pub use segment::{
     EvidenceLeaf, Head, Offsets, OpenPart, Parts, Prefix, Sealed, SegmentBuilder, SegmentFile,

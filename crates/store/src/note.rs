@@ -1,5 +1,6 @@
 //! Small files that a node keeps about itself, each replaced atomically.
 
+use bytes::Bytes;
 use kedge_trust::{Fingerprint, Seqno};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -22,6 +23,25 @@ pub fn write_note<T: Serialize>(disk: &dyn Disk, name: &str, note: &T) -> Result
 pub fn read_note<T: DeserializeOwned>(source: &dyn FileSource, name: &str) -> Result<Option<T>> {
     if_present(source.read(name, 0..LONGEST_NOTE).in_file(name))?
         .map(|bytes| frame::value(bytes, Kind::Note).in_file(name))
+        .transpose()
+}
+
+/// Durably replaces a note that nothing could rebuild. The file holds `body` twice.
+pub fn write_doubled_note(disk: &dyn Disk, name: &str, body: &[u8]) -> Result<()> {
+    let mut copy = Vec::new();
+    frame::put(&mut copy, Kind::Note, |out| out.extend_from_slice(body));
+    write_atomic(disk, name, &copy.repeat(2))
+}
+
+/// The body of whichever copy is sound, in a note that was written once or twice.
+pub fn read_doubled_note(source: &dyn FileSource, name: &str) -> Result<Option<Bytes>> {
+    let either = |mut bytes: Bytes| {
+        frame::take(&mut bytes, Kind::Note).or_else(|damage| {
+            frame::body(bytes.slice(bytes.len() / 2..), Kind::Note).map_err(|_| damage)
+        })
+    };
+    if_present(source.read(name, 0..LONGEST_NOTE).in_file(name))?
+        .map(|bytes| either(bytes).in_file(name))
         .transpose()
 }
 

@@ -1,13 +1,18 @@
 //! What a replica must remember besides its log: its vote, its fences, and whether its disk counts.
 //!
-//! A disk without this note, or with another replica's, counts for no identity. So an emptied,
-//! copied or damaged directory needs no special handling.
+//! A disk without this note, or with another replica's, counts for no identity. So an emptied or
+//! copied directory needs no special handling. The note is never taken for missing when it is there:
+//! - it is stored twice, so damage to one place loses nothing;
+//! - with both copies damaged it is set aside, and an alarm says what was forgotten;
+//! - one that cannot be read just now, or is sound but not understood, stops the start.
+
+mod format;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use kedge_store::{Disk, read_note, write_note};
+use kedge_store::{Disk, SET_ASIDE, read_doubled_note, write_doubled_note};
 use kedge_trust::{Code, Fingerprint};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -20,6 +25,7 @@ use crate::rules::fence::Fence;
 const FILE: &str = "standing";
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct DurableState {
     /// The key of the replica whose disk this is.
     owner: Fingerprint,
@@ -82,34 +88,53 @@ pub fn stale(supplied: &Fingerprint, found: &Fingerprint) -> Refusal {
     Refusal::new(Code::StaleIdentity, message)
 }
 
+fn not_understood(why: String) -> Refusal {
+    let message = format!(
+        "{FILE} in the data directory is intact, but this release cannot read it: {why}. It holds \
+         this replica's vote and fences, so leave it, and start the release that wrote it"
+    );
+    Refusal::new(Code::StorageFailed, message)
+}
+
 /// The note on disk, and a copy in memory that is never ahead of it.
 pub struct DurableStateFile {
     disk: Arc<dyn Disk>,
     current: ArcSwap<DurableState>,
     writing: Mutex<()>,
+    /// What the operator must hear of, if the note was found damaged.
+    pub damage: Option<String>,
 }
 
 impl DurableStateFile {
     pub fn read(disk: Arc<dyn Disk>, owner: Fingerprint) -> Result<Self, Refusal> {
-        let durable_state = match read_note::<DurableState>(&*disk, FILE) {
-            Ok(Some(own)) if own.owner == owner => own,
-            Ok(Some(copied)) => DurableState {
+        let (body, damage) = match read_doubled_note(&*disk, FILE) {
+            Err(error @ kedge_store::Error::Damaged { .. }) => {
+                let kept = format!("{SET_ASIDE}/{FILE}");
+                disk.rename(FILE, &kept)?;
+                let damage = format!(
+                    "{error}. It is kept as {kept}. This disk has forgotten its vote and its fences, \
+                     so it does not count until it has caught up"
+                );
+                (None, Some(damage))
+            }
+            read => (read?, None),
+        };
+        let stored = body.map(|body| format::decode(&body)).transpose();
+        let durable_state = match stored.map_err(not_understood)? {
+            Some(own) if own.owner == owner => own,
+            Some(copied) => DurableState {
                 owner,
                 counts_for: BTreeSet::new(),
                 vote: None,
                 ..copied
             },
-            Ok(None) => DurableState::empty(owner),
-            Err(error @ kedge_store::Error::Damaged { .. }) => {
-                tracing::warn!("{error}; this disk does not count until it has caught up");
-                DurableState::empty(owner)
-            }
-            Err(error) => return Err(error.into()),
+            None => DurableState::empty(owner),
         };
         Ok(Self {
             disk,
             current: ArcSwap::from_pointee(durable_state),
             writing: Mutex::new(()),
+            damage,
         })
     }
 
@@ -130,7 +155,7 @@ impl DurableStateFile {
         let mut durable_state = DurableState::clone(&self.get());
         let result = change(&mut durable_state);
         if durable_state != *self.get() {
-            write_note(&*self.disk, FILE, &durable_state)?;
+            write_doubled_note(&*self.disk, FILE, &format::encode(&durable_state))?;
             self.current.store(Arc::new(durable_state));
         }
         Ok(result)
@@ -147,6 +172,7 @@ mod tests {
     use crate::rules::fence::Ballot;
 
     const GOLDEN: &[u8] = include_bytes!("../../tests/golden/v1/standing");
+    const GOLDEN_2: &[u8] = include_bytes!("../../tests/golden/v2/standing");
     const OWNER: Fingerprint = Fingerprint([1; 32]);
     const PARENT: Fingerprint = Fingerprint([2; 32]);
     const IDENTITY: Fingerprint = Fingerprint([3; 32]);
@@ -189,13 +215,43 @@ mod tests {
             .get()
     }
 
-    #[test]
-    fn the_golden_note_opens_whole_and_is_what_is_written_today() {
+    /// The file as it is written today, and what it says.
+    fn written() -> (Vec<u8>, Arc<DurableState>) {
         let folder = tempfile::tempdir().unwrap();
         let file = DurableStateFile::read(Arc::new(LocalDisk::new(folder.path())), OWNER).unwrap();
         file.update(fill).unwrap();
-        assert_eq!(std::fs::read(folder.path().join(FILE)).unwrap(), GOLDEN);
-        assert_eq!(read(GOLDEN, OWNER), file.get());
+        (std::fs::read(folder.path().join(FILE)).unwrap(), file.get())
+    }
+
+    #[test]
+    fn the_golden_notes_of_both_versions_open_whole() {
+        let (bytes, state) = written();
+        for note in [GOLDEN, GOLDEN_2, &bytes] {
+            assert_eq!(read(note, OWNER), state);
+        }
+    }
+
+    #[test]
+    fn damage_to_any_one_byte_loses_nothing() {
+        let (bytes, state) = written();
+        for at in 0..bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[at] ^= 0x10;
+            assert_eq!(read(&damaged, OWNER), state, "byte {at}");
+        }
+    }
+
+    #[test]
+    fn a_sound_note_that_is_not_understood_stops_the_start_and_is_left_alone() {
+        let newer = String::from_utf8(format::encode(&written().1)).unwrap();
+        for body in [&newer.replacen('{', "{\"later\":1,", 1), "something else"] {
+            let folder = tempfile::tempdir().unwrap();
+            let disk = Arc::new(LocalDisk::new(folder.path()));
+            write_doubled_note(&*disk, FILE, body.as_bytes()).unwrap();
+            let refusal = DurableStateFile::read(disk.clone(), OWNER).err().unwrap();
+            assert!(refusal.is(Code::StorageFailed), "{refusal}");
+            assert_eq!(read_doubled_note(&*disk, FILE).unwrap().unwrap(), body);
+        }
     }
 
     #[test]
@@ -206,9 +262,14 @@ mod tests {
     }
 
     #[test]
-    fn a_disk_with_a_damaged_note_does_not_count() {
-        let mut damaged = GOLDEN.to_vec();
-        *damaged.last_mut().unwrap() ^= 1;
-        assert!(read(&damaged, OWNER).counts_for.is_empty());
+    fn a_note_with_no_sound_copy_is_kept_and_reported_and_its_disk_does_not_count() {
+        let folder = tempfile::tempdir().unwrap();
+        let damaged = &GOLDEN[..GOLDEN.len() - 1];
+        std::fs::write(folder.path().join(FILE), damaged).unwrap();
+        let file = DurableStateFile::read(Arc::new(LocalDisk::new(folder.path())), OWNER).unwrap();
+        assert!(file.get().counts_for.is_empty());
+        assert!(file.damage.unwrap().contains("fences"));
+        let kept = folder.path().join(SET_ASIDE).join(FILE);
+        assert_eq!(std::fs::read(kept).unwrap(), damaged);
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_node::service::Readiness;
-use kedge_store::FileSource;
+use kedge_store::read_doubled_note;
 use kedge_trust::{Epoch, Fingerprint};
 
 use crate::world::{Machine, World};
@@ -61,15 +61,13 @@ impl Latecomers {
     }
 }
 
-/// Reads the `standing` note as docs/formats/data-directory.md lays it out: after the frame's
-/// header and the owner's fingerprint comes the list of identities for which the disk counts.
+/// Reads the `standing` note as docs/formats/data-directory.md lays it out.
 fn says_it_counts(machine: &Machine, identity: Fingerprint) -> bool {
-    const LIST_AT: u64 = 16 + 32;
-    let note = machine.disk.read("standing", LIST_AT..u64::MAX);
-    note.unwrap_or_default()
-        .split_first()
-        .is_some_and(|(count, list)| {
-            let mut identities = list.chunks(32).take(usize::from(*count));
-            identities.any(|listed| listed == identity.0)
-        })
+    let counts_for = || {
+        let body = read_doubled_note(&machine.disk, "standing").ok()??;
+        let json = body.splitn(2, |byte| *byte == b'\n').nth(1)?;
+        let mut note: serde_json::Value = serde_json::from_slice(json).ok()?;
+        serde_json::from_value::<Vec<Fingerprint>>(note["counts_for"].take()).ok()
+    };
+    counts_for().is_some_and(|listed| listed.contains(&identity))
 }
