@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use super::{Ending, Engine};
 use crate::protocol::{OwnEvidence, Request as _};
-use crate::rules::disks::is_majority;
+use crate::rules::quorum::Quorum;
 
 const RETRY: Duration = Duration::from_millis(25);
 const ATTEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -81,7 +81,8 @@ async fn agreed(engine: &Engine, own: Evidence) -> Option<Evidence> {
         .collect();
     let mut computed = BTreeMap::<ReplicaId, Evidence>::from([(host.id, own)]);
     let mut newest = own;
-    while !is_majority(&membership.voters, |id| computed.get(id) == Some(&newest)) {
+    let quorum = Quorum::of(&membership);
+    while !quorum.may_commit(|id| computed.get(id) == Some(&newest)) {
         if let (id, Ok(Some(evidence))) = answers.next().await? {
             newest = evidence;
             computed.insert(id, evidence);

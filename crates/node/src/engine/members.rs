@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use super::Engine;
 use super::sequencer::Proposal;
 use crate::protocol::{CallRoll, Request as _};
+use crate::rules::quorum::Quorum;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const ROLL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -115,7 +116,7 @@ async fn would_work(
         .zip(cleared)
         .filter_map(|(id, ok)| ok.then_some(id))
         .collect();
-    crate::rules::disks::is_majority(std::slice::from_ref(voters), |id| working.contains(id))
+    Quorum::new([voters.clone()]).may_commit(|id| working.contains(id))
 }
 
 async fn is_cleared(engine: &Engine, member: &Member) -> bool {

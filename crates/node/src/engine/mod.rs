@@ -48,7 +48,7 @@ pub use start::Loaded;
 use crate::feed::Subscriber;
 use crate::host::Host;
 use crate::rules::clearance::{Candidacy, Clearance};
-use crate::rules::disks::{self, LogSummary};
+use crate::rules::disks::LogSummary;
 use crate::tasks::Batched;
 use writer::Write;
 
@@ -139,8 +139,8 @@ impl Core {
     /// An own block that so many followers dispute that it can never be committed.
     fn refuted(&self) -> Option<EntryId> {
         let Dispute { entry, against, .. } = self.dispute.lock().clone()?;
-        let voters = self.log.window.read().membership().voters;
-        let may_commit = disks::is_majority(&voters, |id| !against.contains(id));
+        let quorum = self.log.window.read().quorum();
+        let may_commit = quorum.may_commit(|id| !against.contains(id));
         (self.is_uncommitted(entry) && !may_commit).then_some(entry)
     }
 
@@ -278,7 +278,7 @@ impl Engine {
             identity,
             window.last(),
             window.last_seqno(),
-            window.membership().voters,
+            window.quorum(),
         )
     }
 

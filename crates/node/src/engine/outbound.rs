@@ -127,7 +127,7 @@ impl Peer {
         } = &*self.core;
         let window = log.window.read();
         send_order.send_if_modified(|send_order| {
-            send_order.note(window.voters(), host.id, self.own.id(), last)
+            send_order.note(&window.quorum(), host.id, self.own.id(), last)
         });
     }
 

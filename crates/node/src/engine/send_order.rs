@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 
 use kedge_store::{EntryId, ReplicaId};
 
-use crate::rules::disks::{Voters, is_majority};
+use crate::rules::quorum::Quorum;
 
 #[derive(Default)]
 pub struct SendOrder {
@@ -25,7 +25,7 @@ impl SendOrder {
     /// first.
     pub fn note(
         &mut self,
-        voters: &Voters,
+        quorum: &Quorum,
         leader: ReplicaId,
         follower: ReplicaId,
         last: Option<EntryId>,
@@ -36,12 +36,9 @@ impl SendOrder {
             self.order.push((follower, last));
             self.order.sort_by_key(|(_, last)| Reverse(*last));
         }
-        self.order
-            .retain(|(id, _)| voters.iter().any(|set| set.contains(id)));
+        self.order.retain(|(id, _)| quorum.contains(id));
         self.needed = (0..=self.order.len()).find(|&count| {
-            is_majority(voters, |id| {
-                *id == leader || self.is_among_first(count, *id)
-            })
+            quorum.may_commit(|id| *id == leader || self.is_among_first(count, *id))
         });
         !was_first && self.goes_first(follower)
     }
@@ -67,12 +64,12 @@ mod tests {
     /// Which of the followers 1 to 5 go first under the leader 0.
     fn first_after(voters: &[&[u64]], answers: &[(u64, u64)]) -> Vec<u64> {
         let set = |ids: &&[u64]| ids.iter().copied().map(ReplicaId).collect();
-        let voters: Vec<_> = voters.iter().map(set).collect();
+        let quorum = Quorum::new(voters.iter().map(set));
         let mut send_order = SendOrder::default();
         for &(follower, index) in answers {
             let (term, index) = (Term(1), Index(index));
             let last = Some(EntryId { term, index });
-            send_order.note(&voters, ReplicaId(0), ReplicaId(follower), last);
+            send_order.note(&quorum, ReplicaId(0), ReplicaId(follower), last);
         }
         let is_first = |follower: &u64| send_order.goes_first(ReplicaId(*follower));
         (1..=5).filter(is_first).collect()

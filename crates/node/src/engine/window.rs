@@ -7,7 +7,7 @@ use kedge_store::{Entry, EntryId, Head, Index, Membership, Payload};
 use kedge_trust::{Fingerprint, Seqno};
 
 use super::sealed::OwnSegment;
-use crate::rules::disks::Voters;
+use crate::rules::quorum::Quorum;
 
 /// Sealed entries stay in memory until all come to this many bytes, for followers that lag a little.
 const KEPT_BYTES: usize = 96 << 20;
@@ -68,8 +68,9 @@ impl Window {
             .unwrap_or_default()
     }
 
-    pub fn voters(&self) -> &Voters {
-        self.memberships.last().map_or(&[], |(_, now)| &now.voters)
+    pub fn quorum(&self) -> Quorum {
+        let now = self.memberships.last();
+        now.map(|(_, now)| Quorum::of(now)).unwrap_or_default()
     }
 
     pub fn is_member(&self, key: &Fingerprint) -> bool {

@@ -6,7 +6,7 @@ mod operators;
 mod setup;
 mod vault;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kedge_books::Member;
@@ -23,6 +23,7 @@ use crate::Refusal;
 use crate::protocol::{Connection, Connections, Start};
 use crate::rules::clearance::Clearance;
 use crate::rules::disks::LogSummary;
+use crate::rules::quorum::Quorum;
 use durable_state::DurableStateFile;
 use operators::Operators;
 
@@ -48,7 +49,7 @@ pub(crate) struct Host {
 
 impl Host {
     pub fn new(setup: Setup) -> Result<Self, Refusal> {
-        Ok(Self {
+        let host = Self {
             id: ReplicaId::of(&setup.key),
             start: Start(setup.start),
             durable_state: DurableStateFile::read(setup.disk.clone(), setup.key)?,
@@ -60,7 +61,11 @@ impl Host {
             alarms: Mutex::default(),
             failure: watch::Sender::new(None),
             setup,
-        })
+        };
+        if let Some(damage) = &host.durable_state.damage {
+            host.alarm(damage.clone());
+        }
+        Ok(host)
     }
 
     pub fn clearance(&self, identity: &Fingerprint) -> Clearance {
@@ -87,13 +92,13 @@ impl Host {
         identity: &Fingerprint,
         last: Option<EntryId>,
         seqno: Seqno,
-        voters: Vec<BTreeSet<ReplicaId>>,
+        quorum: Quorum,
     ) -> LogSummary {
         let counts = self.durable_state.get().counts_for.contains(identity);
         LogSummary {
             last,
             seqno,
-            voters,
+            quorum,
             counts,
             cleared: self.clearance(identity) == Clearance::Cleared,
         }

@@ -83,9 +83,9 @@ pub fn choose(plan: &Plan, surveys: &Surveys, silence: &[Refusal]) -> Result<Cho
         })?,
     };
     let votes = |member: &&Member| {
-        log.voters
-            .last()
-            .is_some_and(|voters| voters.contains(&ReplicaId::of(&member.key)))
+        log.quorum
+            .after_change()
+            .contains(&ReplicaId::of(&member.key))
     };
     let replicas = surveys[&holder]
         .members

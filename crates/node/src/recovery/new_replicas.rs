@@ -15,8 +15,8 @@ use super::roster::{Roster, id_of};
 use crate::Refusal;
 use crate::protocol::steps::{Install, Look, Mint, Open};
 use crate::protocol::{CallRoll, Prepare, Request};
-use crate::rules::disks;
 use crate::rules::fence::Ballot;
+use crate::rules::quorum::Quorum;
 
 /// How long a replica that has its new anchor may take to open.
 const OPENING: Duration = Duration::from_secs(60);
@@ -49,7 +49,7 @@ impl<'a> NewReplicas<'a> {
 
     /// Whether those that `have` done a step are enough for the new epoch to be recovered in turn.
     fn are_enough(&self, have: impl Fn(&ReplicaId) -> bool) -> bool {
-        disks::is_beyond_majority(&[self.ids().collect()], have)
+        Quorum::new([self.ids().collect()]).outlasts_a_rollback(have)
     }
 
     /// Refuses unless enough are running. Those that were too slow to be `seen` are asked again.

@@ -16,7 +16,6 @@ use crate::engine::{Ending, Engine};
 use crate::protocol::{CallRoll, Permit, Promise, Request, Roll, TypedCall, Vouch};
 use crate::recovery::gather;
 use crate::rules::clearance::{Candidacy, Clearance};
-use crate::rules::disks;
 use crate::rules::roll_call::{self, Verdict};
 use crate::tasks::offload;
 
@@ -269,12 +268,12 @@ impl Clearing<'_> {
 
     /// Silent replicas are presumed to be electing a leader, but in the worst disasters they are gone.
     fn waiting_for_leader(&self, rolls: &Rolls) -> Refusal {
-        let voters = self.engine.membership().voters;
+        let quorum = self.engine.log_summary().quorum;
         let answers = |id: &ReplicaId| *id == self.replica.host.id || rolls.contains_key(id);
-        if disks::is_majority(&voters, answers) {
+        if quorum.may_elect(answers) {
             return Refusal::catching_up("this replica is waiting for a leader to vouch for it");
         }
-        let silent = voters.into_iter().flatten().filter(|id| !answers(id));
+        let silent = quorum.voters().into_iter().filter(|id| !answers(id));
         Refusal::catching_up(format!(
             "no leader is possible among the replicas that answer, so this one waits for: {}. {WAY_ON}",
             self.names_of(&silent.collect())
@@ -338,7 +337,7 @@ impl Clearing<'_> {
         let enough = |others: &BTreeMap<ReplicaId, ()>| {
             own.counts
                 && roll_call::may_stand(
-                    &own.voters,
+                    &own.quorum,
                     &others.keys().copied().chain([host.id]).collect(),
                 )
         };

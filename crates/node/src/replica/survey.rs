@@ -7,6 +7,7 @@ use kedge_trust::{Anchor, Code};
 use super::Replica;
 use crate::Refusal;
 use crate::protocol::{Choices, DiskReport};
+use crate::rules::quorum::Quorum;
 
 impl Choices {
     pub(super) fn into_options(self) -> Options {
@@ -40,7 +41,7 @@ impl Replica {
                 &identity,
                 tail.last_id(),
                 tail.last_seqno(),
-                membership.voters.clone(),
+                Quorum::of(&membership),
             );
             log_summary.counts &= trouble.is_none();
             Some((log_summary, membership))

@@ -9,8 +9,7 @@ use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Completeness, Seqno};
 use serde::{Deserialize, Serialize};
 
-/// The voters of a membership: one set, or two in mid-change.
-pub type Voters = [BTreeSet<ReplicaId>];
+use super::quorum::Quorum;
 
 /// What one replica holds of one identity's log.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -18,7 +17,7 @@ pub struct LogSummary {
     pub last: Option<EntryId>,
     pub seqno: Seqno,
     /// The newest membership in this log.
-    pub voters: Vec<BTreeSet<ReplicaId>>,
+    pub quorum: Quorum,
     /// False for a disk that was emptied, damaged or copied, and has not caught up since.
     pub counts: bool,
     /// Whether the replica has kept running since it stopped being suspect.
@@ -45,27 +44,13 @@ pub struct TooFew {
     pub last_seqno: Seqno,
 }
 
-pub fn is_majority(voters: &Voters, has: impl Fn(&ReplicaId) -> bool) -> bool {
-    reaches(voters, has, |size| size / 2 + 1)
-}
-
-/// One more than a majority, or all.
-pub fn is_beyond_majority(voters: &Voters, has: impl Fn(&ReplicaId) -> bool) -> bool {
-    reaches(voters, has, |size| (size / 2 + 2).min(size))
-}
-
-fn reaches(voters: &Voters, has: impl Fn(&ReplicaId) -> bool, needed: fn(usize) -> usize) -> bool {
-    let enough = |set: &BTreeSet<_>| set.iter().filter(|id| has(id)).count() >= needed(set.len());
-    !voters.is_empty() && voters.iter().all(|set| !set.is_empty() && enough(set))
-}
-
 /// The log with the highest entry id. A longer log from an older term is a dead leader's tail.
 /// Among equals, a disk that counts comes first, then a voter, then the lowest id.
 pub fn best<'a>(
     log_summaries: impl IntoIterator<Item = (&'a ReplicaId, &'a LogSummary)>,
 ) -> Option<(ReplicaId, &'a LogSummary)> {
     let rank = |(id, held): &(&ReplicaId, &LogSummary)| {
-        let votes = held.voters.iter().any(|set| set.contains(id));
+        let votes = held.quorum.contains(id);
         (held.last, held.counts, votes, std::cmp::Reverse(**id))
     };
     log_summaries
@@ -82,17 +67,17 @@ pub fn completeness(
 ) -> Result<Completeness, TooFew> {
     let counts = |id: &ReplicaId| log_summaries.get(id).is_some_and(|held| held.counts);
     let running = |id: &ReplicaId| counts(id) && log_summaries[id].cleared;
-    let everyone: BTreeSet<_> = chosen.voters.iter().flatten().collect();
+    let everyone = chosen.quorum.voters();
     let found = TooFew {
         disks: everyone.iter().filter(|id| counts(id)).count(),
         of: everyone.len(),
-        bare_majority: is_majority(&chosen.voters, counts),
+        bare_majority: chosen.quorum.may_elect(counts),
         last_seqno: chosen.seqno,
     };
     let (disks, of) = (found.disks as _, found.of as _);
-    if is_beyond_majority(&chosen.voters, counts) {
+    if chosen.quorum.outlasts_a_rollback(counts) {
         Ok(Completeness::Quorum { disks, of })
-    } else if is_majority(&chosen.voters, running) {
+    } else if chosen.quorum.may_elect(running) {
         Ok(Completeness::MajorityRunning { disks, of })
     } else if found.bare_majority && attested.disks_intact {
         Ok(Completeness::MajorityAttested { disks, of })
@@ -131,10 +116,10 @@ pub fn is_final(
 ) -> bool {
     let counts = |id: &ReplicaId| fenced.get(id).is_some_and(|held| held.counts);
     let holds = |id: &ReplicaId| counts(id) && recorded.contains(id);
-    if is_beyond_majority(&chosen.voters, counts) {
-        is_beyond_majority(&chosen.voters, holds)
-    } else if is_majority(&chosen.voters, counts) {
-        is_majority(&chosen.voters, holds)
+    if chosen.quorum.outlasts_a_rollback(counts) {
+        chosen.quorum.outlasts_a_rollback(holds)
+    } else if chosen.quorum.may_elect(counts) {
+        chosen.quorum.may_elect(holds)
     } else {
         // The operator accepted a loss, and attested that these are the only disks left.
         fenced.keys().all(|id| recorded.contains(id))

@@ -5,4 +5,5 @@
 pub mod clearance;
 pub mod disks;
 pub mod fence;
+pub mod quorum;
 pub mod roll_call;

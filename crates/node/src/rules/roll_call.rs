@@ -12,7 +12,8 @@ use kedge_trust::Term;
 use serde::{Deserialize, Serialize};
 
 use super::clearance::Candidacy;
-use super::disks::{self, LogSummary, Voters};
+use super::disks::{self, LogSummary};
+use super::quorum::Quorum;
 
 /// One replica's answer to the roll.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -63,20 +64,15 @@ pub fn decide(answers: &BTreeMap<ReplicaId, Presence>) -> Verdict {
     let can_win = |(_, own): (_, &LogSummary)| {
         let would_vote =
             |id: &ReplicaId| healthy(id) && held(id).is_none_or(|log| log.last <= own.last);
-        disks::is_majority(&own.voters, would_vote)
+        own.quorum.may_elect(would_vote)
     };
     let favourite = best_able_to_stand(logs.filter(|(id, _)| healthy(id)));
-    if disks::is_majority(&best.voters, healthy) && favourite.is_none_or(can_win) {
+    if best.quorum.may_elect(healthy) && favourite.is_none_or(can_win) {
         return Verdict::NotNeeded;
     }
-    let missing: BTreeSet<_> = best
-        .voters
-        .iter()
-        .flatten()
-        .copied()
-        .filter(|id| !counts(id))
-        .collect();
-    if !disks::is_beyond_majority(&best.voters, counts) {
+    let mut missing = best.quorum.voters();
+    missing.retain(|id| !counts(id));
+    if !best.quorum.outlasts_a_rollback(counts) {
         return Verdict::WaitFor(missing);
     }
     let highest = answers
@@ -101,14 +97,14 @@ pub fn decide(answers: &BTreeMap<ReplicaId, Presence>) -> Verdict {
 fn best_able_to_stand<'a>(
     logs: impl Iterator<Item = (&'a ReplicaId, &'a LogSummary)> + Clone,
 ) -> Option<(ReplicaId, &'a LogSummary)> {
-    let votes = |id, log: &LogSummary| log.voters.iter().any(|set| set.contains(id));
+    let votes = |id, log: &LogSummary| log.quorum.contains(id);
     let (_, voter) = disks::best(logs.clone().filter(|(id, log)| votes(*id, log)))?;
-    let is_leaving = |id| voter.voters.first().is_some_and(|old| old.contains(id));
+    let is_leaving = |id| voter.quorum.before_change().contains(id);
     disks::best(logs.filter(|(id, log)| votes(*id, log) || is_leaving(*id)))
 }
 
 /// Whether the candidate may stand. A promise is a durable Raft vote, from a disk that counts,
 /// given in the same start in which the replica answered the roll.
-pub fn may_stand(voters: &Voters, promised: &BTreeSet<ReplicaId>) -> bool {
-    disks::is_beyond_majority(voters, |id| promised.contains(id))
+pub fn may_stand(quorum: &Quorum, promised: &BTreeSet<ReplicaId>) -> bool {
+    quorum.outlasts_a_rollback(|id| promised.contains(id))
 }

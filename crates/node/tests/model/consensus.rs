@@ -5,7 +5,6 @@
 //! receiver runs, whatever happens to their sender.
 
 use kedge_node::rules::clearance::{Candidacy, Clearance};
-use kedge_node::rules::disks;
 use kedge_node::rules::roll_call::{self, Presence, Verdict};
 use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::Term;
@@ -182,8 +181,10 @@ impl Protocol {
         let mut promised = world.those(|replica| replica.heard[name].promised);
         promised.insert(id(candidate));
         match self.keeps(RollCallNeedsMargin) {
-            true => roll_call::may_stand(&world.voters_at(candidate), &promised),
-            false => disks::is_majority(&world.voters_at(candidate), |id| promised.contains(id)),
+            true => roll_call::may_stand(&world.quorum_at(candidate), &promised),
+            false => world
+                .quorum_at(candidate)
+                .may_elect(|id| promised.contains(id)),
         }
     }
 
@@ -323,7 +324,7 @@ fn win(world: &mut World, candidate: At) -> Option<()> {
     let has_voted = |id: &ReplicaId| {
         position(*id) == candidate || world.replicas[position(*id)].heard[name].voted
     };
-    require(disks::is_majority(&world.voters_at(candidate), has_voted))?;
+    require(world.quorum_at(candidate).may_elect(has_voted))?;
     world
         .replicas
         .iter_mut()
@@ -374,12 +375,11 @@ fn commit(world: &mut World, leader: At, candidacy: Candidacy) -> Option<EntryId
         world.replicas[leader].store().log,
         world.replicas[leader].name?,
     );
-    let voters = world.voters_at(leader);
+    let quorum = world.quorum_at(leader);
     let holds = |at: At, len: usize| {
         at == leader || usize::from(world.replicas[at].heard[name].matched) >= len
     };
-    let len = (1..=log.len())
-        .rfind(|&len| disks::is_majority(&voters, |id| holds(position(*id), len)))?;
+    let len = (1..=log.len()).rfind(|&len| quorum.may_commit(|id| holds(position(*id), len)))?;
     let committed = log.prefix(len);
     let last = committed
         .last()

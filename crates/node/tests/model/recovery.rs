@@ -168,7 +168,7 @@ impl Protocol {
         let describe = |(id, survey): (ReplicaId, &DiskReport)| {
             let mut log_summary = world.log_summary(&survey.store, survey.cleared)?;
             if !self.keeps(BothMembershipsAreCounted) {
-                log_summary.voters.truncate(1);
+                log_summary.quorum = log_summary.quorum.before_change();
             }
             Some((id, log_summary))
         };
@@ -187,11 +187,11 @@ impl Protocol {
 
     fn mint(&self, world: &mut World, endorses: (Identity, Log), missed: u8) -> Option<Identity> {
         let opening = Log::opening(endorses.1.stage());
-        let voters = world.voters(&opening);
-        let installs = |at: At| missed >> at & 1 == 0 && voters[0].contains(&id(at));
+        let quorum = world.quorum(&opening);
+        let installs = |at: At| missed >> at & 1 == 0 && quorum.contains(&id(at));
         require(match self.keeps(InstallNeedsMargin) {
-            true => disks::is_beyond_majority(&voters, |id| installs(position(*id))),
-            false => disks::is_majority(&voters, |id| installs(position(*id))),
+            true => quorum.outlasts_a_rollback(|id| installs(position(*id))),
+            false => quorum.may_elect(|id| installs(position(*id))),
         })?;
         world.identities.push(Reign {
             endorses: Some(endorses),
@@ -243,7 +243,7 @@ impl Protocol {
             .collect();
         let is_final = match self.keeps(RecordNeedsMargin) || loss_accepted {
             true => disks::is_final(&log_summaries, chosen, &recorded),
-            false => disks::is_majority(&chosen.voters, |id| {
+            false => chosen.quorum.may_elect(|id| {
                 recorded.contains(id) && log_summaries.get(id).is_some_and(|held| held.counts)
             }),
         };

@@ -10,6 +10,7 @@ use std::hash::{BuildHasher, Hash, Hasher};
 use kedge_node::rules::clearance::{Candidacy, Clearance};
 use kedge_node::rules::disks::LogSummary;
 use kedge_node::rules::fence::{Ballot, Fence};
+use kedge_node::rules::quorum::Quorum;
 use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Seqno, Term};
 
@@ -260,14 +261,14 @@ impl World {
     }
 
     /// The voters that `log` names.
-    pub fn voters(&self, log: &Log) -> Vec<BTreeSet<ReplicaId>> {
+    pub fn quorum(&self, log: &Log) -> Quorum {
         let set = |&outsider| self.those(|replica| replica.seat != outsider);
-        log.stage().outsiders().iter().map(set).collect()
+        Quorum::new(log.stage().outsiders().iter().map(set))
     }
 
     /// The voters that a replica's own log names.
-    pub fn voters_at(&self, at: At) -> Vec<BTreeSet<ReplicaId>> {
-        self.voters(&self.replicas[at].store().log)
+    pub fn quorum_at(&self, at: At) -> Quorum {
+        self.quorum(&self.replicas[at].store().log)
     }
 
     pub fn those(&self, who: impl Fn(&Replica) -> bool) -> BTreeSet<ReplicaId> {
@@ -283,7 +284,7 @@ impl World {
         Some(LogSummary {
             last: Some(last),
             seqno: Seqno(last.index.0),
-            voters: self.voters(&store.log),
+            quorum: self.quorum(&store.log),
             counts: store.counts,
             cleared,
         })
