@@ -35,9 +35,7 @@ impl Replica {
         is_listed
             || self.host.was_introduced(key)
             || self
-                .running
-                .load()
-                .as_ref()
+                .running()
                 .is_some_and(|running| running.engine.is_member(key))
     }
 

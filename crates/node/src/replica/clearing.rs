@@ -10,7 +10,7 @@ use kedge_store::ReplicaId;
 use kedge_trust::{Fingerprint, Term};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Replica;
+use super::{Phase, Replica};
 use crate::Refusal;
 use crate::engine::{Ending, Engine};
 use crate::protocol::{CallRoll, Permit, Promise, Request, Roll, TypedCall, Vouch};
@@ -111,7 +111,9 @@ impl Clearing<'_> {
                 self.change(held);
                 is_open = self.clearance() == Clearance::Cleared;
                 self.engine.allow_elections(is_open);
-                self.replica.outlook.lock().waiting = None;
+                if let Some(running) = self.replica.running() {
+                    self.replica.enter(Phase::of(running));
+                }
                 tracing::info!("open under identity {}", self.identity);
             }
             if is_open {

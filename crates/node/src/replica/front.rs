@@ -12,7 +12,6 @@ use crate::Refusal;
 use crate::api::query::{self, Answer, Query};
 use crate::peer::{self, Stream};
 use crate::protocol;
-use crate::rules::clearance::Clearance;
 use crate::service::{Progress, Readiness, Role, Service, Status};
 use crate::tasks::offload;
 
@@ -74,18 +73,11 @@ impl Running {
 impl Replica {
     /// The running engine if the replica is open, or else why it is not.
     pub(super) fn open(&self) -> Result<Arc<Running>, Refusal> {
-        let running = self.running.load_full();
-        running
-            .filter(|running| running.engine.core.clearance() == Clearance::Cleared)
-            .ok_or_else(|| match self.outlook.lock().waiting.clone() {
-                Some(reason) if reason.is(Code::Recovering) => reason,
-                Some(reason) => Refusal::catching_up(reason.message),
-                None => Refusal::catching_up("this replica is starting"),
-            })
+        self.phase.load().cleared()
     }
 
     pub(super) fn known_directory(&self) -> Option<Arc<Directory>> {
-        match &*self.running.load() {
+        match self.running() {
             // Before its first commit the ledger names nobody, not even its own replicas.
             Some(running) => Some(running.engine.core.directory.load_full())
                 .filter(|known| known.replicas().len() > 0),
@@ -120,7 +112,7 @@ impl Service for Replica {
         let served = self.outlook.lock().served;
         (status.snapshot_bytes_served, status.bytes_served) = (served.snapshot_bytes, served.bytes);
         status.alarms = self.host.alarms();
-        match &*self.running.load() {
+        match self.running() {
             Some(running) => running.describe(&mut status),
             None => status.progress = self.restore_progress(),
         }
@@ -166,7 +158,7 @@ impl Service for Replica {
             return;
         };
         if let Ok(Some(Principal::Mirror(_))) = role {
-            if let Some(running) = self.running.load_full() {
+            if let Some(running) = self.running() {
                 running
                     .engine
                     .core

@@ -12,6 +12,7 @@ mod job;
 mod load;
 mod maintenance;
 mod operators;
+mod phase;
 mod seeding;
 mod steps;
 mod succession;
@@ -19,7 +20,6 @@ mod supervisor;
 mod survey;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -38,19 +38,11 @@ use crate::feed::Served;
 use crate::host::durable_state::DurableStateFile;
 use crate::host::{Host, Setup, Vault};
 use job::{Order, SupervisorJob};
-use maintenance::MaintenanceHandle;
+use phase::{Phase, Running};
 
-/// A running engine, with what reads and tends the history behind it.
-struct Running {
-    engine: Arc<Engine>,
-    maintenance: MaintenanceHandle,
-}
-
-/// What a replica shows while it is not open.
+/// What a replica shows in every phase.
 #[derive(Default)]
-struct ClosedReplicaStatus {
-    /// Why it waits, and what the operator can do.
-    waiting: Option<Refusal>,
+struct Lasting {
     /// The HTTPS certificate under the anchor.
     certificate: Option<Vec<u8>>,
     /// What engines that have ended sent to mirrors.
@@ -61,15 +53,14 @@ pub struct Replica {
     this: Weak<Self>,
     host: Arc<Host>,
     anchor: ArcSwap<Anchor>,
-    running: ArcSwapOption<Running>,
+    phase: ArcSwap<Phase>,
     /// The directory that was last verified, which outlives its engine.
     directory: ArcSwapOption<kedge_books::Directory>,
     /// The history to import, until a recovery has opened from it.
     import: Mutex<Option<Arc<dyn FileSource>>>,
-    is_held: AtomicBool,
     /// The identity that this replica last minted, with the key of each of its replicas.
     new_replicas: Mutex<Vec<(Fingerprint, Fingerprint)>>,
-    outlook: Mutex<ClosedReplicaStatus>,
+    outlook: Mutex<Lasting>,
     orders: mpsc::Sender<Order>,
     /// What the supervisor is doing.
     job: Mutex<SupervisorJob>,
@@ -85,10 +76,13 @@ impl Replica {
         let replica = Arc::new_cyclic(|this| Self {
             this: this.clone(),
             anchor: ArcSwap::from_pointee(anchor),
-            running: ArcSwapOption::empty(),
+            phase: ArcSwap::from_pointee(if host.setup.hold {
+                Phase::Held
+            } else {
+                Phase::closed()
+            }),
             directory: ArcSwapOption::empty(),
             import: Mutex::new(host.setup.import.clone()),
-            is_held: host.setup.hold.into(),
             new_replicas: Mutex::default(),
             outlook: Mutex::default(),
             orders,
@@ -123,21 +117,36 @@ impl Replica {
 
     /// Whether the replica was started on hold and no recovery has fenced it yet.
     pub fn is_held(&self) -> bool {
-        self.is_held.load(Ordering::SeqCst)
+        matches!(**self.phase.load(), Phase::Held)
+    }
+
+    /// Ends any hold. No engine is running.
+    fn release(&self) {
+        if self.is_held() {
+            self.enter(Phase::closed());
+        }
+    }
+
+    fn enter(&self, phase: Phase) {
+        self.phase.store(Arc::new(phase));
+    }
+
+    fn running(&self) -> Option<Arc<Running>> {
+        self.phase.load().running().cloned()
     }
 
     /// Changes one balance in memory, as a fault would.
     #[cfg(feature = "faults")]
     pub async fn corrupt(&self, account: &str, by: i64) {
-        if let Some(running) = self.running.load_full() {
+        if let Some(running) = self.running() {
             running.engine.corrupt(account, by).await;
         }
     }
 
     /// The engine, if one runs under `identity`.
     fn engine(&self, identity: &Fingerprint) -> Option<Arc<Engine>> {
-        let running = self.running.load();
-        let engine = &running.as_ref()?.engine;
+        let phase = self.phase.load();
+        let engine = &phase.running()?.engine;
         (engine.core.identity == *identity).then(|| engine.clone())
     }
 
@@ -145,7 +154,7 @@ impl Replica {
     fn contacts(&self) -> Vec<Member> {
         let mut known = self.host.setup.peers.clone();
         known.extend(self.host.introduced());
-        if let Some(running) = &*self.running.load() {
+        if let Some(running) = self.running() {
             known.extend(running.engine.membership().members.into_values());
         }
         let others = known
@@ -160,10 +169,9 @@ impl Replica {
 
     /// Says why the replica is not open, in its status and once in its log.
     fn wait_because(&self, reason: Refusal) {
-        let mut outlook = self.outlook.lock();
-        if outlook.waiting.as_ref() != Some(&reason) {
+        if let Some(phase) = self.phase.load().because(reason.clone()) {
             tracing::info!("{reason}");
-            outlook.waiting = Some(reason);
+            self.enter(phase);
         }
     }
 }

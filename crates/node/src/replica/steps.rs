@@ -4,7 +4,6 @@
 //! is known to have been replaced.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -197,7 +196,7 @@ impl Attempt {
                 let replica = replica.clone();
                 let (survey, log) = offload(move || {
                     change_fence(&replica.host, identity, |fence| fence.raise(ballot))?;
-                    replica.is_held.store(false, Ordering::SeqCst);
+                    replica.release();
                     Ok::<_, Refusal>(replica.survey(&Anchor::from_pem(anchor.as_bytes())?))
                 })
                 .await?;
@@ -260,7 +259,7 @@ impl Attempt {
                 offload(move || file.replace(&parents, &new)).await?;
                 let loaded = installed.filter(|loaded| loaded.tail.head().key == successor.key());
                 *handover = Handover { loaded, first };
-                replica.is_held.store(false, Ordering::SeqCst);
+                replica.release();
                 replica.import.lock().take();
                 replica.set_anchor(successor);
                 Open::reply(Ok(()))

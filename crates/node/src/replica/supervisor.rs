@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use super::job::{Handover, Order, SupervisorJob};
 use super::maintenance::MaintenanceHandle;
 use super::steps::Attempt;
-use super::{Replica, Running, clearing};
+use super::{Phase, Replica, Running, clearing};
 use crate::Refusal;
 use crate::engine::{Ending, Engine};
 use crate::rules::clearance::Clearance;
@@ -140,9 +140,7 @@ impl Replica {
     fn reason_to_idle(&self, identity: &Fingerprint) -> Option<Refusal> {
         let durable_state = self.host.durable_state.get();
         if self.is_held() {
-            Some(Refusal::recovering(
-                "this replica is on hold for a recovery",
-            ))
+            self.phase.load().cleared().err()
         } else if let Err(stale) = durable_state.check_current(identity) {
             Some(Refusal::recovering(stale.message))
         } else {
@@ -175,7 +173,7 @@ impl Replica {
             engine: engine.clone(),
             maintenance: MaintenanceHandle::start(self, &engine),
         });
-        self.running.store(Some(running.clone()));
+        self.enter(Phase::of(running.clone()));
         let ending = tokio::select! {
             biased;
             () = job.cancelled.cancelled() => None,
@@ -186,7 +184,7 @@ impl Replica {
         };
         self.note_operators(&engine).await;
         self.directory.store(self.known_directory());
-        self.running.store(None);
+        self.enter(Phase::closed());
         engine.stop().await;
         running.maintenance.stop().await;
         let (served, total) = (
