@@ -70,6 +70,10 @@ impl FileSource for Metered {
         self.source.list(folder)
     }
 
+    fn list_after(&self, folder: &str, after: &str, limit: usize) -> io::Result<Vec<String>> {
+        self.source.list_after(folder, after, limit)
+    }
+
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         let bytes = self.source.read(name, range)?;
         self.meter.add(bytes.len() as u64);

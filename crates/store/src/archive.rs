@@ -102,6 +102,20 @@ impl FileSource for Archive {
         }
     }
 
+    fn list_after(&self, folder: &str, after: &str, limit: usize) -> io::Result<Vec<String>> {
+        match &self.0 {
+            Backend::Directory(disk) => disk.list_after(folder, after, limit),
+            Backend::S3(bucket) => bucket.list_after(folder, after, limit),
+        }
+    }
+
+    fn read_end(&self, name: &str, count: u64) -> io::Result<(Bytes, u64)> {
+        match &self.0 {
+            Backend::Directory(disk) => disk.read_end(name, count),
+            Backend::S3(bucket) => bucket.read_end(name, count),
+        }
+    }
+
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         match &self.0 {
             Backend::Directory(disk) => disk.read(name, range),

@@ -27,6 +27,22 @@ pub trait FileSource: Send + Sync {
     /// A file that does not exist gives [`io::ErrorKind::NotFound`].
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
 
+    /// One page of [`Self::list`]: the first `limit` names that sort after `after`, which is a full
+    /// relative name or empty. A shorter page is the last.
+    fn list_after(&self, folder: &str, after: &str, limit: usize) -> io::Result<Vec<String>> {
+        let names = self.list(folder)?.into_iter().map(|(name, _)| name);
+        Ok(names.filter(|name| **name > *after).take(limit).collect())
+    }
+
+    /// A file's last `count` bytes, or all of a shorter one, and its length.
+    fn read_end(&self, name: &str, count: u64) -> io::Result<(Bytes, u64)> {
+        let mut files = self.list(split(name).0)?.into_iter();
+        let file = files.find(|(listed, _)| listed == name);
+        let (_, length) = file.ok_or(io::ErrorKind::NotFound)?;
+        let bytes = self.read(name, length.saturating_sub(count)..length)?;
+        Ok((bytes, length))
+    }
+
     /// Whether files come from a store of many servers, which is fast only if many are read at once.
     fn is_object_store(&self) -> bool {
         false

@@ -5,7 +5,6 @@
 
 use std::{
     io::{self, ErrorKind},
-    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -13,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use futures::StreamExt;
 use object_store::{
-    ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+    ClientOptions, GetOptions, GetRange, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, Checksum},
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
@@ -24,7 +23,9 @@ use super::{S3Settings, credentials::Provider};
 
 /// How long a gateway that failed is tried only after the others.
 pub(super) const SHUNNED_FOR: Duration = Duration::from_secs(30);
-/// A page of a listing has 1,000 names, so this is room for 300 TB of usual segments.
+/// The most names that S3 gives in one page of a listing.
+const PAGE: usize = 1000;
+/// This is room for 300 TB of usual segments.
 const MOST_PAGES: usize = 5000;
 /// An upload shows no progress until it ends, so it gets this many stalls.
 const STALLS_UNSEEN: u32 = 6;
@@ -82,12 +83,14 @@ impl Gateway {
         failed_at.is_some_and(|at| at.elapsed() < SHUNNED_FOR)
     }
 
-    pub(super) async fn list(&self, folder: &Path) -> io::Result<Vec<ObjectMeta>> {
+    pub(super) async fn list(&self, folder: &Path, after: Option<&str>, limit: usize) -> io::Result<Vec<ObjectMeta>> {
         let prefix = (!folder.is_root()).then(|| format!("{folder}/"));
         let (mut files, mut page_token) = (Vec::new(), None);
         for _ in 0..MOST_PAGES {
             let options = PaginatedListOptions {
                 delimiter: Some("/".into()),
+                offset: after.map(str::to_owned),
+                max_keys: Some(limit.saturating_sub(files.len()).clamp(1, PAGE)),
                 page_token,
                 ..Default::default()
             };
@@ -98,7 +101,7 @@ impl Gateway {
             .await?;
             files.extend(page.result.objects);
             page_token = page.page_token;
-            if page_token.is_none() {
+            if page_token.is_none() || files.len() >= limit {
                 return Ok(files);
             }
         }
@@ -119,19 +122,19 @@ impl Gateway {
     pub(super) async fn read(
         &self,
         path: &Path,
-        range: Range<u64>,
+        range: GetRange,
     ) -> io::Result<(Vec<Bytes>, u64)> {
         let options = GetOptions::new().with_range(Some(range.clone()));
         match within(self.stall, self.store.get_opts(path, options)).await {
             Ok(reply) => {
                 let length = reply.meta.size;
-                let expected = range.end.min(length).saturating_sub(range.start);
+                let expected = range.as_range(length).map_or(0, |part| part.end - part.start);
                 Ok((self.receive(reply, expected).await?, length))
             }
             // S3 refuses a range that starts at or past the end, which a source reads as empty.
             Err(error) if error.kind() == ErrorKind::Other => {
                 match within(self.stall, self.store.head(path)).await {
-                    Ok(meta) if meta.size <= range.start => Ok((Vec::new(), meta.size)),
+                    Ok(meta) if !range.as_range(meta.size).is_ok_and(|part| !part.is_empty()) => Ok((Vec::new(), meta.size)),
                     _ => Err(error),
                 }
             }

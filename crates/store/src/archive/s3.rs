@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::path::Path;
+use object_store::{GetRange, path::Path};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
@@ -23,7 +23,7 @@ use crate::source;
 const PART: u64 = 8 << 20;
 const PARTS_AT_ONCE: usize = 4;
 const ATTEMPTS: usize = 5;
-/// Every start and recovery lists the archive, needed or not, so a listing gives up sooner.
+/// A listing is a search, and other sources may have what it looks for, so it gives up sooner.
 const LISTING_SILENCES: usize = 2;
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 
@@ -75,11 +75,33 @@ impl Bucket {
     }
 
     pub(super) fn list(self: &Arc<Self>, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        self.objects(folder, None, usize::MAX)
+    }
+
+    pub(super) fn list_after(
+        self: &Arc<Self>,
+        folder: &str,
+        after: &str,
+        limit: usize,
+    ) -> io::Result<Vec<String>> {
+        let key = (!after.is_empty()).then(|| source::join(&self.prefix, after));
+        let names = self.objects(folder, key, limit)?.into_iter();
+        // A store that ignores `start-after` must not send a caller round in circles.
+        let names = names.map(|(name, _)| name).filter(|name| **name > *after);
+        Ok(names.take(limit).collect())
+    }
+
+    /// At least `limit` of the files in `folder` whose keys follow `after`, if there are as many.
+    fn objects(
+        self: &Arc<Self>,
+        folder: &str,
+        after: Option<String>,
+        limit: usize,
+    ) -> io::Result<Vec<(String, u64)>> {
         let (bucket, path) = (self.clone(), self.path(folder)?);
         let objects = wait(async move {
-            bucket
-                .retry(&path, LISTING_SILENCES, |gateway| gateway.list(&path))
-                .await
+            let list = |gateway| Gateway::list(gateway, &path, after.as_deref(), limit);
+            bucket.retry(&path, LISTING_SILENCES, list).await
         });
         let mut files: Vec<_> = objects?
             .iter()
@@ -87,6 +109,17 @@ impl Bucket {
             .collect();
         files.sort_unstable();
         Ok(files)
+    }
+
+    pub(super) fn read_end(self: &Arc<Self>, name: &str, count: u64) -> io::Result<(Bytes, u64)> {
+        let (bucket, path) = (self.clone(), self.path(name)?);
+        let (chunks, length) = wait(async move {
+            // S3 refuses a range of no bytes.
+            let read = |gateway| Gateway::read(gateway, &path, GetRange::Suffix(count.max(1)));
+            bucket.retry(&path, ATTEMPTS, read).await
+        })?;
+        let bytes = Bytes::from(chunks.concat());
+        Ok((if count == 0 { Bytes::new() } else { bytes }, length))
     }
 
     pub(super) fn put(self: &Arc<Self>, name: &str, bytes: Bytes) -> io::Result<()> {
@@ -110,7 +143,7 @@ impl Bucket {
         let part = |start: u64| {
             let part = start..range.end.min(start.saturating_add(PART));
             self.retry(path, ATTEMPTS, move |gateway| {
-                gateway.read(path, part.clone())
+                gateway.read(path, part.clone().into())
             })
         };
         let (first, length) = part(range.start).await?;

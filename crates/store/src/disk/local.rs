@@ -1,6 +1,7 @@
 //! A data directory on this machine's file system.
 
 use std::{
+    collections::BinaryHeap,
     fs::{self, File},
     io::{self, BufRead, Read, Seek, SeekFrom, Write},
     iter,
@@ -29,6 +30,29 @@ impl LocalDisk {
     /// Where the file or folder `name` lies.
     pub fn path(&self, name: &str) -> PathBuf {
         self.root.join(name)
+    }
+
+    /// The bytes of the range that `choose` picks, given the file's length, and that length.
+    fn read_part(
+        &self,
+        name: &str,
+        choose: impl FnOnce(u64) -> Range<u64>,
+    ) -> io::Result<(Bytes, u64)> {
+        // Opening a pipe that has a file's name would wait for ever.
+        let path = self.path(name);
+        if !fs::metadata(&path)?.is_file() {
+            return Err(io::Error::new(io::ErrorKind::NotFound, "it is not a file"));
+        }
+        let mut file = File::open(path)?;
+        let length = file.metadata()?.len();
+        let range = choose(length);
+        let end = range.end.min(length);
+        let count = end.saturating_sub(range.start);
+        let mut bytes = Vec::new();
+        bytes.try_reserve_exact(usize::try_from(count).map_err(io::Error::other)?)?;
+        file.seek(SeekFrom::Start(range.start.min(end)))?;
+        file.take(count).read_to_end(&mut bytes)?;
+        Ok((bytes.into(), length))
     }
 
     /// The path for a new file, whose folder then exists.
@@ -74,15 +98,37 @@ impl FileSource for LocalDisk {
         Ok(files)
     }
 
+    /// A folder has no order, so this passes over all its names. It opens no file but links.
+    fn list_after(&self, folder: &str, after: &str, limit: usize) -> io::Result<Vec<String>> {
+        let entries = match fs::read_dir(self.path(folder)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            other => other?,
+        };
+        let mut page = BinaryHeap::new();
+        for entry in entries {
+            let entry = entry?;
+            let Some(name) = (entry.file_name().to_str()).map(|file| source::join(folder, file))
+            else {
+                continue;
+            };
+            let fits = page.len() < limit || page.peek().is_some_and(|last| name < *last);
+            let is_file = |kind: fs::FileType| kind.is_file() || entry.path().is_file();
+            if fits && *name > *after && entry.file_type().is_ok_and(is_file) {
+                page.push(name);
+                if page.len() > limit {
+                    page.pop();
+                }
+            }
+        }
+        Ok(page.into_sorted_vec())
+    }
+
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let mut file = File::open(self.path(name))?;
-        let end = range.end.min(file.metadata()?.len());
-        let length = end.saturating_sub(range.start);
-        let mut bytes = Vec::new();
-        bytes.try_reserve_exact(usize::try_from(length).map_err(io::Error::other)?)?;
-        file.seek(SeekFrom::Start(range.start.min(end)))?;
-        file.take(length).read_to_end(&mut bytes)?;
-        Ok(bytes.into())
+        Ok(self.read_part(name, |_| range)?.0)
+    }
+
+    fn read_end(&self, name: &str, count: u64) -> io::Result<(Bytes, u64)> {
+        self.read_part(name, |length| length.saturating_sub(count)..length)
     }
 }
 

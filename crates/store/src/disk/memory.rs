@@ -170,6 +170,13 @@ impl FileSource for MemoryDisk {
         Ok(self.reading()?.medium.list(folder))
     }
 
+    fn read_end(&self, name: &str, count: u64) -> io::Result<(Bytes, u64)> {
+        let device = self.reading()?;
+        let bytes = device.medium.bytes(name)?;
+        let start = (bytes.len() as u64).saturating_sub(count) as usize;
+        Ok((Bytes::copy_from_slice(&bytes[start..]), bytes.len() as u64))
+    }
+
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         let device = self.reading()?;
         let bytes = device.medium.bytes(name)?;

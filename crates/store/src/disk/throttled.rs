@@ -24,6 +24,14 @@ impl FileSource for ThrottledDisk {
         self.0.list(folder)
     }
 
+    fn list_after(&self, folder: &str, after: &str, limit: usize) -> io::Result<Vec<String>> {
+        self.0.list_after(folder, after, limit)
+    }
+
+    fn read_end(&self, name: &str, count: u64) -> io::Result<(Bytes, u64)> {
+        self.0.read_end(name, count)
+    }
+
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         self.0.read(name, range)
     }

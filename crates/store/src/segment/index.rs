@@ -87,7 +87,7 @@ impl Stripes {
     }
 
     /// Adds the next entry, described as a stripe of its own.
-    pub(super) fn push<'a>(&mut self, entry: Stripe, banks: impl Iterator<Item = &'a str>) {
+    pub fn push<'a>(&mut self, entry: Stripe, banks: impl Iterator<Item = &'a str>) {
         match self.all.last_mut() {
             Some(last) if last.bytes.end - last.bytes.start < STRIPE_BYTES => {
                 last.bytes.end = entry.bytes.end;

@@ -85,6 +85,15 @@ impl Sealed {
         })
     }
 
+    /// Like [`Self::open`], for a file whose length is not known.
+    pub fn open_end(source: &dyn FileSource, name: &str) -> Result<Self> {
+        let (usual, length) = source.read_end(name, USUAL_SUMMARY).in_file(name)?;
+        Self::from_end(name, length, |count| match count <= USUAL_SUMMARY {
+            true => Ok(usual.clone()),
+            false => read_exact(source, name, length.saturating_sub(count)..length),
+        })
+    }
+
     /// Like [`Self::open`], for a whole file in memory.
     pub fn parse(name: &str, file: &Bytes) -> Result<Self> {
         Self::from_end(name, file.len() as u64, |_| Ok(file.clone()))
