@@ -12,7 +12,8 @@ use std::{
 use bytes::Bytes;
 use futures::StreamExt;
 use object_store::{
-    ClientOptions, GetOptions, GetRange, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+    ClientOptions, GetOptions, GetRange, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt,
+    RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, Checksum},
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
@@ -83,7 +84,12 @@ impl Gateway {
         failed_at.is_some_and(|at| at.elapsed() < SHUNNED_FOR)
     }
 
-    pub(super) async fn list(&self, folder: &Path, after: Option<&str>, limit: usize) -> io::Result<Vec<ObjectMeta>> {
+    pub(super) async fn list(
+        &self,
+        folder: &Path,
+        after: Option<&str>,
+        limit: usize,
+    ) -> io::Result<Vec<ObjectMeta>> {
         let prefix = (!folder.is_root()).then(|| format!("{folder}/"));
         let (mut files, mut page_token) = (Vec::new(), None);
         for _ in 0..MOST_PAGES {
@@ -119,22 +125,22 @@ impl Gateway {
     }
 
     /// The chunks of `range`, cut short where the file ends, and the file's length.
-    pub(super) async fn read(
-        &self,
-        path: &Path,
-        range: GetRange,
-    ) -> io::Result<(Vec<Bytes>, u64)> {
+    pub(super) async fn read(&self, path: &Path, range: GetRange) -> io::Result<(Vec<Bytes>, u64)> {
         let options = GetOptions::new().with_range(Some(range.clone()));
         match within(self.stall, self.store.get_opts(path, options)).await {
             Ok(reply) => {
                 let length = reply.meta.size;
-                let expected = range.as_range(length).map_or(0, |part| part.end - part.start);
+                let expected = range
+                    .as_range(length)
+                    .map_or(0, |part| part.end - part.start);
                 Ok((self.receive(reply, expected).await?, length))
             }
             // S3 refuses a range that starts at or past the end, which a source reads as empty.
             Err(error) if error.kind() == ErrorKind::Other => {
                 match within(self.stall, self.store.head(path)).await {
-                    Ok(meta) if !range.as_range(meta.size).is_ok_and(|part| !part.is_empty()) => Ok((Vec::new(), meta.size)),
+                    Ok(meta) if !range.as_range(meta.size).is_ok_and(|part| !part.is_empty()) => {
+                        Ok((Vec::new(), meta.size))
+                    }
                     _ => Err(error),
                 }
             }

@@ -59,10 +59,16 @@ fn keeps_a_sources_promises(archive: &Archive) {
     assert_eq!(page("ledger/empty", 1), [FILE]);
     assert!(page(FILE, 5).is_empty());
     let ending = |name, count| archive.read_end(name, count);
-    assert_eq!(ending(FILE, 7).unwrap(), (large.slice(large.len() - 7..), end));
+    assert_eq!(
+        ending(FILE, 7).unwrap(),
+        (large.slice(large.len() - 7..), end)
+    );
     assert_eq!(ending("ledger/deeper/file", 9).unwrap().0.len(), 3);
     assert_eq!(ending("ledger/empty", 9).unwrap(), (Bytes::new(), 0));
-    assert_eq!(ending("ledger/absent", 9).unwrap_err().kind(), ErrorKind::NotFound);
+    assert_eq!(
+        ending("ledger/absent", 9).unwrap_err().kind(),
+        ErrorKind::NotFound
+    );
     for range in [
         0..u64::MAX,
         5..9,

@@ -1,0 +1,137 @@
+//! Ties one old segment to a trusted tree, without reading the segments in between.
+//!
+//! The leading nodes of a trusted frontier are the frontier of a shorter tree. The segment in which
+//! that shorter tree ends must reproduce it from its own start and range, which makes its start a
+//! trusted frontier too. Each such step at least halves the node over the target, so a few
+//! summaries reach any segment. The nodes met on the way are what an inclusion proof needs.
+
+use kedge_store::Head;
+use kedge_trust::merkle::{CompactRange, Nodes};
+use kedge_trust::{Seqno, TrustedRoot};
+
+use crate::copy::last_of;
+use crate::search::Wanted;
+use crate::tree::split;
+use crate::{Error, ProvenSegment, Reader, Tree};
+
+/// One step back from a tree: the segment in which one of its nodes ends.
+pub(crate) struct Step {
+    pub start: Tree,
+    /// From `start` to the end of that node.
+    pub range: CompactRange,
+    /// Where the segment claims to end.
+    pub last: Seqno,
+}
+
+impl Reader {
+    /// The segment of `tree` that holds `seqno`.
+    pub fn segment(&self, tree: &Tree, seqno: Seqno) -> Result<ProvenSegment, Error> {
+        self.descend(tree, seqno, &mut Nodes::new())
+    }
+
+    /// The segment with which `tree` ends.
+    pub fn last_segment(&self, tree: &Tree) -> Result<ProvenSegment, Error> {
+        let wanted = Wanted::ending(tree.seqno(), &tree.frontier().root());
+        self.find(tree.pointers(), wanted, |description| {
+            ProvenSegment::prove(tree, description)
+        })
+    }
+
+    /// The tree at the first cut from `seqno` on. The segment that ends there need not exist.
+    pub fn tree_at(&self, tree: &Tree, seqno: Seqno) -> Result<Tree, Error> {
+        let mut tree = tree.clone();
+        loop {
+            tree = self.narrow(tree, seqno, &mut Nodes::new())?;
+            if tree.seqno() <= seqno {
+                return Ok(tree);
+            }
+            let last = self.last_segment(&tree)?;
+            if last.first() <= seqno {
+                return Ok(tree);
+            }
+            tree = last.start().clone();
+        }
+    }
+
+    /// The root at which `head` starts, by the signature on the last block of the segment before.
+    /// `verify` checks that signature.
+    pub fn signed_before(
+        &self,
+        head: &Head,
+        verify: impl Fn(&[u8]) -> kedge_trust::Result<TrustedRoot>,
+    ) -> Result<Tree, Error> {
+        let name = self.last_segment(&Tree::committed(head))?.name();
+        self.first_good_or_rebuilt(name, |copy, derived| {
+            verify(&self.describe(copy, derived)?.signature)
+                .and_then(|root| Tree::anchored(root, head))
+                .map_err(|error| copy.damaged(head.start.seqno(), error))
+        })
+    }
+
+    /// [`Self::segment`], which adds to `nodes` enough to cover `tree` and the segment.
+    pub(crate) fn descend(
+        &self,
+        tree: &Tree,
+        seqno: Seqno,
+        nodes: &mut Nodes,
+    ) -> Result<ProvenSegment, Error> {
+        if !(Seqno(1)..=tree.seqno()).contains(&seqno) {
+            let places = format!("the sealed ledger, which ends at seqno {}", tree.seqno());
+            return Err(Error::NotHeld { seqno, places });
+        }
+        let mut tree = tree.clone();
+        loop {
+            let segment = self.last_segment(&self.narrow(tree, seqno, nodes)?)?;
+            nodes.add_range(segment.range());
+            nodes.add_frontier(segment.start().frontier());
+            if segment.first() <= seqno {
+                return Ok(segment);
+            }
+            tree = segment.start().clone();
+        }
+    }
+
+    /// Steps back for as long as one of the frontier's nodes ends between `seqno` and its end, in a
+    /// segment that starts no earlier than `seqno`.
+    fn narrow(&self, mut tree: Tree, seqno: Seqno, nodes: &mut Nodes) -> Result<Tree, Error> {
+        let mut from = seqno;
+        loop {
+            nodes.add_frontier(tree.frontier());
+            let end = tree.node_ends().find(|end| *end >= from);
+            let Some(end) = end.filter(|end| *end < tree.seqno()) else {
+                return Ok(tree);
+            };
+            // The segment that holds `seqno` is proved whole only from the start of a later one.
+            if let Some(last) = pointed_end(&tree, seqno).filter(|last| *last >= end) {
+                from = last.next();
+                continue;
+            }
+            let step = self.step(&tree, end)?;
+            if step.start.seqno() >= seqno {
+                nodes.add_range(&step.range);
+                (tree, from) = (step.start, seqno);
+            } else {
+                from = step.last.next();
+            }
+        }
+    }
+
+    /// The start of the segment that holds `end`, where one of `tree`'s nodes ends.
+    pub(crate) fn step(&self, tree: &Tree, end: Seqno) -> Result<Step, Error> {
+        self.find(tree.pointers(), Wanted::holding(end), |description| {
+            let range = split(&description.range, end.0).0;
+            let (start, _) = tree.rewind(&description.head, &range)?;
+            let last = Seqno(description.range.end());
+            (range.end() == end.0).then_some(Step { start, range, last })
+        })
+    }
+}
+
+/// Where the segment that holds `seqno` ends, if one of `tree`'s pointers claims to know.
+fn pointed_end(tree: &Tree, seqno: Seqno) -> Option<Seqno> {
+    let mut pointers = tree.pointers().iter();
+    pointers
+        .find(|name| Wanted::holding(seqno).fits(name))
+        .copied()
+        .map(last_of)
+}

@@ -1,0 +1,79 @@
+//! Why part of the ledger could not be read.
+
+use kedge_store::FileSource;
+use kedge_trust::{Code, Seqno};
+
+use crate::place;
+
+/// Each message says what was found, what was expected and what to do.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "{file} is damaged at seqno {seqno}: {problem}; put back a good copy from another \
+         replica, a backup or the archive, and try again"
+    )]
+    Damaged {
+        file: String,
+        seqno: Seqno,
+        problem: String,
+    },
+
+    #[error(
+        "the segment that ends at seqno {last}, {file}, is not in {places}; put it back from \
+         another replica, a backup or the archive, and try again"
+    )]
+    Missing {
+        file: String,
+        last: Seqno,
+        places: String,
+    },
+
+    #[error("no segment that holds seqno {seqno} is in {places}; put it back from a backup")]
+    NotHeld { seqno: Seqno, places: String },
+
+    #[error("could not use {place}: {cause}; put that right and try again")]
+    Storage {
+        place: String,
+        cause: kedge_store::Error,
+    },
+}
+
+impl Error {
+    /// The refusal's code, for scripts.
+    pub fn code(&self) -> Code {
+        match self {
+            Error::Storage { .. } => Code::StorageFailed,
+            _ => Code::LedgerDamaged,
+        }
+    }
+
+    /// Whether a source simply does not have the file that it was asked for.
+    pub fn is_absent(&self) -> bool {
+        matches!(self, Error::Storage { cause, .. } if cause.is_not_found())
+    }
+
+    pub fn damaged(file: impl ToString, seqno: Seqno, problem: impl ToString) -> Error {
+        Error::Damaged {
+            file: file.to_string(),
+            seqno,
+            problem: problem.to_string(),
+        }
+    }
+
+    /// A failure on `source`, in the part of the ledger from `seqno` on.
+    pub fn reading(source: &dyn FileSource, seqno: Seqno, cause: kedge_store::Error) -> Error {
+        match cause {
+            kedge_store::Error::Damaged { file, detail } => {
+                Error::damaged(place(source, file), seqno, detail)
+            }
+            cause => Error::storage(source, cause),
+        }
+    }
+
+    pub fn storage(source: &dyn FileSource, cause: kedge_store::Error) -> Error {
+        Error::Storage {
+            place: source.label(),
+            cause,
+        }
+    }
+}

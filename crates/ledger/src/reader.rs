@@ -1,0 +1,282 @@
+//! The loop over copies, and what is remembered between reads.
+//!
+//! Every read of a sealed segment passes through [`Reader::first_good`]. So whatever is wrong with
+//! one copy, and at whichever step that shows, the next copy is tried and the bad one reported.
+
+use std::collections::HashSet;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use kedge_store::{FileSource, SegmentIndex, SegmentName};
+use lru::LruCache;
+use parking_lot::Mutex;
+
+use crate::description::{Derived, Description};
+use crate::names::Listed;
+use crate::{Error, SegmentCopy, Windows};
+
+const SUMMARIES_KEPT: NonZeroUsize = NonZeroUsize::new(512).unwrap();
+const INDEXES_KEPT: NonZeroUsize = NonZeroUsize::new(32).unwrap();
+const FAULTS_KEPT: usize = 1024;
+
+/// Reads one ledger from a list of sources, best first. Cloning is cheap.
+#[derive(Clone)]
+pub struct Reader {
+    pub(crate) sources: Arc<[Source]>,
+    pub(crate) memory: Arc<Memory>,
+}
+
+pub(crate) struct Source {
+    pub files: Arc<dyn FileSource>,
+    /// Held while it is listed, since threads that want neighbouring names need only one page.
+    pub listing: Mutex<()>,
+}
+
+pub(crate) struct Memory {
+    pub listed: Mutex<Listed>,
+    descriptions: Cache<Description>,
+    pub indexes: Cache<SegmentIndex>,
+    faults: Mutex<Vec<Fault>>,
+    rejected: Mutex<HashSet<SegmentCopy>>,
+}
+
+/// A copy that failed a read.
+#[derive(Clone, Debug)]
+pub struct Fault {
+    pub copy: SegmentCopy,
+    pub message: String,
+    /// Whether its bytes are wrong, rather than out of reach.
+    pub damaged: bool,
+}
+
+impl Reader {
+    pub fn new(sources: Vec<Arc<dyn FileSource>>) -> Self {
+        let memory = Memory {
+            listed: Mutex::default(),
+            descriptions: Cache::new(SUMMARIES_KEPT),
+            indexes: Cache::new(INDEXES_KEPT),
+            faults: Mutex::default(),
+            rejected: Mutex::default(),
+        };
+        Self::with(sources, Arc::new(memory))
+    }
+
+    /// A reader of other sources, or of the same in another order, that shares this one's memory
+    /// and its faults.
+    pub fn over(&self, sources: Vec<Arc<dyn FileSource>>) -> Self {
+        Self::with(sources, self.memory.clone())
+    }
+
+    fn with(sources: Vec<Arc<dyn FileSource>>, memory: Arc<Memory>) -> Self {
+        let source = |files| Source {
+            files,
+            listing: Mutex::default(),
+        };
+        Reader {
+            sources: sources.into_iter().map(source).collect(),
+            memory,
+        }
+    }
+
+    /// How far to read ahead from these sources.
+    pub fn windows(&self) -> Windows {
+        Windows::of(self.sources.iter().map(|source| &*source.files))
+    }
+
+    /// Where the segment `name` may lie, best first.
+    pub fn copies(&self, name: SegmentName) -> impl Iterator<Item = SegmentCopy> {
+        let copies = self.sources.iter().map(move |source| SegmentCopy {
+            source: source.files.clone(),
+            name,
+        });
+        copies.filter(|copy| !self.memory.rejected.lock().contains(copy))
+    }
+
+    /// Tries `attempt` on each copy of the segment `name`, until one passes. If none does, the
+    /// error is that of the first damaged copy.
+    pub fn first_good<T>(
+        &self,
+        name: SegmentName,
+        mut attempt: impl FnMut(&SegmentCopy) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.first_good_by(name, &[Derived::Stored], |copy, _| attempt(copy))
+    }
+
+    /// [`Self::first_good`], and then once more on the damaged copies, without their summaries and
+    /// indexes.
+    pub(crate) fn first_good_or_rebuilt<T>(
+        &self,
+        name: SegmentName,
+        attempt: impl FnMut(&SegmentCopy, Derived) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.first_good_by(name, &[Derived::Stored, Derived::Rebuilt], attempt)
+    }
+
+    fn first_good_by<T>(
+        &self,
+        name: SegmentName,
+        passes: &[Derived],
+        mut attempt: impl FnMut(&SegmentCopy, Derived) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let mut copies: Vec<_> = self.copies(name).collect();
+        let mut failures = Failures::default();
+        for &derived in passes {
+            for copy in std::mem::take(&mut copies) {
+                match attempt(&copy, derived) {
+                    Ok(value) => return Ok(value),
+                    Err(error) if error.is_absent() => {}
+                    Err(error) => {
+                        self.report(&copy, derived, &error);
+                        copies.extend(matches!(error, Error::Damaged { .. }).then_some(copy));
+                        failures.add(error);
+                    }
+                }
+            }
+        }
+        Err(failures.into_error(self, |places| Error::Missing {
+            file: name.to_string(),
+            last: crate::copy::last_of(name),
+            places,
+        }))
+    }
+
+    fn report(&self, copy: &SegmentCopy, derived: Derived, error: &Error) {
+        self.memory.descriptions.remove(copy, derived);
+        self.memory.indexes.remove(copy, derived);
+        let message = match error {
+            Error::Damaged {
+                file,
+                seqno,
+                problem,
+            } => format!("{file} is damaged at seqno {seqno}: {problem}"),
+            Error::Storage { cause, .. } => format!("{copy} could not be read: {cause}"),
+            other => other.to_string(),
+        };
+        let mut faults = self.memory.faults.lock();
+        if faults.len() < FAULTS_KEPT && faults.iter().all(|fault| fault.copy != *copy) {
+            tracing::debug!("{message}");
+            faults.push(Fault {
+                copy: copy.clone(),
+                damaged: matches!(error, Error::Damaged { .. }),
+                message,
+            });
+        }
+    }
+
+    /// Reports a fault that showed only after `copy` had been read, and never reads it again.
+    pub fn reject(&self, copy: &SegmentCopy, error: &Error) {
+        self.report(copy, Derived::Stored, error);
+        self.memory.rejected.lock().insert(copy.clone());
+    }
+
+    /// The copies that have failed since the last call, each once.
+    pub fn take_faults(&self) -> Vec<Fault> {
+        std::mem::take(&mut self.memory.faults.lock())
+    }
+
+    /// Forgets what was read of the segment `name`, one of whose copies has been replaced.
+    pub fn forget(&self, name: SegmentName) {
+        for copy in self.copies(name) {
+            for derived in [Derived::Stored, Derived::Rebuilt] {
+                self.memory.descriptions.remove(&copy, derived);
+                self.memory.indexes.remove(&copy, derived);
+            }
+        }
+    }
+
+    pub(crate) fn describe(
+        &self,
+        copy: &SegmentCopy,
+        derived: Derived,
+    ) -> Result<Arc<Description>, Error> {
+        (self.memory.descriptions).get_or(copy, derived, || Description::read(copy, derived))
+    }
+
+    /// What any copy of the segment `name` says of it.
+    pub(crate) fn describe_any(&self, name: SegmentName) -> Result<Arc<Description>, Error> {
+        let remembered = |copy| self.memory.descriptions.get(&copy, Derived::Stored);
+        let read = || self.first_good_or_rebuilt(name, |copy, how| self.describe(copy, how));
+        self.copies(name).find_map(remembered).map_or_else(read, Ok)
+    }
+}
+
+/// What went wrong in a search that has found nothing yet.
+#[derive(Default)]
+pub(crate) struct Failures {
+    damage: Option<Error>,
+    /// The sources that failed to answer, each with the first reason.
+    unreachable: Vec<(String, kedge_store::Error)>,
+    /// The places as an inner search described them.
+    places: Option<String>,
+}
+
+impl Failures {
+    pub fn add(&mut self, error: Error) {
+        match error {
+            Error::Damaged { .. } => _ = self.damage.get_or_insert(error),
+            Error::Storage { place, cause } => {
+                if self.unreachable.iter().all(|(other, _)| *other != place) {
+                    self.unreachable.push((place, cause));
+                }
+            }
+            Error::Missing { places, .. } | Error::NotHeld { places, .. } => {
+                self.places = Some(places);
+            }
+        }
+    }
+
+    /// The damage if there was any, and otherwise what `missing` makes of the places searched.
+    pub fn into_error(mut self, reader: &Reader, missing: impl FnOnce(String) -> Error) -> Error {
+        if let Some(damage) = self.damage {
+            return damage;
+        }
+        let is_newer =
+            |(_, cause): &(_, _)| matches!(cause, kedge_store::Error::NewerFormat { .. });
+        if let Some(place) = self.unreachable.iter().position(is_newer) {
+            let (place, cause) = self.unreachable.swap_remove(place);
+            return Error::Storage { place, cause };
+        }
+        let describe = |source: &Source| {
+            let label = source.files.label();
+            match self.unreachable.iter().find(|(place, _)| *place == label) {
+                Some((_, cause)) => format!("{label} (which could not be read: {cause})"),
+                None => label,
+            }
+        };
+        let places: Vec<_> = reader.sources.iter().map(describe).collect();
+        let inner = self.places.filter(|_| self.unreachable.is_empty());
+        missing(inner.unwrap_or_else(|| places.join(" or ")))
+    }
+}
+
+/// What was read of copies lately.
+pub(crate) struct Cache<T>(Mutex<LruCache<(SegmentCopy, Derived), Arc<T>>>);
+
+impl<T> Cache<T> {
+    fn new(capacity: NonZeroUsize) -> Self {
+        Cache(Mutex::new(LruCache::new(capacity)))
+    }
+
+    fn get(&self, copy: &SegmentCopy, derived: Derived) -> Option<Arc<T>> {
+        self.0.lock().get(&(copy.clone(), derived)).cloned()
+    }
+
+    /// No lock is held during `read`, so a slow source holds up only those who need it.
+    pub fn get_or(
+        &self,
+        copy: &SegmentCopy,
+        derived: Derived,
+        read: impl FnOnce() -> Result<T, Error>,
+    ) -> Result<Arc<T>, Error> {
+        if let Some(value) = self.get(copy, derived) {
+            return Ok(value);
+        }
+        let value = Arc::new(read()?);
+        self.0.lock().put((copy.clone(), derived), value.clone());
+        Ok(value)
+    }
+
+    fn remove(&self, copy: &SegmentCopy, derived: Derived) {
+        self.0.lock().pop(&(copy.clone(), derived));
+    }
+}
