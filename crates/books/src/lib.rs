@@ -39,6 +39,9 @@ pub use record::{Parties, parties};
 pub use request::{NewAccounts, Reply, Request};
 pub use shadow::Shadow;
 pub use stamp::Stamp;
-pub use state::{Delta, Outline, Piece, PieceEntry, PieceId, State, StateError, Unverified};
+pub use state::{
+    Delta, FullTerms, Outline, Part, Piece, PieceEntry, PieceId, Slice, State, StateError,
+    Unverified,
+};
 pub use transaction::{Detail, RecordedEndorsement, RecordedPayment, Transaction};
 pub use wire::Malformed;

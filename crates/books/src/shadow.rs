@@ -67,7 +67,7 @@ impl Shadow {
         state.links.clone_from(&effects.links);
     }
 
-    /// Ends a segment here: its delta, and the evidence that the ledger should record for it.
+    /// Ends a segment here: its delta, and its evidence but for the manifest, which the sealer adds.
     pub fn cut(&mut self) -> (Delta, Evidence) {
         let delta = self.changed.delta(&self.state);
         self.changed = Changed::since(&self.state);
@@ -76,6 +76,7 @@ impl Shadow {
             seqno: delta.seqno(),
             state: self.state.digest(),
             delta: delta.hash(),
+            manifest: None,
         };
         (delta, evidence)
     }

@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 use kedge_history::{History, Maintenance, MaintenanceOutcome, Share, Vetted};
 use kedge_restore::{Options, Sources, audit, inspect, own_log, restore};
 use kedge_store::{MemoryDisk, Sealed, SegmentName, write_atomic};
-use kedge_trust::Seqno;
+use kedge_trust::{Format, Seqno};
 
 use crate::sample::SAMPLE;
 use crate::{pick, picking};
@@ -150,14 +150,20 @@ fn forge(frame: &Frame, body: &[u8]) -> Vec<u8> {
     let at = &mut summary.offsets;
     if start as u64 == at.summary {
         let length = (file.len() - start) as u64;
-        put_frame(&mut file, &original[end..], &length.to_be_bytes());
+        match summary.head.format {
+            Format::V1 => put_frame(&mut file, &original[end..], &length.to_be_bytes()),
+            Format::V2 => file.extend_from_slice(&original[end..]),
+        }
     } else if (start as u64) < at.summary {
         let moved_end = file.len() as u64;
         file.extend_from_slice(&original[end..at.summary as usize]);
         for offset in [
             &mut at.entries,
             &mut at.index,
+            &mut at.terms,
+            &mut at.slice,
             &mut at.delta,
+            &mut at.manifest,
             &mut at.summary,
         ] {
             *offset = offset

@@ -13,7 +13,6 @@ use serde::Serialize;
 use crate::body::read_whole;
 use crate::candidate::{Candidate, Pieces, Sidecars, Unused};
 use crate::ledger::{Ledger, Segment};
-use crate::opening::first_head;
 
 use crate::progress::{Phase, Progress};
 use crate::replay::{Replayed, read_ahead};
@@ -153,7 +152,7 @@ impl Rebuild<'_> {
                 sealer.begin_epoch(head);
                 sealer
             }
-            (Some(head), none) => none.insert(Sealer::new(State::empty(), head, None)),
+            (Some(head), none) => none.insert(Sealer::new(State::empty(), head, None, None)),
             (None, sealer) => sealer.as_mut().expect("it closed a segment"),
         };
         let mut cut = None;
@@ -194,13 +193,12 @@ impl Rebuild<'_> {
                 "its identity is not endorsed",
             )
         })?;
-        Ok(Some(first_head(
-            self.ledger.top.ledger(),
-            epoch,
-            key,
-            link.cloned(),
-            start,
-        )))
+        Ok(Some(match link.zip(self.sealer.as_ref()) {
+            Some((link, sealer)) => {
+                (sealer.open_part().head()).next_epoch(start, key, link.clone())
+            }
+            None => Head::genesis(found.format, self.ledger.top.ledger(), key),
+        }))
     }
 
     fn next_head(&self) -> Option<Head> {

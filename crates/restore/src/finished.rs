@@ -9,7 +9,7 @@ use kedge_store::{Cut, Disk, Head, Membership, Sealer, SegmentFile};
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, Chain, Completeness, Evidence};
 
-use crate::opening::{Succession, endorsement, first_head};
+use crate::opening::{Succession, endorsement};
 use crate::{Error, FirstSegment, Report, tail};
 
 /// The executor and the sealer both stand at the epoch's end.
@@ -58,7 +58,8 @@ impl Finished {
             changes,
             evidence: self.unrecorded.clone(),
         };
-        FirstSegment::after(&mut self.executor, &self.head, signer, succession)
+        let last = self.sealer.open_part().head();
+        FirstSegment::after(&mut self.executor, last, signer, succession)
     }
 
     /// Checks that `opening` is the work of `successor` and follows from this very state, then
@@ -107,13 +108,11 @@ impl Finished {
             self.executor.state(),
             link.claims().completeness,
         );
-        let head = first_head(
-            due.ledger,
-            due.epoch,
-            successor.key(),
-            Some(link.clone()),
+        let (last, end) = (
+            self.sealer.open_part().head(),
             self.executor.state().frontier(),
         );
+        let head = last.next_epoch(end, successor.key(), link.clone());
         if *link.claims() != due || opening.head != head {
             return Err(format!(
                 "it does not endorse the ledger that ends here at seqno {}",

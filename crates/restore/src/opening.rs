@@ -6,10 +6,7 @@
 
 use kedge_books::{Block, Change, Executor, Reply, Request, Signer, State};
 use kedge_store::{Disk, Entry, EntryId, Head, Index, Membership, Payload, Tail, write_atomic};
-use kedge_trust::merkle::Frontier;
-use kedge_trust::{
-    Completeness, Endorsement, Epoch, Evidence, LedgerId, Link, PublicKey, Seqno, Term,
-};
+use kedge_trust::{Completeness, Endorsement, Evidence, Format, Link, Seqno, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -42,17 +39,18 @@ impl FirstSegment {
             ledger: signer.ledger,
             key: signer.key.public(),
         };
+        let head = Head::genesis(Format::NEWEST, signer.ledger, signer.key.public());
         let requests = [genesis, Request::Changes(changes)];
         Self::sign(
-            &mut Executor::new(State::empty()),
+            &mut Executor::new(State::new(Format::NEWEST)),
             signer,
-            None,
+            head,
             membership,
             &requests,
         )
     }
 
-    /// Endorses the epoch that `parent` is a head of, as ending where `executor` stands, and opens
+    /// Endorses the epoch that `parent` is the last head of, as ending where `executor` stands, and opens
     /// the next. The executor is left as it was. A signer must do this only once.
     pub fn after(
         executor: &mut Executor,
@@ -69,29 +67,17 @@ impl FirstSegment {
             Request::Changes(succession.changes),
         ];
         requests.extend(succession.evidence.into_iter().map(Request::Evidence));
-        Self::sign(
-            executor,
-            signer,
-            Some(link),
-            succession.membership,
-            &requests,
-        )
+        let head = parent.next_epoch(executor.state().frontier(), signer.key.public(), link);
+        Self::sign(executor, signer, head, succession.membership, &requests)
     }
 
     fn sign(
         executor: &mut Executor,
         signer: &Signer,
-        link: Option<Link>,
+        head: Head,
         membership: Membership,
         requests: &[Request],
     ) -> Result<Self, Error> {
-        let head = first_head(
-            signer.ledger,
-            signer.epoch,
-            signer.key.public(),
-            link,
-            executor.state().frontier(),
-        );
         let (block, replies) = executor.execute(requests, signer, Term(0));
         executor.rollback();
         for reply in replies {
@@ -136,25 +122,6 @@ impl FirstSegment {
             .for_each(|entry| entry.encode(&mut bytes));
         write_atomic(disk, &self.head.open_name().to_string(), &bytes)
             .map_err(|error| Error::storage(disk, error))
-    }
-}
-
-/// The head of an epoch's first segment.
-pub(crate) fn first_head(
-    ledger: LedgerId,
-    epoch: Epoch,
-    key: PublicKey,
-    link: Option<Link>,
-    start: &Frontier,
-) -> Head {
-    Head {
-        ledger,
-        epoch,
-        key,
-        link,
-        start: start.clone(),
-        previous: None,
-        membership: None,
     }
 }
 

@@ -201,8 +201,8 @@ impl Run<'_> {
 }
 
 fn delta_bytes(segment: &Segment) -> u64 {
-    let offsets = segment.sealed.summary().offsets;
-    offsets.summary - offsets.delta
+    let bytes = segment.sealed.delta_range();
+    bytes.end - bytes.start
 }
 
 /// Deltas need no index of account ids, and building it once is far cheaper than growing it.

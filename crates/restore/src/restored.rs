@@ -7,7 +7,7 @@ use std::time::Instant;
 use kedge_books::Executor;
 use kedge_store::snapshot::{self, SnapshotFile};
 use kedge_store::{
-    Cut, Disk, Entry, FileSource, Sealer, SegmentFile, SegmentName, Tail, write_atomic,
+    Cut, Disk, Entry, FileSource, Manifest, Sealer, SegmentFile, SegmentName, Tail, write_atomic,
 };
 use kedge_trust::{Anchor, Chain, Seqno};
 
@@ -111,9 +111,17 @@ impl StateOrigin {
         let packing = snapshot
             .as_ref()
             .map(|snapshot| snapshot.file.packing.clone());
+        let start = tail.head().start.seqno();
+        let in_snapshot = (packing.as_ref().filter(|it| it.end.seqno() == start))
+            .and_then(|packing| Manifest::decode(packing.manifest.clone()?).ok());
+        let manifest = in_snapshot.or_else(|| {
+            let last = ledger.segments_after(Seqno(0)).last()?;
+            last.sealed.manifest(&*last.copy.source).ok()?
+        });
         let sealer = Sealer::new(
             replayed.executor.state().clone(),
             tail.head().clone(),
+            manifest,
             packing,
         );
         self.options.progress.begin(Phase::Done, 0);

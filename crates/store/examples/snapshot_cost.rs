@@ -19,7 +19,7 @@ use kedge_store::{
     Cut, Disk, Entry, EntryId, FileSource, Head, Index, LocalDisk, PIECES, Payload, Sealer,
     snapshot::{self, SnapshotFile},
 };
-use kedge_trust::{Epoch, Fingerprint, LedgerId, Receipt, ServiceKey, Term, merkle::Frontier};
+use kedge_trust::{Epoch, Fingerprint, Format, LedgerId, Receipt, ServiceKey, Term};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rand_distr::Zipf;
 
@@ -43,19 +43,11 @@ impl Ledger {
             ledger: LedgerId::generate(),
             epoch: Epoch(0),
         };
-        let head = Head {
-            ledger: signer.ledger,
-            epoch: signer.epoch,
-            key: signer.key.public(),
-            link: None,
-            start: Frontier::new(),
-            previous: None,
-            membership: None,
-        };
+        let head = Head::genesis(Format::NEWEST, signer.ledger, signer.key.public());
         let mut ledger = Self {
             signer,
-            executor: Executor::new(State::empty()),
-            sealer: Sealer::new(State::empty(), head, None),
+            executor: Executor::new(State::new(Format::NEWEST)),
+            sealer: Sealer::new(State::empty(), head, None, None),
             sequence: 0,
         };
         let (name, key) = ("bank".to_owned(), Fingerprint([1; 32]));

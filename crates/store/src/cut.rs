@@ -7,7 +7,7 @@ use crate::{
     disk::{self, Disk},
     entry::Entry,
     error::{Error, InFile, Result},
-    segment::{Head, SegmentBuilder, SegmentName},
+    segment::{Head, Manifest, SegmentBuilder, SegmentName},
     source::LEDGER,
 };
 
@@ -18,6 +18,9 @@ pub struct Cut {
     pub evidence: Evidence,
     pub(crate) segment: SegmentBuilder,
     pub(crate) delta: Bytes,
+    pub(crate) manifest: Option<Manifest>,
+    /// All that follows the entries in the sealed file.
+    pub(crate) footer: Bytes,
     /// `None` for an epoch's last segment.
     pub(crate) next: Option<Head>,
 }
@@ -43,9 +46,19 @@ impl Cut {
         &self.delta
     }
 
+    /// Where the parts of the state lie as of this cut. `None` in format 1.
+    pub fn manifest(&self) -> Option<&Manifest> {
+        self.manifest.as_ref()
+    }
+
+    /// The sealed segment's length.
+    pub fn length(&self) -> u64 {
+        self.segment.body().end + self.footer.len() as u64
+    }
+
     /// The whole sealed segment.
     pub fn bytes(&self) -> Bytes {
-        self.segment.encode(&self.delta).into()
+        self.segment.encode(&self.footer).into()
     }
 
     /// Durably writes the sealed segment as a new file. Any open file stays as it is.
@@ -88,7 +101,7 @@ impl Cut {
     fn append_footer(&self, disk: &dyn Disk, open: &str) -> std::io::Result<()> {
         let mut file = disk.open(open)?;
         file.truncate(self.segment.body().end)?;
-        file.append(&self.segment.footer(&self.delta))?;
+        file.append(&self.footer)?;
         file.sync()
     }
 }

@@ -4,3 +4,4 @@
 //! The types of `kedge-trust` that appear here have fixed encodings of their own.
 
 pub(crate) mod v1;
+pub(crate) mod v2;

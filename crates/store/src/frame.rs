@@ -5,6 +5,7 @@
 //! hashes under them catch tampering.
 
 use bytes::Bytes;
+use kedge_trust::Format;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::error::{Error, InFile, Result};
@@ -13,20 +14,48 @@ use crate::error::{Error, InFile, Result};
 pub(crate) const HEADER: usize = 16;
 /// No UTF-8 text holds the byte `0xFF`, so a payment's reference cannot imitate a frame.
 const MARKER: [u8; 2] = [0xFF, b'K'];
-const VERSION: u8 = 1;
 
-/// What a frame holds.
+/// What a frame holds, in which layout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[repr(u8)]
 pub(crate) enum Kind {
-    Head = b'H',
-    Entry = b'E',
-    Index = b'I',
-    Delta = b'D',
-    Summary = b'S',
-    Trailer = b'T',
-    Snapshot = b'P',
-    Note = b'N',
+    Head,
+    Head2,
+    Entry,
+    Index,
+    Terms,
+    Slice,
+    Delta,
+    Manifest,
+    Summary,
+    Summary2,
+    Trailer,
+    Trailer2,
+    Snapshot,
+    Snapshot2,
+    Note,
+}
+
+impl Kind {
+    /// Its letter, and the format version that brought its layout.
+    fn tag(self) -> [u8; 2] {
+        match self {
+            Self::Head => [b'H', 1],
+            Self::Head2 => [b'H', 2],
+            Self::Entry => [b'E', 1],
+            Self::Index => [b'I', 1],
+            Self::Terms => [b'A', 2],
+            Self::Slice => [b'C', 2],
+            Self::Delta => [b'D', 1],
+            Self::Manifest => [b'M', 2],
+            Self::Summary => [b'S', 1],
+            Self::Summary2 => [b'S', 2],
+            Self::Trailer => [b'T', 1],
+            Self::Trailer2 => [b'T', 2],
+            Self::Snapshot => [b'P', 1],
+            Self::Snapshot2 => [b'P', 2],
+            Self::Note => [b'N', 1],
+        }
+    }
 }
 
 /// Why some bytes are not the frame that was expected.
@@ -69,7 +98,8 @@ pub(crate) fn put(out: &mut Vec<u8>, kind: Kind, body: impl FnOnce(&mut Vec<u8>)
     body(out);
     let (header, body) = out[start..].split_at_mut(HEADER);
     let length = u32::try_from(body.len()).expect("blocks and deltas are far below 4 GiB");
-    header[..4].copy_from_slice(&[MARKER[0], MARKER[1], kind as u8, VERSION]);
+    header[..2].copy_from_slice(&MARKER);
+    header[2..4].copy_from_slice(&kind.tag());
     header[4..8].copy_from_slice(&length.to_be_bytes());
     header[8..12].copy_from_slice(&crc32fast::hash(body).to_be_bytes());
     let check = crc32fast::hash(&header[..12]);
@@ -106,9 +136,9 @@ pub(crate) fn declared_length(bytes: &[u8]) -> Result<usize, FrameError> {
     if header[..2] != MARKER || crc32fast::hash(&header[..12]) != word(header, 12) {
         return Err(FrameError::BadHeader);
     }
-    match header[3] {
-        VERSION => Ok(HEADER + word(header, 4) as usize),
-        other => Err(FrameError::Version(other)),
+    match Format::try_from(header[3]) {
+        Ok(_) => Ok(HEADER + word(header, 4) as usize),
+        Err(_) => Err(FrameError::Version(header[3])),
     }
 }
 
@@ -124,7 +154,10 @@ pub(crate) fn take(bytes: &mut Bytes, kind: Kind) -> Result<Bytes, FrameError> {
     if crc32fast::hash(body) != word(bytes, 8) {
         return Err(FrameError::BadBody { length });
     }
-    if bytes[2] != kind as u8 {
+    if claims_kind(bytes, kind) && bytes[3] > kind.tag()[1] {
+        return Err(FrameError::Version(bytes[3]));
+    }
+    if !claims_layout(bytes, kind) {
         return Err(FrameError::malformed(format!("it is no {kind:?} frame")));
     }
     Ok(bytes.split_to(length).slice(HEADER..))
@@ -162,7 +195,12 @@ pub(crate) fn has_lost_its_header(bytes: &[u8]) -> bool {
         && (word(header, 4) as usize == body.len() || word(header, 8) == crc32fast::hash(body))
 }
 
-/// Whether `bytes` begin like a frame of this kind, intact or not.
+/// Whether `bytes` begin like a frame of this kind, in any version, intact or not.
 pub(crate) fn claims_kind(bytes: &[u8], kind: Kind) -> bool {
-    bytes.starts_with(&[MARKER[0], MARKER[1], kind as u8])
+    bytes.starts_with(&[MARKER[0], MARKER[1], kind.tag()[0]])
+}
+
+/// Whether `bytes` begin like a frame of this kind in this very layout, intact or not.
+pub(crate) fn claims_layout(bytes: &[u8], kind: Kind) -> bool {
+    bytes.starts_with(&MARKER) && bytes[2..].starts_with(&kind.tag())
 }

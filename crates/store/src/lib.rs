@@ -19,6 +19,7 @@ mod entry;
 mod error;
 mod format;
 mod frame;
+mod image;
 mod log;
 mod note;
 mod sealer;
@@ -36,12 +37,13 @@ pub use disk::{Disk, DiskFile, LocalDisk, ThrottledDisk, remove_partial_files, w
 pub use entry::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
 pub use error::{Error, InFile, Result};
 pub use frame::FrameError;
+pub use image::{Extent, Fetched, Image};
 pub use log::Log;
 pub use note::{HighWaterMark, read_doubled_note, read_note, write_doubled_note, write_note};
 pub use sealer::Sealer;
 pub use segment::{
-    EvidenceLeaf, Head, Offsets, OpenPart, Parts, Prefix, Sealed, SegmentBuilder, SegmentFile,
-    SegmentIndex, SegmentName, Stripe, Stripes, Summary, TILE,
+    EvidenceLeaf, Head, Manifest, Offsets, OpenPart, Parts, Prefix, Sealed, SegmentBuilder,
+    SegmentFile, SegmentIndex, SegmentName, Stripe, Stripes, Summary, TILE,
 };
 pub use snapshot::{Packing, Retention, Staged};
 pub use source::{FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS};

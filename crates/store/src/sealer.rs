@@ -1,14 +1,14 @@
 //! Turns committed entries into sealed segments and snapshots, off the write path.
 
 use kedge_books::{Committed, Shadow, State};
-use kedge_trust::Receipt;
+use kedge_trust::{Evidence, Receipt};
 
 use crate::{
     cut::Cut,
     disk::Disk,
     entry::Entry,
     error::Result,
-    segment::{Head, OpenPart, SegmentBuilder},
+    segment::{Head, Manifest, OpenPart, SegmentBuilder},
     snapshot::{Packer, Packing, Retention, Staged},
 };
 
@@ -20,16 +20,25 @@ use crate::{
 pub struct Sealer {
     shadow: Shadow,
     open: SegmentBuilder,
+    /// That of the last cut.
+    manifest: Option<Manifest>,
     packer: Packer,
 }
 
 impl Sealer {
-    /// Starts at `head`, with the `state` there. `previous` is the snapshot that it came from.
-    pub fn new(state: State, head: Head, previous: Option<Packing>) -> Self {
+    /// Starts at `head`, with the `state` there, and the `manifest` of that cut if the segment
+    /// before is in format 2. Both are verified. `previous` is the snapshot that they came from.
+    pub fn new(
+        state: State,
+        head: Head,
+        manifest: Option<Manifest>,
+        previous: Option<Packing>,
+    ) -> Self {
         assert_eq!(state.seqno(), head.start.seqno(), "the state is the head's");
         Self {
             shadow: Shadow::new(state),
             open: SegmentBuilder::new(head),
+            manifest,
             packer: Packer::new(previous),
         }
     }
@@ -64,8 +73,16 @@ impl Sealer {
 
     fn cut(&mut self, next: Option<Head>) -> Cut {
         let (delta, evidence) = self.shadow.cut();
+        let at_cut = (self.shadow.state(), &delta.bytes()[..]);
+        let (footer, manifest) = self.open.footer(at_cut, self.manifest.as_ref());
+        self.manifest.clone_from(&manifest);
         Cut {
-            evidence,
+            evidence: Evidence {
+                manifest: manifest.as_ref().map(Manifest::hash),
+                ..evidence
+            },
+            manifest,
+            footer: footer.into(),
             segment: self.open.clone(),
             delta: delta.bytes().clone(),
             next,
@@ -77,8 +94,7 @@ impl Sealer {
     pub fn stage(&mut self, disk: &dyn Disk, cut: &Cut) -> Result<Staged> {
         let outline = self.shadow.outline();
         let state = (self.shadow.state(), &outline);
-        self.packer
-            .stage(disk, cut.evidence, state, Some(&cut.delta))
+        self.packer.stage(disk, cut, state)
     }
 
     /// See [`Packer::publish`].
@@ -99,6 +115,11 @@ impl Sealer {
     /// The state after the last entry fed.
     pub fn state(&self) -> &State {
         self.shadow.state()
+    }
+
+    /// The manifest of the last cut.
+    pub fn manifest(&self) -> Option<&Manifest> {
+        self.manifest.as_ref()
     }
 
     /// What has been fed since the last cut. Clone it to share it with readers; after a cut, do so

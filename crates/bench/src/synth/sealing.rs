@@ -33,6 +33,21 @@ pub enum Feed {
     Stop,
 }
 
+/// Where a segment ended.
+pub struct End {
+    pub head: Head,
+    pub evidence: Evidence,
+}
+
+impl End {
+    fn of(cut: &Cut) -> Self {
+        Self {
+            head: cut.segment().head().clone(),
+            evidence: cut.evidence,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Written {
     pub ledger_bytes: u64,
@@ -50,7 +65,7 @@ pub fn join<T>(thread: Thread<'_, T>) -> anyhow::Result<T> {
 /// The service's end of the thread, which stops once this is dropped.
 pub struct Sealing {
     feed: SyncSender<Feed>,
-    evidence: Receiver<Evidence>,
+    cuts: Receiver<End>,
 }
 
 impl Sealing {
@@ -59,7 +74,7 @@ impl Sealing {
         target: &'scope Target,
         keep: Keep,
     ) -> (Self, Thread<'scope, Written>) {
-        let ((feed, fed), (computed, evidence)) = (sync_channel(QUEUED_ENTRIES), channel());
+        let ((feed, fed), (computed, cuts)) = (sync_channel(QUEUED_ENTRIES), channel());
         let thread = scope.spawn(move || {
             let (to_publish, publishing) = sync_channel(2);
             let publisher =
@@ -79,7 +94,7 @@ impl Sealing {
                 ledger_bytes: ledger_bytes?,
             })
         });
-        (Self { feed, evidence }, thread)
+        (Self { feed, cuts }, thread)
     }
 
     pub fn feed(&self, feed: Feed) -> anyhow::Result<()> {
@@ -88,16 +103,16 @@ impl Sealing {
             .map_err(|_| anyhow!("the sealer has stopped"))
     }
 
-    /// Waits for the evidence of the next cut.
-    pub fn evidence(&self) -> anyhow::Result<Evidence> {
-        self.evidence.recv().context("the sealer has stopped")
+    /// Waits for the next cut.
+    pub fn next_cut(&self) -> anyhow::Result<End> {
+        self.cuts.recv().context("the sealer has stopped")
     }
 }
 
 struct Worker<'scope, 'env> {
     scope: &'scope Scope<'scope, 'env>,
     target: &'scope Target,
-    computed: Sender<Evidence>,
+    computed: Sender<End>,
     to_publish: SyncSender<(Taken, Receipt)>,
     /// Snapshots that wait for their receipts, oldest first.
     taken: VecDeque<Taken>,
@@ -112,7 +127,7 @@ impl Worker<'_, '_> {
         let Ok(Feed::BeginEpoch(genesis)) = fed.recv() else {
             return Ok(0);
         };
-        let mut sealer = Sealer::new(State::empty(), genesis, None);
+        let mut sealer = Sealer::new(State::empty(), genesis, None, None);
         for feed in fed {
             match feed {
                 Feed::BeginEpoch(head) => sealer.begin_epoch(head),
@@ -131,7 +146,7 @@ impl Worker<'_, '_> {
                 }
                 Feed::Stop => {
                     self.ledger_bytes += self.target.write_tail(sealer.open_part())?;
-                    self.computed.send(last_cut(&mut sealer).evidence)?;
+                    self.computed.send(End::of(&last_cut(&mut sealer)))?;
                 }
             }
         }
@@ -141,11 +156,10 @@ impl Worker<'_, '_> {
 
     fn seal(&mut self, cut: Cut, snapshot: Option<&State>) -> anyhow::Result<()> {
         // If the service has stopped, it has an error of its own to report.
-        let _ = self.computed.send(cut.evidence);
+        let _ = self.computed.send(End::of(&cut));
         self.taken.extend(snapshot.map(|state| Taken {
             state: state.clone(),
-            evidence: cut.evidence,
-            delta: cut.delta().clone(),
+            cut: cut.clone(),
         }));
         self.await_writers(SEGMENTS_IN_FLIGHT - 1)?;
         let target = self.target;
@@ -156,7 +170,7 @@ impl Worker<'_, '_> {
 
     fn publish(&mut self, receipt: Receipt) -> anyhow::Result<()> {
         let is_its_receipt =
-            |taken: &mut Taken| taken.evidence.encode() == leaf::body(receipt.leaf());
+            |taken: &mut Taken| taken.cut.evidence.encode() == leaf::body(receipt.leaf());
         let Some(taken) = self.taken.pop_front_if(is_its_receipt) else {
             return Ok(());
         };

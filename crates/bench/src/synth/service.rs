@@ -5,17 +5,17 @@ use std::sync::Arc;
 
 use kedge_books::{Change, Committed, Executor, Member, Request, Signer, State};
 use kedge_restore::{FirstSegment, Succession};
-use kedge_store::{Entry, EntryId, Head, Index, Membership, Payload};
+use kedge_store::{Entry, EntryId, Index, Membership, Payload};
 use kedge_trust::leaf;
 use kedge_trust::merkle::{Frontier, Nodes};
 use kedge_trust::{
-    Anchor, Completeness, Epoch, Evidence, Hash, LedgerId, Receipt, Seqno, ServiceKey, Term,
+    Anchor, Completeness, Epoch, Hash, LedgerId, Receipt, Seqno, ServiceKey, Term,
     generate_credentials,
 };
 
 use super::Settings;
 use super::script::{Event, ScriptStep};
-use super::sealing::{Feed, Sealing};
+use super::sealing::{End, Feed, Sealing};
 use super::snapshots::Schedule;
 use super::target::Target;
 use super::workload::{BANKS, bank_name};
@@ -40,8 +40,6 @@ pub struct Service<'a> {
     executor: Executor,
     membership: Membership,
     signer: Signer,
-    /// The head of this epoch's first segment.
-    head: Head,
     next_index: Index,
     /// For each cut whose evidence is not yet recorded, the blocks since.
     unrecorded: VecDeque<u32>,
@@ -79,7 +77,6 @@ impl<'a> Service<'a> {
             executor: Executor::new(State::empty()),
             membership,
             signer,
-            head: opening.head.clone(),
             next_index: Index(0),
             unrecorded: VecDeque::new(),
         };
@@ -104,14 +101,14 @@ impl<'a> Service<'a> {
         self.record_evidence(0)?;
         self.commit(&[])?;
         self.sealing.feed(Feed::Stop)?;
-        let evidence = self.sealing.evidence()?;
-        self.crash(crashed, evidence)?;
+        let end = self.sealing.next_cut()?;
+        self.crash(crashed, &end)?;
         let Signer { key, ledger, epoch } = &self.signer;
         Ok(Tip {
             anchor: key.anchor(*ledger, *epoch),
             epoch: *epoch,
-            seqno: evidence.seqno,
-            state_digest: evidence.state,
+            seqno: end.evidence.seqno,
+            state_digest: end.evidence.state,
         })
     }
 
@@ -119,17 +116,17 @@ impl<'a> Service<'a> {
         self.record_evidence(0)?;
         let snapshot = self.schedule.at_recovery(self.executor.tip());
         self.sealing.feed(Feed::EndEpoch { snapshot })?;
-        let evidence = self.sealing.evidence()?;
-        self.crash(crashed, evidence)?;
+        let end = self.sealing.next_cut()?;
+        self.crash(crashed, &end)?;
         let opening;
-        (self.signer, opening) = self.succeed(evidence)?;
+        (self.signer, opening) = self.succeed(&end)?;
         self.open(opening)
     }
 
     /// Leaves what recoveries do that die before they are recorded: an opening and no more.
-    fn crash(&mut self, attempts: u32, evidence: Evidence) -> anyhow::Result<()> {
+    fn crash(&mut self, attempts: u32, end: &End) -> anyhow::Result<()> {
         for attempt in 1..=attempts {
-            let (signer, opening) = self.succeed(evidence)?;
+            let (signer, opening) = self.succeed(end)?;
             opening.write(self.target.disk())?;
             self.target
                 .keep_identity(&signer, &format!("-dangling-{attempt}"))?;
@@ -137,23 +134,22 @@ impl<'a> Service<'a> {
         Ok(())
     }
 
-    fn succeed(&mut self, evidence: Evidence) -> anyhow::Result<(Signer, FirstSegment)> {
+    fn succeed(&mut self, end: &End) -> anyhow::Result<(Signer, FirstSegment)> {
         let signer = mint(self.signer.ledger, self.signer.epoch.next());
         let succession = Succession {
             completeness: Completeness::Quorum { disks: 1, of: 1 },
             membership: self.membership.clone(),
             changes: Vec::new(),
-            evidence: vec![evidence],
+            evidence: vec![end.evidence],
         };
-        let opening = FirstSegment::after(&mut self.executor, &self.head, &signer, succession)?;
+        let opening = FirstSegment::after(&mut self.executor, &end.head, &signer, succession)?;
         Ok((signer, opening))
     }
 
     fn open(&mut self, FirstSegment { head, entries }: FirstSegment) -> anyhow::Result<()> {
         self.target.keep_identity(&self.signer, "")?;
         self.executor.begin_epoch();
-        self.sealing.feed(Feed::BeginEpoch(head.clone()))?;
-        self.head = head;
+        self.sealing.feed(Feed::BeginEpoch(head))?;
         for entry in entries {
             if let Some(block) = entry.block() {
                 self.executor.replay(block)?;
@@ -170,7 +166,7 @@ impl<'a> Service<'a> {
             .pop_front_if(|blocks| *blocks >= lag)
             .is_some()
         {
-            let evidence = self.sealing.evidence()?;
+            let evidence = self.sealing.next_cut()?.evidence;
             self.commit(&[Request::Evidence(evidence)])?;
         }
         Ok(())

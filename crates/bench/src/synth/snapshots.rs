@@ -2,11 +2,10 @@
 
 use std::sync::mpsc::Receiver;
 
-use bytes::Bytes;
 use kedge_books::State;
 use kedge_store::snapshot::Packer;
-use kedge_store::{Disk, Retention};
-use kedge_trust::{Evidence, Receipt, Seqno};
+use kedge_store::{Cut, Disk, Retention};
+use kedge_trust::{Receipt, Seqno};
 
 use super::Settings;
 
@@ -58,8 +57,7 @@ impl Schedule {
 /// The state at a cut.
 pub struct Taken {
     pub state: State,
-    pub evidence: Evidence,
-    pub delta: Bytes,
+    pub cut: Cut,
 }
 
 /// Writes the snapshots that are to be kept, and counts them.
@@ -72,12 +70,7 @@ pub fn publish_all(
     packer.set_retention(Retention::KeepAll);
     let publish = |count: usize, (mut taken, receipt): (Taken, Receipt)| {
         let outline = taken.state.outline();
-        let staged = packer.stage(
-            disk,
-            taken.evidence,
-            (&taken.state, &outline),
-            Some(&taken.delta),
-        )?;
+        let staged = packer.stage(disk, &taken.cut, (&taken.state, &outline))?;
         packer.publish(disk, staged, &receipt)?;
         Ok(count + 1)
     };

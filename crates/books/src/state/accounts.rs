@@ -9,6 +9,7 @@ use bytes::{Bytes, BytesMut};
 use kedge_trust::Hash;
 use rayon::prelude::*;
 
+use super::limits::LimitColumn;
 use crate::cache::fetch;
 use crate::directory::BankNumber;
 use crate::limits::MAX_AMOUNT;
@@ -47,6 +48,7 @@ pub(crate) struct Terms<'a> {
     pub id: &'a [u8],
     pub currency: &'a [u8],
     pub bank: BankNumber,
+    /// The limit that it was opened with.
     pub credit_limit: u64,
 }
 
@@ -161,6 +163,13 @@ pub(crate) struct BalanceColumn {
 }
 
 impl BalanceColumn {
+    pub fn zeros(len: usize) -> Self {
+        Self {
+            values: vec![[0; 8]; len],
+            hash: None,
+        }
+    }
+
     /// Copies a piece whose hash is known.
     pub fn from_piece(bytes: &[u8], hash: Hash) -> Result<Self, Malformed> {
         match bytes.as_chunks() {
@@ -203,11 +212,12 @@ impl BalanceColumn {
     }
 }
 
-/// Up to [`CHUNK`] consecutive accounts. The two columns are equally long.
+/// Up to [`CHUNK`] consecutive accounts. It has as many balances as terms.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Chunk {
     pub terms: TermsColumn,
     pub balances: BalanceColumn,
+    pub limits: LimitColumn,
 }
 
 impl Chunk {
@@ -253,7 +263,9 @@ impl Accounts {
             } else {
                 CHUNK
             };
-            chunk.len() >= least && chunk.len() == chunk.balances.len()
+            chunk.len() >= least
+                && chunk.len() == chunk.balances.len()
+                && chunk.limits.fits(chunk.len())
         };
         let dense = self.chunks.iter().enumerate().all(sound);
         dense

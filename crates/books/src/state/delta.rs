@@ -12,9 +12,10 @@ use bytes::Bytes;
 use kedge_trust::{Format, Hash, Seqno, Time};
 use rayon::prelude::*;
 
-use super::State;
 use super::accounts::{AccountNumber, Accounts, CHUNK, Chunk};
 use super::channels::{Channel, Channels};
+use super::limits::LimitColumn;
+use super::{State, links};
 use crate::bits::Bits;
 use crate::directory::BankNumber;
 use crate::wire::{self, Malformed, Put, Reader};
@@ -35,6 +36,8 @@ pub struct Delta {
     time: Time,
     directory: Range<usize>,
     channels: Range<usize>,
+    links: Range<usize>,
+    limits: Range<usize>,
     /// In order of chunk.
     sections: Arc<[Section]>,
 }
@@ -62,6 +65,10 @@ impl Delta {
         };
         let (after, seqno) = (Seqno(reader.u64()?), Seqno(reader.u64()?));
         let (directory, channels) = (part(&mut reader)?, part(&mut reader)?);
+        let (links, limits) = match format {
+            Format::V1 => (0..0, 0..0),
+            Format::V2 => (part(&mut reader)?, part(&mut reader)?),
+        };
         let mut sections = Vec::new();
         while !reader.is_empty() {
             sections.push(Section {
@@ -82,6 +89,8 @@ impl Delta {
             time,
             directory,
             channels,
+            links,
+            limits,
             sections: sections.into(),
         })
     }
@@ -131,6 +140,16 @@ impl Delta {
         Ok(())
     }
 
+    fn apply_to_limits(&self, accounts: &mut Accounts) -> Result<(), Malformed> {
+        let mut reader = Reader::new(self.part(&self.limits));
+        while !reader.is_empty() {
+            let chunk = accounts.chunks.get_mut(reader.u32()? as usize);
+            let chunk = chunk.ok_or(Malformed("a delta changes an account that is not open"))?;
+            chunk.limits.apply(reader.long()?)?;
+        }
+        Ok(())
+    }
+
     fn apply_to_channels(&self, channels: &mut Channels) -> Result<(), Malformed> {
         let mut reader = Reader::new(self.part(&self.channels));
         while !reader.is_empty() {
@@ -165,7 +184,14 @@ impl PartialEq for Delta {
 impl Eq for Delta {}
 
 /// Applies deltas that are known to be consecutive, leaving the frontier to the caller.
-pub(super) fn apply_all(state: &mut State, deltas: &[Delta]) -> Result<(), Malformed> {
+///
+/// A chunk that has an entry in `ages` stands at that cut already, and skips the deltas up to it.
+/// Nothing else need skip any: the last value that is written to it is the right one.
+pub(super) fn apply_all(
+    state: &mut State,
+    deltas: &[Delta],
+    ages: &[Seqno],
+) -> Result<(), Malformed> {
     if let Some(delta) = deltas.iter().rfind(|delta| !delta.directory.is_empty()) {
         state.directory =
             wire::unpack(delta.part(&delta.directory), "the directory is unreadable")?;
@@ -173,8 +199,11 @@ pub(super) fn apply_all(state: &mut State, deltas: &[Delta]) -> Result<(), Malfo
     if let Some(last) = deltas.last() {
         (state.format, state.time) = (last.format, last.time);
     }
+    for delta in deltas {
+        links::extend(&mut state.links, delta.part(&delta.links))?;
+    }
     let (accounts, channels) = rayon::join(
-        || apply_to_accounts(&mut state.accounts, deltas),
+        || apply_to_accounts(&mut state.accounts, deltas, ages),
         || {
             deltas
                 .iter()
@@ -184,7 +213,11 @@ pub(super) fn apply_all(state: &mut State, deltas: &[Delta]) -> Result<(), Malfo
     accounts.and(channels)
 }
 
-fn apply_to_accounts(accounts: &mut Accounts, deltas: &[Delta]) -> Result<(), Malformed> {
+fn apply_to_accounts(
+    accounts: &mut Accounts,
+    deltas: &[Delta],
+    ages: &[Seqno],
+) -> Result<(), Malformed> {
     for delta in deltas {
         let known = delta
             .sections
@@ -198,10 +231,13 @@ fn apply_to_accounts(accounts: &mut Accounts, deltas: &[Delta]) -> Result<(), Ma
     }
     let chunks = accounts.chunks.par_iter_mut().enumerate();
     chunks.try_for_each(|(index, chunk)| {
-        deltas
-            .iter()
-            .try_for_each(|delta| delta.apply_to_chunk(index, chunk))
+        let age = ages.get(index);
+        let mut newer = deltas.iter().filter(|delta| Some(&delta.seqno) > age);
+        newer.try_for_each(|delta| delta.apply_to_chunk(index, chunk))
     })?;
+    for delta in deltas {
+        delta.apply_to_limits(accounts)?;
+    }
     accounts.check_dense()
 }
 
@@ -210,6 +246,8 @@ fn apply_to_accounts(accounts: &mut Accounts, deltas: &[Delta]) -> Result<(), Ma
 pub(crate) struct Changed {
     after: Seqno,
     accounts_at_cut: usize,
+    links_at_cut: usize,
+    limits_at_cut: Vec<LimitColumn>,
     /// A bit for each account.
     balances: Vec<Bits<{ CHUNK / 64 }>>,
     channels: BTreeSet<(BankNumber, Box<[u8]>)>,
@@ -221,6 +259,10 @@ impl Changed {
         Self {
             after: cut.seqno(),
             accounts_at_cut: cut.account_count(),
+            links_at_cut: cut.links.len(),
+            limits_at_cut: (cut.accounts.chunks.iter())
+                .map(|chunk| chunk.limits.clone())
+                .collect(),
             balances: Vec::new(),
             channels: BTreeSet::new(),
             directory: false,
@@ -276,11 +318,27 @@ impl Changed {
             Vec::new()
         });
         out.put_long(&channels);
+        if state.format >= Format::V2 {
+            out.put_long(&links::encode(&state.links[self.links_at_cut..]));
+            out.put_long(&self.limits(&state.accounts));
+        }
         out.reserve_exact(sections.iter().map(Vec::len).sum());
         sections
             .iter()
             .for_each(|section| out.extend_from_slice(section));
         Delta::decode(out.into()).expect("we encoded it")
+    }
+
+    fn limits(&self, accounts: &Accounts) -> Vec<u8> {
+        let (mut out, none) = (Vec::new(), LimitColumn::default());
+        for (index, chunk) in accounts.chunks.iter().enumerate() {
+            let changed = (chunk.limits).since(self.limits_at_cut.get(index).unwrap_or(&none));
+            if !changed.is_empty() {
+                out.extend_from_slice(&(index as u32).to_le_bytes());
+                out.put_long(&changed);
+            }
+        }
+        out
     }
 
     /// The encoded section for a chunk; nothing, if it has not changed.
@@ -305,10 +363,11 @@ impl Changed {
     }
 }
 
-fn zigzag(value: i64) -> u64 {
+pub(super) fn zigzag(value: i64) -> u64 {
     ((value << 1) ^ (value >> 63)).cast_unsigned()
 }
 
-fn unzigzag(value: u64) -> i64 {
+#[inline]
+pub(super) fn unzigzag(value: u64) -> i64 {
     (value >> 1).cast_signed() ^ -(value & 1).cast_signed()
 }

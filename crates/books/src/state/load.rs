@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_trust::merkle::Frontier;
-use kedge_trust::{Format, Hash, ProvenEvidence, Seqno, Time};
+use kedge_trust::{Format, Hash, Link, ProvenEvidence, Seqno, Time};
 
 use super::accounts::{BalanceColumn, Chunk, TermsColumn};
 use super::channels::Bucket;
-use super::{Delta, PieceEntry, PieceId, State, StateError, expect_seqno};
+use super::limits::LimitColumn;
+use super::{Delta, PieceEntry, PieceId, State, StateError, expect_seqno, links};
 use crate::directory::{BankNumber, Directory};
 use crate::wire::{self, Malformed};
 
@@ -30,6 +31,8 @@ enum Content {
     Accounts(u32, TermsColumn),
     Balances(u32, BalanceColumn),
     Clock((Format, Time)),
+    Links(Arc<Vec<Link>>),
+    Limits(u32, LimitColumn),
 }
 
 impl Piece {
@@ -56,6 +59,8 @@ impl Piece {
                 Content::Balances(index, BalanceColumn::from_piece(&bytes, hash)?)
             }
             PieceId::Clock => Content::Clock(wire::unpack(&bytes, "the clock is unreadable")?),
+            PieceId::Links => Content::Links(links::decode(&bytes)?),
+            PieceId::Limits(index) => Content::Limits(index, LimitColumn::from_piece(&bytes)?),
         };
         Ok(Self {
             entry: PieceEntry { id, size, hash },
@@ -102,6 +107,10 @@ impl Unverified {
                     });
                 }
                 Content::Clock(clock) => (state.format, state.time) = clock,
+                Content::Links(links) => state.links = links,
+                Content::Limits(index, limits) => {
+                    chunks.get_mut(index as usize).ok_or(INCOMPLETE)?.limits = limits;
+                }
                 Content::Accounts(..) => return Err(INCOMPLETE.into()),
                 Content::Balances(index, balances) => {
                     chunks.get_mut(index as usize).ok_or(INCOMPLETE)?.balances = balances;

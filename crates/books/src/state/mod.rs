@@ -6,8 +6,11 @@
 pub(crate) mod accounts;
 pub(crate) mod channels;
 pub(crate) mod delta;
+mod limits;
+mod links;
 mod load;
 mod outline;
+mod slice;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -20,6 +23,7 @@ use rayon::prelude::*;
 pub use self::delta::Delta;
 pub use self::load::{Piece, Unverified};
 pub use self::outline::{Outline, PieceEntry, PieceId};
+pub use self::slice::{FullTerms, Part, Slice};
 
 use self::accounts::Accounts;
 use self::channels::Channels;
@@ -123,19 +127,12 @@ impl State {
 
     /// Lists the pieces, hashing in parallel those that changed since the last call.
     pub fn outline(&mut self) -> Outline {
-        let directory = wire::pack(&self.directory);
-        let mut pieces = vec![PieceEntry::new(
-            PieceId::Directory,
-            directory.len(),
-            wire::blake3(&directory),
-        )];
-        if let Some(clock) = self.piece(PieceId::Clock) {
-            pieces.push(PieceEntry::new(
-                PieceId::Clock,
-                clock.len(),
-                wire::blake3(&clock),
-            ));
-        }
+        let limits = (0..self.accounts.chunks.len() as u32).map(PieceId::Limits);
+        let small = [PieceId::Directory, PieceId::Clock, PieceId::Links];
+        let mut pieces: Vec<_> = (small.into_iter().chain(limits))
+            .filter_map(|id| Some((id, self.piece(id)?)))
+            .map(|(id, piece)| PieceEntry::new(id, piece.len(), wire::blake3(&piece)))
+            .collect();
         for (bank, bucket) in &mut self.channels.buckets {
             let (size, hash) = bucket.summary();
             pieces.push(PieceEntry::new(
@@ -191,6 +188,10 @@ impl State {
             PieceId::Balances(index) => Bytes::copy_from_slice(chunk(index)?.balances.bytes()),
             PieceId::Clock if self.format == Format::V1 => return None,
             PieceId::Clock => wire::pack(&(self.format, self.time)).into(),
+            PieceId::Links if self.links.is_empty() => return None,
+            PieceId::Links => links::encode(&self.links).into(),
+            PieceId::Limits(index) if chunk(index)?.limits.is_empty() => return None,
+            PieceId::Limits(index) => chunk(index)?.limits.encode().into(),
         })
     }
 
@@ -206,13 +207,8 @@ impl State {
     /// vouches for, use [`Unverified`]. [`StateError::OutOfPlace`] changes nothing. After any
     /// other error the state is spoilt and must be dropped.
     pub fn apply_all(&mut self, deltas: &[Delta], end: Frontier) -> Result<(), StateError> {
-        let mut reached = self.seqno();
-        for delta in deltas {
-            expect_seqno(reached, delta.after())?;
-            reached = delta.seqno();
-        }
-        expect_seqno(reached, end.seqno())?;
-        delta::apply_all(self, deltas)?;
+        expect_consecutive(self.seqno(), deltas, end.seqno())?;
+        delta::apply_all(self, deltas, &[])?;
         self.frontier = end;
         Ok(())
     }
@@ -227,6 +223,14 @@ impl std::fmt::Debug for State {
             self.account_count()
         )
     }
+}
+
+fn expect_consecutive(mut reached: Seqno, deltas: &[Delta], end: Seqno) -> Result<(), StateError> {
+    for delta in deltas {
+        expect_seqno(reached, delta.after())?;
+        reached = delta.seqno();
+    }
+    expect_seqno(reached, end)
 }
 
 fn expect_seqno(expected: Seqno, found: Seqno) -> Result<(), StateError> {

@@ -21,6 +21,10 @@ pub enum PieceId {
     Balances(u32),
     /// The format, and the time of the last transaction. A state in format 1 has no such piece.
     Clock,
+    /// The recoveries' links, if there are any in format 2.
+    Links,
+    /// The limits and freezes that have been set in a chunk of accounts, if any have.
+    Limits(u32),
 }
 
 /// What an [`Outline`] says about one piece.

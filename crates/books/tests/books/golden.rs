@@ -183,6 +183,7 @@ fn the_golden_files_open_and_agree_with_each_other() {
 
     let delta = Delta::decode(read("delta.bin")).unwrap();
     let evidence = proven(&kedge_trust::Evidence {
+        manifest: None,
         after: delta.after(),
         seqno: delta.seqno(),
         state: outline.digest(),

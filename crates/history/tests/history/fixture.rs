@@ -169,7 +169,7 @@ impl Ledger {
         let genesis = FirstSegment::genesis(&signer(0), membership(), changes).unwrap();
         let mut writer = Writer {
             executor: Executor::new(State::empty()),
-            sealer: Sealer::new(State::empty(), genesis.head.clone(), None),
+            sealer: Sealer::new(State::empty(), genesis.head.clone(), None, None),
             cuts: Vec::new(),
             unrecorded: Vec::new(),
             leaves: Vec::new(),

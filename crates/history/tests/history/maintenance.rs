@@ -61,10 +61,7 @@ fn only_a_budget_lets_a_replica_lean_on_the_archive() {
 fn the_scrub_repairs_the_disk_and_the_archive_from_each_other() {
     let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|_| true));
     let name = |number: usize| &LEDGER.files[number].0;
-    let delta_of = |ledger: &Ledger, number| {
-        let at = ledger.sealed(number).summary().offsets;
-        at.delta..at.summary
-    };
+    let delta_of = |ledger: &Ledger, number| ledger.sealed(number).delta_range();
     let alike = (6..)
         .find(|number| delta_of(&LEDGER, *number) == delta_of(&FORGERY, *number))
         .unwrap();
@@ -239,13 +236,13 @@ fn a_banks_page_skips_stripes_only_on_the_word_of_a_checked_index() {
 /// Segment `number` with the rare bank's name misspelt in its index, under right checksums.
 fn with_index_hiding_rare(number: usize) -> Option<Vec<u8>> {
     let at = LEDGER.sealed(number).summary().offsets;
-    let mut frame = LEDGER.files[number].1[at.index as usize..at.delta as usize].to_vec();
+    let mut frame = LEDGER.files[number].1[at.index as usize..at.terms as usize].to_vec();
     let (header, body) = frame.split_at_mut(16);
     body[body.windows(5).position(|bytes| bytes == b"\x04rare")? + 4] = b'a';
     header[8..12].copy_from_slice(&crc32fast::hash(body).to_be_bytes());
     let check = crc32fast::hash(&header[..12]);
     header[12..].copy_from_slice(&check.to_be_bytes());
-    Some(LEDGER.spliced(number, at.index..at.delta, &frame))
+    Some(LEDGER.spliced(number, at.index..at.terms, &frame))
 }
 
 #[test]

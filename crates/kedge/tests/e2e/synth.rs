@@ -72,7 +72,7 @@ fn the_traffic_is_skewed_and_varied_and_accounts_open_over_time() {
         .iter()
         .filter_map(|(transaction, size)| transaction.payment().map(|_| size))
         .collect();
-    let mean = sizes.iter().copied().sum::<usize>() / sizes.len();
+    let mean = sizes.iter().copied().sum::<usize>() / sizes.len() - kedge_trust::leaf::TRAILER_LEN;
     assert!((290..=310).contains(&mean), "{mean}");
 
     let payments: Vec<_> = payments(&history)

@@ -197,6 +197,7 @@ impl Writer {
         let outline = PieceFile::of(&offer.outline);
         self.write(outline, &offer.outline)?;
         let packing = Packing {
+            manifest: None,
             outline,
             deltas: Vec::new(),
             end: held_snapshot.outline().frontier.clone(),

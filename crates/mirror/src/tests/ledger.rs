@@ -193,6 +193,7 @@ impl LedgerState {
         let state = self.executor.state().clone();
         let after = std::mem::replace(&mut self.last_cut, seqno);
         let block = self.commit(&[Request::Evidence(Evidence {
+            manifest: None,
             after,
             seqno,
             state: digest,

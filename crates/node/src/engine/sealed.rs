@@ -112,7 +112,7 @@ mod tests {
         let FirstSegment { head, entries } =
             FirstSegment::genesis(&signer, membership, Vec::new()).unwrap();
         let mut executor = Executor::new(State::empty());
-        let mut sealer = Sealer::new(State::empty(), head, None);
+        let mut sealer = Sealer::new(State::empty(), head, None, None);
         for entry in &entries {
             let committed = entry.block().map(|block| {
                 executor.replay(block).unwrap();

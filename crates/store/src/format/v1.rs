@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use kedge_trust::{
-    Epoch, Fingerprint, Hash, LedgerId, Link, PublicKey, Seqno, Term,
+    Epoch, Fingerprint, Format, Hash, LedgerId, Link, PublicKey, Seqno, Term,
     merkle::{CompactRange, Frontier, RangeProof},
 };
 use serde::{Deserialize, Serialize};
@@ -96,6 +96,8 @@ impl From<&live::Head> for Head {
 impl From<Head> for live::Head {
     fn from(head: Head) -> Self {
         Self {
+            format: Format::V1,
+            earlier: Vec::new(),
             ledger: head.ledger,
             epoch: head.epoch,
             key: head.key,
@@ -210,12 +212,7 @@ impl From<&live::Summary> for Summary {
 impl From<Summary> for live::Summary {
     fn from(stored: Summary) -> Self {
         let [entries, index, delta, summary] = stored.offsets;
-        let offsets = live::Offsets {
-            entries,
-            index,
-            delta,
-            summary,
-        };
+        let offsets = live::Offsets::from([entries, index, delta, delta, delta, summary, summary]);
         stored.content.into_summary(stored.head.into(), offsets)
     }
 }
@@ -252,6 +249,7 @@ impl From<Packing> for live::Packing {
             outline: file(packing.outline),
             deltas: packing.deltas.into_iter().map(file).collect(),
             end: packing.end,
+            manifest: None,
         }
     }
 }

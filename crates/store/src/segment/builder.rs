@@ -3,19 +3,21 @@
 use std::{ops::Range, slice};
 
 use bytes::Bytes;
-use kedge_books::{Block, Committed};
+use kedge_books::{Block, Committed, State};
 use kedge_trust::{
-    Hash, Seqno, leaf,
+    Format, Hash, Seqno, leaf,
     merkle::{CompactRange, Frontier, Nodes},
 };
 
 use super::{
-    EvidenceLeaf, Head, Offsets, Position, SegmentIndex, SegmentName, Stripe, Stripes, Summary,
-    TILE, shared_vec::SharedVec,
+    EvidenceLeaf, Head, Manifest, Offsets, Position, SegmentIndex, SegmentName, Stripe, Stripes,
+    Summary, TILE,
+    manifest::{Draft, Sealing},
+    shared_vec::SharedVec,
 };
 use crate::{
     entry::{Entry, EntryId, Index},
-    frame,
+    frame::{self, Kind},
 };
 
 /// The committed part of the ledger that is not sealed yet.
@@ -205,35 +207,59 @@ impl SegmentBuilder {
         self.body.clone()
     }
 
-    /// The whole sealed segment.
-    pub fn encode(&self, delta: &[u8]) -> Vec<u8> {
-        let footer = self.footer(delta);
+    /// The whole sealed segment, given what [`Self::footer`] gave.
+    pub(crate) fn encode(&self, footer: &[u8]) -> Vec<u8> {
         let mut file = self.head.encode();
         file.reserve_exact(self.body.end as usize + footer.len() - file.len());
         for entry in self.entries.iter_from(0) {
             entry.encode(&mut file);
         }
-        file.extend_from_slice(&footer);
+        file.extend_from_slice(footer);
         file
     }
 
-    /// What sealing appends to the entries.
-    pub(crate) fn footer(&self, delta: &[u8]) -> Vec<u8> {
-        let index = SegmentIndex {
+    pub fn index(&self) -> SegmentIndex {
+        SegmentIndex {
             stripes: self.stripes.clone(),
             tiles: self.tiles().cloned().collect(),
+        }
+    }
+
+    /// What sealing appends to the entries, and the manifest among it. `state` is that at the
+    /// segment's end, and `previous` the manifest at its start.
+    pub(crate) fn footer(
+        &self,
+        (state, delta): (&State, &[u8]),
+        previous: Option<&Manifest>,
+    ) -> (Vec<u8>, Option<Manifest>) {
+        let (Range { start, end }, mut footer) = (self.body(), self.index().encode());
+        let terms = end + footer.len() as u64;
+        if self.head.format == Format::V1 {
+            frame::put(&mut footer, Kind::Delta, |out| out.extend(delta));
+            let summary = end + footer.len() as u64;
+            let offsets = [start, end, terms, terms, terms, summary, summary];
+            self.summary(offsets.into()).encode(&mut footer);
+            return (footer, None);
+        }
+        let sealing = Sealing {
+            head: &self.head,
+            name: self.sealed_name(),
+            entry_bytes: end - start,
+            state,
+            delta,
         };
-        let mut footer = index.encode();
-        let delta_offset = self.body.end + footer.len() as u64;
-        frame::put(&mut footer, frame::Kind::Delta, |out| out.extend(delta));
-        let offsets = Offsets {
-            entries: self.body.start,
-            index: self.body.end,
-            delta: delta_offset,
-            summary: self.body.end + footer.len() as u64,
-        };
-        self.summary(offsets).encode(&mut footer);
-        footer
+        let (draft, [slice, delta]) = Draft::new(previous, &sealing, (end, &mut footer));
+        let manifest = end + footer.len() as u64;
+        let summary = manifest + draft.length();
+        let offsets = [start, end, terms, slice, delta, manifest, summary];
+        let mut ending = Vec::new();
+        self.summary(offsets.into()).encode(&mut ending);
+        let manifest = draft.finish(summary + ending.len() as u64);
+        frame::put(&mut footer, Kind::Manifest, |out| {
+            out.extend_from_slice(manifest.bytes())
+        });
+        footer.extend(ending);
+        (footer, Some(manifest))
     }
 
     fn summary(&self, offsets: Offsets) -> Summary {

@@ -1,14 +1,16 @@
 //! What a segment begins with, and the rule by which each entry follows the one before.
 
+use std::iter;
+
 use bytes::Bytes;
-use kedge_trust::{Epoch, LedgerId, Link, PublicKey, Seqno, merkle::Frontier};
+use kedge_trust::{Epoch, Format, LedgerId, Link, PublicKey, Seqno, merkle::Frontier};
 use serde::{Deserialize, Serialize};
 
 use super::SegmentName;
 use crate::{
     entry::{Entry, EntryId, Index, Membership, Payload},
     error::{Error, InFile, Result},
-    format::v1,
+    format::{v1, v2},
     frame::{self, FrameError, Kind},
     source::FileSource,
 };
@@ -21,6 +23,8 @@ pub(super) const LONGEST_RECORD: u64 = 16 << 20;
 /// All that is needed to read a segment without the ones before it. None of it is verified here.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
+    /// The format in which the segment is stored and sealed.
+    pub format: Format,
     pub ledger: LedgerId,
     pub epoch: Epoch,
     /// The identity of this epoch.
@@ -33,9 +37,64 @@ pub struct Head {
     pub previous: Option<EntryId>,
     /// The newest membership as of `previous`, with the entry that set it.
     pub membership: Option<(EntryId, Membership)>,
+    /// The segments that hold the last leaf of some node of `start`, oldest first. They lie at
+    /// doubling distances, and the last is the segment before. Format 1 has none, and of its segments
+    /// only the last is ever named here.
+    pub earlier: Vec<SegmentName>,
 }
 
 impl Head {
+    /// The head of a ledger's first segment.
+    pub fn genesis(format: Format, ledger: LedgerId, key: PublicKey) -> Self {
+        Self {
+            format,
+            ledger,
+            epoch: Epoch(0),
+            key,
+            link: None,
+            start: Frontier::default(),
+            previous: None,
+            membership: None,
+            earlier: Vec::new(),
+        }
+    }
+
+    /// The head of the next epoch's first segment, if this is the last head of an epoch that ends
+    /// at `end`. `link` is the endorsement by `key`.
+    pub fn next_epoch(&self, end: &Frontier, key: PublicKey, link: Link) -> Self {
+        Self {
+            epoch: self.epoch.next(),
+            key,
+            link: Some(link),
+            previous: None,
+            membership: None,
+            ..self.moved_to(end, self.format)
+        }
+    }
+
+    /// This head for a segment in `format` that begins where this one ends.
+    fn moved_to(&self, end: &Frontier, format: Format) -> Self {
+        let own = (*end != self.start).then(|| SegmentName::sealed(self, end));
+        let node_ends =
+            iter::successors(Some(end.size()), |size| Some(size & size.checked_sub(1)?));
+        let holds_one = |name: &SegmentName| match *name {
+            SegmentName::Sealed { first, last, .. } => {
+                (node_ends.clone()).any(|seqno| (first.0..=last.0).contains(&seqno))
+            }
+            SegmentName::Open { .. } => false,
+        };
+        let earlier = self.earlier.iter().copied().chain(own);
+        Self {
+            format,
+            start: end.clone(),
+            earlier: match format {
+                Format::V1 => Vec::new(),
+                Format::V2 => earlier.filter(holds_one).collect(),
+            },
+            ..self.clone()
+        }
+    }
+
     /// Reads the head of an open or sealed segment, and nothing of its body.
     pub fn read(source: &dyn FileSource, name: &str) -> Result<Self> {
         let mut bytes = source.read(name, 0..USUAL_HEAD).in_file(name)?;
@@ -62,10 +121,17 @@ impl Head {
 
     /// The head as the first frame of a segment.
     pub fn encode(&self) -> Vec<u8> {
-        frame::of_value(Kind::Head, &v1::Head::from(self))
+        match self.format {
+            Format::V1 => frame::of_value(Kind::Head, &v1::Head::from(self)),
+            Format::V2 => frame::of_value(Kind::Head2, &v2::Head::from(self)),
+        }
     }
 
     pub(crate) fn take(bytes: &mut Bytes) -> Result<Self, FrameError> {
+        if frame::claims_layout(bytes, Kind::Head2) {
+            return frame::deserialize::<v2::Head>(&frame::take(bytes, Kind::Head2)?)
+                .map(Self::from);
+        }
         frame::deserialize::<v1::Head>(&frame::take(bytes, Kind::Head)?).map(Self::from)
     }
 }
@@ -135,11 +201,12 @@ impl Position {
 
     /// The head of the segment that follows `current`, if `entry`, the last one passed, closes it.
     pub fn next_head(&self, current: &Head, entry: &Entry) -> Option<Head> {
+        let block = entry.block()?;
+        let end = block.closes.as_ref()?;
         Some(Head {
-            start: entry.block()?.closes.clone()?,
             previous: self.last,
             membership: self.membership.clone(),
-            ..current.clone()
+            ..current.moved_to(end, block.format())
         })
     }
 }

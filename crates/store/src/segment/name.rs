@@ -4,6 +4,7 @@ use std::fmt;
 
 use bytes::Buf;
 use kedge_trust::{Fingerprint, Hash, Seqno, merkle::Frontier};
+use serde::{Deserialize, Serialize};
 
 use super::Head;
 use crate::{
@@ -12,7 +13,7 @@ use crate::{
 };
 
 /// The first eight bytes of a root or a fingerprint: enough to tell files apart, not to trust them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Prefix(pub(crate) u64);
 
 impl From<&Hash> for Prefix {
@@ -34,7 +35,7 @@ impl fmt::Display for Prefix {
 }
 
 /// What a segment's name claims. It displays as its name on a source, `ledger/` included.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum SegmentName {
     /// `root` is the tree's root at `last`.
     Sealed {

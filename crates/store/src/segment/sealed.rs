@@ -4,67 +4,19 @@
 
 use std::ops::Range;
 
-use bytes::{Buf, BufMut, Bytes};
-use kedge_trust::{
-    Hash, Seqno,
-    merkle::{CompactRange, Frontier, RangeProof},
-};
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
+use kedge_trust::{Format, Hash, Seqno, merkle::Frontier};
 
-use super::{Head, SegmentIndex, SegmentName, head::LONGEST_RECORD};
+use super::{Head, Manifest, SegmentIndex, SegmentName, Summary, summary::Trailer};
 use crate::{
-    entry::{Entry, EntryId},
+    entry::Entry,
     error::{Error, InFile, Result},
-    format::v1,
     frame::{self, FrameError, Kind},
     source::FileSource,
 };
 
-/// The last frame of the file, which holds the length of the summary before it.
-const TRAILER: u64 = (frame::HEADER + size_of::<u64>()) as u64;
 /// One read of this many bytes covers nearly every summary and trailer.
 const USUAL_SUMMARY: u64 = 8192;
-
-/// What a sealed segment says about itself.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Summary {
-    pub head: Head,
-    /// The subtree hashes that cover the segment's transactions.
-    pub range: CompactRange,
-    /// The segment's last entry.
-    pub last_id: EntryId,
-    /// The signed header of the segment's last block.
-    pub signature: Bytes,
-    /// The evidence records among the segment's transactions. They speak of earlier segments.
-    pub evidence: Vec<EvidenceLeaf>,
-    pub offsets: Offsets,
-}
-
-/// An evidence record, with its path to the segment's compact range.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EvidenceLeaf {
-    pub leaf: Bytes,
-    pub proof: RangeProof,
-}
-
-/// Where the parts of a sealed segment begin. Each ends where the next begins.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Offsets {
-    pub entries: u64,
-    pub index: u64,
-    pub delta: u64,
-    pub summary: u64,
-}
-
-impl Summary {
-    /// Appends the summary and the trailer.
-    pub fn encode(&self, out: &mut Vec<u8>) {
-        let start = out.len();
-        frame::put_value(out, Kind::Summary, &v1::Summary::from(self));
-        let length = (out.len() - start) as u64;
-        frame::put(out, Kind::Trailer, |out| out.put_u64(length));
-    }
-}
 
 /// A sealed segment whose summary has been read. Its other parts are read from any source that
 /// holds the same file.
@@ -102,16 +54,14 @@ impl Sealed {
     /// `read_end(count)` gives at least the last `count` bytes, or else the whole file.
     fn from_end(name: &str, length: u64, read_end: impl Fn(u64) -> Result<Bytes>) -> Result<Self> {
         let mut bytes = read_end(USUAL_SUMMARY)?;
-        let footer = summary_length(&bytes).in_file(name)? + TRAILER;
+        let trailer = Trailer::read(&bytes, length).in_file(name)?;
+        let footer = trailer.footer;
         if footer > bytes.len() as u64 {
             bytes = read_end(footer)?;
         }
-        let mut bytes = last(&bytes, footer).in_file(name)?;
-        let body = frame::take(&mut bytes, Kind::Summary).in_file(name)?;
-        let summary = Summary::from(frame::deserialize::<v1::Summary>(&body).in_file(name)?);
+        let summary = trailer.summary(&bytes).in_file(name)?;
         let offsets = summary.offsets;
-        let starts = [offsets.entries, offsets.index, offsets.delta];
-        if !starts.is_sorted() || offsets.delta > offsets.summary {
+        if !<[u64; 7]>::from(offsets).is_sorted() {
             return Err(Error::damaged(name, "its parts are out of order"));
         }
         if length.checked_sub(footer) != Some(offsets.summary) {
@@ -175,16 +125,34 @@ impl Sealed {
         self.summary.offsets.entries..self.summary.offsets.index
     }
 
+    /// Where the delta's frame lies in the file.
+    pub fn delta_range(&self) -> Range<u64> {
+        self.summary.offsets.delta..self.summary.offsets.manifest
+    }
+
     /// The encoded delta, to be checked against its evidence.
     pub fn delta(&self, source: &dyn FileSource) -> Result<Bytes> {
-        let Offsets { delta, summary, .. } = self.summary.offsets;
-        let bytes = read_exact(source, &self.name, delta..summary)?;
+        let bytes = read_exact(source, &self.name, self.delta_range())?;
         frame::body(bytes, Kind::Delta).in_file(&self.name)
     }
 
+    /// The manifest, to be checked against its evidence. `None` in format 1.
+    pub fn manifest(&self, source: &dyn FileSource) -> Result<Option<Manifest>> {
+        let at = self.summary.offsets;
+        let bytes = read_exact(source, &self.name, at.manifest..at.summary)?;
+        self.decode_manifest(bytes).in_file(&self.name)
+    }
+
+    fn decode_manifest(&self, frame: Bytes) -> Result<Option<Manifest>, FrameError> {
+        match self.head().format {
+            Format::V1 => Ok(None),
+            Format::V2 => Manifest::decode(frame::body(frame, Kind::Manifest)?).map(Some),
+        }
+    }
+
     pub fn index(&self, source: &dyn FileSource) -> Result<SegmentIndex> {
-        let Offsets { index, delta, .. } = self.summary.offsets;
-        let bytes = read_exact(source, &self.name, index..delta)?;
+        let at = self.summary.offsets;
+        let bytes = read_exact(source, &self.name, at.index..at.terms)?;
         SegmentIndex::decode(bytes).in_file(&self.name)
     }
 
@@ -213,10 +181,17 @@ impl Sealed {
         if part(0, at.entries) != self.summary.head.encode() {
             return Err(Error::damaged(name, "its head differs from its summary"));
         }
+        let manifest = (self.decode_manifest(part(at.manifest, at.summary))).in_file(name)?;
+        let (head, slices) = (part(0, at.entries), part(at.terms, at.delta));
+        if (manifest.as_ref()).is_some_and(|manifest| !manifest.covers(&head, &slices)) {
+            let detail = "its head or its slice of the state is not what its manifest names";
+            return Err(Error::damaged(name, detail));
+        }
         Ok(Parts {
+            manifest,
             entries: Entry::decode_all(part(at.entries, at.index)).in_file(name)?,
-            index: SegmentIndex::decode(part(at.index, at.delta)).in_file(name)?,
-            delta: frame::body(part(at.delta, at.summary), Kind::Delta).in_file(name)?,
+            index: SegmentIndex::decode(part(at.index, at.terms)).in_file(name)?,
+            delta: frame::body(part(at.delta, at.manifest), Kind::Delta).in_file(name)?,
         })
     }
 }
@@ -227,25 +202,14 @@ pub struct Parts {
     pub entries: Vec<Entry>,
     pub index: SegmentIndex,
     pub delta: Bytes,
+    /// If it is the one in the evidence, so are the head and the slice. `None` in format 1.
+    pub manifest: Option<Manifest>,
 }
 
 fn end_of(summary: &Summary) -> Option<Frontier> {
     let mut end = summary.head.start.clone();
     end.append(&summary.range).ok()?;
     (end.size() > summary.head.start.size()).then_some(end)
-}
-
-fn summary_length(end: &Bytes) -> Result<u64, FrameError> {
-    let mut body = frame::body(last(end, TRAILER)?, Kind::Trailer)?;
-    match body.try_get_u64() {
-        Ok(length) if length <= LONGEST_RECORD => Ok(length),
-        _ => Err(FrameError::malformed("the summary is too long")),
-    }
-}
-
-fn last(bytes: &Bytes, count: u64) -> Result<Bytes, FrameError> {
-    let start = (bytes.len() as u64).checked_sub(count);
-    Ok(bytes.slice(start.ok_or(FrameError::CutShort)? as usize..))
 }
 
 fn read_exact(source: &dyn FileSource, name: &str, range: Range<u64>) -> Result<Bytes> {

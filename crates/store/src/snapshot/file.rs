@@ -2,21 +2,22 @@
 
 use bytes::Bytes;
 use kedge_books::Outline;
-use kedge_trust::{Receipt, Seqno, merkle::Frontier};
+use kedge_trust::{Evidence, Receipt, Seqno, merkle::Frontier};
 use serde::{Deserialize, Serialize};
 
 use super::PieceFile;
 use crate::{
     error::{Error, InFile, Result},
-    format::v1,
+    format::{v1, v2},
     frame::{self, Kind},
+    segment::Manifest,
     source::{self, FileSource, SNAPSHOTS},
 };
 
 /// The most deltas that a snapshot may stack on its base.
 const MOST_DELTAS: usize = 256;
 /// No snapshot file is longer, so no more of a damaged one is read.
-const LONGEST_FILE: u64 = 1 << 20;
+const LONGEST_FILE: u64 = 16 << 20;
 
 /// The name of the snapshot of the cut at `seqno`.
 pub fn name(seqno: Seqno) -> String {
@@ -60,9 +61,17 @@ pub struct Packing {
     pub deltas: Vec<PieceFile>,
     /// The tree at the snapshot's cut.
     pub end: Frontier,
+    /// The encoded manifest of the cut, so that a replica can go on sealing without its segment.
+    pub manifest: Option<Bytes>,
 }
 
 impl Packing {
+    /// The manifest, if there is one and it is the one in `evidence`.
+    pub fn manifest_in(&self, evidence: &Evidence) -> Option<Manifest> {
+        let manifest = Manifest::decode(self.manifest.clone()?).ok()?;
+        manifest.is_in(evidence).then_some(manifest)
+    }
+
     /// Reads the base's outline.
     pub fn read_outline(&self, sources: &[&dyn FileSource]) -> Result<Outline> {
         let bytes = self.outline.read_any(sources)?;
@@ -96,9 +105,17 @@ impl SnapshotFile {
 
     /// Decodes the bytes of a file, which errors call `name`.
     pub fn decode(name: &str, bytes: Bytes) -> Result<Self> {
-        let v1::Snapshot { receipt, packing } =
-            frame::value(bytes, Kind::Snapshot).in_file(name)?;
-        let packing = Packing::from(packing);
+        let (v1::Snapshot { receipt, packing }, manifest) =
+            if frame::claims_layout(&bytes, Kind::Snapshot2) {
+                let stored: v2::Snapshot = frame::value(bytes, Kind::Snapshot2).in_file(name)?;
+                (stored.common, Some(stored.manifest))
+            } else {
+                (frame::value(bytes, Kind::Snapshot).in_file(name)?, None)
+            };
+        let packing = Packing {
+            manifest,
+            ..packing.into()
+        };
         if packing.deltas.len() > MOST_DELTAS {
             return Err(Error::damaged(name, "it names too many deltas"));
         }
@@ -107,11 +124,14 @@ impl SnapshotFile {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let stored = v1::Snapshot {
+        let common = v1::Snapshot {
             receipt: self.receipt.to_bytes(),
             packing: (&self.packing).into(),
         };
-        frame::of_value(Kind::Snapshot, &stored)
+        match self.packing.manifest.clone() {
+            None => frame::of_value(Kind::Snapshot, &common),
+            Some(manifest) => frame::of_value(Kind::Snapshot2, &v2::Snapshot { common, manifest }),
+        }
     }
 
     /// The name under which this snapshot belongs.

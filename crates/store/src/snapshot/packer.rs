@@ -20,6 +20,7 @@ use kedge_trust::{Evidence, Receipt, Seqno, leaf};
 
 use super::{Packing, PieceFile, Retention, SnapshotFile, piece, retention, trickle::Trickle};
 use crate::{
+    cut::Cut,
     disk::{self, Disk},
     error::{Error, Result},
     source::PIECES,
@@ -98,17 +99,16 @@ impl Packer {
         self.snapshot_bytes
     }
 
-    /// Writes the files for a snapshot of `state`, whose outline is `outline`.
-    /// `delta` leads to it from the cut before, if there is one at hand.
+    /// Writes the files for a snapshot of `cut`, whose state and outline are given.
     ///
     /// After an error nothing is lost, and the next call starts afresh.
     pub fn stage(
         &mut self,
         disk: &dyn Disk,
-        evidence: Evidence,
+        cut: &Cut,
         (state, outline): (&State, &Outline),
-        delta: Option<&[u8]>,
     ) -> Result<Staged> {
+        let evidence = cut.evidence;
         if state.seqno() != evidence.seqno {
             let (at, cut) = (state.seqno(), evidence.seqno);
             let reason = format!("the state at seqno {at} is no snapshot of seqno {cut}");
@@ -120,16 +120,15 @@ impl Packer {
         self.recheck(disk);
         let next = self.next.take();
         let follows = |previous: &Packing| previous.end.seqno() == evidence.after;
-        let extended = match self.previous.take().filter(follows).zip(delta) {
-            Some((previous, delta)) => {
-                self.extend(disk, (previous, next), (state, outline), delta)?
-            }
+        let extended = match self.previous.take().filter(follows) {
+            Some(previous) => self.extend(disk, (previous, next), (state, outline), cut.delta())?,
             None => None,
         };
-        let (packing, files) = match extended {
+        let (mut packing, files) = match extended {
             Some(extended) => extended,
             None => self.rebase(disk, state, outline)?,
         };
+        packing.manifest = cut.manifest().map(|manifest| manifest.bytes().clone());
         disk::sync_folder(disk, PIECES)?;
         let files = Arc::new(files);
         let is_next = |file: &_| self.next.iter().any(|next| next.files.contains(file));
@@ -240,6 +239,7 @@ impl Packer {
             outline,
             deltas: Vec::new(),
             end: state.frontier().clone(),
+            manifest: None,
         };
         Ok((packing, files))
     }

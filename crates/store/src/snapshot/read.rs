@@ -42,6 +42,9 @@ pub fn load(
     if *state.frontier() != packing.end {
         return Err(damaged(&"it states another tree than its pieces do"));
     }
+    if packing.manifest.is_some() && packing.manifest_in(evidence).is_none() {
+        return Err(damaged(&"its manifest is not the one in its evidence"));
+    }
     Ok(state)
 }
 

@@ -1,6 +1,6 @@
 //! A small seeded ledger, and a node's worth of store around it.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use kedge_books::{
     Batch, Change, Committed, Executor, Member, NewAccount, Payment, Request, Signer, State,
@@ -10,8 +10,8 @@ use kedge_store::{
     Staged, Tail, snapshot,
 };
 use kedge_trust::{
-    Anchor, Epoch, Evidence, Fingerprint, Hash, LedgerId, Receipt, Seqno, ServiceKey, Term,
-    merkle::{Frontier, Nodes},
+    Anchor, Epoch, Evidence, Fingerprint, Format, Hash, LedgerId, Receipt, Seqno, ServiceKey, Term,
+    merkle::Nodes,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -33,16 +33,7 @@ pub fn identity() -> Fingerprint {
 }
 
 pub fn genesis_head() -> Head {
-    let Signer { key, ledger, epoch } = signer();
-    Head {
-        ledger,
-        epoch,
-        key: key.public(),
-        link: None,
-        start: Frontier::new(),
-        previous: None,
-        membership: None,
-    }
+    Head::genesis(Format::NEWEST, signer().ledger, signer().key.public())
 }
 
 pub fn members(count: u8) -> Membership {
@@ -79,11 +70,15 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(seed: u64, accounts: usize, snapshot_every: u64) -> Self {
+        Self::in_format(Format::NEWEST, seed, accounts, snapshot_every)
+    }
+
+    pub fn in_format(format: Format, seed: u64, accounts: usize, snapshot_every: u64) -> Self {
         let mut ledger = Self {
             steps: Vec::new(),
             term: Term(0),
             epoch: Epoch(0),
-            executor: Executor::new(State::empty()),
+            executor: Executor::new(State::new(format)),
             random: StdRng::seed_from_u64(seed),
             accounts,
             tree: Nodes::new(),
@@ -92,6 +87,20 @@ impl Ledger {
         ledger.execute(&opening(accounts, snapshot_every));
         ledger.elect();
         ledger
+    }
+
+    /// The head of its first segment.
+    pub fn head(&self) -> Head {
+        Head {
+            format: self.steps[1].0.block().unwrap().format(),
+            ..genesis_head()
+        }
+    }
+
+    /// Opens that many more accounts.
+    pub fn open(&mut self, count: usize) {
+        self.accounts += count;
+        self.execute(&openings(self.accounts - count..self.accounts));
     }
 
     pub fn entries(&self) -> Vec<Entry> {
@@ -169,14 +178,6 @@ fn opening(accounts: usize, snapshot_every: u64) -> Vec<Request> {
         name: format!("bank{n}"),
         key: Fingerprint([100 + n; 32]),
     };
-    let accounts: Vec<_> = (0..accounts)
-        .map(|n| NewAccount {
-            id: format!("A{n}"),
-            bank: format!("bank{}", n % 2),
-            currency: "EUR".into(),
-            credit_limit: 1 << 40,
-        })
-        .collect();
     let key = key.public();
     let mut requests = vec![
         Request::Genesis { ledger, key },
@@ -186,9 +187,21 @@ fn opening(accounts: usize, snapshot_every: u64) -> Vec<Request> {
             Change::SnapshotEvery(snapshot_every),
         ]),
     ];
-    let open = |accounts: &[NewAccount]| Request::accounts(accounts.to_vec()).unwrap();
-    requests.extend(accounts.chunks(8192).map(open));
+    requests.extend(openings(0..accounts));
     requests
+}
+
+fn openings(numbers: Range<usize>) -> Vec<Request> {
+    let accounts: Vec<_> = numbers
+        .map(|n| NewAccount {
+            id: format!("A{n}"),
+            bank: format!("bank{}", n % 2),
+            currency: "EUR".into(),
+            credit_limit: 1 << 40,
+        })
+        .collect();
+    let open = |accounts: &[NewAccount]| Request::accounts(accounts.to_vec()).unwrap();
+    accounts.chunks(8192).map(open).collect()
 }
 
 /// A log and a sealer that follow a [`Ledger`], as a replica's do.
@@ -203,10 +216,11 @@ pub struct Node {
 impl Node {
     pub fn new(disk: impl Disk + 'static, ledger: Ledger) -> Self {
         let disk: Arc<dyn Disk> = Arc::new(disk);
+        let head = ledger.head();
         Self {
             ledger,
-            sealer: Sealer::new(State::empty(), genesis_head(), None),
-            log: Log::create(disk.clone(), genesis_head()).unwrap(),
+            sealer: Sealer::new(State::empty(), head.clone(), None, None),
+            log: Log::create(disk.clone(), head).unwrap(),
             disk,
             followed: 0,
         }

@@ -64,8 +64,8 @@ fn version_1_segments_and_snapshots_are_written_to_the_same_bytes_as_ever() {
         let name = segment.name.to_string();
         let file = disk.read(&name, 0..u64::MAX).unwrap();
         let sealed = Sealed::parse(&name, &file).unwrap();
-        let sealer =
-            sealer.get_or_insert_with(|| Sealer::new(State::empty(), sealed.head().clone(), None));
+        let sealer = sealer
+            .get_or_insert_with(|| Sealer::new(State::empty(), sealed.head().clone(), None, None));
         let cuts = sealed.entries(&disk).unwrap().into_iter().map(|entry| {
             let committed = entry.block().map(|block| {
                 executor.replay(block).unwrap();
@@ -93,7 +93,10 @@ fn a_version_1_log_can_be_continued() {
 #[ignore = "writes the golden files, which never change once their format is released"]
 fn write_golden_files() {
     let disk = MemoryDisk::new(0);
-    let mut node = Node::new(disk.clone(), Ledger::new(1, 6, 20));
+    let mut node = Node::new(
+        disk.clone(),
+        Ledger::in_format(kedge_trust::Format::V1, 1, 6, 20),
+    );
     for _ in 0..3 {
         node.snapshot().unwrap();
     }

@@ -6,4 +6,5 @@ mod fixture;
 mod golden;
 mod log;
 mod sealing;
+mod slices;
 mod snapshots;

@@ -134,7 +134,7 @@ fn a_segment_is_not_sealed_before_this_log_has_closed_it() {
     ledger.fill_segment(5);
     rival.elect();
     rival.fill_segment(5);
-    let mut sealer = Sealer::new(State::empty(), genesis_head(), None);
+    let mut sealer = Sealer::new(State::empty(), genesis_head(), None, None);
     let mut steps = ledger.steps.iter();
     let cut = steps.find_map(|(entry, committed)| sealer.feed(entry, committed.as_ref()));
     for entries in [ledger.entries()[..4].to_vec(), rival.entries()] {

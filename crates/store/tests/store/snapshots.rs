@@ -198,7 +198,7 @@ fn a_damaged_or_missing_file_is_never_built_on() {
         let name = files[victim % files.len()].name();
         match remove {
             true => disk.remove(&name).unwrap(),
-            false => disk.flip_bit(&name, 77).unwrap(),
+            false => disk.flip_bit(&name, 13).unwrap(),
         }
         assert!(matches!(
             digest_of(&[&disk], newest),
@@ -227,7 +227,13 @@ fn a_restarted_node_builds_on_its_snapshot_only_if_this_disk_has_it() {
     let skipped = node.ledger.steps.len() - 1;
     node.ledger.fill_segment(10);
     for (disk, deltas) in [(source.backup(), 1), (MemoryDisk::new(1), 0)] {
-        let mut sealer = Sealer::new(state.clone(), head.clone(), Some(file.packing.clone()));
+        let manifest = file.packing.manifest_in(&proven);
+        let mut sealer = Sealer::new(
+            state.clone(),
+            head.clone(),
+            manifest,
+            Some(file.packing.clone()),
+        );
         let mut steps = node.ledger.steps[skipped..].iter();
         let cut = steps.find_map(|(entry, done)| sealer.feed(entry, done.as_ref()));
         let staged = sealer.stage(&disk, &cut.unwrap()).unwrap();

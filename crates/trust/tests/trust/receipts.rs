@@ -147,6 +147,7 @@ fn only_the_anchors_block_gives_a_trusted_root() {
 #[test]
 fn trust_extends_back_only_over_true_ranges_and_proves_the_evidence_in_them() {
     let evidence = Evidence {
+        manifest: None,
         after: Seqno(2),
         seqno: Seqno(4),
         state: Hash([1; 32]),

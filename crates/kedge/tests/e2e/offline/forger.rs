@@ -32,7 +32,7 @@ impl Forgery {
         let (truth, state) = victim(history);
         let signer = history.signer(truth.head().epoch);
         let mut executor = Executor::new(state.clone());
-        let mut sealer = Sealer::new(state, truth.head().clone(), None);
+        let mut sealer = Sealer::new(state, truth.head().clone(), None, None);
         sealer.set_retention(Retention::KeepAll);
         let account = |seqno| NewAccount {
             id: format!("false-{seqno}"),
@@ -168,7 +168,10 @@ fn append(
 pub struct SegmentParts {
     pub entries: Vec<u8>,
     index: Vec<u8>,
+    terms: Vec<u8>,
+    slice: Vec<u8>,
     pub delta: Vec<u8>,
+    manifest: Vec<u8>,
     pub summary: Summary,
 }
 
@@ -187,8 +190,11 @@ impl SegmentParts {
         });
         SegmentParts {
             entries: part(at.entries, at.index),
-            index: part(at.index, at.delta),
-            delta: part(at.delta, at.summary),
+            index: part(at.index, at.terms),
+            terms: part(at.terms, at.slice),
+            slice: part(at.slice, at.delta),
+            delta: part(at.delta, at.manifest),
+            manifest: part(at.manifest, at.summary),
             summary,
         }
     }
@@ -204,7 +210,10 @@ impl SegmentParts {
         let offsets = Offsets {
             entries: put(&self.entries),
             index: put(&self.index),
+            terms: put(&self.terms),
+            slice: put(&self.slice),
             delta: put(&self.delta),
+            manifest: put(&self.manifest),
             summary: put(&[]),
         };
         Summary {

@@ -115,7 +115,7 @@ fn a_bad_delta_costs_executing_its_segment_and_nothing_else() {
     for place in [2, 3, 9, segments.len() - 1] {
         flip(
             &history.file_of(&segments[place]),
-            segments[place].summary().offsets.summary - 1,
+            segments[place].delta_range().end - 1,
         );
     }
     let report = history.rehearse();

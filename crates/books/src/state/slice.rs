@@ -1,0 +1,242 @@
+//! A state in parts that are stored at different cuts, and the way back from them.
+//!
+//! A *slice* holds some parts as they were at one cut. The terms of a full chunk never change, so
+//! they are kept out of it and stored once. From the newest copy of every part, and the deltas since
+//! the oldest of those, follows the state at the last cut.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kedge_trust::merkle::Frontier;
+use kedge_trust::{Hash, Link, Seqno};
+
+use super::accounts::{BalanceColumn, CHUNK, Chunk, TermsColumn};
+use super::channels::Bucket;
+use super::limits::LimitColumn;
+use super::{Delta, State, StateError, Unverified, delta, expect_consecutive, links};
+use crate::directory::{BankNumber, Directory};
+use crate::wire::{self, Malformed, Put, Reader};
+
+const INCOMPLETE: Malformed = Malformed("the slices do not make a whole state");
+
+/// What a slice holds whole or not at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Part {
+    Links,
+    Directory,
+    /// The channels of the bank with that number.
+    Channels(u16),
+    /// The balances and limits of a chunk of accounts, and its terms until it is full.
+    Chunk(u32),
+}
+
+impl Part {
+    /// The number by which stored formats name the part. Numbers rise in the order of the parts.
+    pub fn number(self) -> u64 {
+        match self {
+            Self::Links => 0,
+            Self::Directory => 1,
+            Self::Channels(bank) => 2 + u64::from(bank),
+            Self::Chunk(index) => Self::FIRST_CHUNK + u64::from(index),
+        }
+    }
+
+    const FIRST_CHUNK: u64 = 2 + 1024;
+
+    pub fn from_number(number: u64) -> Option<Self> {
+        Some(match number {
+            0 => Self::Links,
+            1 => Self::Directory,
+            2..Self::FIRST_CHUNK => Self::Channels((number - 2) as u16),
+            _ => Self::Chunk((number - Self::FIRST_CHUNK).try_into().ok()?),
+        })
+    }
+}
+
+const _: () = assert!(crate::limits::MAX_BANKS as u64 + 2 <= Part::FIRST_CHUNK);
+
+impl State {
+    /// Every part, in order. A later state has at least the same.
+    pub fn parts(&self) -> impl Iterator<Item = Part> {
+        let banks = self.channels.buckets.keys();
+        [Part::Links, Part::Directory]
+            .into_iter()
+            .chain(banks.map(|bank| Part::Channels(bank.0)))
+            .chain((0..self.accounts.chunks.len() as u32).map(Part::Chunk))
+    }
+
+    /// How many chunks of accounts are full. They are the first ones.
+    pub fn full_chunks(&self) -> u32 {
+        (self.accounts.len() / CHUNK) as u32
+    }
+
+    /// Appends one of [`Self::parts`] to a slice.
+    pub fn put_part(&self, part: Part, slice: &mut Vec<u8>) {
+        slice.put_varint(part.number());
+        slice.put_long(&match part {
+            Part::Links => links::encode(&self.links),
+            Part::Directory => wire::pack(&self.directory),
+            Part::Channels(bank) => self.channels.buckets[&BankNumber(bank)].encode(),
+            Part::Chunk(index) => encode_chunk(&self.accounts.chunks[index as usize]),
+        });
+    }
+
+    /// The terms of these full chunks, as [`FullTerms`] reads them, and the hash that it finds.
+    pub fn full_terms(&self, chunks: &[u32]) -> (Vec<u8>, Hash) {
+        let (mut out, mut hasher) = (Vec::new(), blake3::Hasher::new());
+        for index in chunks {
+            let mut terms = self.accounts.chunks[*index as usize].terms.clone();
+            out.extend_from_slice(&index.to_le_bytes());
+            out.put_long(terms.bytes());
+            hasher.update(&index.to_le_bytes()).update(&terms.hash().0);
+        }
+        (out, Hash(hasher.finalize().into()))
+    }
+}
+
+fn encode_chunk(chunk: &Chunk) -> Vec<u8> {
+    let mut out = Vec::with_capacity(5 * chunk.len());
+    out.put_long(match chunk.len() {
+        CHUNK => &[],
+        _ => chunk.terms.bytes(),
+    });
+    out.put_long(&chunk.limits.encode());
+    for slot in 0..chunk.len() {
+        out.put_varint(delta::zigzag(chunk.balances.get(slot)));
+    }
+    out
+}
+
+/// A chunk whose terms are left empty if it is full.
+fn decode_chunk(bytes: &[u8]) -> Result<Chunk, Malformed> {
+    let (mut reader, mut chunk) = (Reader::new(bytes), Chunk::default());
+    chunk.open(reader.long()?)?;
+    chunk.limits = LimitColumn::from_piece(reader.long()?)?;
+    let count = Some(chunk.len()).filter(|len| *len > 0).unwrap_or(CHUNK);
+    if reader.rest().len() < count {
+        return Err(Malformed("a slice has too few balances"));
+    }
+    chunk.balances = BalanceColumn::zeros(count);
+    for slot in 0..count {
+        (chunk.balances).set(slot, delta::unzigzag(reader.varint()?));
+    }
+    reader.finish().map(|()| chunk)
+}
+
+/// Some parts of the state at one cut, parsed. That is much of the work of loading, so do it on the
+/// threads that fetch.
+#[derive(Clone, Debug)]
+pub struct Slice {
+    cut: Seqno,
+    links: Option<Arc<Vec<Link>>>,
+    directory: Option<Arc<Directory>>,
+    channels: Vec<(BankNumber, Bucket)>,
+    chunks: Vec<(u32, Chunk)>,
+}
+
+impl Slice {
+    /// Reads what [`State::put_part`] appended at `cut`.
+    pub fn decode(cut: Seqno, bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut slice = Self {
+            cut,
+            links: None,
+            directory: None,
+            channels: Vec::new(),
+            chunks: Vec::new(),
+        };
+        let mut reader = Reader::new(bytes);
+        while !reader.is_empty() {
+            let (part, body) = (Part::from_number(reader.varint()?), reader.long()?);
+            match part.ok_or(Malformed("a slice holds an unknown part"))? {
+                Part::Links => slice.links = Some(links::decode(body)?),
+                Part::Directory => {
+                    slice.directory = Some(wire::unpack(body, "the directory is unreadable")?);
+                }
+                Part::Channels(bank) => {
+                    (slice.channels).push((BankNumber(bank), Bucket::from_piece(body)?));
+                }
+                Part::Chunk(index) => slice.chunks.push((index, decode_chunk(body)?)),
+            }
+        }
+        Ok(slice)
+    }
+
+    /// The links at its cut, if it holds them. Nothing vouches for them.
+    pub fn links(&self) -> Option<&[Link]> {
+        self.links.as_deref().map(Vec::as_slice)
+    }
+}
+
+/// The terms of some full chunks, parsed and hashed. They share the bytes that were read.
+#[derive(Clone, Debug)]
+pub struct FullTerms {
+    chunks: Vec<(u32, TermsColumn)>,
+    hash: Hash,
+}
+
+impl FullTerms {
+    pub fn decode(bytes: &Bytes) -> Result<Self, Malformed> {
+        let (mut chunks, mut hasher) = (Vec::new(), blake3::Hasher::new());
+        let mut reader = Reader::new(bytes);
+        while !reader.is_empty() {
+            let (index, piece) = (reader.u32()?, bytes.slice_ref(reader.long()?));
+            let hash = wire::blake3(&piece);
+            hasher.update(&index.to_le_bytes()).update(&hash.0);
+            chunks.push((index, TermsColumn::from_piece(piece, hash)?));
+        }
+        let hash = Hash(hasher.finalize().into());
+        Ok(Self { chunks, hash })
+    }
+
+    /// The hash of the chunks' numbers and hashes.
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+}
+
+impl Unverified {
+    /// Builds the state at `end` from parts of different ages: each from the newest of `slices`
+    /// that holds it, or else from `older`. The `deltas` are consecutive, and reach from the oldest
+    /// part that is used to `end`. Each chunk takes those that are newer than it, on its own thread.
+    pub fn from_slices(
+        older: State,
+        (terms, mut slices): (Vec<FullTerms>, Vec<Slice>),
+        deltas: &[Delta],
+        end: Frontier,
+    ) -> Result<Self, StateError> {
+        let (mut state, since) = (older, deltas.first().map(Delta::after));
+        expect_consecutive(since.unwrap_or(state.seqno()), deltas, end.seqno())?;
+        let mut full: BTreeMap<_, _> = terms.into_iter().flat_map(|terms| terms.chunks).collect();
+        let mut chunks = BTreeMap::new();
+        for (index, chunk) in (0..).zip(std::mem::take(&mut state.accounts.chunks)) {
+            if chunk.len() == CHUNK {
+                full.insert(index, chunk.terms.clone());
+            }
+            chunks.insert(index, (state.seqno(), chunk));
+        }
+        slices.retain(|slice| slice.cut > state.seqno());
+        slices.sort_by_key(|slice| slice.cut);
+        for slice in slices {
+            state.links = slice.links.unwrap_or(state.links);
+            state.directory = slice.directory.unwrap_or(state.directory);
+            state.channels.buckets.extend(slice.channels);
+            let dated = |(index, chunk)| (index, (slice.cut, chunk));
+            chunks.extend(slice.chunks.into_iter().map(dated));
+        }
+        let mut ages = Vec::new();
+        for (index, (age, mut chunk)) in chunks {
+            if chunk.len() == 0 {
+                chunk.terms = full.remove(&index).ok_or(INCOMPLETE)?;
+            }
+            if index as usize != ages.len() || chunk.len() != chunk.balances.len() {
+                return Err(INCOMPLETE.into());
+            }
+            ages.push(age);
+            state.accounts.chunks.push(chunk);
+        }
+        delta::apply_all(&mut state, deltas, &ages)?;
+        state.frontier = end;
+        Ok(state.into())
+    }
+}

@@ -1,0 +1,224 @@
+//! The state at a cut, from the last rotation of slices and its deltas.
+//!
+//! This plans the reads and puts their results together; the caller makes them, from whichever
+//! copies it has and as many at once as it likes. Nothing between an old snapshot and the rotation
+//! is read, and nothing here is believed: the state is released only if it has the proven digest.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use bytes::Bytes;
+use kedge_books::{Delta, FullTerms, Slice, State, Unverified};
+use kedge_trust::{Link, ProvenEvidence, Seqno, merkle::Frontier};
+
+use crate::{
+    error::{Error, InFile, Result},
+    format::v2::Place,
+    frame::{self, FrameError, Kind},
+    segment::{
+        Manifest, SegmentName,
+        manifest::{check, hash},
+    },
+};
+
+/// A state that is being gathered. Add all that is [`Self::wanted`] until nothing is, which takes
+/// one round, or two if the rotation is long.
+pub struct Image<'a> {
+    name: SegmentName,
+    cut: Seqno,
+    older: Option<&'a State>,
+    /// The segments that end here or later are needed.
+    from: Seqno,
+    /// The last seqnos of the segments that have been asked for.
+    asked: BTreeSet<Seqno>,
+    wanted: Vec<Extent>,
+    /// The terms that have yet to be asked for, with the numbers of their chunks.
+    unasked_terms: Vec<(Place, Vec<u32>)>,
+    terms: Vec<FullTerms>,
+    slices: Vec<Slice>,
+    deltas: Vec<Delta>,
+}
+
+/// One read.
+#[derive(Clone, Debug)]
+pub struct Extent {
+    pub name: SegmentName,
+    pub bytes: Range<u64>,
+    place: Place,
+    holds: Holds,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Holds {
+    Terms,
+    SliceAndDelta,
+    Manifest,
+}
+
+/// What an [`Extent`] held.
+#[derive(Clone, Debug)]
+pub struct Fetched(Content);
+
+#[derive(Clone, Debug)]
+enum Content {
+    Terms(FullTerms),
+    SliceAndDelta(Slice, Delta),
+    Places(Vec<Place>),
+}
+
+impl<'a> Image<'a> {
+    /// Begins the state at the cut of `manifest`. What is still current in `older`, a state at an
+    /// earlier cut of the same ledger, is not read. `None` if the first rotation after an upgrade
+    /// is not yet whole, and `older` is from before it began.
+    pub fn new(manifest: &Manifest, older: Option<&'a State>) -> Option<Self> {
+        let stored = &manifest.stored;
+        let (newest, earliest) = (stored.recent.last()?, stored.recent.first()?);
+        let older = older.filter(|state| state.seqno() <= manifest.seqno());
+        let known = older.map_or(Seqno(0), State::seqno);
+        let oldest = Seqno(stored.rotation.first()?.cut);
+        let named_from = stored.pages.first().unwrap_or(earliest).segment.first();
+        if oldest == Seqno(0) && known.next() < named_from {
+            return None;
+        }
+        let mut image = Self {
+            name: newest.segment.into(),
+            cut: manifest.seqno(),
+            older,
+            from: oldest.max(known.next()),
+            asked: BTreeSet::new(),
+            wanted: Vec::new(),
+            unasked_terms: stored.terms.clone(),
+            terms: Vec::new(),
+            slices: Vec::new(),
+            deltas: Vec::new(),
+        };
+        if image.from < earliest.segment.first() {
+            let pages = stored.pages.iter();
+            let pages = pages.filter(|page| page.segment.last() >= image.from);
+            (image.wanted).extend(pages.map(|page| Extent::of(page, Holds::Manifest)));
+        }
+        image.want_segments(&stored.recent);
+        Some(image)
+    }
+
+    fn want_segments(&mut self, places: &[Place]) {
+        for place in places {
+            let last = place.segment.last();
+            if last >= self.from && self.asked.insert(last) {
+                self.wanted.push(Extent::of(place, Holds::SliceAndDelta));
+            }
+        }
+    }
+
+    /// The reads that have become necessary since the last call. They may all be made at once.
+    pub fn wanted(&mut self) -> Vec<Extent> {
+        let held = self.older.map_or(0, State::full_chunks);
+        let terms = self.unasked_terms.drain(..);
+        let lacking = terms.filter(|(_, chunks)| chunks.iter().any(|chunk| *chunk >= held));
+        (self.wanted).extend(lacking.map(|(place, _)| Extent::of(&place, Holds::Terms)));
+        self.wanted_but_terms()
+    }
+
+    /// Like [`Self::wanted`], without the reads that [`Self::keep`] may yet save.
+    pub fn wanted_but_terms(&mut self) -> Vec<Extent> {
+        std::mem::take(&mut self.wanted)
+    }
+
+    /// Takes the full terms from `older`, a state that was not at hand when the image was begun.
+    pub fn keep(&mut self, older: &'a State) {
+        if older.seqno() <= self.cut {
+            self.older.get_or_insert(older);
+        }
+    }
+
+    pub fn add(&mut self, fetched: Fetched) {
+        match fetched.0 {
+            Content::Terms(terms) => self.terms.push(terms),
+            Content::SliceAndDelta(slice, delta) => {
+                self.slices.push(slice);
+                self.deltas.push(delta);
+            }
+            Content::Places(places) => self.want_segments(&places),
+        }
+    }
+
+    /// How many deltas have been added.
+    pub fn deltas(&self) -> usize {
+        self.deltas.len()
+    }
+
+    /// Builds the state, whose tree is `end`, and releases it if it is the one in `evidence`.
+    pub fn finish(mut self, end: Frontier, evidence: &ProvenEvidence) -> Result<State> {
+        self.deltas.sort_by_key(Delta::seqno);
+        let older = self.older.cloned().unwrap_or_else(State::empty);
+        Unverified::from_slices(older, (self.terms, self.slices), &self.deltas, end)
+            .and_then(|state| state.verify(evidence))
+            .map_err(|error| Error::damaged(&self.name.to_string(), error))
+    }
+}
+
+impl Manifest {
+    /// The read that gives [`Fetched::links`] as of this cut.
+    pub fn links_extent(&self) -> Option<Extent> {
+        let place = self.stored.links_at.as_ref()?;
+        Some(Extent::of(place, Holds::SliceAndDelta))
+    }
+}
+
+impl Extent {
+    fn of(place: &Place, holds: Holds) -> Self {
+        Self {
+            name: place.segment.into(),
+            bytes: place.offset..place.offset.saturating_add(place.length),
+            place: *place,
+            holds,
+        }
+    }
+
+    /// Parses what was read, and checks it against the manifest. After an error, try another copy.
+    /// This is most of the work of loading, so do it on the threads that fetch.
+    pub fn decode(&self, bytes: Bytes) -> Result<Fetched> {
+        self.parse(bytes).in_file(&self.name.to_string())
+    }
+
+    fn parse(&self, mut bytes: Bytes) -> Result<Fetched, FrameError> {
+        let expect = |found| match check(found) == self.place.check {
+            true => Ok(()),
+            false => Err(FrameError::malformed(
+                "it is not what the ledger's manifest names",
+            )),
+        };
+        Ok(Fetched(match self.holds {
+            Holds::Terms => {
+                let terms = FullTerms::decode(&frame::body(bytes, Kind::Terms)?);
+                let terms = terms.map_err(FrameError::malformed)?;
+                expect(terms.hash())?;
+                Content::Terms(terms)
+            }
+            Holds::SliceAndDelta => {
+                expect(hash(&[&bytes]))?;
+                let slice = frame::take(&mut bytes, Kind::Slice)?;
+                let slice = Slice::decode(self.place.segment.last(), &slice);
+                let delta = Delta::decode(frame::body(bytes, Kind::Delta)?);
+                Content::SliceAndDelta(
+                    slice.map_err(FrameError::malformed)?,
+                    delta.map_err(FrameError::malformed)?,
+                )
+            }
+            Holds::Manifest => {
+                let manifest = Manifest::decode(frame::body(bytes, Kind::Manifest)?)?;
+                expect(manifest.hash())?;
+                Content::Places(manifest.stored.recent)
+            }
+        }))
+    }
+}
+
+impl Fetched {
+    /// The links that it holds, oldest first. Only a walk from the anchor gives them a meaning.
+    pub fn links(&self) -> Option<&[Link]> {
+        match &self.0 {
+            Content::SliceAndDelta(slice, _) => slice.links(),
+            Content::Terms(_) | Content::Places(_) => None,
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! The rotation of the state through the sealed segments.
+//!
+//! Each segment holds the next slice of the state at its cut, and a manifest that says where every
+//! other part last lay. A manifest follows from the one before, the segment and the state, and its
+//! hash is in the cut's evidence. So a restored replica goes on exactly as its peers do.
+
+use std::collections::{HashSet, VecDeque};
+
+use bytes::Bytes;
+use kedge_books::{Part, State};
+use kedge_trust::{Evidence, Hash, Seqno};
+
+use super::{Head, SegmentName};
+use crate::{
+    format::v2::{self, Name, Place, Slot},
+    frame::{self, FrameError, Kind},
+};
+
+// These four are part of the format. See journal/state-slices.md.
+
+/// A slice is allowed one byte for this many of its segment's entries.
+const SHARE: u64 = 50;
+/// It is allowed more if a rotation would otherwise take more than about this many segments.
+const LONGEST_ROTATION: u64 = 256;
+/// A manifest names this many segments itself, and the rest through earlier manifests.
+const PAGE: u64 = 64;
+/// What a chunk is taken to need before its first slice.
+const UNKNOWN_CHUNK: u32 = 64 << 10;
+
+/// Where the parts of the state at one cut lie. Believe it only if it [`Self::is_in`] the evidence.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Manifest {
+    pub(crate) stored: v2::Manifest,
+    bytes: Bytes,
+    hash: Hash,
+}
+
+impl Manifest {
+    pub fn decode(bytes: Bytes) -> Result<Self, FrameError> {
+        let stored: v2::Manifest = frame::deserialize(&bytes)?;
+        if stored.recent.is_empty() {
+            return Err(FrameError::malformed("a manifest names no segment"));
+        }
+        Ok(Self {
+            hash: hash(&[&bytes]),
+            stored,
+            bytes,
+        })
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    /// Whether this is the manifest that `evidence` records.
+    pub fn is_in(&self, evidence: &Evidence) -> bool {
+        evidence.manifest == Some(self.hash)
+    }
+
+    /// The cut that it describes.
+    pub fn seqno(&self) -> Seqno {
+        self.own().segment.last()
+    }
+
+    /// The length of all sealed segments in format 2, up to this cut.
+    pub fn ledger_bytes(&self) -> u64 {
+        u64::from_be_bytes(self.stored.ledger_bytes)
+    }
+
+    fn own(&self) -> &Place {
+        self.stored.recent.last().expect("checked on the way in")
+    }
+
+    /// Whether these frames are the head, and the terms and the slice, of its segment.
+    pub(super) fn covers(&self, head: &[u8], slices: &[u8]) -> bool {
+        self.stored.content == hash(&[head, slices])
+    }
+}
+
+/// A manifest that lacks only the length of its segment.
+pub(super) struct Draft(v2::Manifest);
+
+/// The segment that is being sealed.
+pub(super) struct Sealing<'a> {
+    pub head: &'a Head,
+    pub name: SegmentName,
+    pub entry_bytes: u64,
+    pub state: &'a State,
+    pub delta: &'a [u8],
+}
+
+impl Draft {
+    /// Appends the terms, the slice and the delta to `out`, whose first byte lies at `base` in the
+    /// file. Gives the offsets of the slice and the delta.
+    pub fn new(
+        previous: Option<&Manifest>,
+        segment: &Sealing<'_>,
+        (base, out): (u64, &mut Vec<u8>),
+    ) -> (Self, [u64; 2]) {
+        let mut next = previous.map_or_else(|| first(segment), follow);
+        let (slice, parts) = rotate(&mut next, segment);
+        let filled = unstored_terms(&next, &parts, segment.state);
+        let (terms, terms_hash) = segment.state.full_terms(&filled);
+
+        let mut put = |kind, body: &[u8]| {
+            let start = out.len();
+            frame::put(out, kind, |out| out.extend_from_slice(body));
+            start
+        };
+        let at_terms = put(Kind::Terms, &terms);
+        let (at_slice, at_delta) = (put(Kind::Slice, &slice), put(Kind::Delta, segment.delta));
+        let place = |start: usize, end: usize, hash: Hash| Place {
+            segment: Name::of(segment.name).expect("the segment is sealed"),
+            offset: base + start as u64,
+            length: (end - start) as u64,
+            check: check(hash),
+        };
+        if !filled.is_empty() {
+            (next.terms).push((place(at_terms, at_slice, terms_hash), filled));
+        }
+        let own = place(at_slice, out.len(), hash(&[&out[at_slice..]]));
+        next.recent.push(own);
+        if parts.contains(&Part::Links) {
+            next.links_at = Some(own);
+        }
+        next.content = hash(&[&segment.head.encode(), &out[at_terms..at_delta]]);
+        next.offset = base + out.len() as u64;
+        forget_old_segments(&mut next);
+        (Self(next), [at_slice, at_delta].map(|at| base + at as u64))
+    }
+
+    /// The length of the manifest's frame.
+    pub fn length(&self) -> u64 {
+        frame::of_value(Kind::Manifest, &self.0).len() as u64
+    }
+
+    /// The manifest of a segment that is `length` bytes long.
+    pub fn finish(self, length: u64) -> Manifest {
+        let Self(mut stored) = self;
+        let before = u64::from_be_bytes(stored.ledger_bytes);
+        stored.ledger_bytes = before.saturating_add(length).to_be_bytes();
+        let mut bytes = Vec::new();
+        frame::serialize(&mut bytes, &stored);
+        Manifest {
+            hash: hash(&[&bytes]),
+            bytes: bytes.into(),
+            stored,
+        }
+    }
+}
+
+/// What the first segment in this format starts from. After an upgrade the state is already large,
+/// so its parts wait for their turns.
+fn first(segment: &Sealing<'_>) -> v2::Manifest {
+    let waiting = |part: Part| Slot {
+        part: part.number(),
+        cut: 0,
+        size: match part {
+            Part::Chunk(_) => UNKNOWN_CHUNK,
+            _ => 0,
+        },
+    };
+    let is_upgrade = segment.head.start.size() > 0;
+    let parts = segment.state.parts().filter(|_| is_upgrade);
+    v2::Manifest {
+        rotation: parts.map(waiting).collect(),
+        ..v2::Manifest::default()
+    }
+}
+
+/// What the segment after that of `previous` starts from.
+fn follow(previous: &Manifest) -> v2::Manifest {
+    let mut next = previous.stored.clone();
+    next.ordinal = next.ordinal.wrapping_add(1);
+    if next.ordinal.is_multiple_of(PAGE) {
+        next.pages.push(Place {
+            segment: previous.own().segment,
+            offset: previous.stored.offset,
+            length: (frame::HEADER + previous.bytes.len()) as u64,
+            check: check(previous.hash),
+        });
+    }
+    next
+}
+
+/// Takes the parts whose turn has come, and gives them with their slice.
+///
+/// A new part is taken at once, so that every part lies somewhere. So are links that have changed,
+/// so that one read gives them all. Neither counts against the allowance.
+fn rotate(next: &mut v2::Manifest, segment: &Sealing<'_>) -> (Vec<u8>, Vec<Part>) {
+    let (state, cut) = (segment.state, segment.state.seqno().0);
+    let mut queue = VecDeque::from(std::mem::take(&mut next.rotation));
+    let links = state.links().len() as u64;
+    if std::mem::replace(&mut next.links, links) != links {
+        queue.retain(|slot| slot.part != Part::Links.number());
+    }
+    let known: HashSet<_> = queue.iter().map(|slot| slot.part).collect();
+    let total: u64 = queue.iter().map(|slot| u64::from(slot.size)).sum();
+    let mut allowance = (segment.entry_bytes / SHARE).max(total.div_ceil(LONGEST_ROTATION));
+
+    let (mut slice, mut parts) = (Vec::new(), Vec::new());
+    let mut take = |part: Part| {
+        let before = slice.len();
+        state.put_part(part, &mut slice);
+        parts.push(part);
+        Slot {
+            part: part.number(),
+            cut,
+            size: u32::try_from(slice.len() - before).expect("the limits keep parts small"),
+        }
+    };
+    let new = state.parts().filter(|part| !known.contains(&part.number()));
+    queue.extend(new.map(&mut take));
+    while next.debt < allowance
+        && let Some(due) = queue.pop_front_if(|slot| slot.cut < cut)
+    {
+        let slot = take(Part::from_number(due.part).expect("the manifest is in the evidence"));
+        allowance -= std::mem::replace(&mut next.debt, slot.size.into());
+        queue.push_back(slot);
+    }
+    next.debt = next.debt.saturating_sub(allowance);
+    next.rotation = queue.into();
+    (slice, parts)
+}
+
+/// The chunks among `parts` that are sliced for the first time since they filled.
+fn unstored_terms(next: &v2::Manifest, parts: &[Part], state: &State) -> Vec<u32> {
+    let full = parts.iter().filter_map(|part| match part {
+        Part::Chunk(index) if *index < state.full_chunks() => Some(*index),
+        _ => None,
+    });
+    let stored: HashSet<_> = next.terms.iter().flat_map(|(_, chunks)| chunks).collect();
+    full.filter(|index| !stored.contains(index)).collect()
+}
+
+fn forget_old_segments(next: &mut v2::Manifest) {
+    let oldest = next.rotation.first().map_or(0, |slot| slot.cut);
+    let is_needed = |place: &Place| place.segment.last().0 >= oldest;
+    next.pages.retain(is_needed);
+    next.recent.retain(is_needed);
+    (next.recent).drain(..next.recent.len().saturating_sub(PAGE as usize));
+}
+
+pub(crate) fn hash(parts: &[&[u8]]) -> Hash {
+    let mut hasher = blake3::Hasher::new();
+    for part in parts {
+        hasher.update(part);
+    }
+    Hash(hasher.finalize().into())
+}
+
+pub(crate) fn check(hash: Hash) -> [u8; 8] {
+    *hash.0.first_chunk().expect("a hash is longer")
+}
