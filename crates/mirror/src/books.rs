@@ -12,7 +12,7 @@ use bytes::Bytes;
 use kedge_books::{Block, Directory, Executor, Member, State, View};
 use kedge_node::tasks::offload;
 use kedge_trust::leaf::{self, Kind};
-use kedge_trust::{Epoch, Seqno};
+use kedge_trust::{Epoch, Format, Seqno};
 use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
@@ -29,6 +29,7 @@ const PENDING_CUTS: usize = 3;
 pub(super) struct Applied {
     pub seqno: Seqno,
     pub epoch: Option<Epoch>,
+    pub format: Format,
     pub directory: Arc<Directory>,
     executor: Arc<RwLock<Executor>>,
 }
@@ -134,6 +135,7 @@ impl Mirror {
         self.books.0.send_replace(Some(Applied {
             seqno,
             epoch,
+            format: executor.read().state().format(),
             directory,
             executor: executor.clone(),
         }));

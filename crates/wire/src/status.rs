@@ -1,6 +1,6 @@
 //! What a node says about itself.
 
-use kedge_trust::{Epoch, Fingerprint, Hash, Seqno};
+use kedge_trust::{Epoch, Fingerprint, Format, Hash, Seqno};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -33,6 +33,11 @@ pub struct Progress {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub name: String,
+    /// The program's version.
+    pub version: String,
+    /// The format in which the ledger goes on. `None` until a ledger has verified.
+    #[schema(value_type = Option<u8>)]
+    pub format: Option<Format>,
     pub role: Role,
     pub state: Readiness,
     /// When the node first opened after it started, in Unix seconds by its own clock.
@@ -75,6 +80,8 @@ impl Status {
     pub fn starting(name: &str, role: Role, fingerprint: Fingerprint) -> Self {
         Self {
             name: name.into(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            format: None,
             role,
             state: Readiness::CatchingUp,
             open_since: None,

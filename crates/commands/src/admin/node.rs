@@ -159,6 +159,8 @@ impl Node {
             vault: Arc::new(KeyFolder(keys.into())),
             network,
             subscribe: Seeder::start,
+            clock: Box::new(|| std::time::SystemTime::now().into()),
+            entropy: Box::new(rand::random),
             start: rand::random(),
         })?))
     }

@@ -63,6 +63,7 @@ impl Applier {
                 let applied = Applied {
                     entry: Some(entry.id),
                     seqno: machine.committed_seqno(),
+                    format: machine.executor.committed().format(),
                 };
                 core.applied.send_replace(applied);
             }

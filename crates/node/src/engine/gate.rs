@@ -13,7 +13,7 @@ use super::machine::{self, Machine, next_index};
 use super::types::{self, Types};
 use super::{Core, Ending, Engine};
 use crate::Refusal;
-use crate::protocol::{Append, Appended, Vote, VoteAsked, VoteGiven};
+use crate::protocol::{Append, Appended, Reading, Vote, VoteAsked, VoteGiven};
 use crate::rules::clearance::{Candidacy, Clearance};
 
 fn suspect() -> Refusal {
@@ -26,7 +26,15 @@ fn stopped(error: impl std::fmt::Display) -> Refusal {
 
 impl Engine {
     /// Checks entries and hands them to Raft. The returned future waits until they are durable.
-    pub async fn append(&self, append: Append) -> BoxFuture<'static, Result<Appended, Refusal>> {
+    pub async fn append(
+        &self,
+        append: Append,
+    ) -> BoxFuture<'static, Result<(Appended, Reading), Refusal>> {
+        let (core, appended) = (self.core.clone(), self.admit(append).await);
+        async move { Ok((appended.await?, core.reading())) }.boxed()
+    }
+
+    async fn admit(&self, append: Append) -> BoxFuture<'static, Result<Appended, Refusal>> {
         if !self
             .core
             .clearance()
@@ -166,7 +174,7 @@ impl Engine {
             entries: Vec::new(),
             commit: None,
         };
-        match self.append(probe).await.await? {
+        match self.admit(probe).await.await? {
             Appended::Matched(_) => Ok(leader),
             Appended::HigherVote(vote) => Ok(vote),
             Appended::Conflict { .. } | Appended::Disputed(_) => {

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kedge_books::{Committed, Divergence, Executor, Reply, Request, Signer};
+use kedge_books::{Committed, Divergence, Executor, Reply, Request, Signer, Stamp};
 use kedge_store::{Entry, EntryId, Index, Payload};
 use kedge_trust::Seqno;
 use tokio::sync::{RwLock, oneshot};
@@ -127,8 +127,11 @@ impl Machine {
         requests: &[Request],
         responders: Vec<Responder>,
         signer: &Signer,
+        stamp: Stamp,
     ) -> Entry {
-        let (block, replies) = self.executor.execute(requests, signer, id.term);
+        let (block, replies) = self
+            .executor
+            .execute_stamped(requests, signer, id.term, stamp);
         // Responders beyond the requests wait only for the entry itself.
         let replies = replies
             .into_iter()

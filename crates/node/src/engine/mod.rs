@@ -21,6 +21,7 @@ mod sealed;
 mod sealer_task;
 mod send_order;
 mod sequencer;
+mod stamps;
 mod start;
 mod types;
 mod window;
@@ -33,7 +34,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use kedge_books::{Directory, Member, Signer, View};
 use kedge_store::{EntryId, Index, Membership, ReplicaId};
-use kedge_trust::{Chain, Fingerprint, Seqno, Term};
+use kedge_trust::{Chain, Fingerprint, Format, Seqno, Term};
 use openraft::ServerState;
 use openraft::async_runtime::watch::WatchReceiver;
 use parking_lot::Mutex;
@@ -63,6 +64,7 @@ const LONGEST_DISPUTE: Duration = Duration::from_secs(3);
 pub struct Applied {
     pub entry: Option<EntryId>,
     pub seqno: Seqno,
+    pub format: Format,
 }
 
 /// Why an engine cannot go on. The replica restores again and starts another.
@@ -91,6 +93,7 @@ pub struct Core {
     ending: watch::Sender<Option<Ending>>,
     /// When a leader was last heard from.
     contact: Mutex<Option<Instant>>,
+    stamps: stamps::Stamps,
     dispute: Mutex<Option<Dispute>>,
     send_order: watch::Sender<send_order::SendOrder>,
 }

@@ -87,7 +87,8 @@ impl Peer {
             .send(&append.under(self.core.identity), patience)
             .await;
         async move {
-            let answer = reply.await.map_err(unreachable)?;
+            let (answer, reading) = reply.await.map_err(unreachable)?;
+            self.core.stamps.note(self.own.id(), reading);
             // Raft purges no entry that it still plans to send, and only a failure ends a plan.
             if is_stuck && matches!(answer, Appended::Matched(_)) {
                 Err(unreachable(Refusal::catching_up(

@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kedge_books::{Directory, Request};
 use kedge_store::{EntryId, Payload};
-use kedge_trust::{Code, Fingerprint, Seqno};
+use kedge_trust::{Code, Fingerprint, Format, Seqno};
 use openraft::impls::ProgressResponder;
 use openraft::raft::WriteOption;
 use tokio::sync::mpsc;
@@ -165,14 +165,18 @@ async fn lead(
     mut tip: EntryId,
     proposals: &mut mpsc::Receiver<Proposal>,
 ) -> Option<Edit> {
+    let mut format = engine.core.applied.borrow().format;
+    engine.core.hear_voters(format).await;
     let mut in_flight = FuturesUnordered::new();
     let mut signed_commit = Seqno(0);
     let mut last_made = Instant::now();
     loop {
         let is_unsigned =
             in_flight.is_empty() && engine.core.applied.borrow().seqno > signed_commit;
+        let upgrades = engine.core.may_upgrade(format);
         let first = tokio::select! {
             biased;
+            () = std::future::ready(()), if upgrades => None,
             Some(result) = in_flight.next() => match result {
                 Ok(Ok(_)) => continue,
                 _ => return None,
@@ -184,29 +188,37 @@ async fn lead(
                 false => return None,
             },
         };
-        let bulk_proposed = engine.bulk_proposed.notified();
-        tokio::pin!(bulk_proposed);
         let mut batch = Batch::default();
-        batch.gather(first, proposals, &engine.core.directory.load());
-        while batch.bytes < SMALL_BYTES && !in_flight.is_empty() {
-            tokio::select! {
-                biased;
-                Some(result) = in_flight.next() => if !matches!(result, Ok(Ok(_))) {
-                    batch.refuse();
-                    return None;
-                },
-                () = sleep_until(last_made + SPACING) => break,
-                () = &mut bulk_proposed => break,
+        if upgrades {
+            // An upgrade has a block to itself.
+            let links = engine.core.chain.links().to_vec();
+            batch.requests.push(Request::Upgrade(links));
+            format = Format::NEWEST;
+            tracing::info!("every voter can write format {format}, so the ledger goes on in it");
+        } else {
+            let bulk_proposed = engine.bulk_proposed.notified();
+            tokio::pin!(bulk_proposed);
+            batch.gather(first, proposals, &engine.core.directory.load());
+            while batch.bytes < SMALL_BYTES && !in_flight.is_empty() {
+                tokio::select! {
+                    biased;
+                    Some(result) = in_flight.next() => if !matches!(result, Ok(Ok(_))) {
+                        batch.refuse();
+                        return None;
+                    },
+                    () = sleep_until(last_made + SPACING) => break,
+                    () = &mut bulk_proposed => break,
+                }
             }
+            batch.gather(None, proposals, &engine.core.directory.load());
         }
-        batch.gather(None, proposals, &engine.core.directory.load());
         last_made = Instant::now();
         let (edit, batch_bytes) = (batch.edit.take(), batch.bytes);
         let id = EntryId {
             term: tip.term,
             index: next_index(Some(tip)),
         };
-        let signer = engine.core.signer.clone();
+        let core = engine.core.clone();
         let execute = move |machine: &mut Machine| {
             // A new leader's entries may have arrived meanwhile.
             if machine.tip() != Some(tip) {
@@ -220,8 +232,9 @@ async fn lead(
                 ..
             } = batch;
             responders.extend(barriers);
+            let stamp = core.stamp(machine.executor.state().time());
             Some((
-                machine.lead(id, &requests, responders, &signer),
+                machine.lead(id, &requests, responders, &core.signer, stamp),
                 machine.committed_seqno(),
             ))
         };

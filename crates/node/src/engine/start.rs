@@ -18,6 +18,7 @@ use super::machine::Machine;
 use super::outbound::Outbound;
 use super::sealed::skip_unreadable;
 use super::sealer_task::SealerTask;
+use super::stamps::Stamps;
 use super::types::{Raft, Seeded};
 use super::window::Window;
 use super::writer::Writer;
@@ -82,6 +83,7 @@ impl Engine {
         let applied = Applied {
             entry: head.previous,
             seqno: head.start.seqno(),
+            format: executor.committed().format(),
         };
         let core = Arc::new(Core {
             signer: Signer {
@@ -95,6 +97,7 @@ impl Engine {
             subscriber: (host.setup.subscribe)(),
             machine: Arc::new(RwLock::new(Machine::new(executor, head.previous))),
             ending: watch::Sender::new(None),
+            stamps: Stamps::new(&host.setup),
             contact: None.into(),
             dispute: None.into(),
             send_order: Default::default(),

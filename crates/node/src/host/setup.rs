@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kedge_books::Member;
 use kedge_store::{Archive, Disk, FileSource};
-use kedge_trust::Fingerprint;
+use kedge_trust::{Fingerprint, Time};
 
 use super::Vault;
 use crate::feed::Subscriber;
@@ -35,6 +35,10 @@ pub struct Setup {
     pub network: Arc<dyn Network>,
     /// Gives each engine the follower of its commits.
     pub subscribe: fn() -> Arc<dyn Subscriber>,
+    /// The machine's own idea of the time. It is recorded, and decides nothing.
+    pub clock: Box<dyn Fn() -> Time + Send + Sync>,
+    /// Gives secret random bytes.
+    pub entropy: Box<dyn Fn() -> [u8; 32] + Send + Sync>,
     /// A random number, new at every start.
     pub start: u64,
 }

@@ -1,6 +1,7 @@
 //! Raft's messages, in a form of our own so that the wire does not change with the library.
 
 use kedge_store::{Entry, EntryId};
+use kedge_trust::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::rules::clearance::Candidacy;
@@ -33,6 +34,14 @@ pub enum Appended {
     HigherVote(Vote),
     /// Executing this entry gave another result than the leader signed.
     Disputed(EntryId),
+}
+
+/// What a follower says of itself with each answer to an [`Append`].
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Reading {
+    pub time: Time,
+    /// The newest format that it can write, which may be one that this program does not know.
+    pub newest_format: u8,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -15,7 +15,7 @@ use kedge_trust::{Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
 
 pub use connection::{Connection, Connections};
-pub use consensus::{Append, Appended, Vote, VoteAsked, VoteGiven};
+pub use consensus::{Append, Appended, Reading, Vote, VoteAsked, VoteGiven};
 pub use request::{Request, TypedCall};
 pub use service::*;
 pub use steps::{Choices, DiskReport, Minted, Prepare, RecoveryStep, Successor};

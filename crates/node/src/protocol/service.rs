@@ -5,12 +5,12 @@ use kedge_trust::{Evidence, Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
 
 use super::request::requests;
-use super::{Append, Appended, Start, Vote, VoteAsked, VoteGiven};
+use super::{Append, Appended, Reading, Start, Vote, VoteAsked, VoteGiven};
 use crate::rules::clearance::Candidacy;
 
 requests! {
     pub enum ServiceCall {
-        Append(Append) -> Appended,
+        Append(Append) -> (Appended, Reading),
         Vote(VoteAsked) -> VoteGiven,
         PreVote(PreVote) -> VoteGiven,
         Reach(Reach) -> Vote,

@@ -51,6 +51,7 @@ impl Running {
         };
         status.epoch = Some(engine.core.signer.epoch);
         status.commit = engine.core.applied.borrow().seqno;
+        status.format = Some(engine.core.applied.borrow().format);
         status.term = engine.term().0;
         status.leader = engine.leader().map(|leader| leader.name);
         status.history_complete = maintenance.history_complete;

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::handshakes::Handshakes;
 use super::verify::{HoldsKey, proven_key};
-use super::{NodeKey, PEER_PROTOCOL, Socket, socket};
+use super::{NodeKey, PEER_PROTOCOL, Socket, peer_protocols, socket};
 
 /// Room for every mirror and bank to reconnect at once.
 const MOST_HANDSHAKES: usize = 4096;
@@ -53,7 +53,7 @@ pub(crate) enum Accepted {
 
 impl Acceptor {
     pub(crate) fn new(key: NodeKey) -> Self {
-        let mut peers = server_config(key.self_signed(), &[PEER_PROTOCOL]);
+        let mut peers = server_config(key.self_signed(), peer_protocols());
         peers.send_tls13_tickets = 0;
         Self {
             handshakes: Handshakes::new(MOST_HANDSHAKES),
@@ -72,7 +72,7 @@ impl Acceptor {
         let next = certificate.map(|certificate| Https {
             config: Arc::new(server_config(
                 self.key.under(&certificate),
-                &[b"h2", b"http/1.1"],
+                vec![b"h2".to_vec(), b"http/1.1".to_vec()],
             )),
             certificate,
             retired: CancellationToken::new(),
@@ -92,7 +92,7 @@ impl Acceptor {
         let is_peer = start
             .client_hello()
             .alpn()
-            .is_some_and(|mut names| names.any(|name| name == PEER_PROTOCOL));
+            .is_some_and(|mut names| names.any(|name| name.starts_with(PEER_PROTOCOL.as_bytes())));
         if is_peer {
             let stream = start.into_stream(self.peers.clone()).await?;
             let key = proven_key(stream.get_ref().1)?
@@ -111,13 +111,13 @@ impl Acceptor {
     }
 }
 
-fn server_config(certificate: Arc<SingleCertAndKey>, protocols: &[&[u8]]) -> ServerConfig {
+fn server_config(certificate: Arc<SingleCertAndKey>, protocols: Vec<Vec<u8>>) -> ServerConfig {
     let verifier = HoldsKey::new();
     let mut config = ServerConfig::builder_with_provider(verifier.provider.clone())
         .with_safe_default_protocol_versions()
         .expect("aws-lc-rs supports the default versions")
         .with_client_cert_verifier(verifier)
         .with_cert_resolver(certificate);
-    config.alpn_protocols = protocols.iter().map(|name| name.to_vec()).collect();
+    config.alpn_protocols = protocols;
     config
 }

@@ -17,5 +17,14 @@ pub use key::{KeyError, NodeKey};
 pub use network::{TlsNetwork, host_and_port};
 pub(crate) use socket::Socket;
 
-/// The ALPN name that selects the node-to-node protocol rather than HTTPS.
-const PEER_PROTOCOL: &[u8] = b"kedge-peer/1";
+/// How the ALPN names begin that select the node-to-node protocol rather than HTTPS.
+const PEER_PROTOCOL: &str = "kedge-peer/";
+/// The versions of that protocol that this program speaks. A handshake offers them all and settles
+/// on the newest that both sides have, so programs whose ranges overlap can serve together.
+const PEER_VERSIONS: std::ops::RangeInclusive<u8> = 2..=2;
+
+/// The ALPN name of each version, newest first.
+fn peer_protocols() -> Vec<Vec<u8>> {
+    let name = |version| format!("{PEER_PROTOCOL}{version}").into_bytes();
+    PEER_VERSIONS.rev().map(name).collect()
+}

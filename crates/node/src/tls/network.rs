@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use super::verify::{HoldsKey, proven_key};
-use super::{NodeKey, PEER_PROTOCOL, socket};
+use super::{NodeKey, PEER_VERSIONS, peer_protocols, socket};
 use crate::peer::{Network, Stream};
 
 /// A paused node accepts a connection and then says nothing.
@@ -34,7 +34,7 @@ impl TlsNetwork {
             .dangerous()
             .with_custom_certificate_verifier(verifier)
             .with_client_cert_resolver(key.self_signed());
-        config.alpn_protocols = vec![PEER_PROTOCOL.to_vec()];
+        config.alpn_protocols = peer_protocols();
         config.resumption = Resumption::disabled();
         Self {
             connector: TlsConnector::from(Arc::new(config)),
@@ -48,7 +48,8 @@ impl TlsNetwork {
         let stream = self
             .connector
             .connect(name, socket::prepare(socket)?)
-            .await?;
+            .await
+            .map_err(|error| explain(error, member))?;
         match proven_key(stream.get_ref().1)? {
             Some(key) if key == member.key => Ok(Box::new(stream)),
             found => Err(io::Error::new(
@@ -70,6 +71,21 @@ impl Network for TlsNetwork {
     async fn connect(&self, member: &Member) -> io::Result<Stream> {
         tokio::time::timeout(CONNECT_TIMEOUT, self.dial(member)).await?
     }
+}
+
+/// Says what to do about a handshake that failed for want of a common version.
+fn explain(error: io::Error, member: &Member) -> io::Error {
+    let refusal = rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol);
+    if error.get_ref().and_then(|inner| inner.downcast_ref()) != Some(&refusal) {
+        return error;
+    }
+    let (oldest, newest) = PEER_VERSIONS.into_inner();
+    let message = format!(
+        "{} at {} speaks none of the protocol versions {oldest} to {newest}; run the same release \
+         on both machines (docs/upgrading.md)",
+        member.name, member.url
+    );
+    io::Error::new(io::ErrorKind::Unsupported, message)
 }
 
 /// The host (an IPv6 address without its brackets) and port of a node's `https://` URL.

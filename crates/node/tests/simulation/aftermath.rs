@@ -121,7 +121,7 @@ impl World {
         answer.0
     }
 
-    fn read_ledger(&mut self, place: usize) -> Vec<Transaction> {
+    pub fn read_ledger(&mut self, place: usize) -> Vec<Transaction> {
         let (mut ledger, mut next) = (Vec::new(), Some(Seqno(1)));
         while let Some(from) = next {
             let query = Query::History(HistoryQuery::Page {

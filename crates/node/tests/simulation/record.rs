@@ -84,6 +84,10 @@ impl Record {
             ledger.len() as u64 >= known.0,
             "P1: the ledger ends before seqno {known}"
         );
+        assert!(
+            ledger.is_sorted_by_key(|transaction| transaction.time),
+            "the time went back"
+        );
         let mut balances = BTreeMap::new();
         for (seqno, transaction) in (1..).map(Seqno).zip(ledger) {
             assert_eq!(transaction.seqno, seqno);

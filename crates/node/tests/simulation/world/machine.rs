@@ -1,6 +1,7 @@
 //! One machine with one disk, and the real replica that runs on it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use kedge_books::Member;
@@ -9,7 +10,8 @@ use kedge_node::host::Setup;
 use kedge_node::replica::Replica;
 use kedge_node::service::{Readiness, Service, Status};
 use kedge_store::{Archive, MemoryDisk};
-use kedge_trust::{Anchor, Code};
+use kedge_trust::{Anchor, Code, Time};
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::mpsc;
@@ -28,6 +30,8 @@ pub struct Machine {
     pub clock_rate: Duration,
     /// Whether the test has damaged or removed any of its snapshots or their files.
     pub is_tampered: bool,
+    /// By how many milliseconds its time of day is wrong.
+    clock_error: Arc<AtomicI64>,
     surroundings: Surroundings,
     random: StdRng,
     running: Option<Running>,
@@ -37,6 +41,8 @@ pub struct Machine {
 #[derive(Clone)]
 pub struct Surroundings {
     pub net: Net,
+    /// The true time of day, in milliseconds.
+    pub time: Arc<AtomicU64>,
     pub members: Vec<Member>,
     pub archive: Option<Arc<Archive>>,
     pub disk_budget: Option<u64>,
@@ -61,6 +67,7 @@ impl Machine {
             certificate: Arc::new(Certificate::new(anchor)),
             clock_rate: TICK,
             is_tampered: false,
+            clock_error: Arc::default(),
             surroundings,
             random,
             running: None,
@@ -100,10 +107,15 @@ impl Machine {
     fn setup(&mut self) -> Setup {
         let Surroundings {
             net,
+            time,
             members,
             archive,
             disk_budget,
         } = self.surroundings.clone();
+        let (error, random) = (
+            self.clock_error.clone(),
+            Mutex::new(StdRng::from_rng(&mut self.random)),
+        );
         Setup {
             name: self.member.name.clone(),
             key: self.member.key,
@@ -126,6 +138,13 @@ impl Machine {
             vault: self.vault.clone(),
             network: net.port(self.member.key),
             subscribe: kedge_mirror::Seeder::start,
+            clock: Box::new(move || {
+                Time::from_millis(
+                    time.load(Relaxed)
+                        .saturating_add_signed(error.load(Relaxed)),
+                )
+            }),
+            entropy: Box::new(move || random.lock().random()),
             start: self.random.random(),
         }
     }
@@ -194,6 +213,10 @@ impl Machine {
             tracing::info!("exits: {failure:?}");
             self.kill();
         }
+    }
+
+    pub fn set_clock_error(&self, millis: i64) {
+        self.clock_error.store(millis, Relaxed);
     }
 
     pub fn is_running(&self) -> bool {

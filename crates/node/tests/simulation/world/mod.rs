@@ -10,6 +10,7 @@ mod operator;
 mod process;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use kedge_books::{Change, Member, Signer};
@@ -17,7 +18,7 @@ use kedge_node::replica;
 use kedge_node::service::{Role, Service};
 use kedge_restore::FirstSegment;
 use kedge_store::{Archive, Membership, MemoryDisk};
-use kedge_trust::{Anchor, Epoch, Fingerprint, LedgerId, ServiceKey};
+use kedge_trust::{Anchor, Epoch, Fingerprint, LedgerId, ServiceKey, Time};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -34,6 +35,9 @@ pub const SECOND: Duration = Duration::from_secs(1);
 /// How long the service may take over anything that it must do by itself.
 pub const WAIT_TIMEOUT: Duration = Duration::from_secs(40);
 pub const OPERATOR: Fingerprint = Fingerprint([0xAA; 32]);
+
+/// The time of day at which a world begins, in milliseconds.
+const BEGINNING: u64 = 1_800_000_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
@@ -66,6 +70,7 @@ impl Shape {
 
 pub struct World {
     pub now: Duration,
+    time: Arc<AtomicU64>,
     pub random: StdRng,
     pub net: Net,
     pub machines: Vec<Machine>,
@@ -96,6 +101,7 @@ impl World {
         let archive = shape.has_archive.then(|| MemoryDisk::new(random.random()));
         let surroundings = machine::Surroundings {
             net: net.clone(),
+            time: Arc::new(BEGINNING.into()),
             members: members.clone(),
             disk_budget: shape.disk_budget.filter(|_| shape.has_archive),
             archive: (archive.clone()).map(|disk| Arc::new(Archive::on_disk(Arc::new(disk)))),
@@ -110,6 +116,7 @@ impl World {
         };
         let mut world = Self {
             now: Duration::ZERO,
+            time: surroundings.time.clone(),
             machines: members.iter().cloned().map(build).collect(),
             operator: Operator::new(anchor, members, net.clone(), random.random()),
             banks: Banks::new(random.random()),
@@ -156,12 +163,17 @@ impl World {
 
     pub fn step(&mut self) {
         self.now += TICK;
+        self.time.fetch_add(TICK.as_millis() as u64, Relaxed);
         let _span = tracing::info_span!("", "{:.3}", self.now.as_secs_f64()).entered();
         self.net.deliver(self.now);
         self.machines.iter_mut().for_each(Machine::step);
         self.operator.step();
         self.banks.step(self.now, &self.machines);
         runner::assert_no_task_panicked();
+    }
+
+    pub fn true_time(&self) -> Time {
+        Time::from_millis(self.time.load(Relaxed))
     }
 
     pub fn run_for(&mut self, span: Duration) {
