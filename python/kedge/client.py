@@ -155,7 +155,10 @@ class Channel:
             raise
         self._in_doubt = None
         self.sequence += 1
-        return [Outcome(each["seqno"], each["status"], each.get("reason")) for each in results]
+        return [
+            Outcome(each["seqno"], each["status"], each.get("reason"), each.get("time"))
+            for each in results
+        ]
 
 
 def _refusal(response: Response) -> Refused:

@@ -33,6 +33,8 @@ class Outcome:
     seqno: int
     status: str
     reason: str | None = None
+    time: str | None = None
+    """When it was recorded, in RFC 3339 and UTC; `None` in format 1."""
 
     @property
     def settled(self) -> bool:

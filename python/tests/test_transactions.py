@@ -25,4 +25,4 @@ def test_a_leaf_reads_as_the_service_shows_it():
     for leaf, expected in zip(golden_leaves(), shown, strict=True):
         if expected["kind"] not in ("payment", "account"):
             expected = {"seqno": expected["seqno"], "kind": expected["kind"]}
-        assert transaction(leaf) == expected
+        assert transaction(leaf) == expected | {"time": None}

@@ -1,9 +1,10 @@
 """Reads a proven leaf as the JSON that `/v1/transactions` gives (docs/formats/transactions.md)."""
 
 import io
+from datetime import UTC, datetime, timedelta
 
 from kedge.model import Json
-from kedge.verifier.formats import KINDS
+from kedge.verifier.formats import KINDS, MARK
 
 REASONS = (
     "unknown_account",
@@ -13,10 +14,11 @@ REASONS = (
     "insufficient_funds",
     "overflow",
 )
+TIME_BYTES, SALT_BYTES, DIGEST_BYTES = 6, 16, 32
 
 
 def transaction(leaf: bytes) -> Json:
-    """All fields of a payment or an account; of the service's own records, the seqno and kind."""
+    """All fields of a payment or an account; of other records, the seqno, time and kind."""
     body = io.BytesIO(leaf[9:])
 
     def number(size: int) -> int:
@@ -35,4 +37,15 @@ def transaction(leaf: bytes) -> Json:
         found |= {"reference": text(2), "status": "rejected" if outcome else "settled"}
         if outcome:
             found["reason"] = REASONS[outcome - 1]
-    return found
+    if found["kind"] in ("payment", "account"):
+        has_trailer = len(body.read()) % DIGEST_BYTES != 0
+    else:
+        has_trailer = leaf[8] > MARK
+    return found | {"time": _time(leaf) if has_trailer else None}
+
+
+def _time(leaf: bytes) -> str | None:
+    """The time in a leaf's trailer. Zero stands for none."""
+    millis = int.from_bytes(leaf[-SALT_BYTES - TIME_BYTES : -SALT_BYTES])
+    time = datetime(1970, 1, 1, tzinfo=UTC) + timedelta(milliseconds=millis)
+    return time.isoformat(timespec="milliseconds").replace("+00:00", "Z") if millis else None

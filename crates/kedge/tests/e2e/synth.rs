@@ -11,7 +11,7 @@ use kedge_store::{Entry, LocalDisk, SegmentFile, SegmentName};
 use crate::harness::{kedge, scratch};
 use crate::offline::history::History;
 
-/// The transactions of the sealed segments, each with its size.
+/// The transactions of the sealed segments, each with its stored size.
 fn sealed_transactions(history: &History) -> Vec<(Transaction, usize)> {
     let disk = history.disk();
     let entries: Vec<_> = history
@@ -22,9 +22,9 @@ fn sealed_transactions(history: &History) -> Vec<(Transaction, usize)> {
     let leaves = entries
         .iter()
         .filter_map(Entry::block)
-        .flat_map(|block| block.leaves());
+        .flat_map(|block| block.leaves().zip(block.records()));
     leaves
-        .map(|leaf| (Transaction::decode(&leaf).unwrap(), leaf.len()))
+        .map(|(leaf, record)| (Transaction::decode(&leaf).unwrap(), record.len()))
         .collect()
 }
 

@@ -42,11 +42,18 @@ fn accounts_open_once_and_payments_apply_in_order_with_their_reasons() {
     let results =
         ok(service.pay(&bank, 1, &cases.clone().map(|(payment, _)| payment)))["results"].take();
     let first = results[0]["seqno"].as_u64().unwrap();
+    let time = results[0]["time"].as_str().unwrap();
+    assert!(
+        time.ends_with('Z') && time.parse::<kedge_trust::Time>().is_ok(),
+        "{time}"
+    );
     let expected = (first..)
         .zip(cases)
         .map(|(seqno, (_, reason))| match reason {
-            None => json!({"seqno": seqno, "status": "settled"}),
-            Some(reason) => json!({"seqno": seqno, "status": "rejected", "reason": reason}),
+            None => json!({"seqno": seqno, "time": time, "status": "settled"}),
+            Some(reason) => {
+                json!({"seqno": seqno, "time": time, "status": "rejected", "reason": reason})
+            }
         });
     assert_eq!(results, Value::from_iter(expected));
     assert_eq!(
@@ -116,7 +123,9 @@ fn pages_cover_the_ledger_in_order_across_segments() {
         assert!(listed.is_sorted_by(|a, b| a["seqno"].as_u64() < b["seqno"].as_u64()));
         listed.retain(|transaction| transaction["kind"] == "payment");
         assert_eq!(listed.len(), 240);
+        assert!(listed.is_sorted_by_key(|paid| paid["time"].as_str().unwrap()));
         listed[239].as_object_mut().unwrap().remove("seqno");
+        listed[239].as_object_mut().unwrap().remove("time");
         let last = json!({"kind": "payment", "bank": "bank01", "channel": "gw", "sequence": 12, "from": "a1", "to": "b",
             "amount": 1, "currency": "EUR", "reference": "", "status": "rejected", "reason": "insufficient_funds"});
         assert_eq!(listed[239], last);
