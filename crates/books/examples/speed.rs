@@ -1,4 +1,4 @@
-//! Times the books alone, with no disk or network: `speed [ACCOUNTS]`.
+//! Times the books alone, with no disk or network: `speed [ACCOUNTS [FORMAT]]`.
 //!
 //! Every line gives wall time and the processor time of all threads. Every path is checked to
 //! reach the same state digest.
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kedge_books::*;
-use kedge_trust::{Epoch, Fingerprint, LedgerId, ServiceKey, Term};
+use kedge_trust::{Epoch, Fingerprint, Format, LedgerId, ServiceKey, Term};
 use rand::prelude::*;
 use rand_distr::Zipf;
 use rustix::time::{ClockId, clock_gettime};
@@ -22,12 +22,16 @@ fn main() {
     let accounts = std::env::args().nth(1).map_or(10_000_000, |count| {
         count.parse().expect("a number of accounts")
     });
+    let format = std::env::args().nth(2).map_or(Format::NEWEST, |version| {
+        let version: u8 = version.parse().expect("the number of a format");
+        version.try_into().expect("a known format")
+    });
     let signer = Signer {
         key: Arc::new(ServiceKey::generate()),
         ledger: LedgerId::generate(),
         epoch: Epoch(0),
     };
-    let mut state = open_accounts(accounts, &signer);
+    let mut state = open_accounts(accounts, format, &signer);
     state.digest();
     let mut index = Clock::default();
     index.time(|| Executor::new(state.clone()));
@@ -50,8 +54,8 @@ fn id(account: usize) -> String {
     format!("DE{account:020}")
 }
 
-fn open_accounts(accounts: usize, signer: &Signer) -> State {
-    let (mut executor, mut clock) = (Executor::new(State::empty()), Clock::default());
+fn open_accounts(accounts: usize, format: Format, signer: &Signer) -> State {
+    let (mut executor, mut clock) = (Executor::new(State::new(format)), Clock::default());
     let mut commit = |request| {
         clock.time(|| executor.execute(&[request], signer, Term(1)));
         executor.commit();
@@ -99,11 +103,13 @@ impl Run {
         let [
             mut execute,
             mut replay,
+            mut hash,
             mut bulk,
             mut follow,
             mut cut,
             mut skip,
-        ] = [Clock::default(); 6];
+        ] = [Clock::default(); 7];
+        let mut stored = 0;
         for segment in 0..SEGMENTS {
             let (requests, mut blocks) = (self.requests(segment), Vec::new());
             for request in requests {
@@ -114,6 +120,8 @@ impl Run {
                 replay
                     .time(|| follower.replay(block))
                     .expect("a sound block");
+                hash.time(|| block.leaf_hashes());
+                stored += block.encoded_len();
                 let committed = follower.commit();
                 follow.time(|| shadow.apply(&committed));
             }
@@ -130,6 +138,7 @@ impl Run {
         for (what, clock) in [
             ("execute", execute),
             ("replay", replay),
+            ("hash leaves", hash),
             ("replay hashed", bulk),
             ("shadow", follow),
             ("cut", cut),
@@ -138,10 +147,12 @@ impl Run {
             clock.print(&format!("  {what}, a payment"), SEGMENTS * SEGMENT);
         }
         let bytes: usize = deltas.iter().map(|delta| delta.bytes().len()).sum();
-        println!(
-            "  delta, a payment: {:.1} bytes",
-            bytes as f64 / (SEGMENTS * SEGMENT) as f64
-        );
+        for (what, bytes) in [("block", stored), ("delta", bytes)] {
+            println!(
+                "  {what}, a payment: {:.1} bytes",
+                bytes as f64 / (SEGMENTS * SEGMENT) as f64
+            );
+        }
     }
 
     fn requests(&self, segment: usize) -> Vec<Request> {

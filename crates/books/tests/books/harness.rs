@@ -5,7 +5,8 @@ use std::sync::Arc;
 use kedge_books::*;
 use kedge_trust::merkle::{Frontier, leaf_hash};
 use kedge_trust::{
-    Epoch, Evidence, Fingerprint, LedgerId, ProvenEvidence, Receipt, Seqno, ServiceKey, Term, leaf,
+    Epoch, Evidence, Fingerprint, Format, Hash, LedgerId, ProvenEvidence, Receipt, Seqno,
+    ServiceKey, Term, Time, leaf,
 };
 
 pub const TERM: Term = Term(1);
@@ -57,17 +58,27 @@ pub fn pay(bank: &str, channel: &str, sequence: u64, payments: &[Payment]) -> Re
 }
 
 /// An executor that keeps every block it commits, with a shadow that follows.
+#[derive(Clone)]
 pub struct Leader {
     pub executor: Executor,
     pub shadow: Shadow,
     pub blocks: Vec<Block>,
+    /// Its clock, which moves on by a second with each block.
+    pub time: Time,
+    secret: Hash,
     signer: Signer,
 }
 
 impl Leader {
     pub fn empty() -> Self {
+        Self::empty_in(Format::V1)
+    }
+
+    pub fn empty_in(format: Format) -> Self {
         Self {
-            executor: Executor::new(State::empty()),
+            time: Time::from_millis(1_800_000_000_250),
+            secret: Hash::sha256(b"the leader's"),
+            executor: Executor::new(State::new(format)),
             shadow: Shadow::new(State::empty()),
             blocks: Vec::new(),
             signer: signer(),
@@ -76,7 +87,11 @@ impl Leader {
 
     /// Two banks: `north` owns `n1` (with 100 of credit) and `n2`, and `south` owns `s1`.
     pub fn small() -> Self {
-        let mut leader = Self::empty();
+        Self::small_in(Format::V1)
+    }
+
+    pub fn small_in(format: Format) -> Self {
+        let mut leader = Self::empty_in(format);
         leader.commit(&[
             Request::Changes(vec![add_bank("north", 1), add_bank("south", 2)]),
             open([
@@ -89,7 +104,21 @@ impl Leader {
     }
 
     pub fn execute(&mut self, requests: &[Request]) -> (Block, Vec<Reply>) {
-        self.executor.execute(requests, &self.signer, TERM)
+        self.secret = Hash::sha256(&self.secret.0);
+        self.time = Time::from_millis(self.time.millis() + 1000);
+        let stamp = Stamp {
+            time: self.time,
+            secret: self.secret.0,
+        };
+        self.executor
+            .execute_stamped(requests, &self.signer, TERM, stamp)
+    }
+
+    pub fn with_other_secrets(self) -> Self {
+        Self {
+            secret: Hash::sha256(b"somebody else's"),
+            ..self
+        }
     }
 
     pub fn commit_oldest(&mut self) {

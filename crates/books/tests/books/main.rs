@@ -3,6 +3,7 @@
 mod bad_bytes;
 mod blocks;
 mod directory;
+mod formats;
 mod golden;
 mod harness;
 mod payments;

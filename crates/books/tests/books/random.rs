@@ -4,7 +4,7 @@ use std::collections::{HashSet, VecDeque};
 
 use kedge_books::limits::MAX_AMOUNT;
 use kedge_books::*;
-use kedge_trust::{BlockHeader, ServiceKey, leaf};
+use kedge_trust::{BlockHeader, Format, ServiceKey, Time, leaf};
 use rand::prelude::*;
 
 use crate::harness::*;
@@ -107,7 +107,7 @@ impl Run {
         };
         let mut run = Self {
             seed,
-            leader: Leader::empty(),
+            leader: Leader::empty_in([Format::V1, Format::V1, Format::V2][seed as usize % 3]),
             follower: Executor::new(State::empty()),
             references: [Reference::default()].into(),
             segments: Vec::new(),
@@ -131,7 +131,21 @@ impl Run {
     fn execute(&mut self, script: &mut Script) {
         let mut reference = self.references.back().unwrap().clone();
         let (mut requests, mut expected) = (Vec::new(), Vec::new());
-        for _ in 0..script.rng.random_range(0..5) {
+        let format = self.leader.executor.state().format();
+        reference.time =
+            (format == Format::V2).then(|| Time::from_millis(self.leader.time.millis() + 1000));
+        // A third of the histories stay in format 1, a third begin in format 2, and the rest upgrade.
+        let upgrades = format == Format::V1 && self.seed % 3 == 1 && script.rng.random_bool(0.05);
+        if upgrades {
+            requests.push(Request::Upgrade(Vec::new()));
+            expected.push(Reply::Recorded);
+            reference.seqno = (reference.seqno + 1).next_multiple_of(64);
+        }
+        for _ in 0..if upgrades {
+            0
+        } else {
+            script.rng.random_range(0..5)
+        } {
             let action = script.action(&reference);
             requests.push(action.request());
             expected.push(reference.apply(&action));

@@ -37,6 +37,8 @@ impl Action {
 #[derive(Clone, Default)]
 pub struct Reference {
     pub seqno: u64,
+    /// The time that the next requests are to record.
+    pub time: Option<kedge_trust::Time>,
     pub banks: Vec<String>,
     pub accounts: BTreeMap<String, (NewAccount, i128)>,
     pub channels: BTreeMap<(String, String), (u64, Vec<Payment>, Reply)>,
@@ -80,7 +82,7 @@ impl Reference {
                     .collect();
                 let reply = Reply::Payments {
                     first,
-                    time: None,
+                    time: self.time,
                     outcomes,
                 };
                 self.channels
