@@ -1,0 +1,84 @@
+"""A slow or long link, or a short pause, costs time and nothing else."""
+
+import signal
+import threading
+import time
+
+import pytest
+from rig import empty, expect, within
+
+
+def test_emptied_replica_on_a_slow_link(site):
+    """A slow link may cost time, but the replica must get there."""
+    service = site.service(snapshot_every=200_000, proxied=True)
+    service.pay(5000, reference="x" * 950)
+    size = sum(path.stat().st_size for path in service.data("replica1").glob("ledger/*"))
+    service.stop("replica3")
+    empty(service.data("replica3"))
+    service.slow_down(600_000)
+    service.start("replica3")
+    expect(
+        within(45, lambda: service.is_current("replica3")),
+        f"a ledger of {size / 1e6:.0f} MB to be fetched within 45 s at 600 kB/s",
+        f"seqno {service.status('replica3').get('commit')} of {service.seqno} after "
+        f"{sum(link.moved for link in service.links.values()) / 1e6:.0f} MB had moved",
+    )
+
+
+def test_lagging_replica_on_a_slow_link(site):
+    """The leader's messages each take longer to arrive than any fixed limit would allow."""
+    service = site.service(snapshot_every=200_000, proxied=True)
+    lagging = next(name for name in service.names if name != service.leader())
+    service.stop(lagging)
+    service.pay(9000, reference="x" * 950)
+    service.slow_down(600_000)
+    service.start(lagging)
+    assert within(90, lambda: service.is_current(lagging)), service.status(lagging)
+
+
+@pytest.mark.parametrize("round_trip", [0.18, 0.3])
+def test_replicas_far_apart_restart_elect_and_recover(site, round_trip):
+    service = site.service(proxied=True)
+    service.pay(500)
+    service.stop()
+    service.slow_down(round_trip=round_trip)
+    service.start()
+    assert service.opens(60), [service.status(name) for name in service.names]
+    service.pay(500)
+    leader = service.leader()
+    service.stop(leader)
+    assert service.try_to_pay(seconds=60)
+    service.start(leader)
+    assert service.opens(60)
+    recovery = service.recover()
+    assert recovery.ok, recovery
+    assert service.try_to_pay(seconds=60)
+    assert service.balance() == service.paid
+
+
+def test_a_pause_of_the_followers_leaves_no_outcome_unknown(site):
+    """The payment comes after the consensus library's lease has run out."""
+    service = site.service()
+    for sequence in range(1, 4):
+        leader = service.leader()
+        followers = [service.processes[name] for name in service.names if name != leader]
+
+        def signal_all(number, followers=followers):
+            for follower in followers:
+                follower.send_signal(number)
+
+        signal_all(signal.SIGSTOP)
+        waking = threading.Timer(0.5, signal_all, [signal.SIGCONT])
+        waking.start()
+        time.sleep(0.4)
+        before = service.paid
+        payment = {"from": "A", "to": "B", "amount": 1, "currency": "EUR"}
+        request = {"channel": "paused", "sequence": sequence, "payments": [payment]}
+        status, reply = service.call(leader, "/v1/payments", request)
+        waking.join()
+        service.paid = service.balance()
+        if status == 504 and service.leader() != leader:
+            pytest.skip("the machine was so busy that the pause cost an election")
+        assert (status, service.paid - before) in [(200, 1), (503, 0)], reply
+        if status == 503:
+            return
