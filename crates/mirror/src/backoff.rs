@@ -2,22 +2,23 @@
 
 use std::time::Duration;
 
-pub struct Backoff {
-    next: Duration,
-    longest: Duration,
-}
+use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
+
+pub struct Backoff(ExponentialBackoff);
 
 impl Backoff {
+    /// Waits that double from 50 ms to `longest`, on average: the jitter adds up to as much again.
     pub fn up_to(longest: Duration) -> Self {
-        Self {
-            next: Duration::from_millis(50),
-            longest,
-        }
+        let waits = ExponentialBuilder::new()
+            .with_min_delay(Duration::from_millis(50) * 2 / 3)
+            .with_max_delay(longest * 2 / 3)
+            .with_jitter()
+            .without_max_times();
+        Self(waits.build())
     }
 
     pub async fn wait(&mut self) {
-        tokio::time::sleep(jittered(self.next)).await;
-        self.next = self.longest.min(self.next * 2);
+        tokio::time::sleep(self.0.next().expect("the waits have no end")).await;
     }
 }
 

@@ -13,11 +13,11 @@
 
 mod backoff;
 mod books;
+mod contacts;
 mod host;
 mod packing;
 mod pieces;
 mod position;
-mod race;
 mod reads;
 mod rejoin;
 mod relay;
@@ -34,7 +34,7 @@ use std::time::SystemTime;
 
 use kedge_books::{Directory, Member, Principal};
 use kedge_node::Refusal;
-use kedge_node::peer::Network;
+use kedge_node::peer::{AddressBook, Network};
 use kedge_node::tasks::Batched;
 use kedge_store::Disk;
 use kedge_trust::{Anchor, Fingerprint, Seqno};
@@ -47,6 +47,7 @@ pub use rejoin::MirrorNode;
 pub use seeder::Seeder;
 
 use self::books::MirrorState;
+use self::contacts::Contacts;
 use self::host::Fleet;
 use self::pieces::{Cache, Stock, Swarm};
 use self::relay::{Follower, Relay};
@@ -72,7 +73,7 @@ struct Mirror {
     name: String,
     spki: Vec<u8>,
     key: Fingerprint,
-    peers: Vec<Member>,
+    contacts: Contacts,
     /// `None` until the mirror has been introduced or has a directory of its own.
     fleet: watch::Sender<Option<Fleet>>,
     swarm: Swarm,
@@ -130,6 +131,7 @@ impl Mirror {
             peers,
         } = setup;
         let key = Fingerprint::of_spki(&spki);
+        let network: Arc<dyn Network> = AddressBook::new(network, peers.clone());
         let stopped = CancellationToken::new();
         let mirror = Arc::new_cyclic(|mirror: &std::sync::Weak<Self>| {
             let mirror = mirror.clone();
@@ -139,7 +141,7 @@ impl Mirror {
                 name,
                 spki,
                 key,
-                peers,
+                contacts: Contacts::read(disk.clone(), peers),
                 fleet: watch::Sender::new(None),
                 uplink: Uplink::new(network.clone(), anchor.fingerprint(), &key),
                 follower: Follower {

@@ -52,7 +52,12 @@ impl From<Gone> for Setback {
 
 impl Mirror {
     pub(super) async fn live(self: Arc<Self>) {
-        tokio::join!(self.go_round(), self.keep_checking(), self.keep_saving());
+        tokio::join!(
+            self.go_round(),
+            self.keep_checking(),
+            self.keep_saving(),
+            self.keep_noting_contacts()
+        );
     }
 
     async fn go_round(self: &Arc<Self>) {
@@ -99,7 +104,7 @@ impl Mirror {
         least: Seqno,
     ) -> Result<std::convert::Infallible, Setback> {
         let asked = Instant::now();
-        let (state, following) = match self.introduce(&self.introducers()).await {
+        let (state, following) = match self.introduce(&self.contacts.to_ask(first)).await {
             Ok(mut introduction) => {
                 introduction.floor = introduction.floor.map(|floor| floor.max(least));
                 self.join(introduction, asked.elapsed()).await?
@@ -116,14 +121,6 @@ impl Mirror {
             ended = self.keep_books(state, receipt.map(|receipt| receipt.epoch())) => ended,
             _gone = following => Err(Setback::Behind),
         }
-    }
-
-    /// The configured peers, and any replica that the mirror has learnt of since.
-    fn introducers(&self) -> Vec<Member> {
-        let position = self.position();
-        let learnt = position.iter().flat_map(|position| &position.replicas);
-        let learnt = learnt.filter(|replica| !self.peers.contains(replica));
-        self.peers.iter().chain(learnt).cloned().collect()
     }
 
     pub(super) async fn introduce(&self, peers: &[Member]) -> Result<Introduction, Refusal> {

@@ -12,12 +12,11 @@ use async_trait::async_trait;
 use kedge_books::{Member, Principal};
 use kedge_node::Refusal;
 use kedge_node::api::query::{Answer, Query};
-use kedge_node::peer::{Dialer, Network, Stream};
+use kedge_node::peer::{CallError, Dialer, Network, Race, Stream};
 use kedge_trust::{Code, Fingerprint, Seqno};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::race::Race;
 use super::wire::{self, Call, Introduction, Replied, Reply, StreamPurpose};
 
 /// How long a node has to accept a connection before the next is tried as well.
@@ -149,7 +148,13 @@ impl Uplink {
         for _ in 0..attempts.min(nodes.len()) {
             let caller = self.caller(nodes, attempts).await?;
             let name = &caller.peer().name;
-            let replied = caller.call(call, patience).await;
+            // An introduction may come from a mirror, which could trickle bytes without end.
+            let replied = match call {
+                Call::Introduce { .. } => timeout(patience, caller.call(call, patience))
+                    .await
+                    .unwrap_or(Err(CallError::NoReply)),
+                _ => caller.call(call, patience).await,
+            };
             let answered = replied.is_ok();
             refusal = match replied {
                 Ok(Ok((identity, reply))) if identity == self.identity => {

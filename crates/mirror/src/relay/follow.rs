@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kedge_books::Member;
 use kedge_node::peer::Network;
+use kedge_node::peer::Race;
 use kedge_trust::{Anchor, Fingerprint, Seqno};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,7 +19,6 @@ use super::{Gone, Relay, Run, Span};
 use crate::backoff::{Backoff, jittered};
 use crate::pieces::proven_evidence;
 use crate::position::Position;
-use crate::race::Race;
 use crate::wire::{self, Feed, Reader, StreamPurpose, is_lie, lie};
 
 /// A parent that misses three heartbeats is left.

@@ -148,6 +148,16 @@ impl Machine {
         entry
     }
 
+    /// Refuses the requests of the leader's own last entry, which Raft never took.
+    pub fn withdraw(&mut self, entry: &Entry) {
+        let last = self.executed.back_mut();
+        if let Some(last) = last.filter(|last| is_same(&last.entry, entry)) {
+            for (responder, _) in last.replies.drain(..) {
+                let _ = responder.send(Err(Refusal::no_leader()));
+            }
+        }
+    }
+
     /// Commits the next entry, and acknowledges its requests.
     pub fn commit(&mut self, entry: &Entry) -> Result<Option<Committed>, Divergence> {
         self.follow(entry)?;

@@ -1,5 +1,6 @@
 //! Carries Raft's messages to the other replicas.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,27 +36,62 @@ const COMMIT_NEWS: Duration = Duration::from_millis(3);
 const HEAD_START: Duration = Duration::from_millis(3);
 const BRIEF: Duration = Duration::from_secs(2);
 
-pub struct Outbound(pub Arc<Core>);
+pub struct Outbound {
+    core: Arc<Core>,
+    /// Each is warmed when its voter is asked for a vote. A winner that only then began to connect
+    /// would, over a long round trip, be deposed before its first heartbeat arrived.
+    for_heartbeats: BTreeMap<u64, Arc<Connection>>,
+}
+
+impl Outbound {
+    pub fn new(core: Arc<Core>) -> Self {
+        Self {
+            core,
+            for_heartbeats: BTreeMap::new(),
+        }
+    }
+
+    fn connection(&self, member: &Member) -> Arc<Connection> {
+        Arc::new(Connection::new(
+            self.core.host.setup.network.clone(),
+            member.clone(),
+        ))
+    }
+}
 
 impl RaftNetworkFactory<Types> for Outbound {
     type Network = Peer;
 
     /// Votes share the replica's standing connection, so that an election needs no handshakes.
     /// Entries and heartbeats each get their own, so that neither waits behind the other.
-    async fn new_client(&mut self, _: u64, member: &Member) -> Peer {
-        let member = self.0.host.address_of(member);
-        let own = Connection::new(self.0.host.setup.network.clone(), member.clone());
-        Peer {
-            core: self.0.clone(),
-            own,
-            shared: self.0.host.connections.to(&member),
+    async fn new_client(&mut self, id: u64, member: &Member) -> Peer {
+        let fresh = self.connection(member);
+        let for_heartbeats = self
+            .for_heartbeats
+            .entry(id)
+            .or_insert_with(|| fresh.clone());
+        if for_heartbeats.peer() != member {
+            *for_heartbeats = fresh;
         }
+        Peer {
+            core: self.core.clone(),
+            for_heartbeats: for_heartbeats.clone(),
+            own: self.connection(member),
+            shared: self.core.host.connection(member),
+        }
+    }
+
+    async fn new_heartbeat_client(&mut self, id: u64, member: &Member) -> Peer {
+        let mut peer = self.new_client(id, member).await;
+        peer.own = peer.for_heartbeats.clone();
+        peer
     }
 }
 
 pub struct Peer {
     core: Arc<Core>,
-    own: Connection,
+    own: Arc<Connection>,
+    for_heartbeats: Arc<Connection>,
     shared: Arc<Connection>,
 }
 
@@ -156,6 +192,7 @@ impl Peer {
         if !self.core.clearance().may_vote(asked.vote.candidacy) {
             Err(unreachable(Refusal::catching_up("this replica is suspect")))?;
         }
+        self.for_heartbeats.warm();
         let given = self
             .shared
             .ask(&kind(asked).under(self.core.identity), BRIEF)

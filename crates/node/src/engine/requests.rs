@@ -8,6 +8,7 @@ use kedge_books::{Member, Reply, Request};
 use kedge_store::EntryId;
 use kedge_trust::{Code, Fingerprint};
 use openraft::ReadPolicy;
+use openraft::raft::linearizable_read::LinearizerOption;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -113,12 +114,9 @@ impl Engine {
     /// A commit point from this replica as the leader, which a majority has confirmed since the
     /// call. No lease is used, so no clock is trusted.
     pub async fn confirm(&self) -> Result<EntryId, Refusal> {
-        match timeout(
-            READ_TIMEOUT,
-            self.raft.get_read_log_id(ReadPolicy::ReadIndex),
-        )
-        .await
-        {
+        // By default the library waits only as long as its lease, which may be less than a round trip.
+        let fresh = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(READ_TIMEOUT);
+        match timeout(READ_TIMEOUT, self.raft.get_read_log_id(fresh)).await {
             Ok(Ok((point, _))) => Ok(types::entry_id(*point.log_id())),
             _ => Err(Refusal::no_leader()),
         }

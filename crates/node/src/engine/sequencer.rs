@@ -12,8 +12,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kedge_books::{Directory, Request};
-use kedge_store::{EntryId, Payload};
+use kedge_store::{Entry, EntryId};
 use kedge_trust::{Code, Fingerprint, Format, Seqno};
+use openraft::errors::{ClientWriteError, ForwardReason};
 use openraft::impls::ProgressResponder;
 use openraft::raft::WriteOption;
 use tokio::sync::mpsc;
@@ -37,6 +38,7 @@ const BLOCK_BYTES: usize = 1 << 20;
 const IDLE: Duration = Duration::from_millis(5);
 /// How often a wait for Raft looks up to see whether this replica still leads.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub enum Proposal {
     /// From the holder of a key, or else from the service itself.
@@ -178,8 +180,8 @@ async fn lead(
             biased;
             () = std::future::ready(()), if upgrades => None,
             Some(result) = in_flight.next() => match result {
-                Ok(Ok(_)) => continue,
-                _ => return None,
+                true => continue,
+                false => return None,
             },
             proposal = proposals.recv(), if in_flight.len() < PIPELINE => proposal,
             () = sleep(if is_unsigned { IDLE } else { POLL_INTERVAL }) => match is_unsigned {
@@ -202,7 +204,7 @@ async fn lead(
             while batch.bytes < SMALL_BYTES && !in_flight.is_empty() {
                 tokio::select! {
                     biased;
-                    Some(result) = in_flight.next() => if !matches!(result, Ok(Ok(_))) {
+                    Some(result) = in_flight.next() => if !result {
                         batch.refuse();
                         return None;
                     },
@@ -239,23 +241,53 @@ async fn lead(
             ))
         };
         let (entry, commit) = machine::with(&engine.core.machine, |_| batch_bytes, execute).await?;
-        let Payload::Block(block) = entry.payload else {
-            unreachable!("a leader makes blocks")
-        };
-        let (responder, result) = ProgressResponder::complete_only();
-        let place = WriteOption::expect_last_log_id(types::log_id(tip))
-            .with_leader(types::log_id(id).leader_id);
-        engine
-            .raft
-            .write(RaftBlock(block))
-            .with_option(place)
-            .responder(responder)
-            .await
-            .ok()?;
-        in_flight.push(result);
+        in_flight.push(append(engine, tip, &entry).await?);
         (tip, signed_commit) = (id, commit);
         if edit.is_some() {
             return edit;
+        }
+    }
+}
+
+/// Has Raft append the leader's own `entry` after `tip`. Returns the wait for whether it commits.
+///
+/// Raft takes no entry while no majority has answered within its lease. A short pause must not cost
+/// the callers their answer, so the entry is offered again. If it is never taken, it never left
+/// this process, and they are told that nothing was applied.
+async fn append(
+    engine: &Engine,
+    tip: EntryId,
+    entry: &Entry,
+) -> Option<impl Future<Output = bool> + use<>> {
+    let block = entry.block().expect("a leader makes blocks");
+    let mut appended = engine.core.log.appended.subscribe();
+    loop {
+        let (responder, mut outcome) = ProgressResponder::complete_only();
+        let place = WriteOption::expect_last_log_id(types::log_id(tip))
+            .with_leader(types::log_id(entry.id).leader_id);
+        let write = engine.raft.write(RaftBlock(block.clone()));
+        write.with_option(place).responder(responder).await.ok()?;
+        let early = tokio::select! {
+            biased;
+            outcome = &mut outcome => Some(outcome.ok()?),
+            _ = appended.wait_for(|last| *last >= Some(entry.id)) => None,
+        };
+        match early {
+            None | Some(Ok(_)) => {
+                return Some(async move { early.is_some() || matches!(outcome.await, Ok(Ok(_))) });
+            }
+            Some(Err(ClientWriteError::ForwardToLeader(refused)))
+                if refused.reason == ForwardReason::LeaseExpired && engine.has_majority() =>
+            {
+                sleep(LEASE_POLL_INTERVAL).await;
+            }
+            Some(Err(
+                ClientWriteError::ForwardToLeader(_) | ClientWriteError::PreconditionFailed(_),
+            )) => {
+                engine.core.machine.write().await.withdraw(entry);
+                return None;
+            }
+            Some(Err(_)) => return None,
         }
     }
 }

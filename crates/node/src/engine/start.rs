@@ -115,7 +115,7 @@ impl Engine {
         let raft = Raft::new(
             core.host.id.0,
             config,
-            Outbound(core.clone()),
+            Outbound::new(core.clone()),
             core.log.clone(),
             applier,
         );

@@ -20,6 +20,7 @@ pub use setup::Setup;
 pub use vault::{KeyFolder, Vault};
 
 use crate::Refusal;
+use crate::peer::AddressBook;
 use crate::protocol::{Connection, Connections, Start};
 use crate::rules::clearance::Clearance;
 use crate::rules::disks::LogSummary;
@@ -35,6 +36,7 @@ pub(crate) struct Host {
     pub start: Start,
     pub durable_state: DurableStateFile,
     pub operators: Operators,
+    pub addresses: Arc<AddressBook>,
     pub connections: Connections,
     /// Forwarded requests travel apart, so that a brief call neither waits behind them nor, by
     /// running out of patience, ends their connection.
@@ -48,12 +50,15 @@ pub(crate) struct Host {
 }
 
 impl Host {
-    pub fn new(setup: Setup) -> Result<Self, Refusal> {
+    pub fn new(mut setup: Setup) -> Result<Self, Refusal> {
+        let addresses = AddressBook::new(setup.network, setup.peers.clone());
+        setup.network = addresses.clone();
         let host = Self {
             id: ReplicaId::of(&setup.key),
             start: Start(setup.start),
             durable_state: DurableStateFile::read(setup.disk.clone(), setup.key)?,
             operators: Operators::read(setup.vault.clone(), setup.operator)?,
+            addresses,
             connections: Connections::new(setup.network.clone()),
             forwarding: Connections::new(setup.network.clone()),
             introduced: Mutex::default(),
@@ -114,28 +119,21 @@ impl Host {
         self.setup.archive.clone().map(|archive| archive as _)
     }
 
-    /// Where to reach a replica. The configuration overrides the ledger, so a machine can move.
-    pub fn address_of(&self, member: &Member) -> Member {
-        self.setup
-            .peers
-            .iter()
-            .find(|peer| peer.key == member.key)
-            .unwrap_or(member)
-            .clone()
-    }
-
     pub fn connection(&self, member: &Member) -> Arc<Connection> {
-        self.connections.to(&self.address_of(member))
+        self.connections.to(member)
     }
 
     pub fn forwarding_connection(&self, leader: &Member) -> Arc<Connection> {
-        self.forwarding.to(&self.address_of(leader))
+        self.forwarding.to(leader)
     }
 
     pub fn introduce(&self, members: impl IntoIterator<Item = Member>) {
-        self.introduced
-            .lock()
-            .extend(members.into_iter().map(|member| (member.key, member)));
+        self.introduced.lock().extend(
+            members
+                .into_iter()
+                .inspect(|member| self.addresses.learn(member))
+                .map(|member| (member.key, member)),
+        );
     }
 
     pub fn introduced(&self) -> Vec<Member> {

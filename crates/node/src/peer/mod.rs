@@ -1,6 +1,10 @@
 //! Node-to-node connections: streams to a pinned key, and calls multiplexed over them.
 
-mod rpc;
+mod addresses;
+mod dial;
+mod frames;
+mod race;
+mod serve;
 
 use std::io;
 use std::sync::Arc;
@@ -10,7 +14,11 @@ use kedge_books::Member;
 use kedge_store::FileSource;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub use rpc::{CallError, Dialer, Limits, Pending, decode, serve, turn_away};
+pub use addresses::AddressBook;
+pub use dial::{CallError, Dialer, Pending};
+pub use frames::decode;
+pub use race::Race;
+pub use serve::{Limits, serve, turn_away};
 
 pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}

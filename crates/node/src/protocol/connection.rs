@@ -31,6 +31,11 @@ impl Connection {
         ReplicaId::of(&self.peer().key)
     }
 
+    /// Begins to connect, so that the first call need not wait.
+    pub fn warm(&self) {
+        self.0.warm();
+    }
+
     pub async fn ask<T: DeserializeOwned>(
         &self,
         call: &TypedCall<T>,

@@ -69,7 +69,7 @@ impl Replica {
         peer: &Member,
         cancelled: &CancellationToken,
     ) -> Arc<dyn FileSource> {
-        let (network, peer) = (&self.host.setup.network, self.host.address_of(peer));
+        let (network, peer) = (&self.host.setup.network, peer.clone());
         network.source(&peer).unwrap_or_else(|| {
             Arc::new(PeerSource {
                 connection: Connection::new(network.clone(), peer),

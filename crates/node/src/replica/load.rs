@@ -203,10 +203,7 @@ impl Replica {
         }
         let ask = async |holder: &Member| {
             // A recovery asks only once, and an older connection may have been turned away.
-            let connection = Connection::new(
-                self.host.setup.network.clone(),
-                self.host.address_of(holder),
-            );
+            let connection = Connection::new(self.host.setup.network.clone(), holder.clone());
             let pem = connection
                 .ask(&FetchKey.under(*identity), KEY_TIMEOUT)
                 .await;

@@ -1,0 +1,89 @@
+//! Whom a mirror asks for an introduction.
+//!
+//! The replicas in its configuration may all have been replaced since it was set up. So it notes
+//! the nodes that it last knew, and the note outlives restarts and recoveries. It is only a hint:
+//! nothing that an introducer says is believed before it verifies.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use kedge_books::Member;
+use kedge_node::tasks::offload;
+use kedge_store::{Disk, read_note, write_note};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::Mirror;
+use super::position::Position;
+
+const NOTE: &str = "contacts";
+/// Other mirrors in the note, for a mirror that sleeps while every replica is replaced.
+const MIRRORS: usize = 8;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Note {
+    replicas: Vec<Member>,
+    mirrors: Vec<Member>,
+}
+
+pub struct Contacts {
+    disk: Arc<dyn Disk>,
+    configured: Vec<Member>,
+    noted: Mutex<Note>,
+}
+
+impl Contacts {
+    pub fn read(disk: Arc<dyn Disk>, configured: Vec<Member>) -> Self {
+        let noted = read_note(&*disk, NOTE).inspect_err(|error| tracing::warn!("{error}"));
+        Self {
+            noted: Mutex::new(noted.ok().flatten().unwrap_or_default()),
+            disk,
+            configured,
+        }
+    }
+
+    /// The configured nodes and the noted ones, each once and at its noted address.
+    ///
+    /// Noted mirrors are left out `at_first`. When a whole fleet starts they keep each other
+    /// waiting, and none would get to start from its own disk.
+    pub fn to_ask(&self, at_first: bool) -> Vec<Member> {
+        let Note { replicas, mirrors } = &*self.noted.lock();
+        let noted = || replicas.iter().chain(mirrors.iter().filter(|_| !at_first));
+        let configured = self.configured.iter().map(|member| {
+            noted()
+                .find(|known| known.key == member.key)
+                .unwrap_or(member)
+        });
+        let mut seen = BTreeSet::new();
+        let all = configured.chain(noted());
+        all.filter(|member| seen.insert(member.key))
+            .cloned()
+            .collect()
+    }
+
+    async fn note(&self, position: &Position) {
+        let known = Note {
+            replicas: position.replicas.clone(),
+            mirrors: position.neighbours.iter().take(MIRRORS).cloned().collect(),
+        };
+        if std::mem::replace(&mut *self.noted.lock(), known.clone()) == known {
+            return;
+        }
+        let disk = self.disk.clone();
+        if let Err(error) = offload(move || write_note(&*disk, NOTE, &known)).await {
+            tracing::warn!("{error}");
+        }
+    }
+}
+
+impl Mirror {
+    pub(super) async fn keep_noting_contacts(&self) {
+        let mut fleet = self.fleet.subscribe();
+        loop {
+            if let Some(position) = self.position() {
+                self.contacts.note(&position).await;
+            }
+            let _ = fleet.changed().await;
+        }
+    }
+}
