@@ -41,6 +41,13 @@ impl SegmentCopy {
         Ok(bytes)
     }
 
+    /// The whole file, unchecked but for its length.
+    pub fn read_all(&self) -> Result<Bytes, Error> {
+        let name = self.name.to_string();
+        let end = self.source.read_end(&name, 0).in_file(&name);
+        self.read(0..end.map_err(|error| self.failed(error))?.1)
+    }
+
     /// The bytes of `range`, cut short where the file ends.
     pub(crate) fn read_up_to(&self, range: Range<u64>) -> Result<Bytes, Error> {
         self.check_length(range.end)?;

@@ -6,6 +6,7 @@
 use std::collections::HashSet;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use kedge_store::{FileSource, SegmentIndex, SegmentName};
 use lru::LruCache;
@@ -13,7 +14,7 @@ use parking_lot::Mutex;
 
 use crate::description::{Derived, Description};
 use crate::names::Listed;
-use crate::{Error, SegmentCopy, Windows};
+use crate::{Error, ProvenSegment, SegmentCopy, Windows};
 
 const SUMMARIES_KEPT: NonZeroUsize = NonZeroUsize::new(512).unwrap();
 const INDEXES_KEPT: NonZeroUsize = NonZeroUsize::new(32).unwrap();
@@ -30,6 +31,7 @@ pub(crate) struct Source {
     pub files: Arc<dyn FileSource>,
     /// Held while it is listed, since threads that want neighbouring names need only one page.
     pub listing: Mutex<()>,
+    has_served: AtomicBool,
 }
 
 pub(crate) struct Memory {
@@ -71,6 +73,7 @@ impl Reader {
         let source = |files| Source {
             files,
             listing: Mutex::default(),
+            has_served: AtomicBool::new(false),
         };
         Reader {
             sources: sources.into_iter().map(source).collect(),
@@ -79,8 +82,13 @@ impl Reader {
     }
 
     /// How far to read ahead from these sources.
-    pub fn windows(&self) -> Windows {
+    pub(crate) fn windows(&self) -> Windows {
         Windows::of(self.sources.iter().map(|source| &*source.files))
+    }
+
+    /// How far to read ahead in `segments`, by where their summaries were found.
+    pub fn windows_for<'a>(&self, segments: impl Iterator<Item = &'a ProvenSegment>) -> Windows {
+        Windows::of(segments.map(|segment| &*segment.copy().source))
     }
 
     /// Where the segment `name` may lie, best first.
@@ -123,7 +131,10 @@ impl Reader {
         for &derived in passes {
             for copy in std::mem::take(&mut copies) {
                 match attempt(&copy, derived) {
-                    Ok(value) => return Ok(value),
+                    Ok(value) => {
+                        self.note_server(&copy);
+                        return Ok(value);
+                    }
                     Err(error) if error.is_absent() => {}
                     Err(error) => {
                         self.report(&copy, derived, &error);
@@ -138,6 +149,22 @@ impl Reader {
             last: crate::copy::last_of(name),
             places,
         }))
+    }
+
+    fn note_server(&self, copy: &SegmentCopy) {
+        let mut sources = self.sources.iter();
+        if let Some(source) = sources.find(|source| Arc::ptr_eq(&source.files, &copy.source)) {
+            source.has_served.store(true, Relaxed);
+        }
+    }
+
+    /// The sources from which this reader has taken anything.
+    pub fn servers(&self) -> Vec<Arc<dyn FileSource>> {
+        let servers = self
+            .sources
+            .iter()
+            .filter(|source| source.has_served.load(Relaxed));
+        servers.map(|source| source.files.clone()).collect()
     }
 
     fn report(&self, copy: &SegmentCopy, derived: Derived, error: &Error) {

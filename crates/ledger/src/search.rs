@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kedge_store::{LEDGER, Prefix, SegmentName};
+use kedge_store::{Head, LEDGER, Prefix, SegmentName};
 use kedge_trust::{Hash, Seqno};
 
 use crate::description::Description;
@@ -49,6 +49,17 @@ impl Wanted {
 }
 
 impl Reader {
+    /// The head of the segment `name`, by any copy's word. Nothing ties it to a tree.
+    pub fn head(&self, name: SegmentName) -> Result<Head, Error> {
+        Ok(self.describe_any(name)?.head.clone())
+    }
+
+    /// Says that no source has a segment that ends at `last` with `root`.
+    pub fn missing(&self, last: Seqno, root: Prefix) -> Error {
+        let (seqno, root) = (last, Some(root));
+        Failures::default().into_error(self, |places| Wanted { seqno, root }.missing(places))
+    }
+
     /// Tries `prove` on each segment whose name fits, until one passes. The names come from
     /// `pointers`, then from memory, and only then from one source's listing after another's.
     pub(crate) fn find<T>(

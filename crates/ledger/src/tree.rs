@@ -22,7 +22,7 @@ impl Tree {
         Tree {
             frontier: head.start.clone(),
             anchored: None,
-            pointers: pointers_of(head),
+            pointers: head.earlier.as_slice().into(),
         }
     }
 
@@ -84,10 +84,6 @@ impl Tree {
         }
         tree
     }
-}
-
-fn pointers_of(_head: &Head) -> Arc<[SegmentName]> {
-    Arc::default()
 }
 
 /// The fewest of `range`'s first nodes that reach `size`, and the others.

@@ -6,16 +6,16 @@
 
 use bytes::Bytes;
 use kedge_books::{Executor, State};
+use kedge_ledger::ProvenSegment;
 use kedge_store::{Cut, Entry, Head, Sealer, Tail};
 use kedge_trust::{Anchor, BlockHeader, Epoch, Seqno};
 use serde::Serialize;
 
-use crate::body::read_whole;
+use crate::anchored::{AnchoredLedger, Recorded, confirms, in_batches};
 use crate::candidate::{Candidate, Pieces, Sidecars, Unused};
-use crate::ledger::{Ledger, Segment};
-
 use crate::progress::{Phase, Progress};
-use crate::replay::{Replayed, read_ahead};
+use crate::replay::{Crossed, Replayed, read_ahead, transactions};
+use crate::restore::prove_all;
 use crate::restored::{StateOrigin, commit};
 use crate::{Error, Options, Report, Sources};
 
@@ -34,9 +34,9 @@ pub fn audit(
     tail: &Tail,
     options: &Options,
 ) -> Result<Audit, Error> {
-    let mut origin = StateOrigin::open(sources, anchor, tail, options)?;
+    let origin = StateOrigin::open(sources, anchor, tail, options)?;
     let progress = &options.progress;
-    origin.ledger.prove_back_to(Seqno(0), progress)?;
+    prove_all(&origin.ledger, progress)?;
     let replayed = audit_segments(&origin.ledger, tail.head(), progress)?;
 
     let candidates = Candidate::list(&origin.sources);
@@ -45,7 +45,7 @@ pub fn audit(
     progress.begin(Phase::CheckingSnapshots, candidates.len() as u64);
     for candidate in candidates {
         match candidate.load(
-            &mut origin.ledger,
+            &origin.ledger,
             &mut pieces,
             Sidecars::Use,
             &Progress::default(),
@@ -69,35 +69,38 @@ pub fn audit(
     })
 }
 
-fn audit_segments(ledger: &Ledger, tail: &Head, progress: &Progress) -> Result<Replayed, Error> {
-    let segments: Vec<&Segment> = ledger.segments_after(Seqno(0)).collect();
-    progress.begin(
-        Phase::FullReplay,
-        segments.iter().map(|segment| segment.sealed.length()).sum(),
-    );
+fn audit_segments(
+    ledger: &AnchoredLedger,
+    tail: &Head,
+    progress: &Progress,
+) -> Result<Replayed, Error> {
+    progress.begin(Phase::FullReplay, ledger.top.seqno().0);
+    let mut crossed = Crossed::default();
     let mut rebuild = Rebuild {
         ledger,
         executor: Executor::new(State::empty()),
         sealer: None,
         closed: false,
     };
-    read_ahead(
-        &segments,
-        |segment| read_signed(ledger, segment),
-        |files| {
-            segments.iter().zip(files).try_for_each(|(segment, file)| {
-                let (bytes, entries) = file?;
+    in_batches(ledger.segments_after(Seqno(0)), |batch| {
+        let segments: Vec<_> = batch.iter().map(|next| &next.segment).collect();
+        let read = |segment: &ProvenSegment| read_signed(ledger, segment);
+        read_ahead(&ledger.reader, &segments, read, |files| {
+            batch.iter().zip(files).try_for_each(|(next, file)| {
+                let (Recorded { segment, evidence }, (bytes, entries)) = (next, file?);
                 let cut = rebuild.seal(segment, &entries)?;
-                ledger.confirms(&cut.evidence)?;
+                confirms(evidence.as_ref(), &cut.evidence)?;
                 if cut.bytes() != bytes {
-                    return Err(segment.damaged(
-                        "its head, index, delta or summary is not what its transactions give",
-                    ));
+                    let problem =
+                        "its head, index, delta or summary is not what its transactions give";
+                    return Err(segment.damaged(problem).into());
                 }
-                progress.advance(segment.sealed.length())
+                crossed.add(segment);
+                crossed.segments_executed += 1;
+                progress.advance(transactions(segment))
             })
-        },
-    )?;
+        })
+    })?;
     let due = rebuild.epoch_head(tail)?.or_else(|| rebuild.next_head());
     if due.as_ref() != Some(tail) {
         return Err(Error::damaged(
@@ -108,25 +111,34 @@ fn audit_segments(ledger: &Ledger, tail: &Head, progress: &Progress) -> Result<R
     }
     Ok(Replayed {
         executor: rebuild.executor,
-        deltas_applied: 0,
-        segments_executed: segments.len() as u64,
+        crossed,
     })
 }
 
 /// Reads a segment, and checks that its epoch's identity signed every block.
-fn read_signed(ledger: &Ledger, segment: &Segment) -> Result<(Bytes, Vec<Entry>), Error> {
-    let (bytes, entries) = read_whole(segment, ledger.best_copy(segment))?;
-    let epoch = ledger.chain.epoch_of(segment.sealed.first());
+fn read_signed(
+    ledger: &AnchoredLedger,
+    segment: &ProvenSegment,
+) -> Result<(Bytes, Vec<Entry>), Error> {
+    let mut copies = ledger
+        .reader
+        .copies(segment.name())
+        .map(|copy| segment.read_whole(&copy));
+    let best = copies.find(|file| !file.as_ref().is_err_and(|error| error.is_absent()));
+    let file = best.unwrap_or_else(|| segment.read_whole(segment.copy()))?;
+    let (bytes, entries) = (file.bytes, file.parts.entries);
+    let epoch = ledger.chain.epoch_of(segment.first());
     let key = epoch.and_then(|epoch| ledger.chain.key_of(epoch));
     let key = key
         .ok_or_else(|| segment.damaged("no segment of the epoch after it holds its endorsement"))?;
     for block in entries.iter().filter_map(Entry::block) {
         let header = BlockHeader::verify(&block.signature, &key)
-            .map_err(|error| segment.copy.damaged(block.first, error))?;
-        if (header.ledger, Some(header.epoch)) != (ledger.top.ledger(), epoch) {
+            .map_err(|error| segment.copy().damaged(block.first, error))?;
+        if (header.ledger, Some(header.epoch)) != (ledger.id, epoch) {
             return Err(segment
-                .copy
-                .damaged(block.first, "a block is signed for another ledger or epoch"));
+                .copy()
+                .damaged(block.first, "a block is signed for another ledger or epoch")
+                .into());
         }
     }
     Ok((bytes, entries))
@@ -134,7 +146,7 @@ fn read_signed(ledger: &Ledger, segment: &Segment) -> Result<(Bytes, Vec<Entry>)
 
 /// Does again what the replicas did.
 struct Rebuild<'a> {
-    ledger: &'a Ledger,
+    ledger: &'a AnchoredLedger,
     executor: Executor,
     sealer: Option<Sealer>,
     /// Whether the last segment ended in a closing block, as all but an epoch's last must.
@@ -142,10 +154,12 @@ struct Rebuild<'a> {
 }
 
 impl Rebuild<'_> {
-    fn seal(&mut self, segment: &Segment, entries: &[Entry]) -> Result<Cut, Error> {
-        let head = self.epoch_head(segment.sealed.head())?;
+    fn seal(&mut self, segment: &ProvenSegment, entries: &[Entry]) -> Result<Cut, Error> {
+        let head = self.epoch_head(segment.head())?;
         if head.is_none() && !self.closed {
-            return Err(segment.damaged("the segment before it ends too soon"));
+            return Err(segment
+                .damaged("the segment before it ends too soon")
+                .into());
         }
         let sealer = match (head, &mut self.sealer) {
             (Some(head), Some(sealer)) => {
@@ -161,10 +175,12 @@ impl Rebuild<'_> {
             let is_next = entry.id.index.0 == last.map_or(0, |last| last.index.0 + 1)
                 && Some(entry.id) > last;
             if !is_next || cut.is_some() {
-                return Err(segment.damaged(format!("entry {} is out of place", entry.id)));
+                return Err(segment
+                    .damaged(format!("entry {} is out of place", entry.id))
+                    .into());
             }
             cut = commit(&mut self.executor, sealer, entry).map_err(|error| match error {
-                Error::Diverged { seqno, problem } => segment.copy.damaged(seqno, problem),
+                Error::Diverged { seqno, problem } => segment.copy().damaged(seqno, problem).into(),
                 other => other,
             })?;
         }
@@ -197,7 +213,7 @@ impl Rebuild<'_> {
             Some((link, sealer)) => {
                 (sealer.open_part().head()).next_epoch(start, key, link.clone())
             }
-            None => Head::genesis(found.format, self.ledger.top.ledger(), key),
+            None => Head::genesis(found.format, self.ledger.id, key),
         }))
     }
 

@@ -5,17 +5,16 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kedge_books::State;
+use kedge_ledger::{Meter, place, read_all};
 use kedge_store::snapshot::{self, SnapshotFile};
 use kedge_store::{FileSource, LocalDisk};
 use kedge_trust::{
     Anchor, Code, Evidence, ProvenEvidence, ProvenLeaf, Receipt, Seqno, Sidecar, leaf,
 };
 
-use crate::ledger::Ledger;
-use crate::prefetch::read_all;
+use crate::anchored::AnchoredLedger;
 use crate::progress::{Phase, Progress};
 use crate::report::{ChainFrom, Rejected, SnapshotUsed};
-use crate::sources::place;
 use crate::{Error, Sources};
 
 /// A snapshot file on a source, with its sidecar beside it.
@@ -93,7 +92,7 @@ impl Candidate {
         }
     }
 
-    pub(crate) fn metered(self, meter: &crate::sources::Meter) -> Candidate {
+    pub(crate) fn metered(self, meter: &Meter) -> Candidate {
         Candidate {
             source: meter.on(&self.source),
             home: meter.on(&self.home),
@@ -169,7 +168,7 @@ impl Candidate {
     /// Verifies the snapshot against the anchor and the ledger, and loads its state.
     pub(crate) fn load(
         &self,
-        ledger: &mut Ledger,
+        ledger: &AnchoredLedger,
         pieces: &mut Pieces,
         sidecars: Sidecars,
         progress: &Progress,
@@ -192,19 +191,18 @@ impl Candidate {
             Err(error) => return Err(Unused::BadSidecar(self.reject(error.code(), error))),
             Ok(proven) => Some(proven),
         };
-        if cut > ledger.top.size() {
+        if cut > ledger.top.seqno() {
             return Err(self.ahead(proven.is_some(), cut, ledger));
         }
-        ledger
-            .prove_back_to(cut, progress)
-            .map_err(Unused::Ledger)?;
+        let at_cut = ledger.reader.tree_at(&ledger.top, cut);
+        let at_cut = at_cut.map_err(|error| Unused::Ledger(error.into()))?;
         let (evidence, chain_from) = match proven {
             Some(proven) => (self.evidence(Ok(proven))?, chain_from),
             None => (self.collect(ledger, &file.receipt)?.1, ChainFrom::Ledger),
         };
         progress.begin(Phase::LoadingSnapshot, 0);
         let state = pieces.load(self, &file, &evidence)?;
-        if !ledger.has_cut_at(state.frontier()) {
+        if at_cut.frontier() != state.frontier() {
             return Err(self
                 .reject(
                     Code::NotEndorsed,
@@ -227,22 +225,28 @@ impl Candidate {
     /// Proves the receipt with the chain that the ledger itself holds, and gives that as a sidecar.
     pub(crate) fn collect(
         &self,
-        ledger: &Ledger,
+        ledger: &AnchoredLedger,
         receipt: &Receipt,
-    ) -> Result<(Sidecar, ProvenEvidence), Rejected> {
-        let sidecar = ledger.sidecar(receipt.seqno(), receipt.leaf()).ok_or_else(|| {
+    ) -> Result<(Sidecar, ProvenEvidence), Unused> {
+        let sidecar = ledger.sidecar(receipt.seqno(), receipt.leaf());
+        let sidecar = sidecar.map_err(Unused::Ledger)?.ok_or_else(|| {
             let (seqno, anchor) = (receipt.seqno(), ledger.anchor.fingerprint());
-            self.reject(Code::NotEndorsed, format!("the ledger of identity {anchor} does not endorse its evidence at seqno {seqno}"))
+            self.reject(
+                Code::NotEndorsed,
+                format!(
+                    "the ledger of identity {anchor} does not endorse its evidence at seqno {seqno}"
+                ),
+            )
         })?;
         let evidence = self.evidence(receipt.verify_with_chain(&ledger.chain, &sidecar.path))?;
         Ok((sidecar, evidence))
     }
 
-    fn ahead(&self, verifies: bool, cut: Seqno, ledger: &Ledger) -> Unused {
+    fn ahead(&self, verifies: bool, cut: Seqno, ledger: &AnchoredLedger) -> Unused {
         if verifies && self.named_for.is_some() {
             return Unused::Ahead;
         }
-        let top = ledger.top.size();
+        let top = ledger.top.seqno();
         self.reject(
             Code::NotEndorsed,
             format!("it is of seqno {cut}, and the sealed ledger ends at seqno {top}"),

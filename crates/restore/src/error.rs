@@ -3,7 +3,6 @@
 use kedge_store::FileSource;
 use kedge_trust::{Anchor, Code, Epoch, Fingerprint, Seqno};
 
-use crate::sources::place;
 use crate::{Identity, Rejected};
 
 #[derive(Debug, thiserror::Error)]
@@ -28,25 +27,9 @@ pub enum Error {
         witness: String,
     },
 
-    #[error(
-        "{file} is damaged at seqno {seqno}: {problem}; put back a good copy from another \
-         replica, a backup or the archive, and try again"
-    )]
-    Damaged {
-        file: String,
-        seqno: Seqno,
-        problem: String,
-    },
-
-    #[error(
-        "the segment that ends at seqno {last}, {file}, is not in {places}; put it back from \
-         another replica, a backup or the archive, and try again"
-    )]
-    Missing {
-        file: String,
-        last: Seqno,
-        places: String,
-    },
+    /// Part of the ledger is damaged, missing or out of reach.
+    #[error(transparent)]
+    Ledger(#[from] kedge_ledger::Error),
 
     #[error(
         "the ledger in {place} stops at seqno {last}, without the open segment of identity \
@@ -96,12 +79,6 @@ pub enum Error {
     #[error("the new epoch's opening does not follow from the restored ledger: {0}")]
     BadOpening(String),
 
-    #[error("could not use {place}: {cause}; put that right and try again")]
-    Storage {
-        place: String,
-        cause: kedge_store::Error,
-    },
-
     #[error("the restore was cancelled")]
     Cancelled,
 }
@@ -112,16 +89,13 @@ impl Error {
         match self {
             Error::UnknownIdentity { .. } => Code::UnknownIdentity,
             Error::StaleIdentity { .. } => Code::StaleIdentity,
-            Error::Damaged { .. }
-            | Error::Missing { .. }
-            | Error::NoLog { .. }
-            | Error::CutShort { .. } => Code::LedgerDamaged,
+            Error::Ledger(error) => error.code(),
+            Error::NoLog { .. } | Error::CutShort { .. } => Code::LedgerDamaged,
             Error::Diverged { .. } => Code::LedgerDamaged,
             Error::NoSnapshot { cause, .. } => cause.code(),
             Error::ReceiptNotInLedger { .. } => Code::ReceiptNotInLedger,
             Error::ReceiptInvalid { .. } => Code::ReceiptInvalid,
             Error::BadOpening(_) => Code::OpeningInvalid,
-            Error::Storage { .. } => Code::StorageFailed,
             Error::Cancelled => Code::Cancelled,
         }
     }
@@ -158,11 +132,7 @@ impl Error {
     }
 
     pub(crate) fn damaged(file: impl ToString, seqno: Seqno, problem: impl ToString) -> Error {
-        Error::Damaged {
-            file: file.to_string(),
-            seqno,
-            problem: problem.to_string(),
-        }
+        kedge_ledger::Error::damaged(file, seqno, problem).into()
     }
 
     pub(crate) fn diverged(seqno: Seqno, problem: impl ToString) -> Error {
@@ -190,18 +160,10 @@ impl Error {
         seqno: Seqno,
         cause: kedge_store::Error,
     ) -> Error {
-        match cause {
-            kedge_store::Error::Damaged { file, detail } => {
-                Error::damaged(place(source, file), seqno, detail)
-            }
-            cause => Error::storage(source, cause),
-        }
+        kedge_ledger::Error::reading(source, seqno, cause).into()
     }
 
     pub(crate) fn storage(source: &dyn FileSource, cause: kedge_store::Error) -> Error {
-        Error::Storage {
-            place: source.label(),
-            cause,
-        }
+        kedge_ledger::Error::storage(source, cause).into()
     }
 }

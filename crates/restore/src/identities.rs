@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use kedge_ledger::read_all;
 use kedge_store::{FileSource, Head, Sealed, SegmentFile, SegmentName, Tail};
 use kedge_trust::{Epoch, Fingerprint, LedgerId, Link, PublicKey, Seqno};
 
 use crate::Error;
-use crate::prefetch::read_all;
 use crate::signed::holds_own_link;
 
 /// What a segment's head claims about the identity that wrote it.

@@ -13,10 +13,10 @@ use serde::Serialize;
 pub use gaps::Gap;
 pub use lineage::{Kinship, Reign};
 
+use crate::anchored::AnchoredLedger;
 use crate::candidate::{Candidate, Pieces, Sidecars, Unused};
-use crate::ledger::Ledger;
 use crate::progress::{Phase, Progress};
-use crate::{Catalogue, ChainFrom, Error, Options, Rejected, Report, Sources, own_log, restore};
+use crate::{ChainFrom, Error, Options, Rejected, Report, Sources, own_log, restore};
 
 /// What was found.
 #[derive(Clone, Debug, Serialize)]
@@ -85,12 +85,11 @@ pub fn inspect(
     });
     // A log that a recovery refuses, as stale or damaged, still vouches for what lies before it.
     let tail = Tail::read(own, &anchor.fingerprint()).ok().flatten();
-    let catalogue = Catalogue::list(sources);
-    let mut ledger = tail
+    let ledger = tail
         .as_ref()
-        .and_then(|tail| Ledger::open(catalogue.clone(), anchor, tail).ok());
+        .and_then(|tail| AnchoredLedger::open(sources, anchor, tail).ok());
     let identities = lineage::reigns(own, anchor, ledger.as_ref().map(|ledger| &ledger.chain))?;
-    let (segments, gaps) = gaps::find(own, &catalogue, tail.as_ref());
+    let (segments, gaps) = gaps::find(own, sources, tail.as_ref());
     Ok(Inspection {
         anchor: anchor.fingerprint(),
         ledger: identities
@@ -105,7 +104,7 @@ pub fn inspect(
         identities,
         segments,
         gaps,
-        snapshots: judge_all(sources, anchor, ledger.as_mut(), newest, &options.progress)?,
+        snapshots: judge_all(sources, anchor, ledger.as_ref(), newest, &options.progress)?,
         refusal: drill.as_ref().err().map(Reason::from),
         recovery: drill.ok(),
     })
@@ -114,7 +113,7 @@ pub fn inspect(
 fn judge_all(
     sources: &Sources,
     anchor: &Anchor,
-    mut ledger: Option<&mut Ledger>,
+    ledger: Option<&AnchoredLedger>,
     newest: usize,
     progress: &Progress,
 ) -> Result<Vec<SnapshotVerdict>, Error> {
@@ -122,7 +121,7 @@ fn judge_all(
     progress.begin(Phase::CheckingSnapshots, candidates.len() as u64);
     let mut verdicts = Vec::new();
     for candidate in candidates {
-        let verdict = match &mut ledger {
+        let verdict = match ledger {
             _ if verdicts.len() >= newest => Verdict::NotChecked,
             Some(ledger) => judge(&candidate, ledger, &mut pieces),
             None => judge_alone(&candidate, anchor),
@@ -141,7 +140,7 @@ fn judge_all(
     Ok(verdicts)
 }
 
-fn judge(candidate: &Candidate, ledger: &mut Ledger, pieces: &mut Pieces) -> Verdict {
+fn judge(candidate: &Candidate, ledger: &AnchoredLedger, pieces: &mut Pieces) -> Verdict {
     match candidate.load(ledger, pieces, Sidecars::Use, &Progress::default()) {
         Ok(loaded) => Verdict::Verified {
             chain_links: loaded.used.chain_links,

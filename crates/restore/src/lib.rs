@@ -7,24 +7,21 @@
 //! ```
 //!
 //! Trust starts at the anchor's signature on the tail (`tail`), and runs back through the sealed
-//! segments' summaries (`ledger`). Snapshots (`candidate`), deltas and transactions (`body`) are
+//! segments' summaries (`anchored`). Snapshots (`candidate`), deltas and transactions are
 //! used only once proved that way, and the state then moves forward (`replay`).
 //!
 //! All calls block. Reads run on many threads; writes happen in order on the caller's.
 
+mod anchored;
 mod audit;
-mod body;
 mod candidate;
-mod catalogue;
-mod collect;
 mod error;
 mod finished;
 mod identities;
 mod inspect;
-mod ledger;
+mod keep;
 mod opening;
 mod own_log;
-mod prefetch;
 mod progress;
 mod receipts;
 mod replay;
@@ -38,8 +35,6 @@ mod tail;
 
 pub use audit::{Audit, audit};
 pub use candidate::{Candidate, verify_receipt};
-pub use catalogue::{Catalogue, End, SegmentCopy};
-pub use collect::collect_chain;
 pub use error::Error;
 pub use finished::{Finished, Installed};
 pub use identities::{Identity, identities};
@@ -47,7 +42,7 @@ pub use inspect::{Gap, Inspection, Kinship, Reason, Reign, SnapshotVerdict, Verd
 pub use opening::{FirstSegment, Succession};
 pub use own_log::{intact_log, own_log};
 pub use progress::{Phase, Progress, Reading};
-pub use report::{ChainFrom, Path, Rejected, Report, SnapshotUsed};
+pub use report::{ChainFrom, Path, Rejected, Report, SnapshotUsed, Warning};
 pub use restore::{Options, restore};
 pub use restored::Restored;
 pub use sidecars::{SidecarsWritten, write_sidecars};

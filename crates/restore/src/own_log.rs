@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 use std::iter::successors;
 
+use kedge_ledger::place;
 use kedge_store::{FileSource, HighWaterMark, SegmentName, Tail};
 use kedge_trust::{Anchor, Fingerprint, Seqno};
 
 use crate::Error;
 use crate::identities::{Identity, identities, names_on, tips};
-use crate::sources::place;
 
 /// The anchor's own log on a source, unless the source shows that it is not the ledger's true end.
 ///

@@ -18,14 +18,14 @@ const LEAST_SAMPLE: Duration = Duration::from_millis(200);
 pub enum Phase {
     #[default]
     Starting,
-    /// Proving segment summaries under the anchor. Counts segments.
+    /// Proving segment summaries under the anchor. Counts transactions.
     ProvingSegments,
     LoadingSnapshot,
-    /// Applying deltas, and executing the segments that have none. Counts bytes.
+    /// Applying deltas, and executing the segments that have none. Counts transactions.
     CatchingUp,
-    /// Counts bytes.
+    /// Counts transactions.
     FullReplay,
-    /// Copying to the node's own disk what was read from elsewhere. Counts bytes.
+    /// Copying to the node's own disk what was read from elsewhere. Counts transactions.
     Keeping,
     /// Counts snapshots.
     CheckingSnapshots,
@@ -92,12 +92,6 @@ impl Progress {
             },
             Some(Instant::now()),
         );
-    }
-
-    /// Adds work that was not foreseen.
-    pub(crate) fn extend(&self, amount: u64) {
-        let reading = &mut self.current.lock().0;
-        reading.total = reading.total.saturating_add(amount);
     }
 
     /// Records work done, and tells the caller to stop if the restore was cancelled.

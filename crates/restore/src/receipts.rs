@@ -3,14 +3,14 @@
 //! A chain shows that history is authentic, not that it is complete. A receipt is signed only over
 //! committed transactions, so one that the ledger does not bear out shows a loss.
 
-use kedge_books::Block;
+use bytes::Bytes;
 use kedge_store::{Entry, Tail};
 use kedge_trust::{Receipt, Seqno};
 
-use crate::ledger::Ledger;
+use crate::anchored::AnchoredLedger;
 use crate::{Error, Options};
 
-pub(crate) fn check(ledger: &mut Ledger, tail: &Tail, options: &Options) -> Result<(), Error> {
+pub(crate) fn check(ledger: &AnchoredLedger, tail: &Tail, options: &Options) -> Result<(), Error> {
     let parse = |(file, bytes): &(String, _)| Ok((file.clone(), sound(ledger, file, bytes)?));
     let mut receipts: Vec<(String, Receipt)> = options
         .receipts
@@ -35,13 +35,10 @@ pub(crate) fn check(ledger: &mut Ledger, tail: &Tail, options: &Options) -> Resu
         ));
     }
     receipts.sort_by_key(|(_, receipt)| receipt.seqno());
-    let mut blocks = Vec::new();
     for (file, receipt) in &receipts {
         let seqno = receipt.seqno();
-        if leaf_in(&blocks, seqno).is_none() {
-            blocks = blocks_around(ledger, tail, seqno, options)?;
-        }
-        if leaf_in(&blocks, seqno).as_deref() != Some(receipt.leaf()) {
+        options.progress.advance(0)?;
+        if leaf_at(ledger, tail, seqno)?.as_deref() != Some(receipt.leaf()) {
             return Err(lacks(
                 file,
                 format!("is for another transaction than this ledger holds at seqno {seqno}"),
@@ -64,7 +61,7 @@ pub(crate) fn check(ledger: &mut Ledger, tail: &Tail, options: &Options) -> Resu
 }
 
 /// Parses a receipt and checks its signature, whoever made it.
-fn sound(ledger: &Ledger, file: &str, bytes: &bytes::Bytes) -> Result<Receipt, Error> {
+fn sound(ledger: &AnchoredLedger, file: &str, bytes: &Bytes) -> Result<Receipt, Error> {
     let invalid = |error: kedge_trust::Error| Error::ReceiptInvalid {
         file: file.to_owned(),
         problem: error.to_string(),
@@ -76,23 +73,12 @@ fn sound(ledger: &Ledger, file: &str, bytes: &bytes::Bytes) -> Result<Receipt, E
     }
 }
 
-fn blocks_around(
-    ledger: &mut Ledger,
-    tail: &Tail,
-    seqno: Seqno,
-    options: &Options,
-) -> Result<Vec<Block>, Error> {
-    if seqno > ledger.top.size() {
-        return Ok(tail.entries().filter_map(Entry::block).cloned().collect());
+fn leaf_at(ledger: &AnchoredLedger, tail: &Tail, seqno: Seqno) -> Result<Option<Bytes>, Error> {
+    if (Seqno(1)..=ledger.top.seqno()).contains(&seqno) {
+        return Ok(Some(ledger.reader.leaf(&ledger.top, seqno)?.0));
     }
-    ledger.prove_back_to(Seqno(seqno.0.saturating_sub(1)), &options.progress)?;
-    ledger
-        .segment_of(seqno)
-        .map_or(Ok(Vec::new()), |segment| ledger.blocks(segment))
-}
-
-fn leaf_in(blocks: &[Block], seqno: Seqno) -> Option<bytes::Bytes> {
-    blocks
-        .get(blocks.partition_point(|block| block.last() < seqno))?
-        .leaf(seqno)
+    let mut blocks = tail.entries().filter_map(Entry::block);
+    Ok(blocks
+        .find(|block| block.last() >= seqno)
+        .and_then(|block| block.leaf(seqno)))
 }

@@ -1,37 +1,32 @@
 //! Moves a state across proved segments: by their deltas where it may, and else by executing them.
 //!
 //! Readers fetch and hash ahead of the one thread that changes the state. What they hold is
-//! bounded in bytes, so memory does not depend on the ledger's length.
+//! bounded, so memory does not depend on the ledger's length.
 
 use kedge_books::{Block, Delta, Executor, State, StateError};
+use kedge_ledger::{ProvenSegment, Reader, SegmentCopy, prefetch};
+use kedge_store::Entry;
 use kedge_trust::merkle::Frontier;
 use kedge_trust::{ProvenEvidence, Seqno};
+use parking_lot::Mutex;
 
 use crate::Error;
-use crate::ledger::{Ledger, Segment};
-use crate::prefetch::{Windows, prefetch};
+use crate::anchored::{AnchoredLedger, Recorded, in_batches};
 use crate::progress::{Phase, Progress};
 
 /// Deltas are applied this many bytes at a time, which passes over the state once for all of them.
 const BATCH_BYTES: u64 = 48 << 20;
 
-fn windows(segments: &[&Segment]) -> Windows {
-    Windows::of(segments.iter().map(|segment| &*segment.copy.source))
-}
-
 /// Runs `read`, which reads a whole segment, ahead of `consume`.
 pub(crate) fn read_ahead<U: Send, R>(
-    segments: &[&Segment],
-    read: impl Fn(&Segment) -> U + Sync,
+    reader: &Reader,
+    segments: &[&ProvenSegment],
+    read: impl Fn(&ProvenSegment) -> U + Sync,
     consume: impl FnOnce(&mut dyn Iterator<Item = U>) -> R,
 ) -> R {
-    prefetch(
-        segments,
-        windows(segments).bodies,
-        |segment| segment.sealed.length(),
-        |segment| read(segment),
-        consume,
-    )
+    let window = reader.windows_for(segments.iter().copied()).bodies;
+    let weight = |segment: &&ProvenSegment| segment.length();
+    prefetch(segments, window, weight, |segment| read(segment), consume)
 }
 
 /// Whether derived data may stand in for transactions.
@@ -44,165 +39,203 @@ pub(crate) enum Mode {
 /// The state at the start of the tail, and how the segments before it were crossed.
 pub(crate) struct Replayed {
     pub executor: Executor,
-    pub deltas_applied: u64,
-    pub segments_executed: u64,
+    pub crossed: Crossed,
 }
 
-/// Takes `state`, which stands where a proved segment or the tail starts, to the tail's start, and
-/// checks it on the way against the newest evidence.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Crossed {
+    pub deltas_applied: u64,
+    pub segments_executed: u64,
+    /// The length of all those segments, and the transactions in them.
+    pub bytes: u64,
+    pub transactions: u64,
+}
+
+impl Crossed {
+    pub fn add(&mut self, segment: &ProvenSegment) {
+        self.bytes = self.bytes.saturating_add(segment.length());
+        self.transactions += transactions(segment);
+    }
+}
+
+/// Why a replay stopped. Either way its state is spoilt.
+pub(crate) enum Stopped {
+    Failed(Error),
+    /// A copy had the right transactions in false blocks. It will not be read again.
+    FalseCopy,
+}
+
+impl<E: Into<Error>> From<E> for Stopped {
+    fn from(error: E) -> Self {
+        Stopped::Failed(error.into())
+    }
+}
+
+/// Takes `state`, which stands at a cut, to the tail's start, and checks it on the way against the
+/// newest evidence.
 pub(crate) fn replay(
-    ledger: &Ledger,
+    ledger: &AnchoredLedger,
     state: State,
     mode: Mode,
     progress: &Progress,
-) -> Result<Replayed, Error> {
-    let segments: Vec<&Segment> = ledger.segments_after(state.seqno()).collect();
+) -> Result<Replayed, Stopped> {
+    let from = state.seqno();
+    let newest = ledger.newest_evidence(from)?;
+    let phase = match mode {
+        Mode::Full => Phase::FullReplay,
+        Mode::Deltas => Phase::CatchingUp,
+    };
+    progress.begin(phase, ledger.top.seqno().0 - from.0);
     let mut run = Run {
-        ledger,
+        reader: &ledger.reader,
         mode,
         progress,
-        books: ReplayState::Plain(state),
-        deltas_applied: 0,
-        segments_executed: 0,
+        state: ReplayState::Plain(state),
+        crossed: Crossed::default(),
+        met_false_copy: false,
     };
-    let phase = if mode == Mode::Full {
-        Phase::FullReplay
-    } else {
-        Phase::CatchingUp
-    };
-    progress.begin(
-        phase,
-        segments
-            .iter()
-            .map(|segment| run.expected_bytes(segment))
-            .sum(),
-    );
-
-    let newest = segments
-        .iter()
-        .enumerate()
-        .rev()
-        .find_map(|(place, segment)| Some((place + 1, ledger.evidence_of(segment)?)));
-    let (checked, rest) = segments.split_at(newest.map_or(0, |(count, _)| count));
-    run.cross(checked)?;
-    if let Some((_, evidence)) = newest {
-        run.books.check(evidence)?;
+    let crossing = in_batches(ledger.segments_after(from), |batch| {
+        let is_newest = |next: &Recorded| Some(next.segment.last()) == newest.map(|it| it.seqno);
+        for part in batch.split_inclusive(is_newest) {
+            run.cross(part)?;
+            if let Some(evidence) = newest.filter(|it| it.seqno == run.state.seqno()) {
+                run.state.check(&evidence)?;
+            }
+        }
+        Ok(())
+    });
+    match crossing {
+        Err(_) if run.met_false_copy => Err(Stopped::FalseCopy),
+        Err(error) => Err(Stopped::Failed(error)),
+        Ok(()) => Ok(Replayed {
+            executor: run.state.into_executor(),
+            crossed: run.crossed,
+        }),
     }
-    run.cross(rest)?;
-    Ok(Replayed {
-        executor: run.books.into_executor(),
-        deltas_applied: run.deltas_applied,
-        segments_executed: run.segments_executed,
-    })
 }
 
 struct Run<'a> {
-    ledger: &'a Ledger,
+    reader: &'a Reader,
     mode: Mode,
     progress: &'a Progress,
-    books: ReplayState,
-    deltas_applied: u64,
-    segments_executed: u64,
+    state: ReplayState,
+    crossed: Crossed,
+    met_false_copy: bool,
 }
 
 /// A segment, with its delta if that can be used.
-type SegmentWithDelta<'a> = (&'a Segment, Option<Delta>);
+type SegmentWithDelta<'a> = (&'a ProvenSegment, Option<Delta>);
 
 impl Run<'_> {
-    fn cross(&mut self, segments: &[&Segment]) -> Result<(), Error> {
+    fn cross(&mut self, segments: &[Recorded]) -> Result<(), Error> {
         if self.mode == Mode::Full {
-            return self.take(segments.iter().map(|segment| (*segment, None)).collect());
+            return self.take(segments.iter().map(|next| (&next.segment, None)).collect());
         }
-        let ledger = self.ledger;
-        let weight = |segment: &&Segment| delta_bytes(segment);
-        prefetch(
-            segments,
-            windows(segments).deltas,
-            weight,
-            |segment| ledger.delta(segment),
-            |deltas| {
-                let (mut batch, mut held) = (Vec::new(), 0);
-                for (segment, delta) in segments.iter().zip(deltas) {
-                    self.progress.advance(0)?;
-                    held += delta.as_ref().map_or(0, |delta| delta.bytes().len() as u64);
-                    batch.push((*segment, delta));
-                    if held >= BATCH_BYTES {
-                        self.take(std::mem::take(&mut batch))?;
-                        held = 0;
-                    }
+        let reader = self.reader;
+        let delta = |Recorded { segment, evidence }: &Recorded| {
+            let evidence = evidence.filter(|it| it.after == segment.start().seqno())?;
+            reader.delta(segment, &evidence).ok()
+        };
+        let windows = reader.windows_for(segments.iter().map(|next| &next.segment));
+        let weight = |next: &Recorded| delta_bytes(&next.segment);
+        prefetch(segments, windows.deltas, weight, delta, |deltas| {
+            let (mut batch, mut held) = (Vec::new(), 0);
+            for (next, delta) in segments.iter().zip(deltas) {
+                self.progress.advance(0)?;
+                held += delta.as_ref().map_or(0, |delta| delta.bytes().len() as u64);
+                batch.push((&next.segment, delta));
+                if held >= BATCH_BYTES {
+                    self.take(std::mem::take(&mut batch))?;
+                    held = 0;
                 }
-                self.take(batch)
-            },
-        )
+            }
+            self.take(batch)
+        })
     }
 
     /// Takes consecutive steps, reading ahead the bodies of those without a delta.
     fn take(&mut self, steps: Vec<SegmentWithDelta>) -> Result<(), Error> {
-        let ledger = self.ledger;
-        let bare: Vec<&Segment> = steps
-            .iter()
-            .filter(|(_, delta)| delta.is_none())
-            .map(|(segment, _)| *segment)
-            .collect();
-        if self.mode == Mode::Deltas {
-            self.progress.extend(
-                bare.iter()
-                    .map(|segment| segment.sealed.length() - self.expected_bytes(segment))
-                    .sum(),
-            );
-        }
-        read_ahead(
-            &bare,
-            |segment| ledger.blocks(segment),
-            |bodies| {
-                for run in steps.chunk_by(|a, b| a.1.is_some() && b.1.is_some()) {
-                    match run {
-                        [(segment, None)] => self.execute(
-                            segment,
-                            &bodies.next().expect("one for each bare segment")?,
-                        )?,
-                        run => self.apply(run)?,
+        let reader = self.reader;
+        let bare = steps.iter().filter(|(_, delta)| delta.is_none());
+        let bare: Vec<&ProvenSegment> = bare.map(|(segment, _)| *segment).collect();
+        let read = |segment: &ProvenSegment| reader.all_entries(segment, |_, _| Ok(()));
+        read_ahead(reader, &bare, read, |bodies| {
+            for run in steps.chunk_by(|a, b| a.1.is_some() && b.1.is_some()) {
+                match run {
+                    [(segment, None)] => {
+                        let (_, entries) = bodies.next().expect("one for each bare segment")?;
+                        self.execute(segment, &entries)?;
                     }
+                    run => self.apply(run)?,
                 }
-                Ok(())
-            },
-        )
+                for (segment, _) in run {
+                    self.crossed.add(segment);
+                    self.progress.advance(transactions(segment))?;
+                }
+            }
+            Ok(())
+        })
     }
 
-    fn execute(&mut self, segment: &Segment, blocks: &[Block]) -> Result<(), Error> {
+    fn execute(&mut self, segment: &ProvenSegment, entries: &[Entry]) -> Result<(), Error> {
+        // No hash covers an empty block, and none is needed.
+        let blocks = entries.iter().filter_map(Entry::block);
+        let blocks: Vec<Block> = blocks.filter(|block| block.count > 0).cloned().collect();
         // On a thread of the pool, so that each parallel step need not wake one from outside.
-        let executor = self.books.executor();
-        let executed =
-            rayon::scope(|_| executor.replay_hashed(blocks, segment.sealed.end().clone()));
-        executed.map_err(|divergence| Error::diverged(divergence.seqno, divergence.detail))?;
-        self.segments_executed += 1;
-        self.progress.advance(segment.sealed.length())
+        let (executor, end) = (self.state.executor(), segment.end().frontier().clone());
+        if let Err(divergence) = rayon::scope(|_| executor.replay_hashed(&blocks, end)) {
+            self.met_false_copy = prefer_another_copy(self.reader, segment, entries);
+            return Err(Error::diverged(divergence.seqno, divergence.detail));
+        }
+        self.crossed.segments_executed += 1;
+        Ok(())
     }
 
     fn apply(&mut self, run: &[SegmentWithDelta]) -> Result<(), Error> {
         let deltas: Vec<Delta> = run.iter().filter_map(|(_, delta)| delta.clone()).collect();
-        let end = run[run.len() - 1].0.sealed.end();
-        self.books
-            .apply(&deltas, end.clone())
+        let end = run[run.len() - 1].0.end();
+        self.state
+            .apply(&deltas, end.frontier().clone())
             .map_err(|error| Error::diverged(end.seqno(), error))?;
-        self.deltas_applied += deltas.len() as u64;
-        self.progress
-            .advance(run.iter().map(|(segment, _)| delta_bytes(segment)).sum())
-    }
-
-    /// What crossing the segment reads, unless its delta turns out bad.
-    fn expected_bytes(&self, segment: &Segment) -> u64 {
-        if self.mode == Mode::Deltas && self.ledger.evidence_of(segment).is_some() {
-            delta_bytes(segment)
-        } else {
-            segment.sealed.length()
-        }
+        self.crossed.deltas_applied += deltas.len() as u64;
+        Ok(())
     }
 }
 
-fn delta_bytes(segment: &Segment) -> u64 {
-    let bytes = segment.sealed.delta_range();
-    bytes.end - bytes.start
+/// Whether some copy of `segment` has other entries than those that `failed` to execute. If so,
+/// the copies before it that have those are rejected. The tree fixes a segment's transactions, but
+/// not how they are divided into blocks.
+pub(crate) fn prefer_another_copy(
+    reader: &Reader,
+    segment: &ProvenSegment,
+    failed: &[Entry],
+) -> bool {
+    let blame = |copy: &SegmentCopy| copy.damaged(segment.first(), "its blocks do not execute");
+    let alike = Mutex::new(Vec::new());
+    let other = reader.all_entries(segment, |copy, entries| {
+        if entries != failed {
+            return Ok(());
+        }
+        alike.lock().push(copy.clone());
+        Err(blame(copy))
+    });
+    let alike = alike.into_inner();
+    let is_worth_it = other.is_ok() && !alike.is_empty();
+    for copy in alike.iter().filter(|_| is_worth_it) {
+        reader.reject(copy, &blame(copy));
+    }
+    is_worth_it
+}
+
+pub(crate) fn transactions(segment: &ProvenSegment) -> u64 {
+    segment.last().0 - segment.start().seqno().0
+}
+
+fn delta_bytes(segment: &ProvenSegment) -> u64 {
+    segment.sealed().map_or(0, |sealed| {
+        let bytes = sealed.delta_range();
+        bytes.end - bytes.start
+    })
 }
 
 /// Deltas need no index of account ids, and building it once is far cheaper than growing it.
@@ -212,6 +245,13 @@ enum ReplayState {
 }
 
 impl ReplayState {
+    fn seqno(&self) -> Seqno {
+        match self {
+            ReplayState::Plain(state) => state.seqno(),
+            ReplayState::Indexed(executor) => executor.tip(),
+        }
+    }
+
     fn apply(&mut self, deltas: &[Delta], end: Frontier) -> Result<(), StateError> {
         match self {
             ReplayState::Plain(state) => state.apply_all(deltas, end),

@@ -2,8 +2,12 @@
 
 use std::fmt;
 
+use kedge_ledger::Fault;
 use kedge_trust::{Code, Epoch, Hash, Seqno};
 use serde::{Deserialize, Serialize};
+
+/// A report names this many bad copies.
+const FAULTS_NAMED: usize = 16;
 
 /// `seqno`, `epoch` and `state_digest` are those of the recovered state, before a new identity
 /// adds anything, and are the same on every path.
@@ -17,14 +21,57 @@ pub struct Report {
     pub seqno: Seqno,
     pub epoch: Epoch,
     pub state_digest: Hash,
-    /// The size of the ledger that the state stands for.
+    /// The size of the ledger that the state stands for. Format 1 segments that were neither read
+    /// nor on the first source are estimated.
     pub ledger_bytes: u64,
     pub bytes_read: u64,
+    /// Requests to disks, peers and the archive. Each page of a listing is one.
+    #[serde(default)]
+    pub reads: u64,
     /// Sealed segments that were crossed by their delta.
     pub deltas_applied: u64,
     /// Sealed segments whose every transaction was hashed and executed.
     pub segments_executed: u64,
     pub seconds: f64,
+    #[serde(default)]
+    pub warnings: Vec<Warning>,
+}
+
+/// Something that did not stop the work, but that the operator should know.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Warning {
+    pub code: Code,
+    pub message: String,
+}
+
+impl Warning {
+    pub fn new(code: Code, message: impl ToString) -> Self {
+        let message = message.to_string();
+        Warning { code, message }
+    }
+
+    /// One for each of the first few copies that were passed over, and one for the rest.
+    pub(crate) fn of_faults(faults: &[Fault]) -> Vec<Warning> {
+        let code = |fault: &Fault| match fault.damaged {
+            true => Code::CopyDamaged,
+            false => Code::CopyUnreadable,
+        };
+        let (named, rest) = faults.split_at(faults.len().min(FAULTS_NAMED));
+        let named = named
+            .iter()
+            .map(|fault| Warning::new(code(fault), &fault.message));
+        let rest = rest.first().map(|fault| {
+            let message = format!("at least {} more copies were passed over", rest.len());
+            Warning::new(code(fault), message)
+        });
+        named.chain(rest).collect()
+    }
+}
+
+impl fmt::Display for Warning {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ({})", self.message, self.code)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +110,9 @@ impl fmt::Display for Report {
         for rejected in &self.rejected {
             writeln!(f, "Rejected {rejected}")?;
         }
+        for warning in &self.warnings {
+            writeln!(f, "Warning: {warning}")?;
+        }
         match &self.snapshot {
             Some(snapshot) => writeln!(f, "Started from {snapshot}.")?,
             None => writeln!(f, "Replayed the whole ledger from genesis.")?,
@@ -79,9 +129,10 @@ impl fmt::Display for Report {
         )?;
         write!(
             f,
-            "Read {} for a ledger of {}, in {:.2} s.",
+            "Read {} for a ledger of {}, in {} requests and {:.2} s.",
             bytesize::ByteSize(self.bytes_read).display().si(),
             bytesize::ByteSize(self.ledger_bytes).display().si(),
+            self.reads,
             self.seconds
         )
     }

@@ -13,14 +13,12 @@ use kedge_books::State;
 use kedge_store::Tail;
 use kedge_trust::{Anchor, Code, Seqno};
 
+use crate::anchored::AnchoredLedger;
 use crate::candidate::{Candidate, Loaded, Pieces, Sidecars, Unused};
-
-use crate::ledger::Ledger;
-use crate::progress::Progress;
-use crate::replay::{Mode, Replayed, replay};
+use crate::progress::{Phase, Progress};
+use crate::replay::{Mode, Replayed, Stopped, replay, transactions};
 use crate::report::Rejected;
 use crate::restored::{Restored, Snapshot, StateOrigin};
-
 use crate::{Error, Sources};
 
 /// The operator's say in a restore.
@@ -42,26 +40,60 @@ pub fn restore(
     tail: &Tail,
     options: &Options,
 ) -> Result<Restored, Error> {
-    let mut origin = StateOrigin::open(sources, anchor, tail, options)?;
-    let candidates = match &options.snapshot {
-        _ if options.full_replay => Vec::new(),
-        Some(path) => vec![Candidate::at(path).metered(&origin.meter)],
-        None => Candidate::list(&origin.sources),
-    };
+    let origin = StateOrigin::open(sources, anchor, tail, options)?;
+    let (ledger, sources) = (&origin.ledger, &origin.sources);
     let mut search = Search {
-        ledger: &mut origin.ledger,
-        pieces: Pieces::new(&origin.sources),
+        ledger,
+        pieces: Pieces::new(sources),
         progress: &options.progress,
         rejected: Vec::new(),
         second_chances: Vec::new(),
     };
-    let Found { replayed, snapshot } = search.run(&candidates)?;
+    let Found { replayed, snapshot } = match &options.snapshot {
+        _ if options.full_replay => search.run([].into_iter()),
+        Some(path) => search.run([Candidate::at(path).metered(&origin.meter)].into_iter()),
+        None => search.run(candidates(ledger, sources)),
+    }?;
     let rejected = search.rejected;
     Ok(origin.restored(replayed, snapshot, rejected, tail))
 }
 
+/// The snapshots of as few of the first sources as hold the ledger from their newest one on, and
+/// then the others'. A source that is not needed is never asked, so it costs nothing if it hangs.
+fn candidates(ledger: &AnchoredLedger, sources: &Sources) -> impl Iterator<Item = Candidate> {
+    let (all, top) = (&sources.sources, &ledger.top);
+    let list = |sources: &[_]| {
+        let sources = sources.to_vec();
+        Candidate::list(&Sources { sources })
+    };
+    let (mut near, mut listed) = (Vec::new(), 0);
+    while listed < all.len().min(2) {
+        near.extend(list(&all[listed..=listed]));
+        listed += 1;
+        let reader = ledger.reader.over(all[..listed].to_vec());
+        let cuts = near.iter().filter_map(Candidate::named_for);
+        let leads_to_top = |cut: Seqno| {
+            cut == top.seqno()
+                || (reader.last_segment(top).is_ok() && reader.segment(top, cut.next()).is_ok())
+        };
+        if cuts
+            .filter(|cut| *cut <= top.seqno())
+            .max()
+            .is_some_and(leads_to_top)
+        {
+            break;
+        } else if listed == 2 {
+            near.extend(list(&all[listed..]));
+            listed = all.len();
+        }
+    }
+    near.sort_by_key(|candidate| std::cmp::Reverse(candidate.named_for()));
+    let far = std::iter::once_with(move || list(&all[listed..]));
+    near.into_iter().chain(far.flatten())
+}
+
 struct Search<'a> {
-    ledger: &'a mut Ledger,
+    ledger: &'a AnchoredLedger,
     pieces: Pieces<'a>,
     progress: &'a Progress,
     rejected: Vec<Rejected>,
@@ -75,7 +107,7 @@ struct Found {
 }
 
 impl Search<'_> {
-    fn run(&mut self, candidates: &[Candidate]) -> Result<Found, Error> {
+    fn run(&mut self, candidates: impl Iterator<Item = Candidate>) -> Result<Found, Error> {
         let outcome = match self.first_usable(candidates, Sidecars::Use) {
             Ok(Some(found)) => Ok(found),
             // Only derived data can be at fault if proved deltas lead to another state.
@@ -86,55 +118,87 @@ impl Search<'_> {
         outcome.or_else(|error| {
             self.progress.advance(0)?;
             let second_chances = std::mem::take(&mut self.second_chances);
-            let found = self.first_usable(&second_chances, Sidecars::Ignore)?;
+            let found = self.first_usable(second_chances.into_iter(), Sidecars::Ignore)?;
             found.ok_or_else(|| error.after_rejecting(&self.rejected))
         })
     }
 
     fn first_usable(
         &mut self,
-        candidates: &[Candidate],
+        candidates: impl Iterator<Item = Candidate>,
         sidecars: Sidecars,
     ) -> Result<Option<Found>, Error> {
+        // A gap rules out the snapshots before it, but another source may have a later one.
+        let mut gap: Option<(Option<Seqno>, Error)> = None;
         for candidate in candidates {
-            self.progress.advance(0)?;
-            match candidate.load(self.ledger, &mut self.pieces, sidecars, self.progress) {
-                Ok(loaded) => return self.catch_up(candidate, loaded).map(Some),
+            if gap
+                .as_ref()
+                .is_some_and(|(cut, _)| candidate.named_for() <= *cut)
+            {
+                continue;
+            }
+            match self.try_snapshot(&candidate, sidecars) {
+                Ok(found) => return Ok(Some(found)),
                 Err(Unused::Rejected(rejected)) => self.rejected.push(rejected),
                 Err(Unused::BadSidecar(rejected)) => {
                     self.rejected.push(rejected);
-                    self.second_chances.push(candidate.clone());
+                    self.second_chances.push(candidate);
                 }
                 Err(Unused::Ahead) => {}
-                Err(Unused::Ledger(damage)) => return Err(damage),
+                Err(Unused::Ledger(error @ Error::Ledger(_))) => {
+                    gap = Some((candidate.named_for(), error));
+                }
+                Err(Unused::Ledger(error)) => return Err(error),
             }
         }
-        Ok(None)
+        gap.map_or(Ok(None), |(_, error)| Err(error))
     }
 
-    fn catch_up(&mut self, candidate: &Candidate, loaded: Loaded) -> Result<Found, Error> {
-        let Loaded { state, file, used } = loaded;
-        let replayed =
-            replay(self.ledger, state, Mode::Deltas, self.progress).inspect_err(|error| {
-                if matches!(error, Error::Diverged { .. }) {
-                    self.rejected
-                        .push(candidate.reject(Code::SnapshotDamaged, error));
+    fn try_snapshot(&mut self, candidate: &Candidate, sidecars: Sidecars) -> Result<Found, Unused> {
+        loop {
+            self.progress.advance(0).map_err(Unused::Ledger)?;
+            let Loaded { state, file, used } =
+                candidate.load(self.ledger, &mut self.pieces, sidecars, self.progress)?;
+            match replay(self.ledger, state, Mode::Deltas, self.progress) {
+                Ok(replayed) => {
+                    let candidate = candidate.clone();
+                    let snapshot = Some(Snapshot {
+                        candidate,
+                        file,
+                        used,
+                    });
+                    return Ok(Found { replayed, snapshot });
                 }
-            })?;
-        let snapshot = Some(Snapshot {
-            candidate: candidate.clone(),
-            file,
-            used,
-        });
-        Ok(Found { replayed, snapshot })
+                Err(Stopped::FalseCopy) => {}
+                Err(Stopped::Failed(error)) => {
+                    if matches!(error, Error::Diverged { .. }) {
+                        let rejected = candidate.reject(Code::SnapshotDamaged, &error);
+                        self.rejected.push(rejected);
+                    }
+                    return Err(Unused::Ledger(error));
+                }
+            }
+        }
     }
 
     fn full_replay(&mut self) -> Result<Found, Error> {
-        self.ledger.prove_back_to(Seqno(0), self.progress)?;
-        let replayed = replay(self.ledger, State::empty(), Mode::Full, self.progress)?;
-        Ok(Found {
-            replayed,
-            snapshot: None,
-        })
+        prove_all(self.ledger, self.progress)?;
+        loop {
+            match replay(self.ledger, State::empty(), Mode::Full, self.progress) {
+                Ok(replayed) => {
+                    let snapshot = None;
+                    return Ok(Found { replayed, snapshot });
+                }
+                Err(Stopped::FalseCopy) => {}
+                Err(Stopped::Failed(error)) => return Err(error),
+            }
+        }
     }
+}
+
+/// Reads every summary, so that a gap is reported in seconds and not after hours of executing.
+pub(crate) fn prove_all(ledger: &AnchoredLedger, progress: &Progress) -> Result<(), Error> {
+    progress.begin(Phase::ProvingSegments, ledger.top.seqno().0);
+    let mut segments = ledger.reader.walk(&ledger.top, Seqno(0));
+    segments.try_for_each(|next| progress.advance(transactions(&next.map_err(|gap| gap.error)?)))
 }

@@ -1,24 +1,18 @@
 //! A verified state at the start of the tail: where a restart goes on, and a recovery finishes.
 
-use std::collections::HashSet;
-use std::sync::Arc;
 use std::time::Instant;
 
 use kedge_books::Executor;
-use kedge_store::snapshot::{self, SnapshotFile};
-use kedge_store::{
-    Cut, Disk, Entry, FileSource, Manifest, Sealer, SegmentFile, SegmentName, Tail, write_atomic,
-};
+use kedge_ledger::Meter;
+use kedge_store::snapshot::SnapshotFile;
+use kedge_store::{Cut, Entry, Manifest, Sealer, SegmentFile, SegmentName, Tail};
 use kedge_trust::{Anchor, Chain, Seqno};
 
+use crate::anchored::AnchoredLedger;
 use crate::candidate::Candidate;
-use crate::catalogue::Catalogue;
-use crate::ledger::{Ledger, Segment};
-
 use crate::progress::Phase;
-use crate::replay::{Replayed, read_ahead};
-use crate::report::{Path, Rejected, SnapshotUsed};
-use crate::sources::Meter;
+use crate::replay::{Crossed, Replayed};
+use crate::report::{Path, Rejected, SnapshotUsed, Warning};
 use crate::{Error, Finished, Options, Report, Sources, receipts, tail};
 
 /// The executor and the sealer both stand just before the tail's first entry.
@@ -34,7 +28,7 @@ pub struct Restored {
 
 /// What the state was made from.
 pub(crate) struct StateOrigin {
-    pub ledger: Ledger,
+    pub ledger: AnchoredLedger,
     pub sources: Sources,
     pub snapshot: Option<Snapshot>,
     pub options: Options,
@@ -49,7 +43,7 @@ pub(crate) struct Snapshot {
 }
 
 impl StateOrigin {
-    /// Lists the sources, verifies the tail and collects the chain.
+    /// Verifies the tail and collects the chain.
     pub fn open(
         sources: &Sources,
         anchor: &Anchor,
@@ -59,7 +53,7 @@ impl StateOrigin {
         let (started, meter) = (Instant::now(), Meter::default());
         options.progress.begin(Phase::Starting, 0);
         let sources = sources.metered(&meter);
-        let ledger = Ledger::open(Catalogue::list(&sources), anchor, tail)?;
+        let ledger = AnchoredLedger::open(&sources, anchor, tail)?;
         Ok(StateOrigin {
             ledger,
             sources,
@@ -86,7 +80,15 @@ impl StateOrigin {
         let tail_bytes = heads
             .chain(tail.entries().map(Entry::encoded_len))
             .sum::<usize>() as u64;
-        meter.add(tail_bytes);
+        meter.add(tail.segments.len() as u64, tail_bytes);
+        let own = self
+            .sources
+            .sources
+            .first()
+            .filter(|own| !own.is_object_store());
+        let own = own
+            .and_then(|own| SegmentFile::list(&**own).ok())
+            .unwrap_or_default();
         let report = Report {
             path: if snapshot.is_some() {
                 Path::Snapshot
@@ -95,17 +97,16 @@ impl StateOrigin {
             },
             snapshot: snapshot.as_ref().map(|snapshot| snapshot.used.clone()),
             rejected,
-            dangling_ignored: ledger.dangling(),
+            dangling_ignored: ledger.dangling(&own),
             seqno: replayed.executor.tip(),
             epoch: tail.head().epoch,
             state_digest: replayed.executor.digest(),
-            ledger_bytes: ledger
-                .catalogue
-                .bytes_up_to(ledger.top.size())
-                .saturating_add(tail_bytes),
+            ledger_bytes: sealed_bytes(ledger, &own, replayed.crossed).saturating_add(tail_bytes),
             bytes_read: meter.bytes(),
-            deltas_applied: replayed.deltas_applied,
-            segments_executed: replayed.segments_executed,
+            reads: meter.reads(),
+            deltas_applied: replayed.crossed.deltas_applied,
+            segments_executed: replayed.crossed.segments_executed,
+            warnings: Warning::of_faults(&ledger.reader.take_faults()),
             seconds: self.started.elapsed().as_secs_f64(),
         };
         let packing = snapshot
@@ -115,8 +116,8 @@ impl StateOrigin {
         let in_snapshot = (packing.as_ref().filter(|it| it.end.seqno() == start))
             .and_then(|packing| Manifest::decode(packing.manifest.clone()?).ok());
         let manifest = in_snapshot.or_else(|| {
-            let last = ledger.segments_after(Seqno(0)).last()?;
-            last.sealed.manifest(&*last.copy.source).ok()?
+            let last = ledger.reader.last_segment(&ledger.top).ok()?;
+            last.sealed()?.manifest(&*last.copy().source).ok()?
         });
         let sealer = Sealer::new(
             replayed.executor.state().clone(),
@@ -141,64 +142,6 @@ impl Restored {
         self.origin.snapshot.as_ref().map(|snapshot| &snapshot.file)
     }
 
-    /// Makes `disk` and `durable` enough to restore this state again, by copying to `disk` the
-    /// snapshot and the later sealed segments that neither holds.
-    pub fn keep(&self, disk: &dyn Disk, durable: &[Arc<dyn FileSource>]) -> Result<(), Error> {
-        let StateOrigin {
-            ledger,
-            sources,
-            snapshot,
-            options,
-            ..
-        } = &self.origin;
-        let cut = snapshot
-            .as_ref()
-            .map_or(Seqno(0), |snapshot| snapshot.file.packing.end.seqno());
-        let labels: Vec<String> = durable
-            .iter()
-            .map(|source| source.label())
-            .chain([disk.label()])
-            .collect();
-        let is_kept = |source: &dyn FileSource| labels.contains(&source.label());
-        let mut lacking: Vec<&Segment> = ledger
-            .segments_after(cut)
-            .filter(|segment| !is_kept(&*segment.copy.source))
-            .collect();
-        if !lacking.is_empty() {
-            let held = names_on(durable);
-            lacking.retain(|segment| !held.contains(&segment.copy.file.name));
-        }
-        options.progress.begin(
-            Phase::Keeping,
-            lacking.iter().map(|segment| segment.sealed.length()).sum(),
-        );
-        read_ahead(
-            &lacking,
-            |segment| ledger.file(segment),
-            |files| {
-                lacking.iter().zip(files).try_for_each(|(segment, file)| {
-                    let name = segment.copy.file.name.to_string();
-                    write_atomic(disk, &name, &file?.0)
-                        .map_err(|error| Error::storage(disk, error))?;
-                    options.progress.advance(segment.sealed.length())
-                })
-            },
-        )?;
-        if let Some(Snapshot {
-            candidate, file, ..
-        }) = snapshot
-            && !is_kept(candidate.source())
-            && !durable.iter().any(|source| {
-                SnapshotFile::read(&**source, &file.name()).is_ok_and(|found| found == *file)
-            })
-        {
-            snapshot::copy(&candidate.file_sources(sources), file, disk)
-                .map_err(|error| Error::storage(disk, error))?;
-        }
-        options.progress.begin(Phase::Done, 0);
-        Ok(())
-    }
-
     /// Executes all of `tail` as committed and ends the epoch there, checking the evidence in it
     /// and the operator's receipts. Writes nothing.
     pub fn finish(mut self, tail: &Tail) -> Result<Finished, Error> {
@@ -212,7 +155,7 @@ impl Restored {
         self.executor.begin_epoch();
 
         let StateOrigin {
-            mut ledger,
+            ledger,
             options,
             meter,
             started,
@@ -224,13 +167,14 @@ impl Restored {
                 unrecorded.push(cut.evidence);
             }
         }
-        receipts::check(&mut ledger, tail, &options)?;
+        receipts::check(&ledger, tail, &options)?;
         let report = Report {
             seqno: self.executor.tip(),
             state_digest: cuts
                 .last()
                 .map_or(self.report.state_digest, |cut| cut.evidence.state),
             bytes_read: meter.bytes(),
+            reads: meter.reads(),
             seconds: started.elapsed().as_secs_f64(),
             ..self.report
         };
@@ -261,10 +205,19 @@ pub(crate) fn commit(
     Ok(sealer.feed(entry, Some(&executor.commit())))
 }
 
-/// A source that cannot be listed is not relied on.
-fn names_on(file_sources: &[Arc<dyn FileSource>]) -> HashSet<SegmentName> {
-    let files = file_sources
-        .iter()
-        .flat_map(|source| SegmentFile::list(&**source).unwrap_or_default());
-    files.map(|file| file.name).collect()
+/// The length of the sealed ledger: of the segments that were `crossed`, of those before them as far
+/// as the names in `files` lead back, and of the rest at the same rate.
+fn sealed_bytes(ledger: &AnchoredLedger, files: &[SegmentFile], crossed: Crossed) -> u64 {
+    let top = ledger.top.seqno().0;
+    let (mut bytes, mut unknown) = (crossed.bytes, top - crossed.transactions);
+    for file in files.iter().rev() {
+        if let SegmentName::Sealed { first, last, .. } = file.name
+            && last == Seqno(unknown)
+            && (Seqno(1)..=last).contains(&first)
+        {
+            (bytes, unknown) = (bytes.saturating_add(file.length), first.0 - 1);
+        }
+    }
+    let rate = bytes as f64 / (top - unknown).max(1) as f64;
+    bytes.saturating_add((rate * unknown as f64) as u64)
 }

@@ -3,16 +3,14 @@
 use std::io;
 use std::sync::Arc;
 
+use kedge_ledger::{Meter, Window, prefetch};
 use kedge_store::{Disk, FileSource, InFile, Tail, snapshot};
-use kedge_trust::{Anchor, Seqno, Sidecar};
+use kedge_trust::Anchor;
 use serde::Serialize;
 
-use crate::candidate::Candidate;
-use crate::catalogue::Catalogue;
-use crate::ledger::Ledger;
-use crate::prefetch::{Window, prefetch};
+use crate::anchored::AnchoredLedger;
+use crate::candidate::{Candidate, Unused};
 use crate::progress::{Phase, Progress};
-use crate::sources::Meter;
 use crate::{Error, Rejected, Sources};
 
 /// Each sidecar weighs 1, so this bounds how many wait to be written.
@@ -42,23 +40,13 @@ pub fn write_sidecars(
     let meter = Meter::default();
     let candidates =
         Candidate::list(&Sources::one(disk.clone() as Arc<dyn FileSource>).metered(&meter));
-    let mut ledger = Ledger::open(Catalogue::list(&sources.metered(&meter)), anchor, tail)?;
-    let oldest = candidates
-        .last()
-        .and_then(Candidate::named_for)
-        .unwrap_or(ledger.top.size());
-    let gap = ledger.prove_back_to(oldest, progress).err();
-
+    let ledger = AnchoredLedger::open(&sources.metered(&meter), anchor, tail)?;
     let make = |candidate: &Candidate| -> Result<Vec<u8>, Rejected> {
-        let (file, cut) = candidate.read()?;
-        let sidecar: Result<Sidecar, _> = candidate
-            .collect(&ledger, &file.receipt)
-            .map(|(sidecar, _)| sidecar);
-        match (sidecar, &gap) {
-            (Err(_), Some(gap)) if ledger.segment_of(Seqno(cut.0 + 1)).is_none() => {
-                Err(candidate.reject(gap.code(), gap))
-            }
-            (sidecar, _) => Ok(sidecar?.to_bytes()),
+        match candidate.collect(&ledger, &candidate.read()?.0.receipt) {
+            Ok((sidecar, _)) => Ok(sidecar.to_bytes()),
+            Err(Unused::Ledger(gap)) => Err(candidate.reject(gap.code(), gap)),
+            Err(Unused::Rejected(rejected) | Unused::BadSidecar(rejected)) => Err(rejected),
+            Err(Unused::Ahead) => unreachable!("only loading looks at the cut"),
         }
     };
     progress.begin(Phase::CheckingSnapshots, candidates.len() as u64);

@@ -1,6 +1,7 @@
 //! Verifies the open tail under the anchor. All trust in the sealed ledger starts here.
 
 use kedge_books::Block;
+use kedge_ledger::{Reader, Tree};
 use kedge_store::{Entry, Head, Tail};
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::merkle::{CompactRange, Frontier, RangeProof};
@@ -8,20 +9,15 @@ use kedge_trust::{Anchor, BlockHeader, Hash, ProvenEvidence, Seqno, TrustedRoot,
 use rayon::prelude::*;
 
 use crate::Error;
-use crate::catalogue::{Catalogue, End};
 
 pub(crate) struct ProvenTail {
-    /// The root just before the tail's first transaction.
-    pub start: TrustedRoot,
+    /// The tree just before the tail's first transaction.
+    pub start: Tree,
     pub evidence: Vec<ProvenEvidence>,
 }
 
 /// Checks that the anchor signed every block, and that each one's root follows from the head.
-pub(crate) fn verify(
-    catalogue: &Catalogue,
-    anchor: &Anchor,
-    tail: &Tail,
-) -> Result<ProvenTail, Error> {
+pub(crate) fn verify(reader: &Reader, anchor: &Anchor, tail: &Tail) -> Result<ProvenTail, Error> {
     let head = tail.head();
     if let Some(other) = tail
         .segments
@@ -50,7 +46,10 @@ pub(crate) fn verify(
             evidence.extend(hashed.evidence(block, &span));
         }
     }
-    let start = start.map_or_else(|| signed_before(catalogue, anchor, head), Ok)?;
+    let start = match start {
+        Some(root) => Tree::anchored(root, head).expect("the first block follows the head"),
+        None => signed_before(reader, anchor, head)?,
+    };
     Ok(ProvenTail { start, evidence })
 }
 
@@ -69,11 +68,7 @@ pub(crate) fn check_last_signature(anchor: &Anchor, tail: &Tail) -> Result<(), E
 }
 
 /// A tail without a block rests on the last block of the sealed segment before it.
-fn signed_before(
-    catalogue: &Catalogue,
-    anchor: &Anchor,
-    head: &Head,
-) -> Result<TrustedRoot, Error> {
+fn signed_before(reader: &Reader, anchor: &Anchor, head: &Head) -> Result<Tree, Error> {
     if head.previous.is_none() {
         return Err(Error::damaged(
             head.open_name(),
@@ -81,12 +76,7 @@ fn signed_before(
             "it lacks its epoch's opening block",
         ));
     }
-    catalogue.first_good(End::at(&head.start), |copy| {
-        let empty = CompactRange::new(head.start.size());
-        signed_root(&copy.open()?.summary().signature, anchor, head)
-            .and_then(|root| Ok(root.span(&head.start, &empty)?.start()))
-            .map_err(|error| copy.damaged(head.start.seqno(), error))
-    })
+    Ok(reader.signed_before(head, |signature| signed_root(signature, anchor, head))?)
 }
 
 fn signed_root(signature: &[u8], anchor: &Anchor, head: &Head) -> kedge_trust::Result<TrustedRoot> {

@@ -55,6 +55,10 @@ pub enum Code {
     Cancelled,
     Interrupted,
 
+    // Warnings in a report.
+    CopyDamaged,
+    CopyUnreadable,
+
     // Snapshots and receipts.
     SnapshotDamaged,
     ReceiptInvalid,

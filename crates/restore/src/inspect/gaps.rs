@@ -3,12 +3,12 @@
 
 use std::collections::BTreeMap;
 
-use kedge_store::{FileSource, HighWaterMark, Tail};
+use kedge_ledger::{Reader, read_all, segment_names};
+use kedge_store::{FileSource, Head, HighWaterMark, Prefix, SegmentName, Tail};
 use kedge_trust::Seqno;
 use serde::Serialize;
 
-use crate::prefetch::read_all;
-use crate::{Catalogue, End, Error};
+use crate::Sources;
 
 /// Transactions that are missing, or whose segment cannot be read.
 #[derive(Clone, Debug, Serialize)]
@@ -19,44 +19,59 @@ pub struct Gap {
     pub message: String,
 }
 
+/// Where a sealed segment ends: its last seqno, and the tree's root there.
+type End = (Seqno, Prefix);
+
+fn start(head: &Head) -> End {
+    (head.start.seqno(), (&head.start.root()).into())
+}
+
 /// Follows the segments back from the log's start, or with no log from the newest one. Returns how
 /// many there are, and the gaps in ledger order.
 pub(super) fn find(
     own: &dyn FileSource,
-    catalogue: &Catalogue,
+    sources: &Sources,
     tail: Option<&Tail>,
 ) -> (u64, Vec<Gap>) {
-    let ends: Vec<End> = catalogue.sealed().map(|(end, _)| end).collect();
-    let start_of =
-        |end: &End| catalogue.first_good(*end, |copy| Ok(End::at(&copy.open()?.head().start)));
-    let starts: BTreeMap<End, Result<End, Error>> = ends
+    let reader = Reader::new(sources.sources.clone());
+    let names = sources
+        .sources
+        .iter()
+        .flat_map(|source| segment_names(&**source, Seqno(0)));
+    let names: BTreeMap<End, SegmentName> = names
+        .filter_map(|name| match name.ok()? {
+            name @ SegmentName::Sealed { last, root, .. } => Some(((last, root), name)),
+            SegmentName::Open { .. } => None,
+        })
+        .collect();
+    let ends: Vec<End> = names.keys().copied().collect();
+    let start_of = |end: &End| reader.head(names[end]).map(|head| start(&head));
+    let starts: BTreeMap<End, _> = ends
         .iter()
         .copied()
         .zip(read_all(&ends, start_of))
         .collect();
 
-    let mut next = tail
-        .map(|tail| End::at(&tail.head().start))
-        .or(ends.last().copied());
+    let mut next = tail.map(|tail| start(tail.head())).or(ends.last().copied());
     let (mut segments, mut gaps) = (
         0,
         Vec::from_iter(tail.and_then(|tail| at_the_end(own, tail))),
     );
-    while let Some(end) = next.filter(|end| end.last > Seqno(0)) {
+    while let Some(end) = next.filter(|end| end.0 > Seqno(0)) {
         let message = match starts.get(&end) {
             Some(Ok(start)) => {
                 (segments, next) = (segments + 1, Some(*start));
                 continue;
             }
             Some(Err(damage)) => damage.to_string(),
-            None => catalogue.missing(end).to_string(),
+            None => reader.missing(end.0, end.1).to_string(),
         };
-        next = ends[..ends.partition_point(|other| other.last < end.last)]
+        next = ends[..ends.partition_point(|other| other.0 < end.0)]
             .last()
             .copied();
         gaps.push(Gap {
-            first: next.map_or(Seqno(1), |before| before.last.next()),
-            last: Some(end.last),
+            first: next.map_or(Seqno(1), |before| before.0.next()),
+            last: Some(end.0),
             message,
         });
     }

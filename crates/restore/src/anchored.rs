@@ -1,0 +1,225 @@
+//! The anchor's ledger: its verified tail, its chain, and a reader of the sealed segments before.
+//!
+//! The anchor signed the tail's root, and every hash and every piece of evidence that comes from
+//! here is under that signature. No retired key's signature plays any part.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use kedge_ledger::{ProvenSegment, Reader, Tree, Walk};
+use kedge_store::{Prefix, SegmentFile, SegmentName, Tail};
+use kedge_trust::{Anchor, Chain, Evidence, LedgerId, ProvenEvidence, Seqno, Sidecar, merkle};
+
+use crate::{Error, Sources, tail};
+
+/// A cut's evidence is looked for in this many of the segments after it. It is nearly always in
+/// the first.
+const EVIDENCE_WITHIN: usize = 256;
+
+pub(crate) struct AnchoredLedger {
+    pub reader: Reader,
+    pub id: LedgerId,
+    pub anchor: Anchor,
+    pub chain: Chain,
+    /// Where the sealed ledger ends and the tail starts.
+    pub top: Tree,
+    /// What the tail records, by the cut that it describes.
+    evidence: BTreeMap<Seqno, ProvenEvidence>,
+}
+
+/// A sealed segment, with what the ledger records about the cut that ends it.
+pub(crate) struct Recorded {
+    pub segment: ProvenSegment,
+    pub evidence: Option<ProvenEvidence>,
+}
+
+impl AnchoredLedger {
+    /// Verifies the tail and collects the chain.
+    pub fn open(sources: &Sources, anchor: &Anchor, tail: &Tail) -> Result<Self, Error> {
+        let (reader, head) = (Reader::new(sources.sources.clone()), tail.head());
+        let proven = tail::verify(&reader, anchor, tail)?;
+        let damaged = |problem: String| Error::damaged(head.open_name(), head.first(), problem);
+        let chain = reader.chain(anchor, head, &[]);
+        let chain = chain.map_err(|error| damaged(error.to_string()))?;
+        if chain.epoch() != head.epoch {
+            return Err(damaged(format!(
+                "it lacks the endorsement of epoch {}",
+                head.epoch
+            )));
+        }
+        Ok(AnchoredLedger {
+            reader,
+            id: head.ledger,
+            anchor: anchor.clone(),
+            chain,
+            top: proven.start,
+            evidence: by_cut(proven.evidence).collect(),
+        })
+    }
+
+    /// The sealed segments that hold a transaction after `seqno`, oldest first, up to the first gap.
+    pub fn segments_after(&self, seqno: Seqno) -> impl Iterator<Item = Result<Recorded, Error>> {
+        Segments {
+            ledger: self,
+            walk: Some(self.reader.walk(&self.top, seqno)),
+            ahead: VecDeque::new(),
+            evidence: self.evidence.clone(),
+        }
+    }
+
+    /// The evidence for the newest cut from `from` to the tail's start that has any.
+    pub fn newest_evidence(&self, from: Seqno) -> Result<Option<ProvenEvidence>, Error> {
+        let (mut tree, mut evidence) = (self.top.clone(), self.evidence.clone());
+        while tree.seqno() > from {
+            if let Some(found) = evidence.get(&tree.seqno()) {
+                return Ok(Some(*found));
+            }
+            let segment = self.reader.last_segment(&tree)?;
+            evidence.extend(by_cut(segment.anchored_evidence()));
+            tree = segment.start().clone();
+        }
+        Ok(None)
+    }
+
+    /// Whether the tail records the evidence that this node `computed`. If it records other
+    /// evidence for that cut, that is an error.
+    pub fn confirms(&self, computed: &Evidence) -> Result<bool, Error> {
+        confirms(self.evidence.get(&computed.seqno), computed)
+    }
+
+    /// The sidecar for `leaf`, which claims to be at `seqno`. It is `None` if the ledger holds
+    /// another transaction there, or if the chain does not lead back to it.
+    pub fn sidecar(&self, seqno: Seqno, leaf: &[u8]) -> Result<Option<Sidecar>, Error> {
+        let leaf_hash = merkle::leaf_hash(leaf);
+        Ok(match self.chain.epoch_of(seqno) {
+            Some(epoch) if epoch == self.chain.epoch() => Some(Sidecar {
+                seqno,
+                leaf_hash,
+                links: Vec::new(),
+                path: Vec::new(),
+            }),
+            Some(_) => Some(self.reader.sidecar(&self.top, &self.chain, seqno)?)
+                .filter(|sidecar| sidecar.leaf_hash == leaf_hash),
+            None => None,
+        })
+    }
+
+    /// How many identities have an open segment among `files` although they are not on the chain.
+    pub fn dangling(&self, files: &[SegmentFile]) -> u64 {
+        let links = self.chain.links();
+        let keys = links
+            .iter()
+            .map(|link| link.claims().previous)
+            .chain([self.anchor.key()]);
+        let on_chain: BTreeSet<_> = keys.map(|key| Prefix::from(&key.fingerprint())).collect();
+        let horizon = links
+            .first()
+            .map_or(Seqno(0), |oldest| oldest.claims().first);
+        let off_chain = files.iter().filter_map(|file| match file.name {
+            SegmentName::Open { first, identity }
+                if first >= horizon && !on_chain.contains(&identity) =>
+            {
+                Some(identity)
+            }
+            _ => None,
+        });
+        off_chain.collect::<BTreeSet<_>>().len() as u64
+    }
+
+    /// An epoch ends where a segment does, at the root that its successor endorsed.
+    fn check_epoch_end(&self, segment: &ProvenSegment) -> Result<(), Error> {
+        let epoch = self.chain.epoch_of(segment.first());
+        match epoch.and_then(|epoch| self.chain.end_of(epoch)) {
+            Some((last, root))
+                if last <= segment.last()
+                    && (last, root) != (segment.last(), segment.end().frontier().root()) =>
+            {
+                let problem = "its epoch does not end at the root that was endorsed";
+                Err(segment.copy().damaged(last, problem).into())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Whether `recorded` is the evidence that this node `computed`. Other evidence is an error.
+pub(crate) fn confirms(
+    recorded: Option<&ProvenEvidence>,
+    computed: &Evidence,
+) -> Result<bool, Error> {
+    match recorded {
+        Some(recorded) if **recorded != *computed => Err(Error::diverged(
+            computed.seqno,
+            format!(
+                "the evidence at seqno {} has other digests than were computed here",
+                recorded.recorded_at()
+            ),
+        )),
+        recorded => Ok(recorded.is_some()),
+    }
+}
+
+fn by_cut(evidence: Vec<ProvenEvidence>) -> impl Iterator<Item = (Seqno, ProvenEvidence)> {
+    evidence
+        .into_iter()
+        .map(|evidence| (evidence.seqno, evidence))
+}
+
+/// A walk that runs ahead far enough to pair each segment with its evidence.
+struct Segments<'a> {
+    ledger: &'a AnchoredLedger,
+    /// `None` once it has met a gap.
+    walk: Option<Walk>,
+    ahead: VecDeque<Result<ProvenSegment, Error>>,
+    evidence: BTreeMap<Seqno, ProvenEvidence>,
+}
+
+impl Segments<'_> {
+    fn needs_more(&self) -> bool {
+        match self.ahead.front() {
+            None => true,
+            Some(Ok(front)) if self.evidence.contains_key(&front.last()) => false,
+            Some(_) => self.ahead.len() <= EVIDENCE_WITHIN,
+        }
+    }
+}
+
+impl Iterator for Segments<'_> {
+    type Item = Result<Recorded, Error>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        while self.needs_more()
+            && let Some(next) = self.walk.as_mut().and_then(Walk::next)
+        {
+            let next = next.map_err(|gap| Error::from(gap.error));
+            let next = next.and_then(|next| self.ledger.check_epoch_end(&next).map(|()| next));
+            match &next {
+                Ok(segment) => self.evidence.extend(by_cut(segment.anchored_evidence())),
+                Err(_) => self.walk = None,
+            }
+            self.ahead.push_back(next);
+        }
+        Some(self.ahead.pop_front()?.map(|segment| {
+            let later = self.evidence.split_off(&segment.last().next());
+            let mut passed = std::mem::replace(&mut self.evidence, later);
+            Recorded {
+                evidence: passed.remove(&segment.last()),
+                segment,
+            }
+        }))
+    }
+}
+
+/// Hands `segments` to `take` many at a time, which is enough to keep a read-ahead busy.
+pub(crate) fn in_batches(
+    mut segments: impl Iterator<Item = Result<Recorded, Error>>,
+    mut take: impl FnMut(&[Recorded]) -> Result<(), Error>,
+) -> Result<(), Error> {
+    const BATCH: usize = 1024;
+    loop {
+        let batch: Vec<_> = segments.by_ref().take(BATCH).collect::<Result<_, _>>()?;
+        if batch.is_empty() {
+            return Ok(());
+        }
+        take(&batch)?;
+    }
+}
