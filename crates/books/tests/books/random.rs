@@ -172,7 +172,8 @@ impl Run {
         self.leader.commit_oldest();
         self.follower.commit();
         self.references.pop_front();
-        if cut {
+        // A ledger has no format, and so no cut, before its first transaction.
+        if cut && self.references[0].seqno > 0 {
             self.cut();
         }
     }
