@@ -68,7 +68,7 @@ impl Fleet {
         true
     }
 
-    fn admitted(&self, key: &Fingerprint) -> Option<Member> {
+    pub(super) fn admitted(&self, key: &Fingerprint) -> Option<Member> {
         match &self.listing {
             Listing::Introduced(_) => self.position.dependant(key).cloned(),
             Listing::Own(directory) => admitted(directory, key),

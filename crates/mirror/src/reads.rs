@@ -12,7 +12,7 @@ use kedge_books::{Principal, Reply, Request};
 use kedge_node::Refusal;
 use kedge_node::api::query::{Answer, Query, from_state};
 use kedge_node::peer::Stream;
-use kedge_node::service::{Progress, Readiness, Role, Service, Status};
+use kedge_node::service::{PeerStanding, Progress, Readiness, Role, Service, Status};
 use kedge_trust::{Code, Fingerprint, Seqno};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -213,6 +213,11 @@ impl Service for Mirror {
 
     async fn refresh(&self) -> Result<(), Refusal> {
         self.barrier().await.map(drop)
+    }
+
+    fn peer_standing(&self, key: &Fingerprint) -> PeerStanding {
+        let peer = self.fleet.borrow().as_ref().and_then(|fleet| fleet.admitted(key));
+        peer.map_or(PeerStanding::Unknown, |peer| PeerStanding::Mirror(peer.name))
     }
 
     async fn serve_peer(&self, key: Fingerprint, stream: Stream) {

@@ -13,7 +13,7 @@ use kedge_node::Refusal;
 use kedge_node::api::query::{Answer, Query};
 use kedge_node::peer::Stream;
 use kedge_node::recovery::AnchorFile;
-use kedge_node::service::{Service, Status};
+use kedge_node::service::{PeerStanding, Service, Status};
 use kedge_trust::Fingerprint;
 use tokio_util::sync::CancellationToken;
 
@@ -89,6 +89,10 @@ impl Service for MirrorNode {
 
     async fn refresh(&self) -> Result<(), Refusal> {
         self.mirror.load_full().refresh().await
+    }
+
+    fn peer_standing(&self, key: &Fingerprint) -> PeerStanding {
+        self.mirror.load().peer_standing(key)
     }
 
     async fn serve_peer(&self, key: Fingerprint, stream: Stream) {

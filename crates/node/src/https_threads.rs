@@ -8,30 +8,25 @@ use std::io;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::descriptors;
 use crate::tasks::cores;
 
 const MOST_THREADS: usize = 16;
 
 /// The thread for the next connection. Each starts when it is first needed.
-pub fn next() -> &'static Handle {
+pub fn next() -> io::Result<&'static Handle> {
     static THREADS: [OnceLock<Runtime>; MOST_THREADS] = [const { OnceLock::new() }; MOST_THREADS];
     static TURN: AtomicUsize = AtomicUsize::new(0);
-    let count = cores().div_ceil(2).min(MOST_THREADS);
-    let start = || {
-        let mut thread = Builder::new_multi_thread();
-        let thread = thread.worker_threads(1).thread_name("https").enable_all();
-        thread.build().expect("the system can start a few threads")
-    };
-    let thread = &THREADS[TURN.fetch_add(1, Ordering::Relaxed) % count];
-    thread.get_or_init(start).handle()
-}
-
-/// Has the current thread watch a socket that another thread accepted.
-pub(crate) fn adopt(socket: &mut TcpStream) -> io::Result<()> {
-    let copy = std::os::fd::AsFd::as_fd(socket).try_clone_to_owned()?;
-    *socket = TcpStream::from_std(copy.into())?;
-    Ok(())
+    let most = descriptors::Budget::now().https_threads.min(MOST_THREADS);
+    let thread = &THREADS[TURN.fetch_add(1, Ordering::Relaxed) % cores().div_ceil(2).min(most)];
+    if thread.get().is_none() {
+        let mut builder = Builder::new_multi_thread();
+        let builder = builder.worker_threads(1).thread_name("https").enable_all();
+        if let Err(second) = thread.set(builder.build()?) {
+            second.shutdown_background();
+        }
+    }
+    Ok(thread.wait().handle())
 }

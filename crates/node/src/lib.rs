@@ -2,6 +2,7 @@
 
 pub mod api;
 pub mod config;
+mod descriptors;
 mod engine;
 pub mod feed;
 pub mod files;

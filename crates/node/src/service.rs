@@ -9,6 +9,15 @@ use crate::Refusal;
 use crate::api::query::{Answer, Query};
 use crate::peer::Stream;
 
+/// What a node takes the other end of a peer connection for. It decides what the connection counts
+/// against, and grants nothing.
+pub enum PeerStanding {
+    /// A replica or the operator, which the node must never turn away for lack of room.
+    Trusted,
+    Mirror(String),
+    Unknown,
+}
+
 /// A running node, apart from its sockets.
 #[async_trait]
 pub trait Service: Send + Sync + 'static {
@@ -33,6 +42,13 @@ pub trait Service: Send + Sync + 'static {
 
     /// Returns once `principal` reflects everything acknowledged before the call.
     async fn refresh(&self) -> Result<(), Refusal>;
+
+    /// Returns once a majority has confirmed, since the call, that the service commits.
+    async fn confirm_commits(&self) -> Result<(), Refusal> {
+        self.refresh().await
+    }
+
+    fn peer_standing(&self, key: &Fingerprint) -> PeerStanding;
 
     /// Serves a node-to-node connection, whose other end proved that it holds `key`, to its end.
     async fn serve_peer(&self, key: Fingerprint, stream: Stream);

@@ -40,6 +40,9 @@ pub struct Status {
     pub format: Option<Format>,
     pub role: Role,
     pub state: Readiness,
+    /// Whether a majority confirmed, while this request waited, that the service commits.
+    #[serde(default)]
+    pub can_commit: bool,
     /// When the node first opened after it started, in Unix seconds by its own clock.
     pub open_since: Option<f64>,
     /// Why the node is not open, and what the operator can do about it.
@@ -84,6 +87,7 @@ impl Status {
             format: None,
             role,
             state: Readiness::CatchingUp,
+            can_commit: false,
             open_since: None,
             message: None,
             epoch: None,

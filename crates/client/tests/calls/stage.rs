@@ -10,6 +10,7 @@ use kedge_books::{Outcome, Payment, Principal, Reply, Request};
 use kedge_client::{Client, Settings};
 use kedge_node::api::query::{Answer, Query};
 use kedge_node::peer::Stream;
+use kedge_node::service::PeerStanding;
 use kedge_node::service::{Readiness, Role, Service, Status};
 use kedge_node::tls::NodeKey;
 use kedge_node::{Refusal, api};
@@ -201,6 +202,10 @@ impl Service for Node {
 
     async fn refresh(&self) -> Result<(), Refusal> {
         Ok(())
+    }
+
+    fn peer_standing(&self, _: &Fingerprint) -> PeerStanding {
+        PeerStanding::Trusted
     }
 
     /// Tells the peer which key it proved.

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::header::EXPECT;
-use axum::http::request::Parts;
+use axum::http::Request;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
@@ -19,6 +18,10 @@ use super::error::ApiError;
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_DISCARDED_BYTES: usize = 4 * MAX_BODY_BYTES;
+
+/// Marks a request whose caller sends no body until it is asked to.
+#[derive(Clone)]
+pub(super) struct AwaitsContinue;
 
 pub(super) async fn read(body: &mut Body, caller: &mut Caller) -> Result<Vec<u8>, ApiError> {
     let announced = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
@@ -40,10 +43,11 @@ pub(super) async fn read(body: &mut Body, caller: &mut Caller) -> Result<Vec<u8>
 
 /// Reads and drops the body of a refused request. Many clients do not look at a reply until they
 /// have sent everything, and would otherwise see a broken connection instead of the reason.
-pub(super) async fn discard(request: &Parts, mut body: Body) {
-    if request.headers.contains_key(EXPECT) {
+pub(super) async fn discard(request: Request<Body>) {
+    if request.extensions().get::<AwaitsContinue>().is_some() {
         return;
     }
+    let mut body = request.into_body();
     let drain = async {
         let mut discarded = 0;
         while discarded < MAX_DISCARDED_BYTES

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use bytes::Bytes;
 use kedge_books::Principal;
 use kedge_trust::{Code, Fingerprint};
 
@@ -12,9 +11,6 @@ use super::Api;
 use super::error::ApiError;
 use super::shares::Portion;
 use crate::Refusal;
-
-/// What a request costs to hold, apart from its body and its reply.
-pub(super) const REQUEST_OVERHEAD: usize = 8 << 10;
 
 /// The key that the connection's other end holds, if it showed a certificate.
 #[derive(Clone, Copy)]
@@ -33,7 +29,7 @@ impl ProvenKey {
     }
 }
 
-/// A caller whom the directory lists, with room in its share for one request.
+/// A caller whom the directory lists, with room in its share for a request's working memory.
 pub(super) struct Caller {
     pub(super) key: Fingerprint,
     pub(super) principal: Principal,
@@ -46,7 +42,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
         let key = ProvenKey::of(request)?;
         let principal = identify(api, key).await?.ok_or_else(|| unknown(key))?;
-        let room = api.memory.take(Some(principal.clone()), REQUEST_OVERHEAD);
+        let room = api.memory.take(Some(principal.clone()), 0);
         Ok(Self {
             key,
             principal,
@@ -56,21 +52,12 @@ impl FromRequestParts<Arc<Api>> for Caller {
 }
 
 impl Caller {
-    /// Makes room for a body or a reply of this size.
+    /// Makes room for a body, or a reply in the making, of this size.
     pub(super) fn reserve(&mut self, bytes: usize) -> Result<(), ApiError> {
         self.room
-            .grow_to(REQUEST_OVERHEAD + bytes)
+            .grow_to(bytes)
             .then_some(())
             .ok_or_else(over_share)
-    }
-
-    /// Keeps the caller's room taken until `reply` has been sent, so that one who does not read
-    /// its replies fills only its own share.
-    pub(super) fn hold_until_sent(self, reply: Bytes) -> Bytes {
-        Bytes::from_owner(Unsent {
-            reply,
-            _room: self.room,
-        })
     }
 
     /// Checks the key again. After a linearizable read the node's directory is current, so this
@@ -80,17 +67,6 @@ impl Caller {
             Some(principal) if principal == self.principal => Ok(()),
             _ => Err(unknown(self.key)),
         }
-    }
-}
-
-struct Unsent {
-    reply: Bytes,
-    _room: Portion,
-}
-
-impl AsRef<[u8]> for Unsent {
-    fn as_ref(&self) -> &[u8] {
-        &self.reply
     }
 }
 
@@ -119,10 +95,6 @@ async fn identify(api: &Api, key: Fingerprint) -> Result<Option<Principal>, ApiE
     if let Some(principal) = api.service.principal(&key)? {
         return Ok(Some(principal));
     }
-    let _room = api
-        .memory
-        .take(None, REQUEST_OVERHEAD)
-        .ok_or_else(over_share)?;
     api.service.refresh().await?;
     Ok(api.service.principal(&key)?)
 }

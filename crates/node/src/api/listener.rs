@@ -1,53 +1,49 @@
-//! The node's one port: accepts connections and hands each to the peer protocol or to HTTP.
+//! The node's one port: accepts sockets and hands each to the peer protocol or to HTTP.
+//!
+//! Invariant: from `accept` until it closes, a socket counts against one part of the
+//! [`Budget`]. Only the peer connections of replicas and the operator do not.
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::Request;
-use hyper::body::Incoming;
-use hyper::server::conn::{http1, http2};
-use hyper::service::{Service as _, service_fn};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
+use kedge_books::Principal;
 use kedge_trust::Fingerprint;
-use kedge_wire::Gathered;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::server::TlsStream;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::caller::ProvenKey;
+use super::connection::Connection;
 use super::shares::Shares;
+use super::strangers::{Place, Strangers};
 use super::{Api, routes};
+use crate::descriptors::Budget;
 use crate::https_threads;
-use crate::service::Service;
+use crate::service::{PeerStanding, Service};
 use crate::tls::{Accepted, Acceptor, NodeKey, Socket};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How soon connections close after the certificate that they were made under is replaced.
 const CERTIFICATE_CHECK_GAP: Duration = Duration::from_millis(100);
-/// A pause after `accept` fails, which it keeps doing while the process is out of descriptors.
+/// A pause after `accept` fails, which it keeps doing while the system is out of descriptors.
 const ACCEPT_RETRY_GAP: Duration = Duration::from_millis(50);
-/// HTTPS connections of all callers. One may take half: enough for each of a bank's channels.
-const CONNECTIONS: usize = 16_384;
-/// How long an HTTP/1.1 connection may go without completing a request's head.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-const PING_GAP: Duration = Duration::from_secs(30);
-const MAX_HEAD_BYTES: usize = 16 << 10;
-/// One stream for each channel that a bank may have, and as many again for its reads.
-const MAX_STREAMS: u32 = 8192;
-const STREAM_WINDOW: u32 = 2 << 20;
-const CONNECTION_WINDOW: u32 = 8 << 20;
-const MAX_FRAME: u32 = 256 << 10;
+/// The buffers of all HTTPS connections, in units of one HTTP/1.1 connection's. One caller may take
+/// half: enough for each of a bank's channels.
+const BUFFERS: usize = 16_384;
+const HTTP2_BUFFERS: usize = 16;
 
 struct Listener {
     api: Arc<Api>,
     router: Router,
     acceptor: Acceptor,
-    connections: Shares,
+    handshakes: Arc<Strangers>,
+    unlisted: Arc<Strangers>,
+    sockets: Shares,
+    buffers: Shares,
 }
 
 /// Serves peers and HTTPS callers for as long as the future is polled. Dropping it closes the
@@ -58,7 +54,10 @@ pub async fn serve(listener: TcpListener, key: NodeKey, service: Arc<dyn Service
         router: routes::router(api.clone()),
         api,
         acceptor: Acceptor::new(key),
-        connections: Shares::new(CONNECTIONS),
+        handshakes: Arc::default(),
+        unlisted: Arc::default(),
+        sockets: Shares::new(Budget::now().listed),
+        buffers: Shares::new(BUFFERS),
     });
     let stopped = CancellationToken::new();
     let _stop_on_drop = stopped.clone().drop_guard();
@@ -66,8 +65,11 @@ pub async fn serve(listener: TcpListener, key: NodeKey, service: Arc<dyn Service
         let accepted = timeout(CERTIFICATE_CHECK_GAP, listener.accept()).await;
         shared.acceptor.present(shared.api.service.certificate());
         match accepted {
-            Ok(Ok((socket, _))) => {
-                let connection = shared.clone().connection(socket);
+            Ok(Ok((socket, from))) => {
+                let budget = Budget::now();
+                shared.sockets.resize(budget.listed);
+                let place = shared.handshakes.join(budget.handshakes, from.ip()).await;
+                let connection = shared.clone().connection(socket, from.ip(), place);
                 tokio::spawn(stopped.child_token().run_until_cancelled_owned(connection));
             }
             Ok(Err(error)) => {
@@ -80,62 +82,93 @@ pub async fn serve(listener: TcpListener, key: NodeKey, service: Arc<dyn Service
 }
 
 impl Listener {
-    async fn connection(self: Arc<Self>, socket: TcpStream) {
-        match timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket)).await {
-            Ok(Ok(Accepted::Peer { key, stream })) => {
-                self.api.service.serve_peer(key, Box::new(stream)).await;
-            }
+    async fn connection(self: Arc<Self>, socket: TcpStream, from: IpAddr, mut place: Place) {
+        let served = match timeout(HANDSHAKE_TIMEOUT, self.shake_hands(socket, &mut place)).await {
+            Ok(Ok(Accepted::Peer { key, stream })) => self.peer(key, stream, from, place).await,
             Ok(Ok(Accepted::Https {
                 key,
                 stream,
                 retired,
-            })) => {
-                // Keys are free to make, so all that the directory does not list share one share.
-                let holder = key.and_then(|key| self.api.service.principal(&key).ok().flatten());
-                let Some(_place) = self.connections.take(holder, 1) else {
-                    return;
-                };
-                let serving = retired.run_until_cancelled_owned(self.http(key, stream));
-                if let Ok(Some(Err(error))) =
-                    AbortOnDropHandle::new(https_threads::next().spawn(serving)).await
-                {
-                    tracing::debug!(%error, "an HTTPS connection failed");
-                }
-            }
-            Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
-            Err(_) => tracing::debug!("a TLS handshake timed out"),
+            })) => self.https(key, stream, retired, from, place).await,
+            Ok(Err(error)) => Err(error),
+            Err(late) => Err(late.into()),
+        };
+        if let Err(error) = served {
+            tracing::debug!(%error, %from, "a connection failed");
         }
     }
 
-    async fn http(
-        self: Arc<Self>,
-        key: Option<Fingerprint>,
-        mut stream: TlsStream<Socket>,
-    ) -> io::Result<()> {
-        https_threads::adopt(stream.get_mut().0.get_mut())?;
-        let router = TowerToHyperService::new(self.router.clone());
-        let service = service_fn(move |mut request: Request<Incoming>| {
-            request.extensions_mut().insert(ProvenKey(key));
-            router.call(request)
-        });
-        let served = if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
-            http2::Builder::new(TokioExecutor::new())
-                .timer(TokioTimer::new())
-                .keep_alive_interval(PING_GAP)
-                .max_concurrent_streams(MAX_STREAMS)
-                .max_header_list_size(MAX_HEAD_BYTES as u32)
-                .initial_stream_window_size(STREAM_WINDOW)
-                .initial_connection_window_size(CONNECTION_WINDOW)
-                .max_frame_size(MAX_FRAME)
-                .serve_connection(TokioIo::new(Gathered::new(stream)), service)
-                .await
-        } else {
-            http1::Builder::new()
-                .timer(TokioTimer::new())
-                .header_read_timeout(IDLE_TIMEOUT)
-                .serve_connection(TokioIo::new(stream), service)
-                .await
-        };
-        served.map_err(io::Error::other)
+    async fn shake_hands(&self, socket: TcpStream, place: &mut Place) -> io::Result<Accepted> {
+        let hello = place.hold(Acceptor::hello(socket)).await;
+        let hello = hello.ok_or_else(displaced)??;
+        place.said_hello();
+        let accepted = place.hold(self.acceptor.accept(hello)).await;
+        accepted.ok_or_else(displaced)?
     }
+
+    async fn peer(
+        &self,
+        key: Fingerprint,
+        mut stream: TlsStream<Socket>,
+        from: IpAddr,
+        handshake: Place,
+    ) -> io::Result<()> {
+        let service = &self.api.service;
+        stream.get_mut().0.read_ahead();
+        let serving = service.serve_peer(key, Box::new(stream));
+        let _socket = match service.peer_standing(&key) {
+            PeerStanding::Trusted => None,
+            PeerStanding::Mirror(name) => {
+                let socket = self.sockets.take(Some(Principal::Mirror(name)), 1);
+                Some(socket.ok_or_else(over_share)?)
+            }
+            PeerStanding::Unknown => {
+                let place = self.move_to_unlisted(handshake, from).await;
+                return place.hold(serving).await.ok_or_else(displaced);
+            }
+        };
+        drop(handshake);
+        serving.await;
+        Ok(())
+    }
+
+    async fn https(
+        &self,
+        key: Option<Fingerprint>,
+        stream: TlsStream<Socket>,
+        retired: CancellationToken,
+        from: IpAddr,
+        handshake: Place,
+    ) -> io::Result<()> {
+        let connection = Connection::new(self.api.clone(), self.router.clone(), key);
+        let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
+        let holder = connection.holder.clone();
+        let serving = retired.run_until_cancelled_owned(connection.serve(stream, is_http2));
+        let thread = https_threads::next()?;
+        // What a socket counts against goes to its thread with it, and is dropped after it.
+        let task = if holder.is_some() {
+            let buffers = if is_http2 { HTTP2_BUFFERS } else { 1 };
+            let socket = self.sockets.take(holder.clone(), 1);
+            let room = socket.zip(self.buffers.take(holder, buffers));
+            let room = room.ok_or_else(over_share)?;
+            drop(handshake);
+            thread.spawn(async move { (serving.await, room).0 })
+        } else {
+            let place = self.move_to_unlisted(handshake, from).await;
+            thread.spawn(async move { place.hold(serving).await.flatten() })
+        };
+        AbortOnDropHandle::new(task).await?.unwrap_or(Ok(()))
+    }
+
+    async fn move_to_unlisted(&self, _handshake: Place, from: IpAddr) -> Place {
+        self.unlisted.join(Budget::now().unlisted, from).await
+    }
+}
+
+fn displaced() -> io::Error {
+    io::Error::other("too many sockets have shown no listed key")
+}
+
+fn over_share() -> io::Error {
+    io::Error::other("the caller holds its whole share of connections")
 }

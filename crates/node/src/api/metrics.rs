@@ -3,11 +3,11 @@
 //! No label names a bank, because any listed key may read them.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::Duration;
 
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::State;
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use kedge_wire::{Readiness, Role, Status};
 use prometheus_client::encoding::text::{encode_eof, encode_registry};
@@ -55,26 +55,15 @@ impl Metrics {
             payments,
         }
     }
-}
 
-/// Times every request that reaches a route.
-pub(super) async fn observe(
-    State(api): State<Arc<Api>>,
-    route: MatchedPath,
-    request: Request,
-    next: Next,
-) -> Response {
-    let started = Instant::now();
-    let response = next.run(request).await;
-    let labels = Labels {
-        route: route.as_str().into(),
-        status: response.status().as_u16(),
-    };
-    api.metrics
-        .requests
-        .get_or_create(&labels)
-        .observe(started.elapsed().as_secs_f64());
-    response
+    pub(super) fn observe(&self, route: &str, status: StatusCode, took: Duration) {
+        let labels = Labels {
+            route: route.into(),
+            status: status.as_u16(),
+        };
+        let requests = self.requests.get_or_create(&labels);
+        requests.observe(took.as_secs_f64());
+    }
 }
 
 /// The node's metrics, for Prometheus.
@@ -82,7 +71,7 @@ pub(super) async fn observe(
     responses((status = 200, description = "Prometheus text", content_type = "text/plain")))]
 pub(super) async fn metrics(State(api): State<Arc<Api>>, _: Observer) -> Response {
     let mut text = String::new();
-    let now = status_registry(&api.service.status(), super::MEMORY - api.memory.free());
+    let now = status_registry(&api.status().await, api.memory.used());
     encode_registry(&mut text, &api.metrics.registry)
         .and_then(|()| encode_registry(&mut text, &now))
         .and_then(|()| encode_eof(&mut text))
@@ -93,7 +82,12 @@ pub(super) async fn metrics(State(api): State<Arc<Api>>, _: Observer) -> Respons
 
 fn status_registry(status: &Status, request_bytes: usize) -> Registry {
     let snapshot_seqno = status.snapshot_seqno.map_or(0, |seqno| seqno.0);
-    let gauges: [(&str, &str, u64); 13] = [
+    let gauges: &[(&str, &str, u64)] = &[
+        (
+            "can_commit",
+            "1 if a majority confirmed just now that the service commits",
+            status.can_commit.into(),
+        ),
         (
             "open",
             "1 if the node serves requests",
@@ -161,7 +155,7 @@ fn status_registry(status: &Status, request_bytes: usize) -> Registry {
         ),
     ];
     let mut registry = Registry::with_prefix("kedge");
-    for (name, help, value) in gauges {
+    for &(name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
     }
     for (name, help, value) in counters {

@@ -1,25 +1,31 @@
 //! The HTTPS API, over any [`Service`].
 //!
-//! A request passes, in order: [`listener`] (TLS, which proves a key), [`caller`] (whose key it
-//! is, decided afresh each time so that revocation reaches open connections), [`shares`] (room
-//! for it within that caller's share) and a handler in [`writes`] or [`reads`]. Every failure
+//! A request passes, in order: [`listener`] (TLS, which proves a key), [`connection`] (room for it
+//! within its caller's share), [`caller`] (whose key it is, decided afresh each time so that
+//! revocation reaches open connections) and a handler in [`writes`] or [`reads`]. Every failure
 //! leaves through [`error`], so every error body has one form.
 
 mod body;
 mod caller;
+mod connection;
 mod error;
+mod http2;
 mod listener;
 mod metrics;
+mod parameters;
 pub mod query;
 mod reads;
 mod routes;
 mod shares;
+mod strangers;
 mod turns;
 mod writes;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use kedge_wire::Role;
+use kedge_wire::{Readiness, Role, Status};
+use tokio::time::timeout;
 
 pub use listener::serve;
 pub use routes::openapi;
@@ -31,12 +37,17 @@ use crate::service::Service;
 
 /// The bytes of requests and replies that a node holds at once, for all callers together.
 const MEMORY: usize = 256 << 20;
+/// And of the replies that say that there was no room.
+const REFUSALS: usize = 32 << 20;
+/// How long a status waits for word that the service commits. Clients wait twice as long for it.
+const COMMIT_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What the handlers share.
 struct Api {
     service: Arc<dyn Service>,
     read_only: bool,
     memory: Shares,
+    refusals: Shares,
     history_reads: Turns,
     metrics: Metrics,
 }
@@ -47,8 +58,22 @@ impl Api {
             read_only: service.status().role == Role::Mirror,
             service,
             memory: Shares::new(MEMORY),
+            refusals: Shares::new(REFUSALS),
             history_reads: Turns::default(),
             metrics: Metrics::new(),
+        }
+    }
+
+    /// The node's status, with `can_commit` found out afresh.
+    async fn status(&self) -> Status {
+        let status = self.service.status();
+        if status.state != Readiness::Open {
+            return status;
+        }
+        let confirmed = timeout(COMMIT_CHECK_TIMEOUT, self.service.confirm_commits()).await;
+        Status {
+            can_commit: matches!(confirmed, Ok(Ok(()))),
+            ..self.service.status()
         }
     }
 }

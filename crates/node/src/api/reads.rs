@@ -138,7 +138,7 @@ pub(super) async fn chain(
 /// How this node is. It answers even while it serves nothing else.
 #[utoipa::path(get, path = "/v1/status", tag = "node", responses((status = 200, body = Status)))]
 pub(super) async fn status(State(api): State<Arc<Api>>, _: Observer) -> Json<Status> {
-    Json(api.service.status())
+    Json(api.status().await)
 }
 
 async fn answer(api: &Api, mut caller: Caller, query: Query) -> Reply {
@@ -162,7 +162,5 @@ async fn answer(api: &Api, mut caller: Caller, query: Query) -> Reply {
     let answer = api.service.query(caller.principal.clone(), query).await;
     // Even a refusal says something about the books.
     caller.confirm(api)?;
-    let body = answer?.0;
-    caller.reserve(body.len())?;
-    Ok(([(CONTENT_TYPE, content_type)], caller.hold_until_sent(body)).into_response())
+    Ok(([(CONTENT_TYPE, content_type)], answer?.0).into_response())
 }

@@ -1,8 +1,12 @@
 //! The table of routes, and the OpenAPI description that is generated from their handlers.
 
 use std::sync::Arc;
+use std::time::Instant;
 
+use axum::extract::{MatchedPath, Request, State};
 use axum::http::{Method, Uri};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use kedge_trust::Code;
@@ -13,7 +17,7 @@ use utoipa::{Modify, OpenApi};
 
 use super::caller::Observer;
 use super::error::ApiError;
-use super::{Api, metrics, reads, writes};
+use super::{Api, body, metrics, parameters, reads, writes};
 
 pub(super) fn router(api: Arc<Api>) -> Router {
     Router::new()
@@ -35,13 +39,30 @@ pub(super) fn router(api: Arc<Api>) -> Router {
             get(|_: Observer| async { Json(openapi()) }),
         )
         .route("/metrics", get(metrics::metrics))
-        .route_layer(middleware::from_fn_with_state(
-            api.clone(),
-            metrics::observe,
-        ))
+        .route_layer(middleware::from_fn_with_state(api.clone(), check_and_time))
         .method_not_allowed_fallback(wrong_method)
         .fallback(no_such_path)
         .with_state(api)
+}
+
+async fn check_and_time(
+    State(api): State<Arc<Api>>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    let (started, route) = (Instant::now(), route.as_str());
+    let check = |query| parameters::check(request.method(), route, query);
+    let response = match request.uri().query().map_or(Ok(()), check) {
+        Ok(()) => next.run(request).await,
+        Err(error) => {
+            body::discard(request).await;
+            error.into_response()
+        }
+    };
+    api.metrics
+        .observe(route, response.status(), started.elapsed());
+    response
 }
 
 async fn wrong_method(method: Method, uri: Uri) -> ApiError {

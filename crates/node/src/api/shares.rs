@@ -16,7 +16,8 @@ pub(super) type Holder = Option<Principal>;
 pub(super) struct Shares(Arc<Mutex<Pool>>);
 
 struct Pool {
-    free: usize,
+    total: usize,
+    used: usize,
     held: HashMap<Holder, usize>,
 }
 
@@ -30,7 +31,8 @@ pub(super) struct Portion {
 impl Shares {
     pub(super) fn new(total: usize) -> Self {
         Self(Arc::new(Mutex::new(Pool {
-            free: total,
+            total,
+            used: 0,
             held: HashMap::new(),
         })))
     }
@@ -41,40 +43,60 @@ impl Shares {
             holder,
             amount: 0,
         };
-        portion.grow_to(amount).then_some(portion)
+        portion.grow_by(amount).then_some(portion)
     }
 
-    pub(super) fn free(&self) -> usize {
-        self.0.lock().free
+    pub(super) fn used(&self) -> usize {
+        self.0.lock().used
+    }
+
+    /// What is held stays held, even if that is more than the new total.
+    pub(super) fn resize(&self, total: usize) {
+        self.0.lock().total = total;
     }
 }
 
 impl Portion {
     /// Makes the portion at least `amount`, if the holder's share has room.
     pub(super) fn grow_to(&mut self, amount: usize) -> bool {
-        let more = amount.saturating_sub(self.amount);
+        self.grow_by(amount.saturating_sub(self.amount))
+    }
+
+    pub(super) fn grow_by(&mut self, more: usize) -> bool {
+        self.grow_if(more, |held, free| held + more <= free)
+    }
+
+    /// Counts what is held already, room or not.
+    pub(super) fn overdraw(&mut self, more: usize) {
+        self.grow_if(more, |_, _| true);
+    }
+
+    fn grow_if(&mut self, more: usize, fits: impl FnOnce(usize, usize) -> bool) -> bool {
         if more == 0 {
             return true;
         }
-        let Pool { free, held } = &mut *self.pool.lock();
+        let Pool { total, used, held } = &mut *self.pool.lock();
         let held = match held.get_mut(&self.holder) {
             Some(held) => held,
             None => held.entry(self.holder.clone()).or_default(),
         };
-        if *held + more > *free {
+        if !fits(*held, total.saturating_sub(*used)) {
             return false;
         }
         *held += more;
-        *free -= more;
-        self.amount = amount;
+        *used += more;
+        self.amount += more;
         true
     }
 }
 
 impl Drop for Portion {
     fn drop(&mut self) {
+        if self.amount == 0 {
+            return;
+        }
         let mut pool = self.pool.lock();
-        pool.free += self.amount;
+        pool.used -= self.amount;
         if let Some(held) = pool.held.get_mut(&self.holder) {
             *held -= self.amount;
         }
@@ -107,8 +129,8 @@ mod tests {
         let mut portion = shares.take(bank(1), 10).unwrap();
         assert!(portion.grow_to(60));
         assert!(!portion.grow_to(61));
-        assert_eq!(shares.free(), 40);
+        assert_eq!(shares.used(), 60);
         drop(portion);
-        assert_eq!(shares.free(), 100);
+        assert_eq!(shares.used(), 0);
     }
 }

@@ -103,7 +103,7 @@ async fn write(
     let (caller, json) = match receive(api, &mut head, &mut body, writer).await {
         Ok(received) => received,
         Err(error) => {
-            body::discard(&head, body).await;
+            body::discard(extract::Request::from_parts(head, body)).await;
             return Err(error);
         }
     };

@@ -12,7 +12,7 @@ use crate::Refusal;
 use crate::api::query::{self, Answer, Query};
 use crate::peer::{self, Stream};
 use crate::protocol;
-use crate::service::{Progress, Readiness, Role, Service, Status};
+use crate::service::{PeerStanding, Progress, Readiness, Role, Service, Status};
 use crate::tasks::offload;
 
 impl Running {
@@ -152,6 +152,25 @@ impl Service for Replica {
 
     async fn refresh(&self) -> Result<(), Refusal> {
         self.open()?.engine.catch_up().await.map(drop)
+    }
+
+    /// Followers can answer a leader's heartbeats and yet store none of its entries, so what is in
+    /// the log must be seen to commit too.
+    async fn confirm_commits(&self) -> Result<(), Refusal> {
+        let engine = &self.open()?.engine;
+        let logged = engine.log_summary().seqno;
+        let mut applied = engine.core.applied.subscribe();
+        engine.catch_up().await?;
+        let reached = applied.wait_for(|applied| applied.seqno >= logged).await;
+        reached.map(drop).map_err(|_| Refusal::no_leader())
+    }
+
+    fn peer_standing(&self, key: &Fingerprint) -> PeerStanding {
+        match self.principal(key) {
+            Ok(Some(Principal::Mirror(name))) => PeerStanding::Mirror(name),
+            _ if self.is_replica(key) || self.is_operator(key) => PeerStanding::Trusted,
+            _ => PeerStanding::Unknown,
+        }
     }
 
     async fn serve_peer(&self, key: Fingerprint, stream: Stream) {

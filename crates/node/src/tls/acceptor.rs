@@ -11,19 +11,14 @@ use parking_lot::Mutex;
 use rustls::ServerConfig;
 use rustls::sign::SingleCertAndKey;
 use tokio::net::TcpStream;
-use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 use tokio_rustls::server::TlsStream;
 use tokio_util::sync::CancellationToken;
 
-use super::handshakes::Handshakes;
 use super::verify::{HoldsKey, proven_key};
-use super::{NodeKey, PEER_PROTOCOL, Socket, peer_protocols, socket};
-
-/// Room for every mirror and bank to reconnect at once.
-const MOST_HANDSHAKES: usize = 4096;
+use super::{NodeKey, PEER_PROTOCOL, Socket, peer_protocols};
 
 pub(crate) struct Acceptor {
-    handshakes: Handshakes,
     key: NodeKey,
     peers: Arc<ServerConfig>,
     https: Mutex<Option<Https>>,
@@ -56,7 +51,6 @@ impl Acceptor {
         let mut peers = server_config(key.self_signed(), peer_protocols());
         peers.send_tls13_tickets = 0;
         Self {
-            handshakes: Handshakes::new(MOST_HANDSHAKES),
             key,
             peers: Arc::new(peers),
             https: Mutex::new(None),
@@ -82,19 +76,18 @@ impl Acceptor {
         }
     }
 
-    pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<Accepted> {
-        self.handshakes.run(self.shake_hands(socket)).await
+    /// Waits for the caller's first message.
+    pub(crate) async fn hello(socket: TcpStream) -> io::Result<StartHandshake<Socket>> {
+        LazyConfigAcceptor::new(Default::default(), Socket::new(socket)?).await
     }
 
-    async fn shake_hands(&self, socket: TcpStream) -> io::Result<Accepted> {
-        let socket = socket::prepare(socket)?;
-        let start = LazyConfigAcceptor::new(Default::default(), socket).await?;
+    pub(crate) async fn accept(&self, start: StartHandshake<Socket>) -> io::Result<Accepted> {
         let is_peer = start
             .client_hello()
             .alpn()
             .is_some_and(|mut names| names.any(|name| name.starts_with(PEER_PROTOCOL.as_bytes())));
         if is_peer {
-            let stream = start.into_stream(self.peers.clone()).await?;
+            let stream = finish(start, self.peers.clone()).await?;
             let key = proven_key(stream.get_ref().1)?
                 .ok_or_else(|| io::Error::other("a peer must show a certificate"))?;
             return Ok(Accepted::Peer { key, stream });
@@ -102,13 +95,22 @@ impl Acceptor {
         let (config, retired) = (self.https.lock().as_ref())
             .map(|https| (https.config.clone(), https.retired.clone()))
             .ok_or_else(|| io::Error::other("this node has no HTTPS certificate yet"))?;
-        let stream = start.into_stream(config).await?;
+        let stream = finish(start, config).await?;
         Ok(Accepted::Https {
             key: proven_key(stream.get_ref().1)?,
             stream,
             retired,
         })
     }
+}
+
+async fn finish(
+    start: StartHandshake<Socket>,
+    config: Arc<ServerConfig>,
+) -> io::Result<TlsStream<Socket>> {
+    let mut stream = start.into_stream(config).await?;
+    stream.get_mut().0.end_handshake();
+    Ok(stream)
 }
 
 fn server_config(certificate: Arc<SingleCertAndKey>, protocols: Vec<Vec<u8>>) -> ServerConfig {

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use kedge_trust::{Fingerprint, certificate_fingerprint, certificate_from_pem, read_pem};
+use kedge_trust::{Fingerprint, certificate_from_pem, read_pem};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -59,7 +59,7 @@ impl NodeKey {
 
     pub fn from_pem(certificate: &[u8], key: &[u8]) -> Result<Self, KeyError> {
         let certificate = certificate_from_pem(certificate)?;
-        let fingerprint = certificate_fingerprint(&certificate)?;
+        let fingerprint = super::usable_key(&certificate)?;
         let key = PrivateKeyDer::from_pem_slice(kedge_wire::without_byte_order_mark(key))?;
         let provider = aws_lc_rs::default_provider();
         let certified = CertifiedKey::from_der(vec![certificate.into()], key, &provider)?;

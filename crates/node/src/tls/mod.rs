@@ -6,16 +6,17 @@
 //! may do.
 
 mod acceptor;
-mod handshakes;
 mod key;
 mod network;
 mod socket;
+mod usable;
 mod verify;
 
 pub(crate) use acceptor::{Accepted, Acceptor};
 pub use key::{KeyError, NodeKey};
 pub use network::{TlsNetwork, host_and_port};
 pub(crate) use socket::Socket;
+pub use usable::usable_key;
 
 /// How the ALPN names begin that select the node-to-node protocol rather than HTTPS.
 const PEER_PROTOCOL: &str = "kedge-peer/";

@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use super::verify::{HoldsKey, proven_key};
-use super::{NodeKey, PEER_VERSIONS, peer_protocols, socket};
+use super::{NodeKey, PEER_VERSIONS, Socket, peer_protocols};
 use crate::peer::{Network, Stream};
 
 /// A paused node accepts a connection and then says nothing.
@@ -45,11 +45,9 @@ impl TlsNetwork {
         let (host, port) = host_and_port(&member.url)?;
         let socket = TcpStream::connect((host.as_str(), port)).await?;
         let name = ServerName::from(socket.peer_addr()?.ip());
-        let stream = self
-            .connector
-            .connect(name, socket::prepare(socket)?)
-            .await
-            .map_err(|error| explain(error, member))?;
+        let stream = self.connector.connect(name, Socket::new(socket)?).await;
+        let mut stream = stream.map_err(|error| explain(error, member))?;
+        stream.get_mut().0.read_ahead();
         match proven_key(stream.get_ref().1)? {
             Some(key) if key == member.key => Ok(Box::new(stream)),
             found => Err(io::Error::new(

@@ -77,7 +77,7 @@ impl Service {
         let lanes: Vec<_> = banks
             .iter()
             .map(|_| kedge_node::https_threads::next())
-            .collect();
+            .collect::<Result<_, _>>()?;
         Ok(Self {
             operator,
             banks,
