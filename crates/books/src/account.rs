@@ -18,7 +18,7 @@ pub struct NewAccount {
 }
 
 impl NewAccount {
-    pub(crate) fn check(&self) -> Result<(), Invalid> {
+    pub fn check(&self) -> Result<(), Invalid> {
         limits::check_name("id", &self.id)?;
         limits::check_name("bank", &self.bank)?;
         limits::check_currency(&self.currency)?;

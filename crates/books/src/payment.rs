@@ -51,7 +51,7 @@ impl PaymentRef<'_> {
         }
     }
 
-    pub(crate) fn check(&self) -> Result<(), Invalid> {
+    pub fn check(&self) -> Result<(), Invalid> {
         limits::check_name("from", self.from)?;
         limits::check_name("to", self.to)?;
         limits::check_amount("amount", self.amount, 1)?;

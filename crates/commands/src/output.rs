@@ -42,6 +42,23 @@ impl Output {
         Ok(write_line(io::stdout(), result.trim_end())?)
     }
 
+    /// Prints findings that amount to a refusal, with `error` beside them under `--json`.
+    pub fn print_failing(
+        self,
+        value: &impl Serialize,
+        text: impl Display,
+        error: Refusal,
+    ) -> anyhow::Result<()> {
+        #[derive(Serialize)]
+        struct Failing<T> {
+            #[serde(flatten)]
+            value: T,
+            error: Refusal,
+        }
+        self.print(&Failing { value, error }, text)?;
+        Err(anyhow::Error::msg(Printed))
+    }
+
     /// Tells the user what is happening, on standard error.
     pub fn say(self, progress: impl Display) {
         // Losing a progress line must not stop the work that it describes.
@@ -62,7 +79,9 @@ impl Output {
         let Err(error) = result else {
             return Exit::Done;
         };
-        self.refuse(&refusal_of(&error));
+        if !error.is::<Printed>() {
+            self.refuse(&refusal_of(&error));
+        }
         Exit::Refused
     }
 
@@ -72,6 +91,16 @@ impl Output {
         } else {
             self.say(format_args!("error ({}): {refusal}", refusal.code));
         }
+    }
+}
+
+/// A failure that [`Output::print_failing`] has reported.
+#[derive(Debug)]
+struct Printed;
+
+impl Display for Printed {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("see the findings above")
     }
 }
 

@@ -216,8 +216,14 @@ impl Service for Mirror {
     }
 
     fn peer_standing(&self, key: &Fingerprint) -> PeerStanding {
-        let peer = self.fleet.borrow().as_ref().and_then(|fleet| fleet.admitted(key));
-        peer.map_or(PeerStanding::Unknown, |peer| PeerStanding::Mirror(peer.name))
+        let peer = self
+            .fleet
+            .borrow()
+            .as_ref()
+            .and_then(|fleet| fleet.admitted(key));
+        peer.map_or(PeerStanding::Unknown, |peer| {
+            PeerStanding::Mirror(peer.name)
+        })
     }
 
     async fn serve_peer(&self, key: Fingerprint, stream: Stream) {

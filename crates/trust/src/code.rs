@@ -32,6 +32,7 @@ pub enum Code {
     MethodNotAllowed,
     BodyTooSlow,
     SequenceConflict,
+    HistoryLost,
     TooLarge,
     Recovering,
     NoLeader,
@@ -85,6 +86,8 @@ pub enum Code {
     NodeFailed,
     NotOpen,
     Unavailable,
+    CannotCommit,
+    AlreadySent,
     BadReply,
     Failed,
 }

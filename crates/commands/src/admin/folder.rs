@@ -113,7 +113,7 @@ impl KeyFiles {
     }
 
     pub fn fingerprint(&self) -> anyhow::Result<Fingerprint> {
-        key_in_certificate(&self.certificate)
+        usable_key_in(&self.certificate)
     }
 }
 
@@ -121,6 +121,12 @@ impl KeyFiles {
 pub fn key_in_certificate(path: &Path) -> anyhow::Result<Fingerprint> {
     let der = certificate_from_pem(&read(path)?);
     let key = der.and_then(|der| certificate_fingerprint(&der));
+    key.with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// The same, if its holder could connect with that certificate.
+pub fn usable_key_in(path: &Path) -> anyhow::Result<Fingerprint> {
+    let key = certificate_from_pem(&read(path)?).and_then(|der| kedge_node::tls::usable_key(&der));
     key.with_context(|| format!("cannot use {}", path.display()))
 }
 

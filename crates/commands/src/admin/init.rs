@@ -96,6 +96,7 @@ pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<M
 pub fn add_nodes(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<Member>> {
     let mut operator = OperatorConfig::load(&folder.config())?;
     let anchor = folder::anchor_in(&operator.identity)?;
+    folder::usable_key_in(&operator.certificate)?;
     let OperatorConfig {
         identity,
         certificate,

@@ -1,16 +1,16 @@
-//! Accounts, payments, and the proof of them.
+//! Accounts, transactions, and the proof of them.
 
-use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use kedge_client::wire::{AccountResult, MAX_BODY_BYTES, MAX_ITEMS, MAX_PAGE, Results};
-use kedge_client::{Client, Error, NewAccount, Payment};
+use kedge_client::wire::{AccountResult, MAX_ITEMS, MAX_PAGE, Results};
+use kedge_client::{Client, NewAccount};
 use kedge_trust::{Anchor, Seqno};
 use serde_json::json;
 
 use super::connection::Connection;
-use super::table::{self, layout, word};
+use super::rows::{self, Row, minor_units};
+use super::table::{layout, word};
 use crate::admin::folder;
 use crate::output::Output;
 
@@ -25,7 +25,7 @@ pub struct OpenAccounts {
     #[arg(long)]
     currency: Option<String>,
     /// How far below zero a balance may go, in minor units
-    #[arg(long, default_value_t = 0)]
+    #[arg(long, default_value_t = 0, value_parser = minor_units)]
     credit_limit: u64,
     /// CSV with the header id,bank,currency,credit_limit, or a .json array of the same
     #[arg(long, conflicts_with_all = ["ids", "bank", "currency", "credit_limit"])]
@@ -42,10 +42,11 @@ impl OpenAccounts {
             currency: self.currency.clone().unwrap_or_default(),
             credit_limit: self.credit_limit,
         };
-        let accounts = match &self.file {
-            Some(file) => table::read(file, table::LARGEST_LIST)?,
+        let accounts: Vec<_> = match &self.file {
+            Some(file) => rows::read(file)?,
             None => self.ids.into_iter().map(account).collect(),
         };
+        accounts.iter().try_for_each(Row::check)?;
         let client = self.connection.client()?;
         let mut results = Vec::new();
         for part in accounts.chunks(MAX_ITEMS) {
@@ -67,83 +68,6 @@ impl OpenAccounts {
         });
         let text = layout(["account", "result"], rows);
         out.print(&Results { results }, text)
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Pay {
-    /// The payer's account
-    #[arg(long, required_unless_present = "file", requires_all = ["to", "amount", "currency"])]
-    from: Option<String>,
-    /// The payee's account
-    #[arg(long)]
-    to: Option<String>,
-    /// In minor units: 1250 is EUR 12.50
-    #[arg(long)]
-    amount: Option<u64>,
-    #[arg(long)]
-    currency: Option<String>,
-    /// Free text
-    #[arg(long, default_value = "")]
-    reference: String,
-    /// CSV with the header from,to,amount,currency,reference, or a .json array of the same
-    #[arg(long, conflicts_with_all = ["from", "to", "amount", "currency", "reference"])]
-    file: Option<PathBuf>,
-    /// The bank's channel to use. Give each machine its own
-    #[arg(long, default_value = "command-line")]
-    channel: String,
-    /// The request's number on the channel, to repeat one whose outcome is unknown [default: the next]
-    #[arg(long)]
-    sequence: Option<u64>,
-    #[command(flatten)]
-    connection: Connection,
-}
-
-impl Pay {
-    pub async fn run(self, out: Output) -> anyhow::Result<()> {
-        let payments = match &self.file {
-            Some(file) => table::read(file, MAX_BODY_BYTES)?,
-            None => vec![Payment {
-                from: self.from.unwrap_or_default(),
-                to: self.to.unwrap_or_default(),
-                amount: self.amount.unwrap_or_default(),
-                currency: self.currency.unwrap_or_default(),
-                reference: self.reference,
-            }],
-        };
-        let count = payments.len();
-        anyhow::ensure!(
-            count <= MAX_ITEMS,
-            "the file has {count} payments, and a request holds at most {MAX_ITEMS}; split it"
-        );
-        let settings = self.connection.settings()?;
-        let client = Client::new(settings.clone())?;
-        // Two equal payments made at once would take the same number, and count as one.
-        let turn = File::open(&settings.key)?;
-        turn.lock()
-            .context("cannot wait for another `kedge pay` with this key")?;
-        let channel = self.channel;
-        let sequence = match self.sequence {
-            Some(sequence) => sequence,
-            None => client.sequence(&channel).await? + 1,
-        };
-        out.say(format_args!(
-            "Sending request {sequence} on the channel {channel}."
-        ));
-        let results = match client.pay(&channel, sequence, &payments).await {
-            Err(error @ Error::OutcomeUnknown { .. }) => Err(error).context(format!(
-                "run the same command with --sequence {sequence}, which cannot pay twice"
-            ))?,
-            results => results?,
-        };
-        let rows = results
-            .iter()
-            .map(|result| [word(result.seqno), word(result.status), word(result.reason)]);
-        let text = layout(["seqno", "status", "reason"], rows);
-        out.print(
-            &json!({ "channel": channel, "sequence": sequence, "results": results }),
-            text,
-        )
     }
 }
 

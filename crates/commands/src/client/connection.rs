@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use kedge_client::{Client, Settings};
+use kedge_client::{Client, Member, Settings};
 use kedge_node::config::OperatorConfig;
 
 use crate::admin::folder::Folder;
@@ -79,6 +79,23 @@ impl Connection {
             .as_ref()
             .context("give --dir, the folder in which the node was prepared")?;
         Ok(OperatorConfig::load(&Folder::new(dir)?.config())?)
+    }
+
+    /// Checks that a node could connect with its certificate, if its folder is still here.
+    pub fn check_prepared(&self, node: &Member) -> anyhow::Result<()> {
+        let folder = self.dir.as_deref().map(Folder::new).transpose()?;
+        let files = folder.map(|folder| folder.node(&node.name).keys());
+        if let Some(files) = files.filter(|files| files.certificate.exists()) {
+            let found = files.fingerprint()?;
+            anyhow::ensure!(
+                found == node.key,
+                "{} has the key {found}, but operator.toml gives {} the key {}; correct one of them",
+                files.certificate.display(),
+                node.name,
+                node.key
+            );
+        }
+        Ok(())
     }
 }
 

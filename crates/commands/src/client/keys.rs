@@ -8,7 +8,7 @@ use kedge_trust::{Code, Fingerprint};
 use serde_json::json;
 
 use super::connection::Connection;
-use crate::admin::folder::{KeyFiles, key_in_certificate};
+use crate::admin::folder::{KeyFiles, key_in_certificate, usable_key_in};
 use crate::output::{Output, Refusal};
 
 #[derive(clap::Subcommand)]
@@ -72,7 +72,7 @@ impl Bank {
             first_key,
             connection,
         } = self;
-        let key = fingerprint(&first_key)?;
+        let key = new_key(&first_key)?;
         let text = format!("The bank {name} may call with the key {key}.");
         apply(&connection, &[Change::AddBank { name, key }], &text, out).await
     }
@@ -88,7 +88,7 @@ impl Key {
                 connection,
                 ..
             } => {
-                let key = fingerprint(&new)?;
+                let key = new_key(&new)?;
                 if let Some(name) = &bank
                     && !connection
                         .client()?
@@ -113,7 +113,7 @@ impl Key {
                 new,
                 connection,
             } => {
-                let (old, new) = (fingerprint(&old)?, fingerprint(&new)?);
+                let (old, new) = (fingerprint(&old)?, new_key(&new)?);
                 anyhow::ensure!(old != new, "the old key and the new one are the same");
                 let changes = [
                     grant(holder(&connection, old).await?, new),
@@ -181,9 +181,22 @@ async fn holder(connection: &Connection, key: Fingerprint) -> anyhow::Result<Opt
 
 /// The key that an argument names, by its fingerprint or by a certificate file.
 fn fingerprint(argument: &str) -> anyhow::Result<Fingerprint> {
+    named_key(argument, key_in_certificate)
+}
+
+/// The same for a key that is to be let in, whose certificate must be able to connect.
+fn new_key(argument: &str) -> anyhow::Result<Fingerprint> {
+    named_key(argument, usable_key_in)
+}
+
+fn named_key(
+    argument: &str,
+    in_file: fn(&Path) -> anyhow::Result<Fingerprint>,
+) -> anyhow::Result<Fingerprint> {
     match hex::FromHex::from_hex(argument) {
         Ok(bytes) => Ok(Fingerprint(bytes)),
-        Err(_) => key_in_certificate(Path::new(argument))
+        Err(_) if Path::new(argument).exists() => in_file(Path::new(argument)),
+        Err(_) => in_file(Path::new(argument))
             .context("a key is named by a PEM certificate or by 64 hex digits"),
     }
 }

@@ -4,19 +4,22 @@ mod banking;
 pub mod connection;
 mod keys;
 mod nodes;
+mod pay;
+mod rows;
 mod status;
 pub mod table;
+mod verdict;
 
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Show how each node is
+    /// Say whether the service takes payments, and show how each node is
     Status(status::Status),
     /// Open accounts (operator)
     OpenAccounts(banking::OpenAccounts),
     /// Make a payment, or a file of them (bank)
-    Pay(banking::Pay),
+    Pay(pay::Pay),
     /// Show an account and its balance
     Balance(banking::Balance),
     /// List transactions in ledger order

@@ -15,7 +15,7 @@ use serde_json::json;
 
 use super::connection::Connection;
 use super::keys::apply;
-use super::table;
+use super::rows;
 use crate::output::{Output, Refusal};
 
 const POLL_GAP: Duration = Duration::from_millis(100);
@@ -94,6 +94,7 @@ impl Replica {
         if let Some(name) = &new {
             let member = find(&connection.prepared()?.replicas, name)?;
             if !listed.contains(&member) {
+                connection.check_prepared(&member)?;
                 client.change(&[Change::AddReplica(member)]).await?;
             }
             out.say(format_args!(
@@ -145,8 +146,12 @@ impl Mirror {
                 connection,
             } => {
                 let mirrors = match file {
-                    Some(file) => table::read(&file, table::LARGEST_LIST)?,
-                    None => choose(connection.prepared()?.mirrors, &names, all)?,
+                    Some(file) => rows::read(&file)?,
+                    None => {
+                        let chosen = choose(connection.prepared()?.mirrors, &names, all)?;
+                        (chosen.iter()).try_for_each(|mirror| connection.check_prepared(mirror))?;
+                        chosen
+                    }
                 };
                 let changes: Vec<_> = mirrors.into_iter().map(Change::AddMirror).collect();
                 apply(

@@ -1,14 +1,22 @@
 //! `kedge status` and `kedge directory`.
 
-use anyhow::bail;
-use futures::future::join_all;
-use kedge_client::wire;
+use std::collections::HashSet;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kedge_client::wire::{self, Role};
+use kedge_client::{Client, Member, Settings};
+use kedge_trust::Code;
 use serde::Serialize;
-use serde_json::json;
 
 use super::connection::Connection;
-use super::table::{layout, word};
+use super::table::{layout, printable, word};
+use super::verdict::{Verdict, Witness};
 use crate::output::{Output, Refusal};
+
+const NODES_AT_ONCE: usize = 256;
+/// For a read from a node that has just said that it works.
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Status {
@@ -17,8 +25,17 @@ pub struct Status {
 }
 
 #[derive(Serialize)]
+struct Report<'a> {
+    #[serde(flatten)]
+    verdict: &'a Verdict,
+    nodes: &'a [Node],
+}
+
+#[derive(Serialize)]
 struct Node {
     url: String,
+    #[serde(skip)]
+    is_mirror: bool,
     #[serde(flatten)]
     answer: Answer,
 }
@@ -33,59 +50,124 @@ enum Answer {
     },
 }
 
+/// The nodes that the ledger lists, or else those that the operator's folder does.
+#[derive(Default)]
+struct Members {
+    replicas: Vec<Member>,
+    mirrors: Vec<Member>,
+}
+
 impl Status {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
         let settings = self.connection.settings()?;
-        let client = kedge_client::Client::new(settings.clone())?;
-        let prepared = self.connection.prepared().ok();
-        let name_at = |url: &str| {
-            Some(
-                prepared
-                    .as_ref()?
-                    .nodes()
-                    .find(|node| node.url == url)?
-                    .name
-                    .clone(),
-            )
-        };
-        let nodes = join_all(settings.urls.into_iter().map(async |url| {
-            let answer = match client.status(&url).await {
-                Ok(status) => Answer::Status(Box::new(status)),
-                Err(error) => Answer::Failed {
-                    name: name_at(&url),
-                    error: Refusal::new(error.code(), why_silent(&error)),
-                },
-            };
-            Node { url, answer }
-        }))
-        .await;
-        if let [
-            Node {
-                answer: Answer::Failed { error, .. },
-                ..
-            },
-            ..,
-        ] = &nodes[..]
-            && nodes
-                .iter()
-                .all(|node| matches!(node.answer, Answer::Failed { .. }))
+        let client = Client::new(settings.clone())?;
+        let prepared = self.connection.prepared().map(|prepared| Members {
+            replicas: prepared.replicas,
+            mirrors: prepared.mirrors,
+        });
+        let mut members = prepared.unwrap_or_default();
+        let mut nodes = ask(&client, &settings.urls, &members).await;
+        if let Some(working) = working(&nodes, &settings)?
+            && let Ok(listing) = working.directory().await
         {
-            bail!(Refusal::new(
-                error.code,
-                format!("no node gave its status: {error}")
-            ));
+            (members.replicas, members.mirrors) = (listing.replicas, listing.mirrors);
         }
+        let others = members.apart_from(&nodes);
+        nodes.extend(ask(&client, &others, &members).await);
+
+        let verdict = Verdict::of(&Vec::from_iter(nodes.iter().map(Node::witness)));
         let header = [
             "node", "url", "role", "state", "epoch", "commit", "history", "notes",
         ];
-        out.print(
-            &json!({ "nodes": nodes }),
-            layout(header, nodes.iter().map(Node::row)),
-        )
+        let table = layout(header, nodes.iter().map(Node::row));
+        let text = format!("{}\n\n{table}", printable(&verdict.words));
+        let report = Report {
+            verdict: &verdict,
+            nodes: &nodes,
+        };
+        let error = match &nodes[0].answer {
+            _ if verdict.can_commit => return out.print(&report, text),
+            Answer::Failed { error, .. } if nodes.iter().all(|node| node.status().is_none()) => {
+                Refusal::new(error.code, format!("no node gave its status: {error}"))
+            }
+            _ => Refusal::new(Code::CannotCommit, &verdict.words),
+        };
+        out.print_failing(&report, text, error)
+    }
+}
+
+async fn ask(client: &Client, urls: &[String], members: &Members) -> Vec<Node> {
+    let ask = async |url: &String| {
+        let at_url = |member: &&Member| member.url == *url;
+        let mirror = members.mirrors.iter().find(at_url);
+        let member = mirror.or(members.replicas.iter().find(at_url));
+        let (is_mirror, answer) = match client.status(url).await {
+            Ok(status) => (
+                status.role == Role::Mirror,
+                Answer::Status(Box::new(status)),
+            ),
+            Err(error) => {
+                let name = member.map(|member| member.name.clone());
+                let error = Refusal::new(error.code(), why_silent(&error));
+                (mirror.is_some(), Answer::Failed { name, error })
+            }
+        };
+        Node {
+            url: url.clone(),
+            is_mirror,
+            answer,
+        }
+    };
+    let answers = stream::iter(urls).map(ask).buffered(NODES_AT_ONCE);
+    answers.collect().await
+}
+
+/// A client of one node that has confirmed a commit.
+fn working(nodes: &[Node], settings: &Settings) -> Result<Option<Client>, kedge_client::Error> {
+    let works = |node: &&Node| node.status().is_some_and(|status| status.can_commit);
+    let client = nodes.iter().find(works).map(|node| {
+        Client::new(Settings {
+            urls: vec![node.url.clone()],
+            patience: READ_TIMEOUT,
+            ..settings.clone()
+        })
+    });
+    client.transpose()
+}
+
+impl Members {
+    /// The URLs of those that have not been asked yet.
+    fn apart_from(&self, asked: &[Node]) -> Vec<String> {
+        let known = asked
+            .iter()
+            .flat_map(|node| [&node.url, node.witness().name]);
+        let known = HashSet::<&str>::from_iter(known);
+        let members = self.replicas.iter().chain(&self.mirrors);
+        let others =
+            members.filter(|node| !known.contains(&*node.url) && !known.contains(&*node.name));
+        others.map(|node| node.url.clone()).collect()
     }
 }
 
 impl Node {
+    fn status(&self) -> Option<&wire::Status> {
+        match &self.answer {
+            Answer::Status(status) => Some(status),
+            Answer::Failed { .. } => None,
+        }
+    }
+
+    fn witness(&self) -> Witness<'_> {
+        Witness {
+            name: match &self.answer {
+                Answer::Status(status) => &status.name,
+                Answer::Failed { name, .. } => name.as_ref().unwrap_or(&self.url),
+            },
+            is_mirror: self.is_mirror,
+            status: self.status(),
+        }
+    }
+
     fn row(&self) -> [String; 8] {
         let url = self.url.as_str();
         match &self.answer {
@@ -146,10 +228,12 @@ fn notes(status: &wire::Status) -> String {
             )
         });
     let alarms = status.alarms.iter().map(|alarm| format!("ALARM: {alarm}"));
+    let is_stuck = status.state == wire::Readiness::Open && !status.can_commit;
     let notes: Vec<_> = status
         .message
         .iter()
         .cloned()
+        .chain(is_stuck.then(|| "cannot commit".into()))
         .chain(jobs)
         .chain(alarms)
         .collect();

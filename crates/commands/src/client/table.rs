@@ -1,40 +1,4 @@
-//! Lists that people keep in files, and lists printed for them.
-
-use std::path::Path;
-
-use anyhow::{Context, ensure};
-use serde::de::DeserializeOwned;
-
-use crate::admin::folder;
-
-/// Room for a few million rows.
-pub const LARGEST_LIST: usize = 256 << 20;
-
-/// Reads a JSON array if the file's name ends in `.json`, and otherwise CSV with a header.
-pub fn read<T: DeserializeOwned>(path: &Path, largest: usize) -> anyhow::Result<Vec<T>> {
-    let file = path.display();
-    let bytes = folder::read_at_most(path, largest)?;
-    ensure!(
-        bytes.len() <= largest,
-        "{file} is larger than {} MiB; split it into smaller files",
-        largest >> 20
-    );
-    let rows: Vec<T> = if path
-        .extension()
-        .is_some_and(|end| end.eq_ignore_ascii_case("json"))
-    {
-        kedge_client::wire::from_json(&bytes)
-            .with_context(|| format!("{file} is not the expected JSON array"))?
-    } else {
-        let mut reader = csv::ReaderBuilder::new()
-            .trim(csv::Trim::Headers)
-            .from_reader(&bytes[..]);
-        let rows = reader.deserialize().collect::<Result<_, _>>();
-        rows.with_context(|| format!("{file} must be UTF-8, comma-separated, with a header first"))?
-    };
-    ensure!(!rows.is_empty(), "{file} has no rows");
-    Ok(rows)
-}
+//! Lists printed for people.
 
 /// Lines up rows under a header. Control characters are escaped, because cells hold callers' text.
 pub fn layout<const N: usize>(

@@ -16,11 +16,13 @@ use axum::body::Body;
 use axum::http::header::{CONTENT_LENGTH, DATE, EXPECT};
 use axum::http::{Request, Response, StatusCode};
 use bytes::{Buf, Bytes};
+use futures::future::OptionFuture;
 use h2::server::SendResponse;
 use h2::{Ping, PingPong, Reason, RecvStream};
 use hyper::body::{Frame, SizeHint};
 use kedge_wire::Gathered;
 use tokio::io::{AsyncRead, ReadBuf};
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::server::TlsStream;
 
@@ -90,9 +92,16 @@ pub(super) async fn serve(
         match abandoned.count() / MOST_ABANDONED {
             0 => {}
             1 => connection.closing.cancel(),
-            _ => return Poll::Ready(Err(io::Error::other("the caller leaves its replies unread"))),
+            _ => {
+                return Poll::Ready(Err(io::Error::other(
+                    "the caller leaves its replies unread",
+                )));
+            }
         }
-        if closing.take_if(|closing| closing.as_mut().poll(context).is_ready()).is_some() {
+        if closing
+            .take_if(|closing| closing.as_mut().poll(context).is_ready())
+            .is_some()
+        {
             streams.graceful_shutdown();
         }
         while let Poll::Ready(next) = streams.poll_accept(context) {
@@ -113,7 +122,10 @@ pub(super) async fn serve(
 async fn until_silent(mut pings: PingPong) {
     loop {
         sleep(PING_GAP).await;
-        if timeout(PING_TIMEOUT, pings.ping(Ping::opaque())).await.is_err() {
+        if timeout(PING_TIMEOUT, pings.ping(Ping::opaque()))
+            .await
+            .is_err()
+        {
             return;
         }
     }
@@ -174,7 +186,19 @@ async fn exchange(
     if !unsent.has_remaining() {
         abandoned.add();
     }
-    body.send_data(Outgoing { unsent, abandoned }, true)
+    // `h2` loses count of a stream that is let go while its reply waits for the caller's window.
+    body.reserve_capacity(unsent.remaining());
+    let (_on_drop, gone) = (body.capacity() < unsent.remaining())
+        .then(oneshot::channel)
+        .unzip();
+    let outgoing = Outgoing {
+        unsent,
+        abandoned,
+        _on_drop,
+    };
+    body.send_data(outgoing, true)?;
+    OptionFuture::from(gone).await;
+    Ok(())
 }
 
 /// Counts a connection's streams whose replies may not have left.
@@ -194,6 +218,7 @@ impl Abandoned {
 struct Outgoing {
     unsent: Unsent,
     abandoned: Abandoned,
+    _on_drop: Option<oneshot::Sender<()>>,
 }
 
 impl Buf for Outgoing {

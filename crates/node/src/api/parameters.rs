@@ -29,7 +29,11 @@ fn names(operation: Option<Operation>) -> Vec<String> {
         }
         _ => None,
     };
-    parameters.into_iter().flatten().filter_map(in_query).collect()
+    parameters
+        .into_iter()
+        .flatten()
+        .filter_map(in_query)
+        .collect()
 }
 
 pub(super) fn check(method: &Method, route: &str, query: &str) -> Result<(), ApiError> {

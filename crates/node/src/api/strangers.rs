@@ -88,7 +88,10 @@ impl Strangers {
         line.places += 1;
         line.arrivals += 1;
         let arrival = line.arrivals;
-        line.groups.entry(group).or_default().insert(arrival, waiting);
+        line.groups
+            .entry(group)
+            .or_default()
+            .insert(arrival, waiting);
         Place {
             strangers: self.clone(),
             group,

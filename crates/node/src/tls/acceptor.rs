@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use rustls::ServerConfig;
 use rustls::sign::SingleCertAndKey;
 use tokio::net::TcpStream;
-use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 use tokio_rustls::server::TlsStream;
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 use tokio_util::sync::CancellationToken;
 
 use super::verify::{HoldsKey, proven_key};

@@ -39,7 +39,7 @@ fn write_inputs(service: &Service) {
         (
             "rows.csv",
             format!(
-                "from,to,amount,currency\n{}",
+                "from,to,amount,currency\n{}a,b,x,EUR\n",
                 "a,b,1,EUR\n".repeat(1_600_000)
             ),
         ),
@@ -85,9 +85,9 @@ fn commands_refuse_such_files_and_name_the_cause() {
             &["arrays.toml", "tables.toml", "keys.toml"],
             "depth",
         ),
-        (&pay, &["endless", "endless.json"], "larger than 16 MiB"),
+        (&pay, &["endless", "endless.json"], "larger than 256 MiB"),
         (&pay, &["arrays.json", "objects.json"], "line 1"),
-        (&pay, &["rows.csv"], "8192"),
+        (&pay, &["rows.csv"], "line 1600002"),
         (
             &["open-accounts --dir . --file"],
             &["endless"],
@@ -112,7 +112,7 @@ fn commands_refuse_such_files_and_name_the_cause() {
 }
 
 /// Lets a running process's heap grow by `more` bytes at most.
-fn cap_growth(pid: i32, more: u64) {
+pub(super) fn cap_growth(pid: i32, more: u64) {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let line = status.lines().find_map(|line| line.strip_prefix("VmData:"));
     let kib: u64 = line.unwrap().trim_end_matches("kB").trim().parse().unwrap();

@@ -91,6 +91,16 @@ fn input_past_a_limit_names_its_fault_and_uses_no_sequence_number() {
     for path in [
         "transactions?limit=10001",
         "transactions?form=1",
+        "transactions?from=1&from=2",
+        "transactions?from=0x10",
+        "accounts/a1?asof=1",
+        "accounts/a1?as_of",
+        "accounts/a1?as_of=1&as%5Fof=1",
+        "channels?channel=gw",
+        "channels/gw?as_of=1",
+        "transactions/1/receipt?x=1",
+        "status?verbose",
+        "openapi.json?v=1",
         "transactions/x/receipt",
         "identity/chain",
         "accounts/%FF",
@@ -101,6 +111,9 @@ fn input_past_a_limit_names_its_fault_and_uses_no_sequence_number() {
             "bad_request",
         );
     }
+
+    let dry_run = service.post(&bank, "/v1/payments?dry_run=true", &good.parse().unwrap());
+    refused(dry_run, 400, "bad_request");
 
     let mut largest = many(8192);
     largest += &" ".repeat((16 << 20) - largest.len());

@@ -2,10 +2,14 @@
 
 mod access;
 mod capped;
+mod certificates;
 mod commands;
 mod contract;
+mod files;
+mod greedy;
 mod input;
 mod load;
+mod status;
 
 use std::process::Command;
 

@@ -1,0 +1,260 @@
+//! Lists that people keep in files: CSV as back offices save it, or a JSON array.
+//!
+//! Every row is checked before any is used, and a cell that could mean two things is refused.
+
+use std::path::Path;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use csv::StringRecord;
+use kedge_client::wire::{from_json, without_byte_order_mark};
+use kedge_client::{Member, NewAccount, Payment};
+use serde::de::DeserializeOwned;
+use serde_json::{Map, Value};
+
+use crate::admin::folder;
+
+/// Room for a few million rows.
+const LARGEST_FILE: usize = 256 << 20;
+const SEPARATORS: &[u8] = b",;\t|";
+/// How much of a cell a message quotes.
+const QUOTED_CHARS: usize = 80;
+
+/// What a file can list.
+pub trait Row: DeserializeOwned {
+    /// The API's field names. A file has them in any order, and may leave out those with defaults.
+    const COLUMNS: &[(&str, Cell)];
+
+    fn check(&self) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Cell {
+    Text,
+    Amount,
+}
+
+impl Row for Payment {
+    const COLUMNS: &[(&str, Cell)] = &[
+        ("from", Cell::Text),
+        ("to", Cell::Text),
+        ("amount", Cell::Amount),
+        ("currency", Cell::Text),
+        ("reference", Cell::Text),
+    ];
+
+    fn check(&self) -> anyhow::Result<()> {
+        Ok(self.borrowed().check()?)
+    }
+}
+
+impl Row for NewAccount {
+    const COLUMNS: &[(&str, Cell)] = &[
+        ("id", Cell::Text),
+        ("bank", Cell::Text),
+        ("currency", Cell::Text),
+        ("credit_limit", Cell::Amount),
+    ];
+
+    /// An account is never closed, so an id that nobody could type again is refused.
+    fn check(&self) -> anyhow::Result<()> {
+        let id = &self.id;
+        let is_hidden = |c: char| {
+            c.is_control() || "\u{ad}\u{200b}\u{200e}\u{200f}\u{2060}\u{feff}".contains(c)
+        };
+        ensure!(
+            id.trim() == id && !id.contains(is_hidden),
+            "the id {} has a space at one end, or a character that cannot be seen; remove it",
+            quoted(id)
+        );
+        Ok(NewAccount::check(self)?)
+    }
+}
+
+impl Row for Member {
+    const COLUMNS: &[(&str, Cell)] = &[
+        ("name", Cell::Text),
+        ("url", Cell::Text),
+        ("key", Cell::Text),
+    ];
+}
+
+/// Reads a JSON array if the file's name ends in `.json`, and otherwise CSV with a header.
+pub fn read<T: Row>(path: &Path) -> anyhow::Result<Vec<T>> {
+    let file = path.display();
+    let bytes = folder::read_at_most(path, LARGEST_FILE)?;
+    ensure!(
+        bytes.len() <= LARGEST_FILE,
+        "{file} is larger than {} MiB; split it into smaller files",
+        LARGEST_FILE >> 20
+    );
+    let rows = match path.extension() {
+        Some(ending) if ending.eq_ignore_ascii_case("json") => json_rows(&bytes),
+        _ => csv_rows(without_byte_order_mark(&bytes)),
+    };
+    let rows = rows.with_context(|| format!("cannot use {file}"))?;
+    ensure!(!rows.is_empty(), "{file} has no rows");
+    Ok(rows)
+}
+
+/// An amount as a person typed it: decimal digits, and nothing that a locale reads another way.
+pub fn minor_units(text: &str) -> Result<u64, String> {
+    text.parse().map_err(|_| {
+        format!(
+            "{} is not an amount in minor units. Write digits only, with no decimal mark or \
+             thousands separator: EUR 12.50 is 1250",
+            quoted(text)
+        )
+    })
+}
+
+fn json_rows<T: Row>(bytes: &[u8]) -> anyhow::Result<Vec<T>> {
+    let rows: Vec<T> = from_json(bytes)
+        .context("it must be a JSON array of objects, with amounts as integers in minor units")?;
+    for (number, row) in (1..).zip(&rows) {
+        row.check().with_context(|| format!("item {number}"))?;
+    }
+    Ok(rows)
+}
+
+fn csv_rows<T: Row>(bytes: &[u8]) -> anyhow::Result<Vec<T>> {
+    // No column's name holds a separator, so the first in the file is the header's.
+    let separator = bytes.iter().find(|byte| SEPARATORS.contains(byte));
+    let reader = csv::ReaderBuilder::new()
+        .delimiter(*separator.unwrap_or(&b','))
+        .has_headers(false)
+        .flexible(true)
+        .from_reader(bytes);
+    let (mut columns, mut rows) = (None, Vec::new());
+    let mut records = reader.into_records();
+    while let Some(record) = records.next() {
+        let record = record.context("save it as CSV in UTF-8")?;
+        let position = record.position().expect("a reader notes it");
+        let raw = &bytes[position.byte() as usize..records.reader().position().byte() as usize];
+        if record.iter().all(|cell| cell.trim().is_empty()) {
+            continue;
+        }
+        let read = match &columns {
+            None => header::<T>(&record).map(|found| columns = Some(found)),
+            Some(columns) => row(columns, &record, raw).map(|row| rows.push(row)),
+        };
+        read.with_context(|| format!("line {}", position.line()))?;
+    }
+    Ok(rows)
+}
+
+/// `None` for a column with no name, which a spreadsheet leaves beside a table.
+type Column = Option<(&'static str, Cell)>;
+
+fn header<T: Row>(record: &StringRecord) -> anyhow::Result<Vec<Column>> {
+    let mut columns: Vec<Column> = Vec::new();
+    for written in record {
+        let name = written.trim().to_lowercase().replace([' ', '-'], "_");
+        let column = T::COLUMNS.iter().find(|(known, _)| *known == name);
+        if column.is_none() && !name.is_empty() {
+            let known = Vec::from_iter(T::COLUMNS.iter().map(|(name, _)| *name));
+            bail!(
+                "{} is not a column. The first row must be a header, of {}",
+                quoted(written),
+                known.join(",")
+            );
+        }
+        let is_repeated = columns.iter().flatten().any(|(known, _)| *known == name);
+        ensure!(!is_repeated, "two columns are called {name}");
+        columns.push(column.copied());
+    }
+    Ok(columns)
+}
+
+fn row<T: Row>(columns: &[Column], record: &StringRecord, raw: &[u8]) -> anyhow::Result<T> {
+    // `1,000` without quotes is two cells, and would otherwise pay 1.
+    ensure!(
+        record.len() == columns.len(),
+        "it has {} cells and the header has {}. Amounts are in minor units, with no separator, and \
+         text that holds one needs quotes",
+        record.len(),
+        columns.len()
+    );
+    // The reader takes all that follows an unclosed quote, further rows included, for one cell.
+    let is_open = raw.iter().filter(|byte| **byte == b'"').count() % 2 == 1;
+    let has_lines = record.iter().any(|cell| cell.contains(['\n', '\r']));
+    ensure!(!(is_open && has_lines), "a quote is never closed");
+    let mut fields = Map::new();
+    for (column, written) in columns.iter().zip(record) {
+        let text = written.trim();
+        ensure!(
+            written.starts_with('"') || !text.starts_with('"'),
+            "{} has a space before its opening quote; remove the space",
+            quoted(written)
+        );
+        match column {
+            _ if text.is_empty() => {}
+            None => bail!("{} is in a column that has no name", quoted(text)),
+            Some((name, cell)) => {
+                let value = cell.value(text).map_err(|why| anyhow!("{name}: {why}"))?;
+                fields.insert((*name).into(), value);
+            }
+        }
+    }
+    let row: T = serde_json::from_value(fields.into())?;
+    row.check()?;
+    Ok(row)
+}
+
+impl Cell {
+    fn value(self, text: &str) -> Result<Value, String> {
+        match self {
+            Self::Text => Ok(text.into()),
+            Self::Amount => minor_units(text).map(Value::from),
+        }
+    }
+}
+
+fn quoted(text: &str) -> String {
+    format!("{:?}", String::from_iter(text.chars().take(QUOTED_CHARS)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn payments(text: &str) -> Result<Vec<Payment>, String> {
+        csv_rows(text.as_bytes()).map_err(|error| format!("{error:#}"))
+    }
+
+    #[test]
+    fn a_file_means_the_same_however_it_was_saved() {
+        let plain = payments("from,to,amount,currency,reference\n007,B,1250,EUR,\"a, b\"\n");
+        assert_eq!(plain.as_ref().unwrap()[0].from, "007");
+        for saved in [
+            "FROM;To;Amount;CURRENCY;Reference\r\n007;B;1250;EUR;a, b\r\n;;;;\r\n",
+            "from\tto\tamount\tcurrency\treference\n007\tB\t0001250\tEUR\ta, b",
+            ",,,,\n\nfrom, to, amount, currency,reference\n007 , B\u{a0}, 1250, EUR,\"a, b\"\n,,\n",
+            ",reference,currency,amount,to,from,\r,\"a, b\",EUR,\"1250\",B,007,\r",
+        ] {
+            assert_eq!(payments(saved), plain, "{saved:?}");
+        }
+    }
+
+    #[test]
+    fn a_row_that_could_mean_two_things_is_refused_by_its_line() {
+        for (row, cause) in [
+            ("A,B,EUR,1,000,", "6 cells"),
+            ("A,B,EUR,1", "4 cells"),
+            ("A,B,EUR,,", "amount"),
+            ("A,B,eur,1,", "currency"),
+            ("A, \"B\",EUR,1,", "space before"),
+            ("A,B,EUR,1,\"open\nA,B,EUR,2,", "never closed"),
+        ] {
+            let file = format!("from,to,currency,amount,reference\nA,B,EUR,1,\n{row}\n");
+            let error = payments(&file).unwrap_err();
+            assert!(error.contains("line 3") && error.contains(cause), "{error}");
+        }
+        assert!(
+            payments("from,to,amount,Amount\n")
+                .unwrap_err()
+                .contains("two columns")
+        );
+    }
+}

@@ -1,0 +1,116 @@
+//! What `kedge status` concludes about the whole service, from what its nodes confirmed just now.
+
+use kedge_client::wire::{Role, Status};
+use serde::Serialize;
+
+/// A node that was asked.
+pub struct Witness<'a> {
+    pub name: &'a str,
+    pub is_mirror: bool,
+    pub status: Option<&'a Status>,
+}
+
+#[derive(Serialize)]
+pub struct Verdict {
+    #[serde(rename = "verdict")]
+    pub words: String,
+    pub can_commit: bool,
+    /// How many more voters may fail. `None` unless all of them were asked.
+    pub failures_survived: Option<usize>,
+}
+
+impl Verdict {
+    pub fn of(nodes: &[Witness]) -> Self {
+        let (mirrors, replicas): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| node.is_mirror);
+        let can_commit = nodes.iter().any(|node| node.confirming().is_some());
+        let (words, failures_survived) = match can_commit {
+            true => margin(&replicas),
+            false => (stopped(&replicas), None),
+        };
+        let sentences = [Some(words), of_mirrors(&mirrors), of_faults(nodes)];
+        Self {
+            words: Vec::from_iter(sentences.into_iter().flatten()).join(" "),
+            can_commit,
+            failures_survived,
+        }
+    }
+}
+
+impl Witness<'_> {
+    fn confirming(&self) -> Option<&Status> {
+        self.status.filter(|status| status.can_commit)
+    }
+}
+
+fn margin(replicas: &[&Witness]) -> (String, Option<usize>) {
+    let confirming = || replicas.iter().filter_map(|node| node.confirming());
+    let newest =
+        confirming().max_by_key(|status| (status.epoch, status.term, status.role == Role::Leader));
+    let voters = newest.map_or(&[][..], |status| &status.voters);
+    let works = |voter: &&String| confirming().any(|status| status.name == **voter);
+    let (working, failed): (Vec<_>, Vec<_>) = voters.iter().partition(works);
+    let spare = working.len().checked_sub(voters.len() / 2 + 1);
+    let (Some(spare), true) = (spare, replicas.len() >= voters.len()) else {
+        let words = "The service takes payments. Too few of its replicas were asked, or answered, \
+            to tell how many failures it survives.";
+        return (words.into(), None);
+    };
+    let outlook = match spare {
+        0 => "but one more failure stops payments".into(),
+        1 => "and survives one more failure".into(),
+        _ => format!("and survives {spare} more failures"),
+    };
+    let mut words = format!(
+        "The service takes payments, {outlook}: {} of {} replicas work",
+        working.len(),
+        voters.len()
+    );
+    if !failed.is_empty() {
+        words += &format!(" (not {})", names(failed.iter().map(|name| name.as_str())));
+    }
+    if spare == 0 && !failed.is_empty() {
+        words += ". If another crashes, restarting it is not enough: the service stays closed \
+            until the others return, or until a recovery";
+    }
+    (words + ".", Some(spare))
+}
+
+fn stopped(replicas: &[&Witness]) -> String {
+    let answered = replicas.iter().filter_map(|node| node.status);
+    let advice = answered.clone().find_map(|status| status.message.as_ref());
+    let words = match (answered.count(), replicas.len()) {
+        (0, _) => "No payment can commit from here: no replica answered.".into(),
+        (answered, asked) => format!(
+            "No payment can commit: {answered} of {asked} replicas answered, and no majority confirmed a commit."
+        ),
+    };
+    words + &advice.map_or_else(String::new, |advice| format!(" One says: {advice}."))
+}
+
+fn of_mirrors(mirrors: &[&Witness]) -> Option<String> {
+    let failed = mirrors.iter().filter(|node| node.confirming().is_none());
+    let (all, failures) = (mirrors.len(), failed.clone().count());
+    let count = format!("{} of {all} mirrors are current", all - failures);
+    match failures {
+        0 => (all > 0).then(|| count + "."),
+        _ => Some(format!(
+            "{count} (not {}).",
+            names(failed.map(|node| node.name))
+        )),
+    }
+}
+
+fn of_faults(nodes: &[Witness]) -> Option<String> {
+    let is_alarmed = |node: &&Witness| node.status.is_some_and(|status| !status.alarms.is_empty());
+    let alarmed = names(nodes.iter().filter(is_alarmed).map(|node| node.name));
+    (!alarmed.is_empty()).then(|| format!("There are alarms on {alarmed}."))
+}
+
+fn names<'a>(mut names: impl Iterator<Item = &'a str>) -> String {
+    const SHOWN: usize = 5;
+    let shown = Vec::from_iter(names.by_ref().take(SHOWN)).join(", ");
+    match names.count() {
+        0 => shown,
+        more => format!("{shown} and {more} more"),
+    }
+}
