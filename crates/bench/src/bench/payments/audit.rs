@@ -65,29 +65,15 @@ pub async fn audit(
     before: Seqno,
     acknowledged: Checksum,
 ) -> anyhow::Result<()> {
-    let last = operator.directory().await?.as_of.0;
-    let read = |first: u64| {
-        let end = (first + MAX_PAGE as u64).min(last + 1);
-        tokio::spawn(read_stretch(operator.clone(), first, end, before))
-    };
-    let mut stretches = stream::iter((from.0..=last).step_by(MAX_PAGE))
-        .map(read)
-        .buffered(PAGES_AT_ONCE);
-    let (mut balances, mut recorded) = (vec![0; accounts as usize], Checksum::default());
-    while let Some(stretch) = stretches.next().await {
-        let (movements, checksum) = stretch??;
-        recorded += checksum;
-        for movement in movements {
-            if movement.seqno > before {
-                check(&balances, &movement)?;
-            }
-            settle(&mut balances, &movement);
+    let mut balances = vec![0; accounts as usize];
+    read_back(operator, from, before, acknowledged, |movement| {
+        if movement.seqno > before {
+            check(&balances, &movement)?;
         }
-    }
-    ensure!(
-        recorded == acknowledged,
-        "the ledger holds {recorded:?}, but the banks were told {acknowledged:?}"
-    );
+        settle(&mut balances, &movement);
+        Ok(())
+    })
+    .await?;
     let moved: Vec<_> = balances
         .iter()
         .enumerate()
@@ -100,6 +86,50 @@ pub async fn audit(
             "the payments add up to {balance}, not to {account:?}"
         );
     }
+    Ok(())
+}
+
+/// Checks only that the ledger's payments from `first` on are exactly those acknowledged.
+pub async fn each_once(
+    operator: &Client,
+    first: Seqno,
+    acknowledged: Checksum,
+) -> anyhow::Result<()> {
+    read_back(
+        operator,
+        first,
+        Seqno(first.0 - 1),
+        acknowledged,
+        |_| Ok(()),
+    )
+    .await
+}
+
+async fn read_back(
+    operator: &Client,
+    from: Seqno,
+    before: Seqno,
+    acknowledged: Checksum,
+    mut take: impl FnMut(Movement) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let last = operator.directory().await?.as_of.0;
+    let read = |first: u64| {
+        let end = (first + MAX_PAGE as u64).min(last + 1);
+        tokio::spawn(read_stretch(operator.clone(), first, end, before))
+    };
+    let mut stretches = stream::iter((from.0..=last).step_by(MAX_PAGE))
+        .map(read)
+        .buffered(PAGES_AT_ONCE);
+    let mut recorded = Checksum::default();
+    while let Some(stretch) = stretches.next().await {
+        let (movements, checksum) = stretch??;
+        recorded += checksum;
+        movements.into_iter().try_for_each(&mut take)?;
+    }
+    ensure!(
+        recorded == acknowledged,
+        "the ledger holds {recorded:?}, but the banks were told {acknowledged:?}"
+    );
     Ok(())
 }
 

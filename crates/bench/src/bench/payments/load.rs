@@ -54,13 +54,20 @@ impl Sender {
                 .map_or(0, |used| used.sequence);
             client.channel_after(&name, last)
         };
-        let idle = Mutex::new((0..channels).rev().map(open).collect());
-        Ok(Self {
+        Ok(Self::on(
             bank,
             thread,
-            idle,
-            turns: Semaphore::new(channels),
-        })
+            (0..channels).rev().map(open).collect(),
+        ))
+    }
+
+    pub fn on(bank: usize, thread: &'static Handle, channels: Vec<Channel>) -> Self {
+        Self {
+            bank,
+            thread,
+            turns: Semaphore::new(channels.len()),
+            idle: Mutex::new(channels),
+        }
     }
 }
 
@@ -82,6 +89,15 @@ pub struct Running {
 impl Running {
     pub fn started(&self) -> Instant {
         self.load.start
+    }
+
+    pub async fn until_every_bank_pays_after(&self, instant: Instant) {
+        while self.load.tally.lock().banks_paying_after(instant) < self.load.senders.len() {
+            if self.driver.is_finished() {
+                break;
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
     }
 
     /// Sends no more, and waits for the answers that are outstanding.
@@ -236,13 +252,15 @@ impl Load {
             results.len() == payments.len() && in_order,
             "a wrong answer: {results:?}"
         );
-        let bank = bank_name(bank);
-        let origin = (bank.as_str(), channel.name(), channel.sequence());
+        let (name, first) = (bank_name(bank), results[0].seqno);
+        let origin = (name.as_str(), channel.name(), channel.sequence());
         let mut checksum = Checksum::default();
         for (payment, result) in payments.iter().zip(results) {
             checksum += Checksum::of(origin, payment.borrowed(), result);
         }
-        self.tally.lock().record(order.due, answered, checksum);
+        let mut tally = self.tally.lock();
+        tally.record(bank, order.due, answered, checksum);
+        tally.first_seqno = tally.first_seqno.min(first);
         Ok(())
     }
 }

@@ -3,6 +3,7 @@
 
 mod audit;
 mod batch;
+mod disaster;
 mod faults;
 mod load;
 mod memory;
@@ -30,6 +31,8 @@ const WARM_UP: usize = 2;
 pub enum Command {
     /// Time payments and reads through the HTTPS API, then audit the ledger
     Payments(Arguments),
+    /// Time a disaster on a real service as its banks see it, while they keep paying
+    Disaster(disaster::Arguments),
 }
 
 #[derive(clap::Args)]
@@ -71,9 +74,15 @@ struct Report {
 
 impl Command {
     pub fn run(self, out: Output) -> anyhow::Result<()> {
-        let Self::Payments(arguments) = self;
         // The banks' own stalls on huge pages would count as the service's latency.
         kedge_commands::admin::allow_huge_pages(false);
+        let arguments = match self {
+            Self::Payments(arguments) => arguments,
+            Self::Disaster(arguments) => {
+                let report = kedge_commands::block_on(arguments.measure(out))?;
+                return out.print(&report, &report);
+            }
+        };
         let report = kedge_commands::block_on(async {
             if let Some(dir) = &arguments.dir {
                 return arguments.measure(&Cluster::at(dir)?, out).await;

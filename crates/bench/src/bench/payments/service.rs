@@ -1,6 +1,7 @@
 //! A service under test: its clients, its made-up accounts, and the traffic to send it.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,6 +18,10 @@ use super::batch::Batch;
 use super::load::{Load, Pace, Running, Sender};
 use crate::synth::workload::{self, BANKS, References, Skew, bank_name};
 
+/// Long enough for a full replay.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(1800);
+/// A bank has 4,096 channels in all, and each disaster takes this many for good.
+const NEW_CHANNELS: u16 = 32;
 const REQUESTS_WHILE_OPENING: usize = 8;
 
 #[derive(clap::Args, Clone)]
@@ -62,18 +67,23 @@ impl Service {
         traffic: &Traffic,
         out: Output,
     ) -> anyhow::Result<Self> {
+        let mut service = Self::unprepared(cluster, traffic)?;
+        out.say(format_args!("Opening {} accounts.", traffic.accounts));
+        open_accounts(&service.operator, traffic.accounts).await?;
+        service.before = service.operator.directory().await?.as_of;
+        Ok(service)
+    }
+
+    /// Calls nobody, so the service may be closed.
+    pub(super) fn unprepared(cluster: &Cluster, traffic: &Traffic) -> anyhow::Result<Self> {
         let operator = Client::new(from_folder(&cluster.folder, None)?)?;
         let client = |bank| {
-            Ok(Client::new(from_folder(
-                &cluster.folder,
-                Some(&bank_name(bank)),
-            )?)?)
+            let mut settings = from_folder(&cluster.folder, Some(&bank_name(bank)))?;
+            settings.patience = LONGEST_OUTAGE;
+            Ok(Client::new(settings)?)
         };
         let banks = (0..BANKS).map(client).collect::<anyhow::Result<Vec<_>>>();
         let banks = banks.with_context(|| format!("the benchmark needs {BANKS} banks' keys"))?;
-        out.say(format_args!("Opening {} accounts.", traffic.accounts));
-        open_accounts(&operator, traffic.accounts).await?;
-        let before = operator.directory().await?.as_of;
         let lanes: Vec<_> = banks
             .iter()
             .map(|_| kedge_node::https_threads::next())
@@ -83,7 +93,7 @@ impl Service {
             banks,
             lanes,
             traffic: traffic.clone(),
-            before,
+            before: Seqno(0),
         })
     }
 
@@ -105,6 +115,20 @@ impl Service {
             false => Pace::Open(f64::from(rate) * senders.len() as f64 / self.banks.len() as f64),
         };
         Ok(self.load(senders, pace))
+    }
+
+    /// Starts the traffic without first asking the service where any channel stands.
+    pub(super) fn start_on_new_channels(&self) -> Running {
+        let (run, count) = (
+            rand::random::<u32>(),
+            self.traffic.channels.unwrap_or(NEW_CHANNELS),
+        );
+        let sender = |(bank, client): (usize, &Client)| {
+            let open = |number| client.channel_after(&format!("bench-{run:x}-{number}"), 0);
+            Sender::on(bank, self.lanes[bank], (0..count).map(open).collect())
+        };
+        let senders = self.banks.iter().enumerate().map(sender).collect();
+        self.load(senders, Pace::Open(self.traffic.rate.into()))
     }
 
     pub(super) async fn sender(&self, bank: usize, channels: usize) -> anyhow::Result<Sender> {

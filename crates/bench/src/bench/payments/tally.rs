@@ -1,10 +1,12 @@
 //! What was acknowledged, and how long it took from when it was due.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use hdrhistogram::Histogram;
+use kedge_trust::Seqno;
 use serde::Serialize;
 
 use super::audit::Checksum;
@@ -18,6 +20,11 @@ pub struct Tally {
     seconds: Vec<Second>,
     last_acknowledgement: Instant,
     pub longest_silence: Duration,
+    /// When that silence ended.
+    pub resumed: Instant,
+    /// Each bank's first acknowledgement since then, and its last.
+    banks: BTreeMap<usize, Range<Instant>>,
+    pub first_seqno: Seqno,
     pub checksum: Checksum,
 }
 
@@ -50,11 +57,14 @@ impl Tally {
             seconds: Vec::new(),
             last_acknowledgement: start,
             longest_silence: Duration::ZERO,
+            resumed: start,
+            banks: BTreeMap::new(),
+            first_seqno: Seqno(u64::MAX),
             checksum: Checksum::default(),
         }
     }
 
-    pub fn record(&mut self, due: Instant, answered: Instant, payments: Checksum) {
+    pub fn record(&mut self, bank: usize, due: Instant, answered: Instant, payments: Checksum) {
         let latency = (answered - due).as_micros() as u64;
         let recorded = self
             .second(due)
@@ -62,11 +72,27 @@ impl Tally {
             .record_n(latency, payments.count);
         recorded.expect("the histogram grows to fit");
         self.second(answered).acknowledged += payments.count;
-        self.longest_silence = self
-            .longest_silence
-            .max(answered - self.last_acknowledgement);
+        let silence = answered - self.last_acknowledgement;
+        if silence > self.longest_silence {
+            (self.longest_silence, self.resumed) = (silence, answered);
+            self.banks.clear();
+        }
+        self.banks.entry(bank).or_insert(answered..answered).end = answered;
         self.last_acknowledgement = self.last_acknowledgement.max(answered);
         self.checksum += payments;
+    }
+
+    pub fn banks_paying_after(&self, instant: Instant) -> usize {
+        self.banks
+            .values()
+            .filter(|paid| paid.end > instant)
+            .count()
+    }
+
+    /// When the last bank was first answered after the longest silence.
+    pub fn all_resumed(&self) -> Instant {
+        let firsts = self.banks.values().map(|paid| paid.start);
+        firsts.max().unwrap_or(self.resumed)
     }
 
     fn second(&mut self, instant: Instant) -> &mut Second {
