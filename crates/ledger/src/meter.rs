@@ -72,6 +72,10 @@ impl FileSource for Metered {
         self.listed(self.source.list_after(folder, after, limit))
     }
 
+    fn list_unsealed(&self) -> io::Result<Vec<String>> {
+        self.listed(self.source.list_unsealed())
+    }
+
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         let read = self.source.read(name, range);
         self.meter

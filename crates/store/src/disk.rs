@@ -3,6 +3,7 @@
 //! A file's bytes are durable after [`DiskFile::sync`], and its name after [`Disk::sync_folder`].
 //! A rename is atomic. Nothing else is assumed, and in particular no order among unsynced changes.
 
+mod interruptible;
 mod local;
 #[cfg(feature = "faults")]
 mod memory;
@@ -13,6 +14,7 @@ use std::{
     sync::atomic::{AtomicU64, Ordering},
 };
 
+pub use interruptible::InterruptibleDisk;
 pub use local::LocalDisk;
 #[cfg(feature = "faults")]
 pub use memory::MemoryDisk;
@@ -128,12 +130,13 @@ fn partial_name(name: &str) -> String {
 /// Removes what crashes left of unfinished [`write_atomic`] calls. Call it when a node starts,
 /// before anything else writes.
 pub fn remove_partial_files(disk: &dyn Disk) -> Result<()> {
-    for folder in ["", LEDGER, SNAPSHOTS, PIECES, SET_ASIDE] {
-        for (name, _) in disk.list(folder).in_file(folder)? {
-            if name.ends_with(PARTIAL) {
-                disk.remove(&name).in_file(&name)?;
-            }
-        }
+    let mut names = disk.list_unsealed().in_file(LEDGER)?;
+    for folder in ["", SNAPSHOTS, PIECES, SET_ASIDE] {
+        let files = disk.list(folder).in_file(folder)?;
+        names.extend(files.into_iter().map(|(name, _)| name));
+    }
+    for name in names.iter().filter(|name| name.ends_with(PARTIAL)) {
+        disk.remove(name).in_file(name)?;
     }
     Ok(())
 }

@@ -22,6 +22,7 @@ mod frame;
 mod image;
 mod log;
 mod note;
+mod retire;
 mod sealer;
 mod segment;
 pub mod snapshot;
@@ -33,13 +34,14 @@ pub use archive::{Archive, Credentials, Marker, S3Settings};
 pub use cut::Cut;
 #[cfg(feature = "faults")]
 pub use disk::MemoryDisk;
-pub use disk::{Disk, DiskFile, LocalDisk, ThrottledDisk, remove_partial_files, write_atomic};
+pub use disk::{Disk, DiskFile, InterruptibleDisk, LocalDisk, ThrottledDisk, remove_partial_files, write_atomic};
 pub use entry::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
 pub use error::{Error, InFile, Result};
 pub use frame::FrameError;
 pub use image::{Extent, Fetched, Image};
 pub use log::Log;
 pub use note::{HighWaterMark, read_doubled_note, read_note, write_doubled_note, write_note};
+pub use retire::retire_logs;
 pub use sealer::Sealer;
 pub use segment::{
     EvidenceLeaf, Head, Manifest, Offsets, OpenPart, Parts, Prefix, Sealed, SegmentBuilder,

@@ -16,7 +16,7 @@ use crate::{
     disk::{self, Disk, DiskFile},
     entry::{Entry, EntryId, Index, Membership, Payload},
     error::{Error, InFile, Result},
-    segment::{Head, Position, SegmentFile},
+    segment::{Head, Position, SegmentName},
     source::{self, LEDGER, SET_ASIDE},
     tail::{self, OpenSegment, REPLACEMENT, Tail},
 };
@@ -352,16 +352,18 @@ fn set_aside(
     identity: &Fingerprint,
     unwanted: impl Fn(Seqno) -> bool,
 ) -> Result<()> {
-    for file in SegmentFile::list(disk)?.iter().rev() {
-        if file.name.is_open_under(identity) && unwanted(file.name.first()) {
-            let name = file.name.to_string();
-            let aside = name_aside(disk, &name)?;
-            disk.rename(&name, &aside).in_file(&name)?;
-            disk::sync_folder(disk, SET_ASIDE)?;
-            disk::sync_folder(disk, LEDGER)?;
+    for name in SegmentName::list_open(disk)?.iter().rev() {
+        if name.is_open_under(identity) && unwanted(name.first()) {
+            move_aside(disk, &name.to_string())?;
         }
     }
     Ok(())
+}
+
+pub(crate) fn move_aside(disk: &dyn Disk, name: &str) -> Result<()> {
+    disk.rename(name, &name_aside(disk, name)?).in_file(name)?;
+    disk::sync_folder(disk, SET_ASIDE)?;
+    disk::sync_folder(disk, LEDGER)
 }
 
 fn keep_copy(disk: &dyn Disk, name: &str) -> Result<()> {

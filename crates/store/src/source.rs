@@ -4,6 +4,8 @@ use std::{io, ops::Range};
 
 use bytes::Bytes;
 
+use crate::segment::SegmentName;
+
 /// The folder of segment files.
 pub const LEDGER: &str = "ledger";
 /// The folder of snapshots and their sidecars.
@@ -34,6 +36,13 @@ pub trait FileSource: Send + Sync {
         Ok(names.filter(|name| **name > *after).take(limit).collect())
     }
 
+    /// The names in `ledger/` that are not those of sealed segments, in order: the open segments,
+    /// and any leftovers. A node's own disk knows them without a listing.
+    fn list_unsealed(&self) -> io::Result<Vec<String>> {
+        let names = self.list(LEDGER)?.into_iter().map(|(name, _)| name);
+        Ok(names.filter(|name| is_unsealed(name)).collect())
+    }
+
     /// A file's last `count` bytes, or all of a shorter one, and its length.
     fn read_end(&self, name: &str, count: u64) -> io::Result<(Bytes, u64)> {
         let mut files = self.list(split(name).0)?.into_iter();
@@ -47,6 +56,10 @@ pub trait FileSource: Send + Sync {
     fn is_object_store(&self) -> bool {
         false
     }
+}
+
+pub(crate) fn is_unsealed(name: &str) -> bool {
+    !matches!(SegmentName::parse(name), Some(SegmentName::Sealed { .. }))
 }
 
 /// Splits a relative name into its folder (empty at the top) and its file name.

@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     entry::{Entry, EntryId, Membership},
-    error::{Error, InFile, Result},
+    error::{Error, InFile, Result, if_present},
     frame::{self, FrameError},
-    segment::{Head, Position, Prefix, SegmentName},
+    segment::{Head, Position, Prefix, SegmentFile, SegmentName},
     source::{FileSource, LEDGER},
 };
 
@@ -94,12 +94,11 @@ impl Tail {
     }
 
     fn read_once(source: &dyn FileSource, identity: &Fingerprint) -> Result<Option<Self>> {
-        let names = names_in(source)?;
-        let files = own_files(&names, identity);
+        let files = files_of(source, identity)?;
         if files.is_empty() {
             return Ok(None);
         }
-        let (earlier, rest) = files.split_at(resumption(source, &names, &files));
+        let (earlier, rest) = files.split_at(resumption(source, &files)?);
         let mut tail = Self::of_files(source, rest)?;
         for name in earlier.iter().rev() {
             match Self::of_file(source, name) {
@@ -296,42 +295,36 @@ impl OpenSegment {
 
 /// The files of an identity's log, in order: its open segments, unless a replacement outranks them.
 pub(crate) fn files_of(source: &dyn FileSource, identity: &Fingerprint) -> Result<Vec<String>> {
-    Ok(own_files(&names_in(source)?, identity))
-}
-
-fn names_in(source: &dyn FileSource) -> Result<Vec<String>> {
-    let listed = source.list(LEDGER).in_file(LEDGER)?;
-    Ok(listed.into_iter().map(|(name, _)| name).collect())
-}
-
-fn own_files(names: &[String], identity: &Fingerprint) -> Vec<String> {
+    let names = source.list_unsealed().in_file(LEDGER)?;
     let is_own = |name: &&String| {
         let parsed = SegmentName::parse(name.trim_end_matches(REPLACEMENT));
         parsed.is_some_and(|name| name.is_open_under(identity))
     };
     let files: Vec<_> = names.iter().filter(is_own).cloned().collect();
-    match files.iter().rfind(|name| name.ends_with(REPLACEMENT)) {
-        Some(replacement) => vec![replacement.clone()],
-        None => files,
-    }
+    let replacement = files.iter().rfind(|name| name.ends_with(REPLACEMENT));
+    Ok(replacement.cloned().map_or(files, |only| vec![only]))
 }
 
-/// The place of the last of `files` that begins where a sealed segment among `names` ends, or 0.
-/// The files before it add nothing to the ledger.
-fn resumption(source: &dyn FileSource, names: &[String], files: &[String]) -> usize {
-    let follows_sealed = |file: &String| {
-        let Ok(Head { start, .. }) = Head::read(source, file) else {
-            return false;
-        };
-        let root = Prefix::from(&start.root());
-        let ending = format!("-{:020}-{root}.segment", start.size());
-        let mut sealed = names.iter().filter(|name| name.ends_with(&ending));
-        sealed.any(|name| SegmentName::parse(name).is_some())
-    };
-    files[1..]
-        .iter()
-        .rposition(follows_sealed)
-        .map_or(0, |place| place + 1)
+/// The place of the last of `files` that begins where a sealed segment ends, or 0. The files before
+/// it add nothing to the ledger.
+fn resumption(source: &dyn FileSource, files: &[String]) -> Result<usize> {
+    for (place, file) in files.iter().enumerate().skip(1).rev() {
+        if let Ok(head) = Head::read(source, file)
+            && follows_sealed(source, &head)?
+        {
+            return Ok(place);
+        }
+    }
+    Ok(0)
+}
+
+fn follows_sealed(source: &dyn FileSource, head: &Head) -> Result<bool> {
+    if let Some(name) = head.earlier.last().map(SegmentName::to_string) {
+        return Ok(if_present(source.read(&name, 0..1).in_file(&name))?.is_some());
+    }
+    let end = (head.start.seqno(), Prefix::from(&head.start.root()));
+    let mut names = SegmentFile::list(source)?.into_iter().map(|file| file.name);
+    Ok(names.any(|name| matches!(name, SegmentName::Sealed { last, root, .. } if (last, root) == end)))
 }
 
 /// Whether an unfinished write explains the unreadable frame at `offset`.

@@ -109,7 +109,7 @@ impl Node {
     fn start(arguments: &Arguments, config: &NodeConfig, key: &NodeKey) -> anyhow::Result<Self> {
         let (name, peers) = (config.name.clone(), config.peers.clone());
         let network = Arc::new(TlsNetwork::new(key));
-        let disk = Arc::new(LocalDisk::new(&config.data));
+        let disk = Arc::new(LocalDisk::owned(&config.data));
         let anchor = Arc::new(AnchorPath(config.identity.clone()));
         if config.role == NodeRole::Mirror {
             if arguments.hold {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use kedge_books::{Committed, State};
 use kedge_history::Vetted;
 use kedge_store::snapshot::Staged;
-use kedge_store::{Cut, Entry, HighWaterMark, Index, OpenPart, Sealer, SegmentFile};
+use kedge_store::{Cut, Disk, InterruptibleDisk, Payload, retire_logs, Entry, HighWaterMark, Index, OpenPart, Sealer, SegmentFile};
 use kedge_trust::{Evidence, Receipt, Seqno, leaf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
@@ -210,16 +210,26 @@ impl SealerTask {
             if let Some(cut) = cut {
                 self.seal(entry, &cut)?;
                 self.stage(&cut);
+                self.retire_logs(0);
+            }
+            // A leader's entry has committed, so this identity is final. A rerun of the command that
+            // made it may still ask for its parent's log, which therefore stays until the next seal.
+            if entry.payload == Payload::Blank {
+                self.retire_logs(1);
             }
         }
         self.report();
-        let host = &self.core.host;
-        if self.core.ending.borrow().is_none()
-            && let Err(error) = self.sealer.tend(&*host.setup.disk)
-        {
-            host.alarm(format!("cannot write a snapshot: {error}"));
-        }
+        write_snapshot(&self.core, |disk| self.sealer.tend(disk));
         Ok(())
+    }
+
+    /// Clears away the logs of earlier epochs, but for the newest `kept`.
+    fn retire_logs(&self, kept: usize) {
+        let (host, links) = (&self.core.host, self.core.chain.links());
+        let ended = &links[..links.len().saturating_sub(kept)];
+        if let Err(error) = retire_logs(&*host.setup.disk, ended) {
+            host.alarm(format!("cannot remove an earlier identity's log: {error}"));
+        }
     }
 
     fn seal(&mut self, closing: &Entry, cut: &Cut) -> Result<(), Refusal> {
@@ -245,19 +255,13 @@ impl SealerTask {
         Ok(())
     }
 
-    /// A snapshot only saves time, so a failure to write one stops nothing.
     fn stage(&mut self, cut: &Cut) {
-        let staged = self.sealer.stage(&*self.core.host.setup.disk, cut);
-        let staged = staged.inspect_err(|error| {
-            self.core
-                .host
-                .alarm(format!("cannot write a snapshot: {error}"))
-        });
+        let staged = write_snapshot(&self.core, |disk| self.sealer.stage(disk, cut));
         let state = self.sealer.state();
         let state = (state.directory().mirrors().len() > 0).then(|| state.clone());
         self.waiting.push_back(Waiting {
             evidence: cut.evidence,
-            staged: staged.ok(),
+            staged,
             state,
         });
         if self.waiting.len() > WAITING_CUTS {
@@ -289,21 +293,13 @@ impl SealerTask {
                 state,
             });
         }
-        let disk = &*self.core.host.setup.disk;
-        match cut
-            .staged
-            .map(|staged| self.sealer.publish(disk, staged, receipt))
-        {
-            Some(Ok(())) => {
-                let snapshot = Some((recorded, self.sealer.snapshot_bytes()));
-                self.seal_progress
-                    .send_modify(|seal_progress| seal_progress.snapshot = snapshot);
-            }
-            Some(Err(error)) => self
-                .core
-                .host
-                .alarm(format!("cannot publish a snapshot: {error}")),
-            None => {}
+        let published = cut.staged.and_then(|staged| {
+            write_snapshot(&self.core, |disk| self.sealer.publish(disk, staged, receipt))
+        });
+        if published.is_some() {
+            let snapshot = Some((recorded, self.sealer.snapshot_bytes()));
+            self.seal_progress
+                .send_modify(|seal_progress| seal_progress.snapshot = snapshot);
         }
         Ok(())
     }
@@ -326,4 +322,23 @@ impl SealerTask {
             seal_progress.unattested = self.waiting.iter().map(|cut| cut.evidence).collect();
         });
     }
+}
+
+/// A snapshot only saves time. So a failure to write one stops nothing, and the writing gives way
+/// as soon as the engine ends: a fence waits for this task.
+fn write_snapshot<T>(
+    core: &Core,
+    write: impl FnOnce(&dyn Disk) -> kedge_store::Result<T>,
+) -> Option<T> {
+    let has_ended = || core.ending.borrow().is_some();
+    let written = write(&InterruptibleDisk {
+        disk: &*core.host.setup.disk,
+        is_interrupted: has_ended,
+    });
+    if let Err(error) = &written
+        && !has_ended()
+    {
+        core.host.alarm(format!("cannot write a snapshot: {error}"));
+    }
+    written.ok()
 }

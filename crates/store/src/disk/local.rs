@@ -1,5 +1,7 @@
 //! A data directory on this machine's file system.
 
+mod tail_note;
+
 use std::{
     collections::BinaryHeap,
     fs::{self, File},
@@ -7,24 +9,52 @@ use std::{
     iter,
     ops::Range,
     path::{Path, PathBuf},
+    sync::Arc,
     thread,
 };
 
 use bytes::Bytes;
 
+use self::tail_note::TailNote;
 use super::{Disk, DiskFile};
-use crate::source::{self, FileSource};
+use crate::source::{self, FileSource, LEDGER};
 
 /// A data directory on this machine. Nothing is created until something is written.
 #[derive(Clone, Debug)]
 pub struct LocalDisk {
     root: PathBuf,
+    tail_note: Option<Arc<TailNote>>,
 }
 
 impl LocalDisk {
     /// The data directory at `root`, which need not exist yet.
     pub fn new(root: impl Into<PathBuf>) -> Self {
-        Self { root: root.into() }
+        Self {
+            root: root.into(),
+            tail_note: None,
+        }
+    }
+
+    /// Like [`Self::new`], for the one process that writes there. It keeps a note of where the log
+    /// is, which saves every reader a listing of `ledger/`.
+    pub fn owned(root: impl Into<PathBuf>) -> Self {
+        let root = root.into();
+        Self {
+            tail_note: Some(Arc::new(TailNote::new(root.clone()))),
+            root,
+        }
+    }
+
+    /// Makes a change that removes one of `names`, adds the other, or both.
+    fn change_names<T>(
+        &self,
+        names: (Option<&str>, Option<&str>),
+        change: impl FnOnce() -> io::Result<T>,
+    ) -> io::Result<T> {
+        match &self.tail_note {
+            Some(note) => note.change(names, change),
+            None => change(),
+        }
     }
 
     /// Where the file or folder `name` lies.
@@ -123,6 +153,32 @@ impl FileSource for LocalDisk {
         Ok(page.into_sorted_vec())
     }
 
+    fn list_unsealed(&self) -> io::Result<Vec<String>> {
+        let list = || {
+            let entries = match fs::read_dir(self.path(LEDGER)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+                other => other?,
+            };
+            let mut names = Vec::new();
+            for entry in entries {
+                let name = (entry?.file_name().to_str()).map(|file| source::join(LEDGER, file));
+                names.extend(name.filter(|name| source::is_unsealed(name)));
+            }
+            names.sort_unstable();
+            Ok(names)
+        };
+        let mut names = match &self.tail_note {
+            Some(note) => note.names(list)?,
+            None => tail_note::read(&self.root).map_or_else(list, Ok)?,
+        };
+        // A file that cannot be looked at stays, so that reading it says why.
+        names.retain(|name| match fs::metadata(self.path(name)) {
+            Ok(metadata) => metadata.is_file(),
+            Err(error) => error.kind() != io::ErrorKind::NotFound,
+        });
+        Ok(names)
+    }
+
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         Ok(self.read_part(name, |_| range)?.0)
     }
@@ -134,7 +190,9 @@ impl FileSource for LocalDisk {
 
 impl Disk for LocalDisk {
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        Ok(Box::new(File::create(self.prepare(name)?)?))
+        let path = self.prepare(name)?;
+        let file = self.change_names((None, Some(name)), || File::create(path))?;
+        Ok(Box::new(file))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
@@ -161,11 +219,12 @@ impl Disk for LocalDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path(from), self.prepare(to)?)
+        let path = self.prepare(to)?;
+        self.change_names((Some(from), Some(to)), || fs::rename(self.path(from), path))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path(name))
+        self.change_names((Some(name), None), || fs::remove_file(self.path(name)))
     }
 
     fn sync_folder(&self, folder: &str) -> io::Result<()> {

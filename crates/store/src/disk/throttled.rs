@@ -32,6 +32,10 @@ impl FileSource for ThrottledDisk {
         self.0.read_end(name, count)
     }
 
+    fn list_unsealed(&self) -> io::Result<Vec<String>> {
+        self.0.list_unsealed()
+    }
+
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         self.0.read(name, range)
     }

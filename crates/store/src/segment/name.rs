@@ -85,6 +85,12 @@ impl SegmentName {
         (source::split(&parsed.to_string()).1 == file).then_some(parsed)
     }
 
+    /// The open segments on a source, of every identity, in order.
+    pub fn list_open(source: &dyn FileSource) -> Result<Vec<Self>> {
+        let names = source.list_unsealed().in_file(LEDGER)?;
+        Ok(names.iter().filter_map(|name| Self::parse(name)).collect())
+    }
+
     /// The seqno of the segment's first transaction.
     pub fn first(&self) -> Seqno {
         match self {

@@ -289,6 +289,22 @@ fn a_packing_of_another_state_is_refused() {
 }
 
 #[test]
+fn a_snapshot_that_is_called_off_begins_no_further_file_and_harms_no_later_one() {
+    let disk = MemoryDisk::new(0);
+    let mut node = node(&disk, MANY);
+    let cut = node.cut().unwrap();
+    let before = disk.writes();
+    let called_off = kedge_store::InterruptibleDisk {
+        disk: &disk,
+        is_interrupted: || disk.writes() > before + 2,
+    };
+    assert!(node.sealer.stage(&called_off, &cut).is_err());
+    assert_eq!(disk.list(PIECES).unwrap(), []);
+    cut.seal_in_place(&disk).unwrap();
+    assert_verifies(&disk, node.snapshot().unwrap());
+}
+
+#[test]
 fn each_piece_comes_from_whichever_source_has_it_whole() {
     let one = MemoryDisk::new(0);
     let mut node = node(&one, MANY);
