@@ -35,14 +35,24 @@ impl FirstSegment {
         membership: Membership,
         changes: Vec<Change>,
     ) -> Result<Self, Error> {
+        Self::genesis_in(Format::NEWEST, signer, membership, changes)
+    }
+
+    /// The opening of a new ledger in any format, as a synthetic history may have.
+    pub fn genesis_in(
+        format: Format,
+        signer: &Signer,
+        membership: Membership,
+        changes: Vec<Change>,
+    ) -> Result<Self, Error> {
         let genesis = Request::Genesis {
             ledger: signer.ledger,
             key: signer.key.public(),
         };
-        let head = Head::genesis(Format::NEWEST, signer.ledger, signer.key.public());
+        let head = Head::genesis(format, signer.ledger, signer.key.public());
         let requests = [genesis, Request::Changes(changes)];
         Self::sign(
-            &mut Executor::new(State::new(Format::NEWEST)),
+            &mut Executor::new(State::new(format)),
             signer,
             head,
             membership,

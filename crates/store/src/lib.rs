@@ -34,7 +34,9 @@ pub use archive::{Archive, Credentials, Marker, S3Settings};
 pub use cut::Cut;
 #[cfg(feature = "faults")]
 pub use disk::MemoryDisk;
-pub use disk::{Disk, DiskFile, InterruptibleDisk, LocalDisk, ThrottledDisk, remove_partial_files, write_atomic};
+pub use disk::{
+    Disk, DiskFile, InterruptibleDisk, LocalDisk, ThrottledDisk, remove_partial_files, write_atomic,
+};
 pub use entry::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
 pub use error::{Error, InFile, Result};
 pub use frame::FrameError;

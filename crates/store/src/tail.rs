@@ -324,7 +324,8 @@ fn follows_sealed(source: &dyn FileSource, head: &Head) -> Result<bool> {
     }
     let end = (head.start.seqno(), Prefix::from(&head.start.root()));
     let mut names = SegmentFile::list(source)?.into_iter().map(|file| file.name);
-    Ok(names.any(|name| matches!(name, SegmentName::Sealed { last, root, .. } if (last, root) == end)))
+    Ok(names
+        .any(|name| matches!(name, SegmentName::Sealed { last, root, .. } if (last, root) == end)))
 }
 
 /// Whether an unfinished write explains the unreadable frame at `offset`.

@@ -74,6 +74,10 @@ pub struct Settings {
     /// Which snapshots to write
     #[arg(long, value_enum, default_value_t = Keep::All)]
     pub snapshots: Keep,
+    /// Write about this much of it in format 1, as release 0.1.0 did, and upgrade there. With the
+    /// whole size or more, there is no upgrade
+    #[arg(long = "format-1", value_name = "SIZE")]
+    pub format_1: Option<ByteSize>,
     /// Put the sealed segments in this archive instead: a directory, or s3://bucket/prefix
     #[arg(long)]
     pub archive: Option<String>,

@@ -33,6 +33,8 @@ pub struct ScriptStep<Block = Vec<Request>> {
 
 pub enum Event<Block = Vec<Request>> {
     Block(Block),
+    /// The record that turns format 2 on.
+    Upgrade,
     /// A disaster, then that many recoveries that die, then one that does not.
     Recovery {
         crashed: u32,
@@ -48,6 +50,8 @@ pub struct Script {
     /// For each recovery, the transactions before it and the attempts that crash.
     recoveries: Vec<(u64, u32)>,
     crashes_at_the_tip: u32,
+    /// The transactions before the upgrade, if there is one.
+    upgrade: Option<u64>,
 }
 
 impl Script {
@@ -80,6 +84,8 @@ impl Script {
             largest_block: (settings.snapshot_every / 16).clamp(1, LARGEST_BLOCK),
             recoveries,
             crashes_at_the_tip,
+            upgrade: (settings.format_1.filter(|part| *part < settings.size))
+                .map(|part| (transactions as f64 * part.as_u64() as f64 / size as f64) as u64),
         }
     }
 
@@ -120,6 +126,7 @@ impl Script {
     fn fill_in(&self, ScriptStep { event, remaining }: ScriptStep<Sketch>) -> ScriptStep {
         let event = match event {
             Event::Block(sketch) => Event::Block(sketch.requests(self.traffic)),
+            Event::Upgrade => Event::Upgrade,
             Event::Recovery { crashed } => Event::Recovery { crashed },
         };
         ScriptStep { event, remaining }
@@ -192,6 +199,7 @@ struct Sketcher<'a> {
     done: u64,
     open: u64,
     recoveries: &'a [(u64, u32)],
+    upgrade: Option<u64>,
     sequences: [[u64; CHANNELS_PER_BANK]; BANKS],
 }
 
@@ -203,6 +211,7 @@ impl<'a> Sketcher<'a> {
             done: 0,
             open: 0,
             recoveries: &script.recoveries,
+            upgrade: script.upgrade,
             sequences: Default::default(),
         }
     }
@@ -270,7 +279,10 @@ impl Iterator for Sketcher<'_> {
             .recoveries
             .first()
             .map_or(self.script.transactions, |&(end, _)| end);
+        // An epoch does not end with the upgrade, so that the cut's evidence has a block to follow.
+        let is_due = |due: &mut u64| (*due..epoch_end).contains(&self.done);
         let event = match epoch_end - self.done {
+            _ if self.upgrade.take_if(is_due).is_some() => Event::Upgrade,
             0 => Event::Recovery {
                 crashed: self.recoveries.split_off_first()?.1,
             },

@@ -13,7 +13,9 @@ use super::snapshots::{self, Keep, Taken};
 use super::target::Target;
 
 const QUEUED_ENTRIES: usize = 32;
-const SEGMENTS_IN_FLIGHT: usize = 8;
+/// Small segments are written many at once, since each waits for a sync or a round trip.
+const SEGMENTS_IN_FLIGHT: usize = 64;
+const BYTES_IN_FLIGHT: u64 = 512 << 20;
 
 /// What the service tells the sealer.
 pub enum Feed {
@@ -116,8 +118,8 @@ struct Worker<'scope, 'env> {
     to_publish: SyncSender<(Taken, Receipt)>,
     /// Snapshots that wait for their receipts, oldest first.
     taken: VecDeque<Taken>,
-    /// Each gives the size of the segment that it wrote.
-    writers: VecDeque<Thread<'scope, u64>>,
+    /// With the size of the segment that each is writing.
+    writers: VecDeque<(Thread<'scope, u64>, u64)>,
     ledger_bytes: u64,
 }
 
@@ -162,9 +164,9 @@ impl Worker<'_, '_> {
             cut: cut.clone(),
         }));
         self.await_writers(SEGMENTS_IN_FLIGHT - 1)?;
-        let target = self.target;
-        self.writers
-            .push_back(self.scope.spawn(move || target.write_sealed(&cut)));
+        let (target, size) = (self.target, cut.length());
+        let writer = self.scope.spawn(move || target.write_sealed(&cut));
+        self.writers.push_back((writer, size));
         Ok(())
     }
 
@@ -180,9 +182,9 @@ impl Worker<'_, '_> {
     }
 
     fn await_writers(&mut self, leaving: usize) -> anyhow::Result<()> {
-        for writer in self
-            .writers
-            .drain(..self.writers.len().saturating_sub(leaving))
+        while (self.writers.len() > leaving
+            || self.writers.iter().map(|(_, size)| size).sum::<u64>() > BYTES_IN_FLIGHT)
+            && let Some((writer, _)) = self.writers.pop_front()
         {
             self.ledger_bytes += join(writer)?;
         }

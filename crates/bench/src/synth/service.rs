@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kedge_books::{Change, Committed, Executor, Member, Request, Signer, State};
+use kedge_books::{Change, Committed, Executor, Member, Request, Signer, Stamp, State};
 use kedge_restore::{FirstSegment, Succession};
 use kedge_store::{Entry, EntryId, Index, Membership, Payload};
 use kedge_trust::leaf;
 use kedge_trust::merkle::{Frontier, Nodes};
 use kedge_trust::{
-    Anchor, Completeness, Epoch, Hash, LedgerId, Receipt, Seqno, ServiceKey, Term,
-    generate_credentials,
+    Anchor, Completeness, Epoch, Format, Hash, LedgerId, Link, Receipt, Seqno, ServiceKey, Term,
+    Time, generate_credentials,
 };
 
 use super::Settings;
@@ -24,6 +24,9 @@ use super::workload::{BANKS, bank_name};
 const TERM: Term = Term(1);
 /// Evidence lands this many blocks after its cut, by when the sealer has mostly computed it.
 const EVIDENCE_LAG: u32 = 8;
+/// The history begins with the year 2025, at 30,000 transactions a second.
+const START_MILLIS: u64 = 1_735_689_600_000;
+const PER_MILLISECOND: u64 = 30;
 
 /// Where the history stops.
 pub struct Tip {
@@ -40,6 +43,7 @@ pub struct Service<'a> {
     executor: Executor,
     membership: Membership,
     signer: Signer,
+    links: Vec<Link>,
     next_index: Index,
     /// For each cut whose evidence is not yet recorded, the blocks since.
     unrecorded: VecDeque<u32>,
@@ -69,7 +73,8 @@ impl<'a> Service<'a> {
             mint(LedgerId::generate(), Epoch(0)),
             Membership::of([replica]),
         );
-        let opening = FirstSegment::genesis(&signer, membership.clone(), changes)?;
+        let format = settings.format_1.map_or(Format::NEWEST, |_| Format::V1);
+        let opening = FirstSegment::genesis_in(format, &signer, membership.clone(), changes)?;
         let mut service = Self {
             target,
             sealing,
@@ -77,6 +82,7 @@ impl<'a> Service<'a> {
             executor: Executor::new(State::empty()),
             membership,
             signer,
+            links: Vec::new(),
             next_index: Index(0),
             unrecorded: VecDeque::new(),
         };
@@ -92,6 +98,7 @@ impl<'a> Service<'a> {
                 self.commit(&requests)?;
                 self.record_evidence(EVIDENCE_LAG)
             }
+            Event::Upgrade => self.commit(&[Request::Upgrade(self.links.clone())]),
             Event::Recovery { crashed } => self.recover(crashed),
         }
     }
@@ -149,6 +156,7 @@ impl<'a> Service<'a> {
     fn open(&mut self, FirstSegment { head, entries }: FirstSegment) -> anyhow::Result<()> {
         self.target.keep_identity(&self.signer, "")?;
         self.executor.begin_epoch();
+        self.links.extend(head.link.clone());
         self.sealing.feed(Feed::BeginEpoch(head))?;
         for entry in entries {
             if let Some(block) = entry.block() {
@@ -173,7 +181,12 @@ impl<'a> Service<'a> {
     }
 
     fn commit(&mut self, requests: &[Request]) -> anyhow::Result<()> {
-        let (block, _) = self.executor.execute(requests, &self.signer, TERM);
+        let tip = self.executor.tip().0;
+        let stamp = Stamp {
+            time: Time::from_millis(START_MILLIS + tip / PER_MILLISECOND),
+            secret: self.signer.key.derive_secret(&tip.to_be_bytes()),
+        };
+        let (block, _) = (self.executor).execute_stamped(requests, &self.signer, TERM, stamp);
         self.append(Payload::Block(block))
     }
 

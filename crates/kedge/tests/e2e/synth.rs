@@ -56,6 +56,25 @@ fn the_seed_fixes_the_payments_on_any_number_of_threads_and_keys_are_fresh() {
 }
 
 #[test]
+fn a_history_can_begin_in_format_1_and_every_path_restores_it_alike() {
+    for (part, formats) in [("1MB", &[1, 2][..]), ("0", &[1, 2]), ("2MB", &[1])] {
+        let flags = format!("--size 2MB --snapshot-every 100 --recoveries 4 --format-1 {part}");
+        let history = History::synth(&flags);
+        let segments = history.segments();
+        let mut found = Vec::from_iter(segments.iter().map(|it| u8::from(it.head().format)));
+        found.dedup();
+        assert_eq!(found, formats, "{part}");
+        for command in ["rehearse", "rehearse --full-replay", "audit"] {
+            let report = kedge(command)
+                .with("--data", history.dir.path().join("data"))
+                .with("--identity", history.dir.path().join("service.pem"))
+                .ok();
+            assert_eq!(report["state_digest"], history.made["state_digest"]);
+        }
+    }
+}
+
+#[test]
 fn the_traffic_is_skewed_and_varied_and_accounts_open_over_time() {
     let history = History::synth("--size 12MB --accounts 5000 --snapshot-every 2000");
     let size = history.made["ledger_bytes"].as_u64().unwrap();
@@ -72,7 +91,7 @@ fn the_traffic_is_skewed_and_varied_and_accounts_open_over_time() {
         .iter()
         .filter_map(|(transaction, size)| transaction.payment().map(|_| size))
         .collect();
-    let mean = sizes.iter().copied().sum::<usize>() / sizes.len() - kedge_trust::leaf::TRAILER_LEN;
+    let mean = sizes.iter().copied().sum::<usize>() / sizes.len();
     assert!((290..=310).contains(&mean), "{mean}");
 
     let payments: Vec<_> = payments(&history)

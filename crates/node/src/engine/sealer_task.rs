@@ -9,7 +9,10 @@ use std::time::Duration;
 use kedge_books::{Committed, State};
 use kedge_history::Vetted;
 use kedge_store::snapshot::Staged;
-use kedge_store::{Cut, Disk, InterruptibleDisk, Payload, retire_logs, Entry, HighWaterMark, Index, OpenPart, Sealer, SegmentFile};
+use kedge_store::{
+    Cut, Disk, Entry, HighWaterMark, Index, InterruptibleDisk, OpenPart, Payload, Sealer,
+    SegmentFile, retire_logs,
+};
 use kedge_trust::{Evidence, Receipt, Seqno, leaf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
@@ -294,7 +297,9 @@ impl SealerTask {
             });
         }
         let published = cut.staged.and_then(|staged| {
-            write_snapshot(&self.core, |disk| self.sealer.publish(disk, staged, receipt))
+            write_snapshot(&self.core, |disk| {
+                self.sealer.publish(disk, staged, receipt)
+            })
         });
         if published.is_some() {
             let snapshot = Some((recorded, self.sealer.snapshot_bytes()));

@@ -228,6 +228,9 @@ impl Disk for LocalDisk {
     }
 
     fn sync_folder(&self, folder: &str) -> io::Result<()> {
+        if let Some(note) = self.tail_note.as_ref().filter(|_| folder == LEDGER) {
+            note.save();
+        }
         File::open(self.path(folder))?.sync_all()
     }
 

@@ -115,7 +115,10 @@ fn a_file_from_a_newer_release_is_named_as_such() {
 #[test]
 fn the_note_of_the_tail_follows_its_writer_and_any_other_change_voids_it() {
     let folder = tempfile::tempdir().unwrap();
-    let (owner, reader) = (LocalDisk::owned(folder.path()), LocalDisk::new(folder.path()));
+    let (owner, reader) = (
+        LocalDisk::owned(folder.path()),
+        LocalDisk::new(folder.path()),
+    );
     let open = |first: u64| format!("ledger/{first:020}-open-00000000000000aa.segment");
     let sealed = format!("ledger/{:020}-{:020}-00000000000000bb.segment", 1, 9);
     let note = || std::fs::read(folder.path().join("tail")).unwrap();
@@ -126,10 +129,11 @@ fn the_note_of_the_tail_follows_its_writer_and_any_other_change_voids_it() {
     owner.rename(&open(1), &sealed).unwrap();
     write_atomic(&owner, &open(20), b"c").unwrap();
 
-    // The note is current, so asking neither lists nor writes it again.
-    let current = note();
+    // The note is current, so a restart goes on with it.
+    let (current, owner) = (note(), LocalDisk::owned(folder.path()));
     assert_eq!(owner.list_unsealed().unwrap(), [open(10), open(20)]);
     assert_eq!(reader.list_unsealed().unwrap(), [open(10), open(20)]);
+    owner.sync_folder("ledger").unwrap();
     assert!(note() == current && current != stale);
 
     for other in [stale, b"junk".to_vec()] {
@@ -138,7 +142,7 @@ fn the_note_of_the_tail_follows_its_writer_and_any_other_change_voids_it() {
     }
     for planted in 30..60 {
         owner.remove(&open(planted - 1)).ok();
-        owner.list_unsealed().unwrap();
+        owner.sync_folder("ledger").unwrap();
         std::fs::write(folder.path().join(open(planted)), b"d").unwrap();
         assert!(reader.list_unsealed().unwrap().contains(&open(planted)));
         write_atomic(&owner, &open(20), b"e").unwrap();

@@ -124,3 +124,28 @@ fn nothing_is_answered_from_a_snapshot_whose_last_bytes_are_damaged() {
     }
     witness.check();
 }
+
+#[test]
+fn recoveries_leave_no_pile_of_old_open_segments() {
+    let (cluster, witness) = busy_cluster(3);
+    let open_files_fall_to = |most: usize| {
+        for node in cluster.replicas() {
+            eventually("old logs to go", || {
+                let files = files_under(&node.data.join("ledger"));
+                let open = files
+                    .iter()
+                    .filter(|file| file.to_string_lossy().contains("-open-"));
+                (open.count() <= most).then_some(())
+            });
+        }
+    };
+    for _ in 0..3 {
+        cluster.crash();
+        cluster.command("recover").ok();
+        witness.pay(2);
+        open_files_fall_to(2);
+    }
+    pay_past_a_snapshot(&cluster, &witness);
+    open_files_fall_to(1);
+    witness.check();
+}

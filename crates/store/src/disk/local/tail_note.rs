@@ -37,20 +37,25 @@ struct Note {
     names: BTreeSet<String>,
 }
 
-/// The names in the note of the data directory at `root`, unless it is void.
-pub(super) fn read(root: &Path) -> Option<Vec<String>> {
-    let (path, mut bytes) = (root.join(FILE), Vec::new());
-    let file = File::open(Some(&path).filter(|path| path.is_file())?).ok()?;
-    file.take(LONGEST_NOTE).read_to_end(&mut bytes).ok()?;
-    let body = frame::take(&mut bytes.into(), Kind::Note).ok()?;
-    let note: Note = frame::deserialize(&body).ok()?;
-    note.is_current(root).then(|| Vec::from_iter(note.names))
-}
-
 impl Note {
+    /// The note of the data directory at `root`, unless it is void.
+    fn read(root: &Path) -> Option<Self> {
+        let (path, mut bytes) = (root.join(FILE), Vec::new());
+        let file = File::open(Some(&path).filter(|path| path.is_file())?).ok()?;
+        file.take(LONGEST_NOTE).read_to_end(&mut bytes).ok()?;
+        let body = frame::take(&mut bytes.into(), Kind::Note).ok()?;
+        let note: Self = frame::deserialize(&body).ok()?;
+        note.is_current(root).then_some(note)
+    }
+
     fn is_current(&self, root: &Path) -> bool {
         fs::metadata(root.join(LEDGER)).is_ok_and(|folder| stamp(&folder) == self.stamp)
     }
+}
+
+/// The names in the note of the data directory at `root`, unless it is void.
+pub(super) fn read(root: &Path) -> Option<Vec<String>> {
+    Note::read(root).map(|note| Vec::from_iter(note.names))
 }
 
 /// The one writer of a data directory's note.
@@ -62,7 +67,7 @@ pub(super) struct TailNote {
 
 impl TailNote {
     pub fn new(root: PathBuf) -> Self {
-        let note = Mutex::default();
+        let note = Mutex::new(Note::read(&root));
         Self { root, note }
     }
 
@@ -72,12 +77,11 @@ impl TailNote {
         if let Some(note) = held.as_ref().filter(|note| note.is_current(&self.root)) {
             return Ok(note.names.iter().cloned().collect());
         }
-        let noted = read(&self.root);
         // Before the listing, so that a change during it voids the note.
-        let stamp = self.restamp();
-        let names = noted.map_or_else(list, Ok)?;
-        *held = stamp.map(|stamp| self.write(stamp, names.iter().cloned().collect()));
-        Ok(names)
+        let (stamp, listed) = (self.restamp(), list()?);
+        let names = listed.iter().cloned().collect();
+        *held = stamp.map(|stamp| Note { stamp, names });
+        Ok(listed)
     }
 
     /// Makes a change that takes the name `removed` out of a folder, and puts `added` in one.
@@ -97,26 +101,26 @@ impl TailNote {
             names.retain(|name| Some(&**name) != removed);
             let added = added.filter(|name| is_inside(name) && source::is_unsealed(name));
             names.extend(added.map(str::to_owned));
-            *held = self.restamp().map(|stamp| self.write(stamp, names));
+            *held = self.restamp().map(|stamp| Note { stamp, names });
         }
         Ok(changed)
+    }
+
+    /// Writes the note in place, since some file systems flush a file that is cut or replaced at
+    /// once. If that fails, what is there is void.
+    pub fn save(&self) {
+        if let Some(note) = &*self.note.lock() {
+            let mut options = File::options();
+            let file = options.read(true).write(true).create(true);
+            let _only_a_hint = (file.open(self.root.join(FILE)))
+                .and_then(|file| file.write_all_at(&frame::of_value(Kind::Note, note), 0));
+        }
     }
 
     fn restamp(&self) -> Option<Stamp> {
         let folder = File::open(self.root.join(LEDGER)).ok()?;
         folder.set_modified(SystemTime::now() - BACKDATED).ok()?;
         Some(stamp(&folder.metadata().ok()?))
-    }
-
-    /// Writes in place, since a file that is cut or replaced is flushed at once by some file systems.
-    /// If that fails, what is there is void.
-    fn write(&self, stamp: Stamp, names: BTreeSet<String>) -> Note {
-        let note = Note { stamp, names };
-        let mut options = File::options();
-        let file = options.read(true).write(true).create(true);
-        let _only_a_hint = (file.open(self.root.join(FILE)))
-            .and_then(|file| file.write_all_at(&frame::of_value(Kind::Note, &note), 0));
-        note
     }
 }
 
