@@ -1,7 +1,8 @@
 //! X.509 certificates: how keys travel to operators, banks and TLS libraries.
 //!
-//! Kedge trusts nothing in a certificate but its public key. Names and dates are there for TLS
-//! clients, so an expired or reissued certificate anchors a recovery as well as the original.
+//! Kedge trusts a certificate's public key, and the roster that this key signed into it. Names and
+//! dates are there for TLS clients, so an expired or reissued certificate anchors a recovery as
+//! well as the original.
 
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -12,13 +13,18 @@ use rcgen::{
 };
 use rustls_pki_types::CertificateDer;
 use rustls_pki_types::pem::{self, PemObject};
+use x509_parser::certificate::X509Certificate;
 use x509_parser::extensions::GeneralName;
 
-use crate::{Epoch, Error, Fingerprint, LedgerId, PublicKey, Result, ServiceKey};
+use crate::{
+    Epoch, Error, Fingerprint, Hash, LedgerId, PublicKey, Result, Roster, ServiceKey, Statement,
+};
 
 /// The longest PEM text that is read. A certificate is under a thousandth of it.
 const MAX_PEM_LEN: usize = 1 << 20;
 const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
+const LEDGER_NOTE: &str = "urn:kedge:ledger:";
+const ROSTER_NOTE: &str = "urn:kedge:roster:";
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 /// The current identity, as the operator supplied it: the one key that is trusted outright.
@@ -73,18 +79,35 @@ impl Anchor {
     /// The ledger and epoch that the certificate names, unless it was reissued without them. They
     /// are for telling certificates apart, and prove nothing about a ledger.
     pub fn minted_for(&self) -> Option<(LedgerId, Epoch)> {
+        let note = self.note(LEDGER_NOTE, |_| true)?;
+        let (ledger, epoch) = note.split_once(":epoch:")?;
+        Some((ledger.parse().ok()?, Epoch(epoch.parse().ok()?)))
+    }
+
+    /// The hash of the identity's first [`Roster`], if the certificate names one under its own
+    /// signature. A fingerprint covers only the key, so anyone could have changed the rest.
+    pub fn roster(&self) -> Option<Hash> {
+        let is_self_signed = |certificate: &X509Certificate| {
+            let signed = certificate.tbs_certificate.as_ref();
+            self.key.signed(signed, &certificate.signature_value.data)
+        };
+        self.note(ROSTER_NOTE, is_self_signed)?.parse().ok()
+    }
+
+    /// What follows `prefix` in one of the certificate's alternative names, if that `is_sound`.
+    fn note(&self, prefix: &str, is_sound: impl Fn(&X509Certificate) -> bool) -> Option<String> {
         let der = certificate_from_pem(self.pem.as_bytes()).ok()?;
         let (_, certificate) = x509_parser::parse_x509_certificate(&der).ok()?;
         let names = certificate.subject_alternative_name().ok()??;
-        names.value.general_names.iter().find_map(|name| {
-            let GeneralName::URI(uri) = name else {
-                return None;
-            };
-            let (ledger, epoch) = uri
-                .strip_prefix("urn:kedge:ledger:")?
-                .split_once(":epoch:")?;
-            Some((ledger.parse().ok()?, Epoch(epoch.parse().ok()?)))
-        })
+        let note = names
+            .value
+            .general_names
+            .iter()
+            .find_map(|name| match name {
+                GeneralName::URI(uri) => uri.strip_prefix(prefix),
+                _ => None,
+            });
+        note.filter(|_| is_sound(&certificate)).map(str::to_owned)
     }
 
     /// The trusted key.
@@ -167,9 +190,21 @@ impl ServiceKey {
     /// This identity's certificate in PEM form: a CA, valid from 1975 to 4096. The same arguments
     /// always give the same bytes. The ledger and epoch are in it only to tell it from others.
     pub fn certificate(&self, ledger: LedgerId, epoch: Epoch) -> String {
+        self.certificate_with([format!("{LEDGER_NOTE}{ledger}:epoch:{epoch}")])
+    }
+
+    /// The same, naming the identity's first roster, so that its holder can follow a recovery.
+    pub fn certificate_naming(&self, roster: &Roster, epoch: Epoch) -> String {
+        self.certificate_with([
+            format!("{LEDGER_NOTE}{}:epoch:{epoch}", roster.ledger),
+            format!("{ROSTER_NOTE}{}", roster.hash()),
+        ])
+    }
+
+    fn certificate_with(&self, notes: impl IntoIterator<Item = String>) -> String {
         let mut params = self.authority();
-        let note = format!("urn:kedge:ledger:{ledger}:epoch:{epoch}");
-        params.subject_alt_names = vec![SanType::URI(note.try_into().expect("it is ASCII"))];
+        let name = |note: String| SanType::URI(note.try_into().expect("it is ASCII"));
+        params.subject_alt_names = notes.into_iter().map(name).collect();
         let certificate = params.self_signed(&self.pair);
         certificate.expect("the parameters are valid").pem()
     }

@@ -60,6 +60,12 @@ pub enum Code {
     CopyDamaged,
     CopyUnreadable,
 
+    // Following a recovery.
+    LossAccepted,
+    DisksAttested,
+    SuccessionInvalid,
+    HistoryDiverged,
+
     // Snapshots and receipts.
     SnapshotDamaged,
     ReceiptInvalid,

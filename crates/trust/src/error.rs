@@ -11,8 +11,8 @@ pub enum Error {
     /// The bytes are not a certificate.
     #[error("not a usable certificate: {0}")]
     Certificate(String),
-    /// The bytes are not a service's private key.
-    #[error("not a usable service key: {0}")]
+    /// The bytes are not a private key.
+    #[error("not a usable private key: {0}")]
     PrivateKey(String),
     /// A sound certificate that cannot be a service's.
     #[error(
@@ -32,6 +32,9 @@ pub enum Error {
     /// A receipt is malformed, contradicts itself, or has a bad signature.
     #[error("the receipt is invalid: {0}")]
     ReceiptInvalid(String),
+    /// A checkpoint is malformed, or is not the anchor's.
+    #[error("the checkpoint is not one that identity {0} signed")]
+    CheckpointInvalid(Fingerprint),
     /// A sidecar fails its checksum or is malformed.
     #[error("the sidecar is damaged: {0}")]
     SidecarDamaged(String),
@@ -94,6 +97,7 @@ impl Error {
                 Code::LedgerDamaged
             }
             Self::ReceiptInvalid(_) => Code::ReceiptInvalid,
+            Self::CheckpointInvalid(_) => Code::BadReply,
             Self::SidecarDamaged(_) => Code::SidecarDamaged,
             Self::SidecarForeign { .. } => Code::SidecarForeign,
             Self::ChainMissing { .. } | Self::ChainShort { .. } | Self::NotEndorsed(_) => {

@@ -143,6 +143,28 @@ impl LedgerId {
     }
 }
 
+/// Bytes as hex in JSON, and as they are in binary formats.
+pub(crate) mod hex_if_readable {
+    use bytes::Bytes;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            hex::serialize(bytes, to)
+        } else {
+            to.serialize_bytes(bytes)
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {
+        if from.is_human_readable() {
+            hex::deserialize::<_, Vec<u8>>(from).map(Bytes::from)
+        } else {
+            Bytes::deserialize(from)
+        }
+    }
+}
+
 pub(crate) fn random<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
     aws_lc_rs::rand::fill(&mut bytes).expect("the system supplies random bytes");

@@ -13,12 +13,16 @@
 //! public constructors, so holding one shows that its check ran. A retired key's signature alone
 //! yields none of them, and no check reads a clock.
 //!
+//! A caller gets the next anchor from the operator, or from the replicas' own signatures: see
+//! `lineage`.
+//!
 //! Suggested reading order: `merkle`, `envelope`, `link`, `chain`, `proven`, `receipt`. The byte
 //! formats are in `docs/formats/signed.md`.
 
 mod block;
 mod certificate;
 mod chain;
+mod checkpoint;
 mod code;
 mod dispatch;
 mod envelope;
@@ -28,11 +32,15 @@ mod format;
 mod ids;
 mod keys;
 pub mod leaf;
+mod lineage;
 mod link;
 pub mod merkle;
 mod proven;
 mod receipt;
+mod roster;
 mod sidecar;
+mod signed;
+mod succession;
 mod time;
 
 pub use block::BlockHeader;
@@ -41,6 +49,7 @@ pub use certificate::{
     generate_credentials, read_pem, without_byte_order_mark,
 };
 pub use chain::Chain;
+pub use checkpoint::Checkpoint;
 pub use code::Code;
 pub use dispatch::Dispatch;
 pub use error::{Error, Result};
@@ -48,8 +57,12 @@ pub use evidence::Evidence;
 pub use format::{Format, UnknownFormat};
 pub use ids::{Epoch, Fingerprint, Hash, LedgerId, Seqno, Term};
 pub use keys::{PublicKey, ServiceKey};
+pub use lineage::{Followed, Halt, Lineage};
 pub use link::{Completeness, Endorsement, Link};
 pub use proven::{ProvenEvidence, ProvenLeaf, TrustedRoot, TrustedSpan};
 pub use receipt::Receipt;
+pub use roster::{Roster, RosterEntry, majority, spare_majority};
 pub use sidecar::Sidecar;
+pub use signed::{OwnKey, Signature, Signed, Statement};
+pub use succession::Succession;
 pub use time::Time;

@@ -10,6 +10,7 @@ use coset::CoseSign1;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::envelope::{self, Fields};
+use crate::ids::hex_if_readable;
 use crate::{Epoch, Error, Hash, LedgerId, PublicKey, Result, Seqno, ServiceKey};
 
 const DOMAIN: &str = "application/kedge.endorsement.v1";
@@ -202,12 +203,12 @@ impl Link {
 
 impl Serialize for Link {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(self.bytes())
+        hex_if_readable::serialize(self.bytes(), to)
     }
 }
 
 impl<'de> Deserialize<'de> for Link {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        Self::from_bytes(&bytes::Bytes::deserialize(from)?).map_err(de::Error::custom)
+        Self::from_bytes(&hex_if_readable::deserialize(from)?).map_err(de::Error::custom)
     }
 }

@@ -42,7 +42,7 @@ impl Quorum {
     /// Four of seven hold a payment. One of the four is rolled back, and meets the other three.
     /// They are a majority, and none has the payment. A fifth disk would have it.
     pub fn outlasts_a_rollback(&self, has: impl Fn(&ReplicaId) -> bool) -> bool {
-        self.reaches(has, |size| (size / 2 + 2).min(size))
+        self.reaches(has, kedge_trust::spare_majority)
     }
 
     /// Whether `id` votes, in either set.

@@ -6,5 +6,6 @@ mod golden;
 mod history;
 mod merkle;
 mod receipts;
+mod succession;
 mod vectors;
 mod walker;

@@ -1,0 +1,119 @@
+//! Which replicas may speak for an identity, as a caller can check without the ledger.
+//!
+//! An identity's certificate names its first roster. Each later one is signed by a majority of the
+//! one before, once the change is committed and before the voters change.
+
+use std::collections::BTreeSet;
+
+use ciborium::Value;
+use serde::{Deserialize, Serialize};
+
+use crate::{Fingerprint, Hash, LedgerId, Signed, Statement, envelope};
+
+/// The replicas of one identity, from one change to the next.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Roster {
+    pub ledger: LedgerId,
+    /// Two recoveries of one parent may name the same replicas, and a change that was signed under
+    /// one must not count under the other.
+    pub identity: Fingerprint,
+    /// One more than the roster before, across identities; 1 if there is none.
+    pub version: u64,
+    /// The hash of the roster before.
+    pub previous: Option<Hash>,
+    /// In order of name.
+    pub replicas: Vec<RosterEntry>,
+}
+
+/// One replica in a [`Roster`].
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RosterEntry {
+    pub name: String,
+    pub url: String,
+    /// The fingerprint of its own key.
+    pub key: Fingerprint,
+}
+
+impl Statement for Roster {
+    const DOMAIN: &'static str = "application/kedge.roster.v1";
+
+    fn fields(&self) -> Vec<Value> {
+        let entry = |RosterEntry { name, url, key }: &RosterEntry| {
+            Value::Array(vec![
+                name.as_str().into(),
+                url.as_str().into(),
+                envelope::bytes(&key.0),
+            ])
+        };
+        vec![
+            envelope::bytes(&self.ledger.0),
+            envelope::bytes(&self.identity.0),
+            self.version.into(),
+            self.previous
+                .map_or(Value::Null, |hash| envelope::bytes(&hash.0)),
+            Value::Array(self.replicas.iter().map(entry).collect()),
+        ]
+    }
+}
+
+impl Roster {
+    /// The roster that follows `previous`, under the same identity or its successor.
+    pub fn after(
+        previous: Option<&Self>,
+        ledger: LedgerId,
+        identity: Fingerprint,
+        mut replicas: Vec<RosterEntry>,
+    ) -> Self {
+        replicas.sort();
+        Self {
+            ledger,
+            identity,
+            version: previous.map_or(1, |previous| previous.version.saturating_add(1)),
+            previous: previous.map(Statement::hash),
+            replicas,
+        }
+    }
+
+    /// Whether this roster says that it comes right after `previous`.
+    pub fn follows(&self, previous: &Self) -> bool {
+        self.ledger == previous.ledger
+            && self.previous == Some(previous.hash())
+            && Some(self.version) == previous.version.checked_add(1)
+    }
+
+    /// Whether `next` is this identity's next roster, by the word of a majority of this one.
+    pub fn is_replaced_by(&self, next: &Signed<Self>) -> bool {
+        next.statement.follows(self)
+            && next.statement.identity == self.identity
+            && self.has_majority(&next.signers())
+    }
+
+    /// The replicas' keys.
+    pub fn keys(&self) -> BTreeSet<Fingerprint> {
+        self.replicas.iter().map(|replica| replica.key).collect()
+    }
+
+    pub fn has_majority(&self, signers: &BTreeSet<Fingerprint>) -> bool {
+        self.reaches(signers, majority)
+    }
+
+    /// Whether `signers` are one more than a majority, or all.
+    pub fn has_spare_majority(&self, signers: &BTreeSet<Fingerprint>) -> bool {
+        self.reaches(signers, spare_majority)
+    }
+
+    fn reaches(&self, signers: &BTreeSet<Fingerprint>, needed: fn(usize) -> usize) -> bool {
+        let keys = self.keys();
+        !keys.is_empty() && keys.intersection(signers).count() >= needed(keys.len())
+    }
+}
+
+/// The fewest of `size` replicas of which any two sets share one.
+pub fn majority(size: usize) -> usize {
+    size / 2 + 1
+}
+
+/// The fewest of `size` replicas that share two with every majority, or else all.
+pub fn spare_majority(size: usize) -> usize {
+    (majority(size) + 1).min(size)
+}

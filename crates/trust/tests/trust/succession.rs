@@ -1,0 +1,353 @@
+//! Whom a caller follows. Each case is also a golden file, for other implementations.
+//!
+//! `KEDGE_WRITE_GOLDEN=1` writes the file again.
+
+use kedge_trust::{
+    Anchor, Checkpoint, Completeness, Endorsement, Epoch, Hash, LedgerId, Lineage, Link, OwnKey,
+    Roster, RosterEntry, Seqno, ServiceKey, Signed, Statement, Succession, generate_credentials,
+    merkle,
+};
+use serde::{Deserialize, Serialize};
+
+const GOLDEN: &str = "tests/golden/successions.jsonl";
+const LEDGER: LedgerId = LedgerId([7; 16]);
+const FULL: Completeness = Completeness::Quorum { disks: 5, of: 7 };
+const SEVEN: [u8; 7] = [1, 2, 3, 4, 5, 6, 7];
+
+fn machine(number: u8) -> OwnKey {
+    OwnKey::from_seed([number; 32])
+}
+
+fn signed<T: Statement>(statement: T, by: &[u8]) -> Signed<T> {
+    let signatures = by.iter().map(|by| machine(*by).sign(&statement)).collect();
+    Signed {
+        statement,
+        signatures,
+    }
+}
+
+fn roster(previous: Option<&Roster>, key: &ServiceKey, machines: &[u8]) -> Roster {
+    let entry = |number: &u8| RosterEntry {
+        name: format!("réplica{number}"),
+        url: format!("https://r{number}.example:7400"),
+        key: machine(*number).fingerprint(),
+    };
+    Roster::after(
+        previous,
+        LEDGER,
+        key.public().fingerprint(),
+        machines.iter().map(entry).collect(),
+    )
+}
+
+/// A service's past, as one of its nodes would tell it.
+#[derive(Clone)]
+struct Story(Lineage);
+
+impl Story {
+    fn key(epoch: usize) -> ServiceKey {
+        ServiceKey::from_seed([100 + epoch as u8; 32])
+    }
+
+    fn new() -> Self {
+        let first = roster(None, &Self::key(0), &SEVEN);
+        Self(Lineage {
+            certificate: Self::key(0).certificate_naming(&first, Epoch(0)),
+            links: Vec::new(),
+            rosters: vec![Signed::new(first)],
+            successions: Vec::new(),
+        })
+    }
+
+    fn last_roster(&self) -> &Roster {
+        &self.0.rosters.last().unwrap().statement
+    }
+
+    fn change(mut self, to: &[u8], by: &[u8]) -> Self {
+        let next = roster(Some(self.last_roster()), &Self::key(self.0.links.len()), to);
+        self.0.rosters.push(signed(next, by));
+        self
+    }
+
+    fn recover(self, completeness: Completeness, by: &[u8]) -> Self {
+        self.recover_onto(&SEVEN, completeness, false, by)
+    }
+
+    fn recover_onto(
+        mut self,
+        onto: &[u8],
+        completeness: Completeness,
+        mid_change: bool,
+        by: &[u8],
+    ) -> Self {
+        let parent = self.0.links.len();
+        let (key, epoch) = (Self::key(parent + 1), Epoch(parent as u64 + 1));
+        let claims = Endorsement {
+            ledger: LEDGER,
+            epoch,
+            previous: Self::key(parent).public(),
+            first: Seqno(parent as u64 * 10 + 1),
+            last: Seqno(epoch.0 * 10),
+            root: Hash([parent as u8; 32]),
+            previous_link: self.0.links.last().map(Link::hash),
+            completeness,
+        };
+        let (link, next) = (
+            Link::sign(&claims, &key),
+            roster(Some(self.last_roster()), &key, onto),
+        );
+        self.0.certificate = key.certificate_naming(&next, epoch);
+        let succession = Succession {
+            parent: claims.previous.fingerprint(),
+            roster: self.last_roster().hash(),
+            mid_change,
+            ballot: (1, u64::MAX),
+            certificate: self.0.certificate.clone(),
+            link: link.clone(),
+        };
+        self.0.links.push(link);
+        self.0.rosters.push(Signed::new(next));
+        self.0.successions.push(signed(succession, by));
+        self
+    }
+
+    fn edit(mut self, edit: impl FnOnce(&mut Lineage)) -> Self {
+        edit(&mut self.0);
+        self
+    }
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Case {
+    name: String,
+    /// `follows`, or the code of the refusal.
+    verdict: String,
+    held: String,
+    pinned: Option<Roster>,
+    lineage: Lineage,
+}
+
+fn case(name: &str, verdict: &str, story: Story) -> Case {
+    Case {
+        name: name.into(),
+        verdict: verdict.into(),
+        held: Story::new().0.certificate,
+        pinned: None,
+        lineage: story.0,
+    }
+}
+
+fn cases() -> Vec<Case> {
+    let follows = |name, story| case(name, "follows", story);
+    let invalid = |name, story| case(name, "succession_invalid", story);
+    let (new, five, four) = (Story::new, &SEVEN[..5], &SEVEN[..4]);
+    let (disks, of, after) = (4, 7, Seqno(10));
+    let running = Completeness::MajorityRunning { disks, of };
+    let attested = Completeness::MajorityAttested { disks, of };
+    let lossy = Completeness::LossAccepted { disks, of, after };
+    let (others, all) = ([11, 12, 13], [1, 2, 3, 4, 5, 11, 12, 13]);
+    let moved = || new().change(&others, four);
+    let other_ballot = |lineage: &mut Lineage| {
+        let first = &mut lineage.successions[0];
+        let later = Succession {
+            ballot: (2, 0),
+            ..first.statement.clone()
+        };
+        first
+            .signatures
+            .extend(signed(later, &[4, 5, 6]).signatures);
+    };
+    let thiefs_roster = |lineage: &mut Lineage| {
+        let first = roster(Some(&lineage.rosters[0].statement), &Story::key(1), &others);
+        lineage.certificate = Story::key(1).certificate_naming(&first, Epoch(1));
+        lineage.rosters[1] = Signed::new(first);
+    };
+    let by_service_keys = |lineage: &mut Lineage| {
+        let succession = lineage.successions[1].statement.clone();
+        lineage.successions[1] = signed(succession, &[1, 2, 3, 100, 101, 102]);
+    };
+    let pinned = Some(moved().last_roster().clone());
+    vec![
+        follows("nothing-new", new()),
+        follows("one-recovery", new().recover(FULL, five)),
+        follows("a-running-majority", new().recover(running, four)),
+        follows(
+            "all-moved-then-recovered",
+            moved().recover(FULL, &others).change(&others, four),
+        ),
+        follows(
+            "onto-others-and-back",
+            new()
+                .recover_onto(&others, FULL, false, five)
+                .recover(FULL, &others),
+        ),
+        follows(
+            "mid-change",
+            moved().recover_onto(&others, FULL, true, &all),
+        ),
+        Case {
+            pinned: pinned.clone(),
+            ..follows("through-the-pin", moved().recover(FULL, &others))
+        },
+        case("a-loss", "loss_accepted", new().recover(lossy, &SEVEN)),
+        case(
+            "a-loss-after-attested-disks",
+            "loss_accepted",
+            new()
+                .recover(attested, four)
+                .recover(lossy, &[])
+                .recover(FULL, five),
+        ),
+        case(
+            "attested-disks",
+            "disks_attested",
+            new().recover(attested, &SEVEN),
+        ),
+        invalid(
+            "a-drill",
+            new().recover(Completeness::Drill { disks, of, after }, &SEVEN),
+        ),
+        invalid(
+            "dangling",
+            new()
+                .recover(FULL, five)
+                .edit(|all| all.successions.clear()),
+        ),
+        invalid("too-few", new().recover(FULL, four)),
+        invalid("too-few-running", new().recover(running, &[1, 2, 3])),
+        invalid("repeated-signers", new().recover(FULL, &[1, 2, 3, 3, 2, 1])),
+        invalid(
+            "mixed-ballots",
+            new().recover(FULL, &[1, 2, 3]).edit(other_ballot),
+        ),
+        invalid("strangers", new().recover(FULL, &[1, 2, 3, 11, 12, 13])),
+        invalid(
+            "every-service-key-and-three-replicas",
+            new()
+                .recover(FULL, five)
+                .recover(running, &[])
+                .edit(by_service_keys),
+        ),
+        invalid(
+            "another-roster-in-the-certificate",
+            new().recover(FULL, five).edit(thiefs_roster),
+        ),
+        invalid(
+            "a-change-by-a-minority",
+            new().change(&others, &[1, 2, 3]).recover(FULL, &others),
+        ),
+        invalid(
+            "mid-change-without-the-old",
+            moved().recover_onto(&others, FULL, true, &others),
+        ),
+        invalid(
+            "mid-change-without-a-change",
+            new().recover_onto(&SEVEN, FULL, true, &SEVEN),
+        ),
+        invalid("by-the-replaced", moved().recover(FULL, &SEVEN)),
+        invalid(
+            "a-skipped-epoch",
+            new()
+                .recover(FULL, five)
+                .recover(FULL, five)
+                .edit(|all| drop(all.links.remove(0))),
+        ),
+        Case {
+            pinned,
+            ..invalid("around-the-pin", new().recover(FULL, &SEVEN))
+        },
+        Case {
+            held: Story::key(0).certificate(LEDGER, Epoch(0)),
+            ..invalid("no-roster-named", new().recover(FULL, five))
+        },
+    ]
+}
+
+fn verdict(case: &Case) -> String {
+    let held = Anchor::from_pem(case.held.as_bytes()).unwrap();
+    match case.lineage.follow(&held, case.pinned.as_ref()) {
+        Ok(followed) => {
+            assert_eq!(followed.anchor().pem(), case.lineage.certificate);
+            assert_eq!(
+                *followed.roster(),
+                case.lineage.rosters.last().unwrap().statement
+            );
+            "follows".into()
+        }
+        Err(halt) => halt.code().to_string(),
+    }
+}
+
+#[test]
+fn a_caller_follows_only_what_enough_replicas_signed_without_loss() {
+    let cases = cases();
+    if std::env::var_os("KEDGE_WRITE_GOLDEN").is_some() {
+        let line = |case| serde_json::to_string(case).unwrap() + "\n";
+        std::fs::write(GOLDEN, cases.iter().map(line).collect::<String>()).unwrap();
+    }
+    let golden = std::fs::read_to_string(GOLDEN).unwrap();
+    assert_eq!(golden.lines().count(), cases.len());
+    for (line, made) in golden.lines().zip(cases) {
+        assert_eq!(serde_json::from_str::<Case>(line).unwrap(), made);
+        assert_eq!(verdict(&made), made.verdict, "{}", made.name);
+    }
+}
+
+#[test]
+fn a_roster_counts_only_under_the_certificates_own_signature() {
+    use base64::Engine;
+    let (story, key) = (Story::new(), Story::key(0));
+    let named = story.last_roster().hash();
+    assert_eq!(
+        Anchor::from_pem(story.0.certificate.as_bytes())
+            .unwrap()
+            .roster(),
+        Some(named)
+    );
+
+    let mut der = kedge_trust::certificate_from_pem(story.0.certificate.as_bytes()).unwrap();
+    let at = der
+        .windows(64)
+        .position(|text| text == named.to_string().as_bytes());
+    der[at.unwrap()..][..64].fill(b'0');
+    let text = base64::engine::general_purpose::STANDARD.encode(der);
+    let pem = format!("-----BEGIN CERTIFICATE-----\n{text}\n-----END CERTIFICATE-----\n");
+    let doctored = Anchor::from_pem(pem.as_bytes()).unwrap();
+    assert_eq!((doctored.key(), doctored.roster()), (key.public(), None));
+}
+
+#[test]
+fn a_nodes_usual_key_signs_under_the_name_that_the_ledger_lists() {
+    let (credentials, story) = (generate_credentials("replica1"), Story::new());
+    let key = OwnKey::from_pem(credentials.key_pem.as_bytes()).unwrap();
+    let signature = key.sign(story.last_roster());
+    assert_eq!(
+        signature.signer(story.last_roster()),
+        Some(credentials.fingerprint)
+    );
+    assert_eq!(
+        signature.signer(story.change(&[1], &[]).last_roster()),
+        None
+    );
+}
+
+#[test]
+fn a_checkpoint_shows_a_history_that_was_rolled_back() {
+    let tree = |leaves: &[u8]| {
+        let hashes: Vec<_> = leaves
+            .iter()
+            .map(|leaf| merkle::leaf_hash(&[*leaf]))
+            .collect();
+        Checkpoint {
+            seqno: Seqno(leaves.len() as u64),
+            root: merkle::root_of(&hashes),
+        }
+    };
+    let (key, seen, proof) = (Story::key(0), tree(&[1, 2]), [merkle::leaf_hash(&[3])]);
+    let signed = tree(&[1, 2, 3]).sign(&key, LEDGER, Epoch(0));
+    let now = Checkpoint::verify(&signed, &key.anchor(LEDGER, Epoch(0))).unwrap();
+    assert_eq!(now.holds(&seen, &proof), Ok(()));
+    assert!(tree(&[1]).holds(&seen, &[]).is_err());
+    assert!(tree(&[1, 9, 3]).holds(&seen, &proof).is_err());
+    assert!(Checkpoint::verify(&signed, &Story::key(1).anchor(LEDGER, Epoch(1))).is_err());
+}
