@@ -78,7 +78,13 @@ pub fn run(input: &[u8]) {
 
 fn restores_only_the_true_state(disk: &Arc<MemoryDisk>) {
     let (sources, anchor) = (Sources::one(disk.clone()), &SAMPLE.anchor);
-    let inspected = inspect(&**disk, &sources, anchor, usize::MAX, &Options::default());
+    let inspected = inspect(
+        Some(&**disk),
+        &sources,
+        anchor,
+        usize::MAX,
+        &Options::default(),
+    );
     let mut reports = vec![inspected.ok().and_then(|found| found.recovery)];
     if let Ok(tail) = own_log(&**disk, anchor) {
         let in_full = Options {
@@ -89,9 +95,15 @@ fn restores_only_the_true_state(disk: &Arc<MemoryDisk>) {
             restore(&sources, anchor, &tail, &in_full).and_then(|restored| restored.finish(&tail));
         reports.push(replayed.ok().map(|finished| finished.report));
         reports.push(
-            audit(&sources, anchor, &tail, &Options::default())
-                .ok()
-                .map(|audit| audit.report),
+            audit(
+                Some(&**disk),
+                &sources,
+                anchor,
+                Seqno(1),
+                &Options::default(),
+            )
+            .ok()
+            .map(|audit| audit.report),
         );
     }
     assert!(

@@ -1,224 +1,160 @@
-//! Checks every byte of a ledger from genesis, and then every snapshot.
+//! Checks every file of every source, and says what it did not check.
 //!
-//! A sealed segment is a function of its entries. So the audit verifies each block's signature,
-//! executes it, seals the entries again with the product's own writer, and requires the very same
-//! bytes: that covers heads, indexes, deltas and summaries with no second description of them.
+//! A restore needs one good copy of a few things. An audit asks the opposite question, whether any
+//! copy of anything is bad, so no source makes up for another here.
 
-use bytes::Bytes;
-use kedge_books::{Executor, State};
-use kedge_ledger::ProvenSegment;
-use kedge_store::{Cut, Entry, Head, Sealer, Tail};
-use kedge_trust::{Anchor, BlockHeader, Epoch, Seqno};
+mod files;
+mod segments;
+
+use kedge_books::State;
+use kedge_store::FileSource;
+use kedge_trust::{Anchor, Code, Evidence, Seqno, leaf};
 use serde::Serialize;
 
-use crate::anchored::{AnchoredLedger, Recorded, confirms, in_batches};
-use crate::candidate::{Candidate, Pieces, Sidecars, Unused};
+use self::files::Truth;
+use self::segments::Start;
+use crate::anchored::AnchoredLedger;
+use crate::candidate::{Candidate, Loaded, Pieces, Sidecars, Unused};
 use crate::progress::{Phase, Progress};
-use crate::replay::{Crossed, Replayed, read_ahead, transactions};
 use crate::restore::prove_all;
-use crate::restored::{StateOrigin, commit};
-use crate::{Error, Options, Report, Sources};
+use crate::restored::StateOrigin;
+use crate::{Error, Options, Rejected, Report, Sources, Warning, furthest};
 
-/// A ledger that is sound to the last byte. Bad snapshots are under the report's `rejected`.
+/// Files that are sound to the last byte. Bad snapshots are under the report's `rejected`.
 #[derive(Clone, Debug, Serialize)]
 pub struct Audit {
     #[serde(flatten)]
     pub report: Report,
+    /// The first seqno that was checked.
+    pub first: Seqno,
     pub snapshots_verified: u64,
 }
 
-/// Audits the best copy of each segment of the ledger that ends in `tail`. Writes nothing.
+/// What an audit has met that did not stop it.
+#[derive(Default)]
+struct Findings {
+    damage: Vec<Error>,
+    warnings: Vec<Warning>,
+}
+
+/// Audits the anchor's ledger from `since` or a little earlier, and all other files. `data` is the
+/// source that should hold open segments, if there is one. Writes nothing.
 pub fn audit(
+    data: Option<&dyn FileSource>,
     sources: &Sources,
     anchor: &Anchor,
-    tail: &Tail,
+    since: Seqno,
     options: &Options,
 ) -> Result<Audit, Error> {
+    let end = furthest(sources, anchor)?.whole(data)?;
+    let (tail, progress) = (&end.tail, &options.progress);
+    let mut found = Findings {
+        damage: end.faults.into_iter().map(|(fault, _)| fault).collect(),
+        // The others are among the faults, or are looked at again file by file.
+        warnings: (end.warnings.into_iter())
+            .filter(|warning| warning.code == Code::StrayFile)
+            .collect(),
+    };
     let origin = StateOrigin::open(sources, anchor, tail, options)?;
-    let progress = &options.progress;
-    prove_all(&origin.ledger, progress)?;
-    let replayed = audit_segments(&origin.ledger, tail.head(), progress)?;
-
-    let candidates = Candidate::list(&origin.sources);
-    let mut pieces = Pieces::new(&origin.sources);
-    let (mut snapshots_verified, mut rejected) = (0, Vec::new());
-    progress.begin(Phase::CheckingSnapshots, candidates.len() as u64);
-    for candidate in candidates {
-        match candidate.load(
-            &origin.ledger,
-            &mut pieces,
-            Sidecars::Use,
-            &Progress::default(),
-        ) {
-            Ok(_) => snapshots_verified += 1,
-            Err(Unused::Ledger(error)) => return Err(error),
-            // A running node may have made or thinned snapshots since the audit began.
-            Err(Unused::Ahead) => {}
-            Err(_) if candidate.is_gone() => {}
-            Err(Unused::Rejected(reason) | Unused::BadSidecar(reason)) => rejected.push(reason),
-        }
-        progress.advance(1)?;
+    let (ledger, sources) = (&origin.ledger, &origin.sources);
+    let start = start_before(since, ledger, sources, progress)?;
+    let first = start.state.seqno().next();
+    let (replayed, audited) = segments::check(ledger, start, tail.head(), progress, &mut found)?;
+    let truth = Truth {
+        ledger: ledger.id,
+        chain: &ledger.chain,
+        audited: &audited,
+        since: first,
+    };
+    for source in &sources.sources {
+        files::check(&**source, &truth, &mut found)?;
     }
-    let report = origin
+    if let Some(damage) = Error::all_of(found.damage) {
+        return Err(damage);
+    }
+    let (snapshots_verified, rejected) = check_snapshots(ledger, sources, first, progress)?;
+    let mut report = origin
         .restored(replayed, None, rejected, tail)
         .finish(tail)?
         .report;
+    report.warnings.append(&mut found.warnings);
+    if first > Seqno(1) {
+        let message = format!("segments and snapshots from before seqno {first} were not read");
+        report
+            .warnings
+            .push(Warning::new(Code::NotChecked, message));
+    }
+    if !end.is_noted {
+        let message = format!(
+            "no `reach` note says where this ledger should end, so a copy that stops at seqno {} \
+             cannot be told from a whole one",
+            report.seqno
+        );
+        report
+            .warnings
+            .push(Warning::new(Code::NotChecked, message));
+    }
     Ok(Audit {
         report,
+        first,
         snapshots_verified,
     })
 }
 
-fn audit_segments(
+/// The state of the last snapshot before `since` that verifies, or else that before genesis.
+fn start_before(
+    since: Seqno,
     ledger: &AnchoredLedger,
-    tail: &Head,
+    sources: &Sources,
     progress: &Progress,
-) -> Result<Replayed, Error> {
-    progress.begin(Phase::FullReplay, ledger.top.seqno().0);
-    let mut crossed = Crossed::default();
-    let mut rebuild = Rebuild {
-        ledger,
-        executor: Executor::new(State::empty()),
-        sealer: None,
-        closed: false,
+) -> Result<Start, Error> {
+    let is_before = |candidate: &Candidate| {
+        (candidate.named_for()).is_some_and(|cut| Seqno(0) < cut && cut < since)
     };
-    in_batches(ledger.segments_after(Seqno(0)), |batch| {
-        let segments: Vec<_> = batch.iter().map(|next| &next.segment).collect();
-        let read = |segment: &ProvenSegment| read_signed(ledger, segment);
-        read_ahead(&ledger.reader, &segments, read, |files| {
-            batch.iter().zip(files).try_for_each(|(next, file)| {
-                let (Recorded { segment, evidence }, (bytes, entries)) = (next, file?);
-                let cut = rebuild.seal(segment, &entries)?;
-                confirms(evidence.as_ref(), &cut.evidence)?;
-                if cut.bytes() != bytes {
-                    let problem =
-                        "its head, index, delta or summary is not what its transactions give";
-                    return Err(segment.damaged(problem).into());
-                }
-                crossed.add(segment);
-                crossed.segments_executed += 1;
-                progress.advance(transactions(segment))
-            })
+    let mut pieces = Pieces::new(sources);
+    let load = |candidate: Candidate| {
+        let loaded = candidate.load(ledger, &mut pieces, Sidecars::Ignore, progress);
+        let Loaded { state, file, .. } = loaded.ok()?;
+        let evidence = Evidence::decode(leaf::body(file.receipt.leaf())).ok()?;
+        let manifest = file.packing.manifest_in(&evidence);
+        (manifest.is_some() == evidence.manifest.is_some()).then_some(Start { state, manifest })
+    };
+    let start = Candidate::list(sources)
+        .into_iter()
+        .filter(is_before)
+        .find_map(load);
+    start.map(Ok).unwrap_or_else(|| {
+        prove_all(ledger, progress).map(|()| Start {
+            state: State::empty(),
+            manifest: None,
         })
-    })?;
-    let due = rebuild.epoch_head(tail)?.or_else(|| rebuild.next_head());
-    if due.as_ref() != Some(tail) {
-        return Err(Error::damaged(
-            tail.open_name(),
-            tail.first(),
-            "its head does not follow from the segment before",
-        ));
-    }
-    Ok(Replayed {
-        executor: rebuild.executor,
-        crossed,
     })
 }
 
-/// Reads a segment, and checks that its epoch's identity signed every block.
-fn read_signed(
+/// Loads each snapshot from the pieces on its own source. Gives how many verify, and the others.
+fn check_snapshots(
     ledger: &AnchoredLedger,
-    segment: &ProvenSegment,
-) -> Result<(Bytes, Vec<Entry>), Error> {
-    let mut copies = ledger
-        .reader
-        .copies(segment.name())
-        .map(|copy| segment.read_whole(&copy));
-    let best = copies.find(|file| !file.as_ref().is_err_and(|error| error.is_absent()));
-    let file = best.unwrap_or_else(|| segment.read_whole(segment.copy()))?;
-    let (bytes, entries) = (file.bytes, file.parts.entries);
-    let epoch = ledger.chain.epoch_of(segment.first());
-    let key = epoch.and_then(|epoch| ledger.chain.key_of(epoch));
-    let key = key
-        .ok_or_else(|| segment.damaged("no segment of the epoch after it holds its endorsement"))?;
-    for block in entries.iter().filter_map(Entry::block) {
-        let header = BlockHeader::verify(&block.signature, &key)
-            .map_err(|error| segment.copy().damaged(block.first, error))?;
-        if (header.ledger, Some(header.epoch)) != (ledger.id, epoch) {
-            return Err(segment
-                .copy()
-                .damaged(block.first, "a block is signed for another ledger or epoch")
-                .into());
-        }
-    }
-    Ok((bytes, entries))
-}
-
-/// Does again what the replicas did.
-struct Rebuild<'a> {
-    ledger: &'a AnchoredLedger,
-    executor: Executor,
-    sealer: Option<Sealer>,
-    /// Whether the last segment ended in a closing block, as all but an epoch's last must.
-    closed: bool,
-}
-
-impl Rebuild<'_> {
-    fn seal(&mut self, segment: &ProvenSegment, entries: &[Entry]) -> Result<Cut, Error> {
-        let head = self.epoch_head(segment.head())?;
-        if head.is_none() && !self.closed {
-            return Err(segment
-                .damaged("the segment before it ends too soon")
-                .into());
-        }
-        let sealer = match (head, &mut self.sealer) {
-            (Some(head), Some(sealer)) => {
-                sealer.begin_epoch(head);
-                sealer
+    sources: &Sources,
+    first: Seqno,
+    progress: &Progress,
+) -> Result<(u64, Vec<Rejected>), Error> {
+    let (mut verified, mut rejected) = (0, Vec::new());
+    for source in &sources.sources {
+        let own = Sources::one(source.clone());
+        let (mut candidates, mut pieces) = (Candidate::list(&own), Pieces::new(&own));
+        candidates.retain(|candidate| candidate.named_for().is_none_or(|cut| cut.0 >= first.0 - 1));
+        progress.begin(Phase::CheckingSnapshots, candidates.len() as u64);
+        for candidate in candidates {
+            match candidate.load(ledger, &mut pieces, Sidecars::Use, &Progress::default()) {
+                Ok(_) => verified += 1,
+                Err(Unused::Ledger(error)) => return Err(error),
+                // A running node may have made or thinned snapshots since the audit began.
+                Err(Unused::Ahead) => {}
+                Err(_) if candidate.is_gone() => {}
+                Err(Unused::Rejected(reason) | Unused::BadSidecar(reason)) => rejected.push(reason),
             }
-            (Some(head), none) => none.insert(Sealer::new(State::empty(), head, None, None)),
-            (None, sealer) => sealer.as_mut().expect("it closed a segment"),
-        };
-        let mut cut = None;
-        for entry in entries {
-            let last = sealer.open_part().last_id();
-            let is_next = entry.id.index.0 == last.map_or(0, |last| last.index.0 + 1)
-                && Some(entry.id) > last;
-            if !is_next || cut.is_some() {
-                return Err(segment
-                    .damaged(format!("entry {} is out of place", entry.id))
-                    .into());
-            }
-            cut = commit(&mut self.executor, sealer, entry).map_err(|error| match error {
-                Error::Diverged { seqno, problem } => segment.copy().damaged(seqno, problem).into(),
-                other => other,
-            })?;
+            progress.advance(1)?;
         }
-        self.closed = cut.is_some();
-        self.executor.begin_epoch();
-        Ok(cut
-            .or_else(|| sealer.end_epoch())
-            .expect("a proved segment holds a transaction"))
     }
-
-    /// The head that the chain requires of the segment that starts here, if an epoch starts here.
-    fn epoch_head(&self, found: &Head) -> Result<Option<Head>, Error> {
-        let (chain, start) = (&self.ledger.chain, self.executor.state().frontier());
-        let link = chain
-            .links_since(start.seqno())
-            .first()
-            .filter(|link| link.claims().last == start.seqno());
-        if link.is_none() && start.size() > 0 {
-            return Ok(None);
-        }
-        let epoch = link.map_or(Epoch(0), |link| link.claims().epoch);
-        let key = chain.key_of(epoch).ok_or_else(|| {
-            Error::damaged(
-                found.open_name(),
-                found.first(),
-                "its identity is not endorsed",
-            )
-        })?;
-        Ok(Some(match link.zip(self.sealer.as_ref()) {
-            Some((link, sealer)) => {
-                (sealer.open_part().head()).next_epoch(start, key, link.clone())
-            }
-            None => Head::genesis(found.format, self.ledger.id, key),
-        }))
-    }
-
-    fn next_head(&self) -> Option<Head> {
-        let sealer = self.sealer.as_ref().filter(|_| self.closed)?;
-        Some(sealer.open_part().head().clone())
-    }
+    Ok((verified, rejected))
 }

@@ -255,7 +255,7 @@ impl Candidate {
     }
 
     /// The sidecar beside the snapshot, if one can be read at all.
-    pub(crate) fn sidecar(&self) -> Option<kedge_trust::Result<Sidecar>> {
+    pub fn sidecar(&self) -> Option<kedge_trust::Result<Sidecar>> {
         let bytes = self.source.read(
             &snapshot::sidecar_name(&self.name),
             0..Sidecar::MAX_LEN as u64 + 1,

@@ -1,6 +1,6 @@
 //! Why a restore refuses. Each message says what was found, what was expected and what to do.
 
-use kedge_store::FileSource;
+use kedge_store::{FileSource, Head};
 use kedge_trust::{Anchor, Code, Epoch, Fingerprint, Seqno};
 
 use crate::{Identity, Rejected};
@@ -76,6 +76,35 @@ pub enum Error {
         newest: Rejected,
     },
 
+    #[error("{file} rests on a segment that did not reach the archive: {cause}{way_back}")]
+    Adrift {
+        file: String,
+        cause: kedge_ledger::Error,
+        way_back: String,
+    },
+
+    #[error("{file} does not verify: {cause}; run `kedge sidecars`, or remove it")]
+    BadSidecar {
+        file: String,
+        cause: kedge_trust::Error,
+    },
+
+    #[error(
+        "{0} is damaged: its hash is not the one in its name; put back a good copy, or remove it \
+         and the snapshots that then fail"
+    )]
+    BadPiece(String),
+
+    #[error("{first}. {count} more faults were found: {others}")]
+    Several {
+        first: Box<Error>,
+        count: usize,
+        others: String,
+    },
+
+    #[error("{0}")]
+    BackupRefused(String),
+
     #[error("the new epoch's opening does not follow from the restored ledger: {0}")]
     BadOpening(String),
 
@@ -95,8 +124,45 @@ impl Error {
             Error::NoSnapshot { cause, .. } => cause.code(),
             Error::ReceiptNotInLedger { .. } => Code::ReceiptNotInLedger,
             Error::ReceiptInvalid { .. } => Code::ReceiptInvalid,
+            Error::Adrift { cause, .. } => cause.code(),
+            Error::BadSidecar { cause, .. } => cause.code(),
+            Error::BadPiece(_) => Code::SnapshotDamaged,
+            Error::Several { first, .. } => first.code(),
+            Error::BackupRefused(_) => Code::BackupRefused,
             Error::BadOpening(_) => Code::OpeningInvalid,
             Error::Cancelled => Code::Cancelled,
+        }
+    }
+
+    /// One refusal that tells the first few of `errors`, under the first one's code.
+    pub(crate) fn all_of(errors: Vec<Error>) -> Option<Error> {
+        let mut errors = errors.into_iter();
+        let (first, count) = (errors.next()?, errors.len());
+        let others: Vec<_> = errors.take(10).map(|error| error.to_string()).collect();
+        Some(match count {
+            0 => first,
+            _ => Error::Several {
+                first: Box::new(first),
+                count,
+                others: others.join(". "),
+            },
+        })
+    }
+
+    /// `file` is an archive's run of the segment that begins with `head`.
+    pub(crate) fn adrift(file: &str, head: &Head, cause: kedge_ledger::Error) -> Error {
+        let opening = head.link.as_ref().filter(|_| head.previous.is_none());
+        let way_back = opening.map_or_else(String::new, |link| {
+            format!(
+                ". Failing that, the way back is the certificate that this one replaced, that of \
+                 identity {}, once this epoch's files are moved out of the archive's unsealed/",
+                link.claims().previous.fingerprint()
+            )
+        });
+        Error::Adrift {
+            file: file.to_owned(),
+            cause,
+            way_back,
         }
     }
 

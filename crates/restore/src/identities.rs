@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use kedge_ledger::read_all;
-use kedge_store::{FileSource, Head, Sealed, SegmentFile, SegmentName, Tail};
+use kedge_ledger::{place, read_all};
+use kedge_store::{FileSource, Head, Sealed, SegmentFile, SegmentName, Tail, UnsealedName};
 use kedge_trust::{Epoch, Fingerprint, LedgerId, Link, PublicKey, Seqno};
 
 use crate::Error;
@@ -21,6 +21,8 @@ pub struct Identity {
     pub(crate) holds_own_link: bool,
     /// The newest of its segments that was looked at.
     pub(crate) witness: SegmentName,
+    /// The archive's run of that segment, if that is what was read.
+    run: Option<UnsealedName>,
 }
 
 impl Identity {
@@ -30,14 +32,36 @@ impl Identity {
             SegmentName::Open { .. } => name == head.open_name(),
             SegmentName::Sealed { first, .. } => first == head.first(),
         };
-        is_named_for_it.then(|| Identity {
+        is_named_for_it.then(|| Identity::of(head, name, None))
+    }
+
+    /// The identity that uploaded `run`, if its head holds up.
+    pub(crate) fn of_run(source: &dyn FileSource, run: &UnsealedName) -> Option<Self> {
+        let head = Head::read(source, &run.to_string()).ok()?;
+        let (name, identity) = (head.open_name(), head.key.fingerprint());
+        let is_named_for_it = (run.epoch, run.identity) == (head.epoch, (&identity).into());
+        Some(Identity::of(head, name, Some(run.clone())))
+            .filter(|identity| is_named_for_it && identity.holds_own_link)
+    }
+
+    fn of(head: Head, witness: SegmentName, run: Option<UnsealedName>) -> Self {
+        Identity {
             holds_own_link: holds_own_link(&head),
             key: head.key,
             ledger: head.ledger,
             epoch: head.epoch,
             link: head.link,
-            witness: name,
-        })
+            witness,
+            run,
+        }
+    }
+
+    /// How a message names the file that it was read from.
+    pub(crate) fn file(&self, source: &dyn FileSource) -> String {
+        match &self.run {
+            Some(run) => place(source, run),
+            None => place(source, self.witness),
+        }
     }
 
     pub fn fingerprint(&self) -> Fingerprint {
@@ -57,6 +81,8 @@ impl Identity {
     /// Whether it has opened, or `None` if damage hides the answer.
     pub(crate) fn opening(&self, source: &dyn FileSource) -> Option<bool> {
         match self.witness {
+            // Only an identity that has opened uploads.
+            _ if self.run.is_some() => Some(true),
             SegmentName::Open { .. } => match Tail::read(source, &self.fingerprint()).ok()? {
                 Some(tail) if tail.has_opened() => Some(true),
                 Some(Tail {
@@ -65,9 +91,7 @@ impl Identity {
                 _ => Some(false),
             },
             SegmentName::Sealed { .. } => {
-                let files = SegmentFile::list(source).ok()?;
-                let file = files.iter().find(|file| file.name == self.witness)?;
-                let sealed = Sealed::open(source, &self.witness.to_string(), file.length);
+                let sealed = Sealed::open_end(source, &self.witness.to_string());
                 Some(sealed.ok()?.summary().last_id.term.0 >= 1)
             }
         }

@@ -16,7 +16,7 @@ pub use lineage::{Kinship, Reign};
 use crate::anchored::AnchoredLedger;
 use crate::candidate::{Candidate, Pieces, Sidecars, Unused};
 use crate::progress::{Phase, Progress};
-use crate::{ChainFrom, Error, Options, Rejected, Report, Sources, own_log, restore};
+use crate::{ChainFrom, Error, Loss, Options, Rejected, Report, Sources, drill, furthest};
 
 /// What was found.
 #[derive(Clone, Debug, Serialize)]
@@ -27,6 +27,8 @@ pub struct Inspection {
     pub seqno: Seqno,
     /// By epoch; within one, the anchor's own line comes last.
     pub identities: Vec<Reign>,
+    /// Those accepted on the way to the anchor, oldest first.
+    pub losses: Vec<Loss>,
     /// The sealed segments whose summaries lead back from the ledger's end.
     pub segments: u64,
     pub gaps: Vec<Gap>,
@@ -69,27 +71,37 @@ pub enum Verdict {
     NotChecked,
 }
 
-/// Inspects the data directory `own`, which is the first of `sources`. Of its snapshots, it checks
-/// the `newest` so many. It runs a whole restore, and writes nothing.
+/// Inspects `sources`, of which the first is the data directory `data` if there is one. Of their
+/// snapshots, it checks the `newest` so many. It runs a whole restore, and writes nothing.
 pub fn inspect(
-    own: &dyn FileSource,
+    data: Option<&dyn FileSource>,
     sources: &Sources,
     anchor: &Anchor,
     newest: usize,
     options: &Options,
 ) -> Result<Inspection, Error> {
-    let drill = own_log(own, anchor).and_then(|tail| {
-        Ok(restore(sources, anchor, &tail, options)?
-            .finish(&tail)?
-            .report)
-    });
+    let own = &*sources.sources[0];
+    let drill = drill(data, sources, anchor, options).map(|finished| finished.report);
     // A log that a recovery refuses, as stale or damaged, still vouches for what lies before it.
-    let tail = Tail::read(own, &anchor.fingerprint()).ok().flatten();
+    let held = Tail::read(own, &anchor.fingerprint()).ok().flatten();
+    let tail = match (furthest(sources, anchor).map(|end| end.tail), held) {
+        (Ok(end), Some(held)) if end.last_seqno() <= held.last_seqno() => Some(held),
+        (end, held) => end.ok().or(held),
+    };
     let ledger = tail
         .as_ref()
         .and_then(|tail| AnchoredLedger::open(sources, anchor, tail).ok());
-    let identities = lineage::reigns(own, anchor, ledger.as_ref().map(|ledger| &ledger.chain))?;
+    let chain = ledger.as_ref().map(|ledger| &ledger.chain);
+    let identities = lineage::reigns(sources, anchor, chain, tail.as_ref());
     let (segments, gaps) = gaps::find(own, sources, tail.as_ref());
+    let mut snapshots = judge_all(sources, anchor, ledger.as_ref(), newest, &options.progress)?;
+    let used = drill
+        .as_ref()
+        .ok()
+        .and_then(|report| report.snapshot.as_ref());
+    for snapshot in &mut snapshots {
+        snapshot.mind_gaps(&gaps, used.map(|used| used.seqno));
+    }
     Ok(Inspection {
         anchor: anchor.fingerprint(),
         ledger: identities
@@ -101,10 +113,11 @@ pub fn inspect(
             .filter_map(|reign| reign.last)
             .max()
             .unwrap_or_default(),
+        losses: identities.iter().filter_map(Reign::loss).collect(),
         identities,
         segments,
         gaps,
-        snapshots: judge_all(sources, anchor, ledger.as_ref(), newest, &options.progress)?,
+        snapshots,
         refusal: drill.as_ref().err().map(Reason::from),
         recovery: drill.ok(),
     })
@@ -176,6 +189,23 @@ fn judge_alone(candidate: &Candidate, anchor: &Anchor) -> Verdict {
             }
         }
         Err(rejected) => rejected.into(),
+    }
+}
+
+impl SnapshotVerdict {
+    /// A sound snapshot is not known to be of use behind a gap, unless the drill went from the one
+    /// at `used` across it.
+    fn mind_gaps(&mut self, gaps: &[Gap], used: Option<Seqno>) {
+        let blocks = |gap: &&Gap| {
+            let is_crossed = used.is_some_and(|used| used < gap.first);
+            gap.is_sealed && gap.first > self.seqno && !is_crossed
+        };
+        if let (Verdict::Verified { .. }, Some(gap)) = (&self.verdict, gaps.iter().find(blocks)) {
+            self.verdict = Verdict::Rejected(Reason {
+                code: Code::LedgerDamaged,
+                message: format!("the ledger after it has a gap: {}", gap.message),
+            });
+        }
     }
 }
 

@@ -14,12 +14,15 @@
 
 mod anchored;
 mod audit;
+mod backup;
 mod candidate;
 mod error;
 mod finished;
+mod furthest;
 mod identities;
 mod inspect;
 mod keep;
+mod loss;
 mod opening;
 mod own_log;
 mod progress;
@@ -34,11 +37,14 @@ mod sources;
 mod tail;
 
 pub use audit::{Audit, audit};
+pub use backup::{Backup, back_up};
 pub use candidate::{Candidate, verify_receipt};
 pub use error::Error;
 pub use finished::{Finished, Installed};
+pub use furthest::{Furthest, drill, furthest};
 pub use identities::{Identity, identities};
 pub use inspect::{Gap, Inspection, Kinship, Reason, Reign, SnapshotVerdict, Verdict, inspect};
+pub use loss::Loss;
 pub use opening::{FirstSegment, Succession};
 pub use own_log::{intact_log, own_log};
 pub use progress::{Phase, Progress, Reading};

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::iter::successors;
 
 use kedge_ledger::place;
-use kedge_store::{FileSource, HighWaterMark, SegmentName, Tail};
-use kedge_trust::{Anchor, Fingerprint, Seqno};
+use kedge_store::{FileSource, Head, HighWaterMark, SegmentName, Tail};
+use kedge_trust::{Anchor, Epoch, Fingerprint, Seqno};
 
 use crate::Error;
 use crate::identities::{Identity, identities, names_on, tips};
@@ -40,7 +40,7 @@ fn read(source: &dyn FileSource, anchor: &Anchor) -> Result<(Result<Mark, Error>
     let mark = HighWaterMark::read(source).map_err(failed);
     match Tail::read(source, &anchor.fingerprint()).map_err(failed)? {
         Some(tail) => Ok((mark, tail)),
-        None => Err(without_a_log(source, anchor)?),
+        None => Err(without_a_log(source, anchor, None)?.0),
     }
 }
 
@@ -50,17 +50,29 @@ pub(crate) fn check_whole(source: &dyn FileSource, tail: &Tail, mark: Mark) -> R
         let file = place(source, &damage.file);
         return Err(Error::damaged(file, damage.after.next(), &damage.detail));
     }
-    let Some(mark) = mark.filter(|mark| mark.seqno > tail.last_seqno()) else {
+    let head = &tail.segments[tail.segments.len() - 1].head;
+    let file = place(source, head.open_name());
+    check_mark(source, head, file, tail.last_seqno(), mark)
+}
+
+/// Refuses a history of the identity of `head` that ends at `found`, in `file`, before the note's.
+pub(crate) fn check_mark(
+    source: &dyn FileSource,
+    head: &Head,
+    file: String,
+    found: Seqno,
+    mark: Mark,
+) -> Result<(), Error> {
+    let Some(mark) = mark.filter(|mark| mark.seqno > found) else {
         return Ok(());
     };
     // An ancestor's note is no guide: a recovery drops what was never committed.
-    if descends(source, tail.head().key.fingerprint(), mark.identity)? {
+    if descends(source, head.key.fingerprint(), mark.identity)? {
         return Ok(());
     }
-    let last = &tail.segments[tail.segments.len() - 1];
     Err(Error::CutShort {
-        file: place(source, last.head.open_name()),
-        found: tail.last_seqno(),
+        file,
+        found,
         witness: place(source, HighWaterMark::FILE),
         known: mark.seqno,
     })
@@ -122,7 +134,7 @@ pub(crate) fn check_not_superseded(
         format!(
             "{} claims that identity {} (epoch {}) came after identity {supplied}, and nothing \
              bears that out, so it is ignored; find out who put it there, and move it away",
-            place(source, stray.witness),
+            stray.file(source),
             stray.fingerprint(),
             stray.epoch
         )
@@ -130,9 +142,16 @@ pub(crate) fn check_not_superseded(
     Ok(strays.into_iter().map(describe).collect())
 }
 
-/// Says why the source holds no open segment of the anchor's.
-pub(crate) fn without_a_log(source: &dyn FileSource, anchor: &Anchor) -> Result<Error, Error> {
+/// Says why the source holds no open segment of the anchor's, and gives the newest epoch of the
+/// anchor's ledger that it does hold. `archived` is an identity that only its runs show.
+pub(crate) fn without_a_log(
+    source: &dyn FileSource,
+    anchor: &Anchor,
+    archived: Option<Identity>,
+) -> Result<(Error, Option<Epoch>), Error> {
     let (supplied, mut known) = (anchor.fingerprint(), identities(source)?);
+    known.extend(archived);
+    known.sort_by_key(|identity| identity.epoch);
     known.retain(|identity| identity.holds_own_link);
     let epoch = known.iter().find_map(|other| match other.parent() {
         _ if other.fingerprint() == supplied => Some((other.ledger, other.epoch.0)),
@@ -155,23 +174,26 @@ pub(crate) fn without_a_log(source: &dyn FileSource, anchor: &Anchor) -> Result<
     let supersedes = |other: &&Identity| {
         other.fingerprint() != supplied && epoch.is_some_and(|(_, epoch)| other.epoch.0 >= epoch)
     };
-    Ok(match opened.filter(supersedes) {
+    let newest = opened.or(known.last());
+    let error = match opened.filter(supersedes) {
         Some(later) if !ran_last => stale(source, supplied, later),
         _ if epoch.is_some() || ran_last => Error::NoLog {
             identity: supplied,
             place: source.label(),
             last: sealed_end(source)?,
         },
-        _ => Error::unknown(anchor, source.label(), opened.or(known.last())),
-    })
+        _ => Error::unknown(anchor, source.label(), newest),
+    };
+    let own = newest.filter(|newest| ledger.is_none_or(|ledger| ledger == newest.ledger));
+    Ok((error, own.map(|newest| newest.epoch)))
 }
 
-fn stale(source: &dyn FileSource, supplied: Fingerprint, later: &Identity) -> Error {
+pub(crate) fn stale(source: &dyn FileSource, supplied: Fingerprint, later: &Identity) -> Error {
     Error::StaleIdentity {
         supplied,
         found: later.fingerprint(),
         epoch: later.epoch,
-        witness: place(source, later.witness),
+        witness: later.file(source),
     }
 }
 

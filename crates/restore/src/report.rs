@@ -6,6 +6,8 @@ use kedge_ledger::Fault;
 use kedge_trust::{Code, Epoch, Hash, Seqno};
 use serde::{Deserialize, Serialize};
 
+use crate::Loss;
+
 /// A report names this many bad copies.
 const FAULTS_NAMED: usize = 16;
 
@@ -35,6 +37,9 @@ pub struct Report {
     pub seconds: f64,
     #[serde(default)]
     pub warnings: Vec<Warning>,
+    /// Every loss that was accepted on the way to this state.
+    #[serde(default)]
+    pub losses: Vec<Loss>,
 }
 
 /// Something that did not stop the work, but that the operator should know.
@@ -112,6 +117,9 @@ impl fmt::Display for Report {
         }
         for warning in &self.warnings {
             writeln!(f, "Warning: {warning}")?;
+        }
+        for loss in &self.losses {
+            writeln!(f, "{loss}")?;
         }
         match &self.snapshot {
             Some(snapshot) => writeln!(f, "Started from {snapshot}.")?,

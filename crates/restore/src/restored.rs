@@ -13,7 +13,7 @@ use crate::candidate::Candidate;
 use crate::progress::Phase;
 use crate::replay::{Crossed, Replayed};
 use crate::report::{Path, Rejected, SnapshotUsed, Warning};
-use crate::{Error, Finished, Options, Report, Sources, receipts, tail};
+use crate::{Error, Finished, Loss, Options, Report, Sources, receipts, tail};
 
 /// The executor and the sealer both stand just before the tail's first entry.
 pub struct Restored {
@@ -106,6 +106,7 @@ impl StateOrigin {
             reads: meter.reads(),
             deltas_applied: replayed.crossed.deltas_applied,
             segments_executed: replayed.crossed.segments_executed,
+            losses: Loss::all_in(&ledger.chain),
             warnings: Warning::of_faults(&ledger.reader.take_faults()),
             seconds: self.started.elapsed().as_secs_f64(),
         };

@@ -1,7 +1,7 @@
 //! Checks a log against the key that its own head names, reading nothing else.
 
 use kedge_books::Block;
-use kedge_store::{Entry, Head, Tail};
+use kedge_store::{Entry, Head, Index, Tail};
 use kedge_trust::merkle::CompactRange;
 use kedge_trust::{Anchor, BlockHeader, Seqno};
 use rayon::prelude::*;
@@ -10,6 +10,7 @@ use crate::Error;
 
 /// The first block of a log that its identity did not sign as it stands.
 pub(crate) struct FalseBlock {
+    pub index: Index,
     pub seqno: Seqno,
     pub problem: String,
 }
@@ -32,7 +33,12 @@ pub(crate) fn check_blocks(head: &Head, entries: &[Entry]) -> Result<(), FalseBl
     let hashed = entries.par_iter().filter_map(|entry| {
         let block = entry.block()?;
         let range = CompactRange::of_leaves(block.first.index(), &block.leaf_hashes());
-        Some((block, range, signed_header(head, &block.signature)))
+        Some((
+            entry.id.index,
+            block,
+            range,
+            signed_header(head, &block.signature),
+        ))
     });
     let mut tree = head.start.clone();
     let mut follow = |block: &Block, range, header: Result<BlockHeader, String>| {
@@ -44,8 +50,9 @@ pub(crate) fn check_blocks(head: &Head, entries: &[Entry]) -> Result<(), FalseBl
             .then_some(())
             .ok_or_else(|| "a block's transactions are not the ones that were signed".to_owned())
     };
-    for (block, range, header) in hashed.collect::<Vec<_>>() {
+    for (index, block, range, header) in hashed.collect::<Vec<_>>() {
         follow(block, range, header).map_err(|problem| FalseBlock {
+            index,
             seqno: block.first,
             problem,
         })?;

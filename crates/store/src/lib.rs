@@ -42,7 +42,9 @@ pub use error::{Error, InFile, Result};
 pub use frame::FrameError;
 pub use image::{Extent, Fetched, Image};
 pub use log::Log;
-pub use note::{HighWaterMark, read_doubled_note, read_note, write_doubled_note, write_note};
+pub use note::{
+    HighWaterMark, check_note, read_doubled_note, read_note, write_doubled_note, write_note,
+};
 pub use retire::retire_logs;
 pub use sealer::Sealer;
 pub use segment::{

@@ -45,6 +45,17 @@ pub fn read_doubled_note(source: &dyn FileSource, name: &str) -> Result<Option<B
         .transpose()
 }
 
+/// Checks the checksums of a note of any kind, written once or twice. Gives `false` for a file that
+/// does not begin as a note does.
+pub fn check_note(source: &dyn FileSource, name: &str) -> Result<bool> {
+    let mut bytes = source.read(name, 0..LONGEST_NOTE).in_file(name)?;
+    let is_note = frame::claims_kind(&bytes, Kind::Note);
+    while is_note && !bytes.is_empty() {
+        frame::take(&mut bytes, Kind::Note).in_file(name)?;
+    }
+    Ok(is_note)
+}
+
 /// How far a data directory's ledger is known to reach. A ledger that ends sooner is damaged,
 /// never just an earlier state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -59,6 +59,13 @@ pub enum Code {
     // Warnings in a report.
     CopyDamaged,
     CopyUnreadable,
+    SourceUnread,
+    StrayFile,
+    UnusedFiles,
+    LinkedFiles,
+    LogTorn,
+    HistoryIncomplete,
+    NotChecked,
 
     // Following a recovery.
     LossAccepted,
@@ -85,6 +92,7 @@ pub enum Code {
     AlreadyInitialised,
     UnknownNode,
     UnknownBank,
+    BackupRefused,
     DataInUse,
     PortInUse,
     IoError,

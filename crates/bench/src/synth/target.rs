@@ -12,7 +12,7 @@ use kedge_commands::output::Refusal;
 use kedge_restore::{Progress, Sources, own_log, write_sidecars};
 use kedge_store::{
     Archive, Cut, Disk, FileSource, HighWaterMark, Index, LEDGER, LocalDisk, Log, OpenPart,
-    write_atomic,
+    Unsealed, write_atomic,
 };
 use kedge_trust::{Anchor, Code, Seqno};
 
@@ -93,8 +93,16 @@ impl Target {
     /// Writes the open segment, and returns its size.
     pub fn write_tail(&self, tail: &OpenPart) -> anyhow::Result<u64> {
         let mut log = Log::create(self.disk.clone(), tail.head().clone())?;
-        log.append(&tail.entries_from(Index(0)).cloned().collect::<Vec<_>>())?;
+        let run = Unsealed {
+            head: tail.head().clone(),
+            entries: tail.entries_from(Index(0)).cloned().collect(),
+        };
+        log.append(&run.entries)?;
         log.sync()?;
+        let has_opened = tail.last_id().is_some_and(|last| last.term.0 > 0);
+        if let Some(archive) = self.archive.as_ref().filter(|_| has_opened) {
+            archive.put(&run.name(), run.encode())?;
+        }
         Ok(tail.body().end)
     }
 

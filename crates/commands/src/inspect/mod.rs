@@ -7,7 +7,7 @@ mod wording;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use kedge_restore::{Inspection, Options, inspect};
+use kedge_restore::{Inspection, Options, Warning, inspect};
 use kedge_store::FileSource;
 use serde::Serialize;
 
@@ -41,6 +41,8 @@ struct Record {
     inspected_at: String,
     #[serde(flatten)]
     found: Inspection,
+    /// The recovery's, if it would go ahead.
+    warnings: Vec<Warning>,
     #[serde(skip_serializing_if = "Option::is_none")]
     html: Option<String>,
 }
@@ -48,7 +50,8 @@ struct Record {
 impl Command {
     pub fn run(self, out: Output) -> anyhow::Result<()> {
         let Self::Inspect(arguments) = self;
-        let (disk, sources, anchor) = arguments.ledger.locate()?;
+        let located = arguments.ledger.locate()?;
+        let (sources, anchor) = (&located.sources, &located.anchor);
         let (options, newest) = (Options::default(), arguments.newest.unwrap_or(usize::MAX));
         let mut record = Record {
             sources: sources
@@ -58,10 +61,15 @@ impl Command {
                 .collect(),
             inspected_at: chrono::Utc::now().format("%Y-%m-%dT%H:%M:%SZ").to_string(),
             found: gauge::showing(&options.progress, || {
-                inspect(&*disk, &sources, &anchor, newest, &options)
+                inspect(located.data(), sources, anchor, newest, &options)
             })?,
+            warnings: located.warnings.clone(),
             html: None,
         };
+        if let Some(report) = &mut record.found.recovery {
+            report.warnings.append(&mut record.warnings);
+            record.warnings.clone_from(&report.warnings);
+        }
         match arguments.html {
             Some(Some(path)) => {
                 std::fs::write(&path, page::render(&record))

@@ -1,7 +1,7 @@
 //! An inspection in words and tables, the same for the terminal and the page.
 
-use kedge_restore::{ChainFrom, Inspection, Kinship, Reign, SnapshotVerdict, Verdict};
-use kedge_trust::{Completeness, Seqno};
+use kedge_restore::{ChainFrom, Inspection, Kinship, Reign, SnapshotVerdict, Verdict, Warning};
+use kedge_trust::{Code, Completeness, Seqno};
 
 use super::Record;
 use crate::client::table::word;
@@ -67,7 +67,16 @@ pub fn headline(found: &Inspection) -> (Tone, String) {
         Some(snapshot) => format!("from the snapshot at seqno {}", snapshot.seqno),
         None => "by full replay".into(),
     };
-    let sound = found.gaps.is_empty() && rejected(found) == 0;
+    let faults = [
+        Code::LedgerDamaged,
+        Code::CopyDamaged,
+        Code::LogTorn,
+        Code::StrayFile,
+        Code::LinkedFiles,
+    ];
+    let is_fault = |warning: &Warning| faults.contains(&warning.code);
+    let sound =
+        found.gaps.is_empty() && rejected(found) == 0 && !report.warnings.iter().any(is_fault);
     let but = if sound {
         ""
     } else {
@@ -93,7 +102,9 @@ pub fn recovery(found: &Inspection) -> Vec<String> {
         .refusal
         .iter()
         .map(|reason| format!("{}: {}", reason.code, reason.message));
-    steps.chain(refusal).collect()
+    // A report has lines of its own for these.
+    let losses = found.losses.iter().filter(|_| found.recovery.is_none());
+    (steps.chain(losses.map(ToString::to_string)).chain(refusal)).collect()
 }
 
 pub fn identities(found: &Inspection) -> Table<5> {

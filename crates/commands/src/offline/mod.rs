@@ -1,57 +1,65 @@
 //! Commands that work on files alone, with no running service.
 
+mod audit;
+mod backup;
 pub mod gauge;
 mod rehearse;
 mod verify;
 
 use std::fmt::Write;
-use std::path::PathBuf;
+use std::fs::DirEntry;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
 
 use anyhow::{Context, ensure};
-use kedge_restore::{Options, Sources, own_log};
-use kedge_store::{Archive, LocalDisk, Tail};
-use kedge_trust::Anchor;
+use kedge_restore::{Sources, Warning, own_log};
+use kedge_store::{Archive, FileSource, LEDGER, LocalDisk, PIECES, SNAPSHOTS};
+use kedge_trust::{Anchor, Code};
 
 use crate::admin::folder::anchor_in;
-use crate::output::{Output, Refusal};
+use crate::client::table::printable;
+use crate::output::Output;
 
 /// A restore waits for memory more than it computes. Further threads only add their heaps.
 const MOST_THREADS: usize = 16;
+const FOLDERS: [&str; 3] = [LEDGER, SNAPSHOTS, PIECES];
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Drill a recovery on one data directory, changing nothing there
+    /// Drill a recovery on a data directory, an archive or both, changing nothing there
     Rehearse(rehearse::Arguments),
     /// Write a fresh sidecar for every snapshot in a data directory
     Sidecars(Ledger),
     /// Verify a snapshot or a receipt, with no ledger
     Verify(verify::Arguments),
-    /// Read and check every byte of a ledger from genesis, and every snapshot
-    Audit(Ledger),
+    /// Read and check every file of a data directory, an archive or both
+    Audit(audit::Arguments),
+    /// Make or refresh a backup of a data directory, beside its running node
+    Backup(backup::Arguments),
 }
 
 /// Where a ledger lies, and whose it must be.
 #[derive(clap::Args)]
 pub struct Ledger {
-    /// The data directory
-    #[arg(long, value_name = "DIR")]
-    data: PathBuf,
+    /// A data directory or a backup; without one, the archive alone is read
+    #[arg(long, value_name = "DIR", required_unless_present = "archive")]
+    data: Option<PathBuf>,
     /// The service's newest certificate
     #[arg(long, value_name = "PEM")]
     identity: PathBuf,
-    /// The archive that holds what the directory lacks: a directory, or s3://BUCKET/PREFIX
-    /// [default: the archive directory that its node last used]
+    /// The archive: a directory, or s3://BUCKET/PREFIX
+    /// [default: the archive directory that the node of --data last used]
     #[arg(long, value_name = "URL")]
     archive: Option<String>,
 }
 
-struct Opened {
-    disk: Arc<LocalDisk>,
-    sources: Sources,
-    anchor: Anchor,
-    tail: Tail,
+/// The places that the flags name.
+pub struct Located {
+    pub data: Option<Arc<LocalDisk>>,
+    /// The data directory first, if there is one.
+    pub sources: Sources,
+    pub anchor: Anchor,
+    pub warnings: Vec<Warning>,
 }
 
 impl Command {
@@ -68,58 +76,118 @@ impl Command {
             Self::Rehearse(arguments) => arguments.run(out),
             Self::Sidecars(ledger) => sidecars(&ledger, out),
             Self::Verify(arguments) => arguments.run(out),
-            Self::Audit(ledger) => audit(&ledger, out),
+            Self::Audit(arguments) => arguments.run(out),
+            Self::Backup(arguments) => arguments.run(out),
         }
     }
 }
 
 impl Ledger {
-    /// The data directory, all the sources with it first, and the anchor.
-    pub fn locate(&self) -> anyhow::Result<(Arc<LocalDisk>, Sources, Anchor)> {
-        let anchor = anchor_in(&self.identity)?;
-        ensure!(
-            self.data.is_dir(),
-            "{} is not a directory; give --data a node's data directory",
-            self.data.display()
-        );
-        let disk = Arc::new(LocalDisk::new(&self.data));
-        let mut sources = Sources::one(disk.clone());
-        if let Some(url) = &self.archive {
-            let archive =
-                Archive::open(url).with_context(|| format!("cannot use the archive {url}"))?;
-            sources.sources.push(Arc::new(archive));
-        } else if let Some(noted) = Archive::noted_in(&*disk).filter(|path| path.is_dir()) {
-            tracing::info!(
-                "reading what the directory lacks from its archive, {}",
-                noted.display()
-            );
-            sources.sources.push(Arc::new(LocalDisk::new(noted)));
+    pub fn locate(&self) -> anyhow::Result<Located> {
+        let mut located = Located {
+            anchor: anchor_in(&self.identity)?,
+            data: (self.data.as_ref()).map(|data| Arc::new(LocalDisk::new(data))),
+            sources: Sources::default(),
+            warnings: Vec::new(),
+        };
+        let sources = &mut located.sources.sources;
+        if let Some((path, disk)) = self.data.as_ref().zip(located.data.clone()) {
+            check_data_directory(path)?;
+            located.warnings.extend(links_in(path));
+            sources.push(disk);
         }
-        Ok((disk, sources, anchor))
+        let noted = located
+            .data
+            .as_ref()
+            .and_then(|disk| Archive::noted_in(&**disk));
+        match (&self.archive, noted) {
+            (Some(url), _) => {
+                let cannot_use = || format!("cannot use the archive {url}");
+                let archive = Archive::open(url).with_context(cannot_use)?;
+                if !archive.is_object_store() {
+                    std::fs::read_dir(url).with_context(cannot_use)?;
+                }
+                sources.push(Arc::new(archive));
+            }
+            (None, Some(noted)) if noted.is_dir() => sources.push(Arc::new(LocalDisk::new(noted))),
+            (None, Some(noted)) => {
+                let message = format!("the node's archive, {}, is not here", noted.display());
+                located
+                    .warnings
+                    .push(Warning::new(Code::SourceUnread, message));
+            }
+            (None, None) => {}
+        }
+        Ok(located)
     }
+}
 
-    fn open(&self) -> anyhow::Result<Opened> {
-        let (disk, sources, anchor) = self.locate()?;
-        let tail = own_log(&*disk, &anchor)?;
-        Ok(Opened {
-            disk,
-            sources,
-            anchor,
-            tail,
-        })
+impl Located {
+    pub fn data(&self) -> Option<&dyn FileSource> {
+        self.data.as_deref().map(|disk| disk as &dyn FileSource)
     }
+}
+
+fn check_data_directory(path: &Path) -> anyhow::Result<()> {
+    ensure!(
+        path.is_dir(),
+        "{} is not a directory; give --data a node's data directory",
+        path.display()
+    );
+    Ok(())
+}
+
+/// Names each link that leads out of a directory. A copy that kept a link did not copy what it leads
+/// to, though it reads as if it had for as long as the original is there.
+fn links_in(data: &Path) -> Vec<Warning> {
+    let inside = data.canonicalize().unwrap_or_default();
+    let leads_out = |path: &PathBuf| {
+        path.is_symlink()
+            && !path
+                .canonicalize()
+                .is_ok_and(|real| real.starts_with(&inside))
+    };
+    let describe = |folder: &str| {
+        let folder = data.join(folder);
+        let entries = folder.read_dir().into_iter().flatten().flatten();
+        let is_link = |entry: &DirEntry| entry.file_type().is_ok_and(|kind| kind.is_symlink());
+        let files = entries.filter(is_link).map(|entry| entry.path());
+        let mut links = [folder].into_iter().chain(files).filter(leads_out);
+        let link = links.next()?;
+        let message = format!(
+            "{} is a link to {}{}, so this directory does not hold those files itself",
+            link.display(),
+            link.read_link().ok()?.display(),
+            match links.count() {
+                0 => String::new(),
+                others => format!(", as are {others} more in its folder"),
+            }
+        );
+        Some(Warning::new(Code::LinkedFiles, message))
+    };
+    FOLDERS.into_iter().filter_map(describe).collect()
+}
+
+/// A result's text, after a line for each warning.
+fn with_warnings(warnings: &[Warning], text: String) -> String {
+    let lines = warnings
+        .iter()
+        .map(|warning| printable(&format!("Warning: {warning}")) + "\n");
+    lines.chain([text]).collect()
 }
 
 fn sidecars(ledger: &Ledger, out: Output) -> anyhow::Result<()> {
     // Huge pages speed up a large state. With none to hold, they only cost each thread megabytes.
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(true);
-    let Opened {
-        disk,
+    let Located {
+        data,
         sources,
         anchor,
-        tail,
-    } = ledger.open()?;
+        ..
+    } = ledger.locate()?;
+    let disk = data.context("sidecars are written to a data directory; name one with --data")?;
+    let tail = own_log(&*disk, &anchor)?;
     let progress = Arc::default();
     let done = gauge::showing(&progress, || {
         kedge_restore::write_sidecars(disk, &sources, &anchor, &tail, &progress)
@@ -135,39 +203,4 @@ fn sidecars(ledger: &Ledger, out: Output) -> anyhow::Result<()> {
         anchor.fingerprint()
     )?;
     out.print(&done, text)
-}
-
-fn audit(ledger: &Ledger, out: Output) -> anyhow::Result<()> {
-    let started = Instant::now();
-    let Opened {
-        sources,
-        anchor,
-        tail,
-        ..
-    } = ledger.open()?;
-    let options = Options::default();
-    let mut audit = gauge::showing(&options.progress, || {
-        kedge_restore::audit(&sources, &anchor, &tail, &options)
-    })?;
-    audit.report.seconds = started.elapsed().as_secs_f64();
-    let report = &audit.report;
-    let sound = format!(
-        "The ledger is sound from genesis to seqno {} in epoch {}, with state digest {}",
-        report.seqno, report.epoch, report.state_digest
-    );
-    if let Some(newest) = report.rejected.first() {
-        let count = report.rejected.len();
-        let message = format!(
-            "{sound}, but {count} of its snapshots do not verify, the newest being {newest}; run \
-             `kedge sidecars` if a chain is at fault, and otherwise remove them"
-        );
-        return Err(Refusal::new(newest.code, message).into());
-    }
-    out.print(
-        &audit,
-        format!(
-            "{sound}.\nAll {} snapshots verify.",
-            audit.snapshots_verified
-        ),
-    )
 }

@@ -6,9 +6,9 @@ use std::time::Instant;
 
 use anyhow::Context;
 use kedge_books::State;
-use kedge_restore::{Options, restore};
+use kedge_restore::{Options, drill};
 
-use super::{Ledger, Opened, gauge};
+use super::{Ledger, gauge};
 use crate::admin::folder::read_receipts;
 use crate::output::Output;
 
@@ -39,14 +39,10 @@ impl Arguments {
             receipts: read_receipts(&self.receipts)?,
             ..Options::default()
         };
-        let Opened {
-            sources,
-            anchor,
-            tail,
-            ..
-        } = self.ledger.open()?;
-        let work = || restore(&sources, &anchor, &tail, &options)?.finish(&tail);
+        let located = self.ledger.locate()?;
+        let work = || drill(located.data(), &located.sources, &located.anchor, &options);
         let mut finished = gauge::showing(&options.progress, work)?;
+        finished.report.warnings.extend(located.warnings);
         finished.report.seconds = started.elapsed().as_secs_f64();
         if let Some(path) = &self.balances {
             write_balances(path, finished.executor.state())

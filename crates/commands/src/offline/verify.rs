@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use kedge_books::Transaction;
-use kedge_restore::{Candidate, verify_receipt};
+use kedge_restore::{Candidate, Loss, verify_receipt};
 use kedge_store::snapshot::SnapshotFile;
-use kedge_trust::{Anchor, Receipt, Sidecar};
+use kedge_trust::{Anchor, Chain, Receipt, Sidecar};
 use serde_json::json;
 
 use crate::admin::folder::{anchor_in, read_at_most};
@@ -40,6 +40,7 @@ impl Arguments {
         }
         let does_not_verify = || format!("{} does not verify", self.file.display());
         let receipt = Receipt::from_bytes(&bytes).with_context(does_not_verify)?;
+        let losses = losses_since(&receipt, &anchor, chain.as_ref());
         let proven = verify_receipt(&receipt, &anchor, chain).with_context(does_not_verify)?;
         let transaction = Transaction::decode(proven.bytes())?;
         let text = format!(
@@ -58,8 +59,9 @@ impl Arguments {
             "epoch": receipt.epoch(),
             "signer": receipt.signer().fingerprint(),
             "transaction": transaction,
+            "losses": losses,
         });
-        out.print(&proved, text)
+        out.print(&proved, with_losses(text, &losses))
     }
 }
 
@@ -69,13 +71,16 @@ fn snapshot(
     chain: Option<kedge_trust::Result<Sidecar>>,
     out: Output,
 ) -> anyhow::Result<()> {
-    let verdict = Candidate::at(path).verify(anchor, chain);
+    let candidate = Candidate::at(path);
+    let chain = chain.or_else(|| candidate.sidecar());
+    let verdict = candidate.verify(anchor, chain.clone());
     let (receipt, evidence, state) = verdict.map_err(|rejected| {
         Refusal::new(
             rejected.code,
             format!("{} does not verify: {}", rejected.file, rejected.message),
         )
     })?;
+    let losses = losses_since(&receipt, anchor, chain.as_ref());
     let text = format!(
         "Verified: this snapshot, made in epoch {}, is the state at seqno {} of ledger {} of identity {}.\n\
          It holds {} accounts and has the state digest {}.",
@@ -96,6 +101,25 @@ fn snapshot(
         "signer": receipt.signer().fingerprint(),
         "state_digest": evidence.state,
         "accounts": state.account_count(),
+        "losses": losses,
     });
-    out.print(&proved, text)
+    out.print(&proved, with_losses(text, &losses))
+}
+
+/// The losses that were accepted after the receipt's transaction, as far as its chain verifies.
+fn losses_since(
+    receipt: &Receipt,
+    anchor: &Anchor,
+    chain: Option<&kedge_trust::Result<Sidecar>>,
+) -> Vec<Loss> {
+    let links = chain
+        .and_then(|chain| chain.as_ref().ok())
+        .map_or(&[][..], |chain| &chain.links);
+    let chain = Chain::walk_to_seqno(anchor, links, receipt.seqno());
+    chain.as_ref().map(Loss::all_in).unwrap_or_default()
+}
+
+fn with_losses(text: String, losses: &[Loss]) -> String {
+    let lines = losses.iter().map(|loss| format!("\n{loss}"));
+    [text].into_iter().chain(lines).collect()
 }

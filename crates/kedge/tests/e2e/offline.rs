@@ -1,5 +1,8 @@
 //! `rehearse`, `sidecars`, `verify` and `audit`, on synthetic histories.
 
+mod archive_alone;
+mod audit;
+mod backup;
 mod damage;
 mod fallback;
 mod forger;
@@ -9,3 +12,4 @@ mod paths;
 mod receipts;
 mod retired_keys;
 mod succession;
+mod untidy;

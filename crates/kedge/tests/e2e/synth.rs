@@ -244,9 +244,10 @@ fn an_existing_history_is_never_overwritten() {
 fn a_failed_write_is_reported_and_leaves_no_certificate() {
     let (dir, archive) = (scratch(), scratch());
     // It can be listed, as an empty archive, but nothing can be put in it.
-    std::os::unix::fs::symlink("nowhere/at/all", archive.path().join("ledger")).unwrap();
+    let archive = archive.path().join("link");
+    std::os::unix::fs::symlink("nowhere/at/all", &archive).unwrap();
     let command = kedge("synth --size 5MB --snapshot-every 200").with("--dir", dir.path());
-    let refusal = command.with("--archive", archive.path()).refused();
+    let refusal = command.with("--archive", archive).refused();
     assert!(
         refusal.message.contains("cannot put ledger/"),
         "{refusal:?}"

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use kedge_books::Member;
-use kedge_store::{FileSource, LEDGER, PIECES, SNAPSHOTS};
+use kedge_store::{FileSource, HighWaterMark, LEDGER, PIECES, SNAPSHOTS, UNSEALED};
 use kedge_trust::Code;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -25,7 +25,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const SHUNNED: Duration = Duration::from_secs(10);
 
 fn check_folder(folder: &str) -> Result<(), Refusal> {
-    let is_shared = [LEDGER, SNAPSHOTS, PIECES].contains(&folder);
+    let is_shared = [LEDGER, SNAPSHOTS, PIECES, UNSEALED].contains(&folder);
     is_shared
         .then_some(())
         .ok_or_else(|| Refusal::new(Code::NotFound, format!("{folder} is not shared")))
@@ -41,7 +41,9 @@ pub fn read(
     name: &str,
     range: Range<u64>,
 ) -> Result<Option<Bytes>, Refusal> {
-    check_folder(name.rsplit_once('/').map_or("", |(folder, _)| folder))?;
+    if name != HighWaterMark::FILE {
+        check_folder(name.rsplit_once('/').map_or("", |(folder, _)| folder))?;
+    }
     match source.read(
         name,
         range.start

@@ -17,6 +17,9 @@ pub struct Gap {
     /// `None` if it is not known how far the log went on.
     pub last: Option<Seqno>,
     pub message: String,
+    /// Whether it lies among the sealed segments, and not at the log's end.
+    #[serde(skip)]
+    pub(super) is_sealed: bool,
 }
 
 /// Where a sealed segment ends: its last seqno, and the tree's root there.
@@ -73,6 +76,7 @@ pub(super) fn find(
             first: next.map_or(Seqno(1), |before| before.0.next()),
             last: Some(end.0),
             message,
+            is_sealed: true,
         });
     }
     gaps.reverse();
@@ -99,5 +103,6 @@ fn at_the_end(own: &dyn FileSource, tail: &Tail) -> Option<Gap> {
         first: tail.last_seqno().next(),
         last,
         message,
+        is_sealed: false,
     })
 }

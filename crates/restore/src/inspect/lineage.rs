@@ -8,7 +8,7 @@ use kedge_trust::{
 };
 use serde::Serialize;
 
-use crate::{Error, Identity, identities};
+use crate::{Identity, Loss, Sources, identities};
 
 /// One identity.
 #[derive(Clone, Debug, Serialize)]
@@ -47,14 +47,20 @@ impl Kinship {
 
 /// `chain` is the anchor's, if its log is sound. Otherwise it is walked over the links found here.
 pub(super) fn reigns(
-    own: &dyn FileSource,
+    sources: &Sources,
     anchor: &Anchor,
     chain: Option<&Chain>,
-) -> Result<Vec<Reign>, Error> {
-    let found = identities(own)?;
+    tail: Option<&Tail>,
+) -> Vec<Reign> {
+    // Last comes the first source, whose word on an identity then stands.
+    let mut found = Vec::new();
+    for source in sources.sources.iter().rev().map(|source| &**source) {
+        let known = identities(source).unwrap_or_default().into_iter();
+        found.extend(known.map(|identity| (source, identity)));
+    }
     let links: Vec<Link> = found
         .iter()
-        .filter_map(|identity| identity.link.clone())
+        .filter_map(|(_, identity)| identity.link.clone())
         .collect();
     let walked = || Chain::walk(anchor, &links, Epoch(0)).ok();
     let chain = chain
@@ -69,8 +75,12 @@ pub(super) fn reigns(
             .endorsement_of(identity.epoch)
             .is_some_and(|claims| claims.previous == identity.key)
     };
-    for identity in found.iter().filter(|identity| !is_ancestor(identity)) {
-        reigns.insert(identity.key, claimed(own, identity, &links));
+    for (source, identity) in found.iter().filter(|(_, identity)| !is_ancestor(identity)) {
+        reigns.insert(identity.key, claimed(*source, identity, &links));
+    }
+    if let Some((tail, head)) = tail.map(|tail| (tail, tail.head())) {
+        let own = Reign::new(head.key, head.ledger, head.link.as_ref());
+        reigns.entry(head.key).or_insert(own).last = Some(tail.last_seqno());
     }
     for link in chain.links() {
         let (claims, key) = (link.claims(), link.signer());
@@ -99,7 +109,7 @@ pub(super) fn reigns(
             reign.standing.is_trusted(),
         )
     });
-    Ok(reigns)
+    reigns
 }
 
 /// What the files say of an identity, unverified.
@@ -126,6 +136,12 @@ fn claimed(own: &dyn FileSource, identity: &Identity, links: &[Link]) -> Reign {
 }
 
 impl Reign {
+    /// The loss that was accepted to open it, if the anchor vouches for it.
+    pub fn loss(&self) -> Option<Loss> {
+        let completeness = self.completeness.filter(|_| self.standing.is_trusted())?;
+        Loss::of(self.epoch, self.fingerprint, completeness)
+    }
+
     /// The identity that signed `link`, or else a genesis identity.
     fn new(key: PublicKey, ledger: LedgerId, link: Option<&Link>) -> Self {
         let claims = link.map(Link::claims);

@@ -85,6 +85,23 @@ impl LocalDisk {
         Ok((bytes.into(), length))
     }
 
+    /// A folder that does not exist is empty. A link that leads nowhere is a disk that is missing.
+    fn entries(&self, folder: &str) -> io::Result<impl Iterator<Item = io::Result<fs::DirEntry>>> {
+        let path = self.path(folder);
+        let entries = match fs::read_dir(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                if let Ok(target) = fs::read_link(&path) {
+                    let problem =
+                        format!("it is a link to {}, which is not there", target.display());
+                    return Err(io::Error::other(problem));
+                }
+                None
+            }
+            other => Some(other?),
+        };
+        Ok(entries.into_iter().flatten())
+    }
+
     /// The path for a new file, whose folder then exists.
     fn prepare(&self, name: &str) -> io::Result<PathBuf> {
         create_folder(&std::path::absolute(self.path(source::split(name).0))?)?;
@@ -108,16 +125,13 @@ impl FileSource for LocalDisk {
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
-        let entries = match fs::read_dir(self.path(folder)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            other => other?,
-        };
         let mut files = Vec::new();
-        for entry in entries {
+        for entry in self.entries(folder)? {
             let entry = entry?;
             // Follows symbolic links, which backups use. A file may vanish while it is listed.
             let metadata = match fs::metadata(entry.path()) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                Err(_) if entry.path().is_symlink() => continue,
                 other => other?,
             };
             if let (true, Some(file)) = (metadata.is_file(), entry.file_name().to_str()) {
@@ -130,12 +144,8 @@ impl FileSource for LocalDisk {
 
     /// A folder has no order, so this passes over all its names. It opens no file but links.
     fn list_after(&self, folder: &str, after: &str, limit: usize) -> io::Result<Vec<String>> {
-        let entries = match fs::read_dir(self.path(folder)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            other => other?,
-        };
         let mut page = BinaryHeap::new();
-        for entry in entries {
+        for entry in self.entries(folder)? {
             let entry = entry?;
             let Some(name) = (entry.file_name().to_str()).map(|file| source::join(folder, file))
             else {

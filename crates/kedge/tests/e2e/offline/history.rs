@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kedge_books::Signer;
-use kedge_store::{LocalDisk, Sealed, SegmentFile, SegmentName};
+use kedge_store::{LocalDisk, Sealed, SegmentFile, SegmentName, Tail};
 use kedge_trust::{Anchor, Epoch, Link, ServiceKey, Sidecar};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::harness::{Kedge, kedge, scratch};
+use crate::harness::{Kedge, Refusal, kedge, scratch};
 
 /// A few dozen segments over seven epochs.
 const SMALL: &str = "--size 3MB --accounts 500 --snapshot-every 400 --recoveries 6 --crashed 3";
@@ -28,11 +28,12 @@ impl History {
     }
 
     pub fn synth(flags: &str) -> Self {
+        Self::made_by(kedge("synth").words(flags))
+    }
+
+    pub fn made_by(synth: Kedge) -> Self {
         let dir = scratch();
-        let made = kedge("synth --keep-keys")
-            .words(flags)
-            .with("--dir", dir.path())
-            .ok();
+        let made = synth.words("--keep-keys").with("--dir", dir.path()).ok();
         History { dir, made }
     }
 
@@ -149,6 +150,12 @@ impl History {
         disk.path(&own.unwrap().name.to_string())
     }
 
+    pub fn tail(&self) -> Tail {
+        Tail::read(&self.disk(), &self.anchor().fingerprint())
+            .unwrap()
+            .unwrap()
+    }
+
     /// Every file of the data directory, with its bytes.
     pub fn contents(&self) -> BTreeMap<PathBuf, Vec<u8>> {
         let (mut found, mut pending) = (BTreeMap::new(), vec![self.path("data")]);
@@ -203,6 +210,26 @@ pub fn rejections(report: &Value) -> Vec<&str> {
     rejected
         .map(|rejected| rejected["code"].as_str().unwrap())
         .collect()
+}
+
+/// The messages of a report's warnings with this code, a line each.
+pub fn warned(report: &Value, code: &str) -> String {
+    let warnings = report["warnings"].as_array().unwrap().iter();
+    let warnings = warnings.filter(|warning| warning["code"] == code);
+    let lines = warnings.map(|warning| warning["message"].as_str().unwrap().to_owned() + "\n");
+    lines.collect()
+}
+
+pub fn name_of(path: &Path) -> &str {
+    path.file_name().unwrap().to_str().unwrap()
+}
+
+#[track_caller]
+pub fn assert_names(refusal: &Refusal, path: &Path) {
+    assert!(
+        refusal.message.contains(name_of(path)),
+        "{path:?} in {refusal:?}"
+    );
 }
 
 #[track_caller]

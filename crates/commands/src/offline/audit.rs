@@ -1,0 +1,61 @@
+//! `kedge audit`: whether anything in a data directory or an archive is damaged or false.
+
+use std::fmt::Write;
+use std::time::Instant;
+
+use kedge_restore::{Audit, Options, audit};
+use kedge_trust::Seqno;
+
+use super::{Ledger, gauge, with_warnings};
+use crate::output::{Output, Refusal};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    ledger: Ledger,
+    /// Check the ledger only from this seqno on, starting at the last snapshot before it
+    #[arg(long, value_name = "SEQNO", default_value_t = 1)]
+    since: u64,
+}
+
+impl Arguments {
+    pub fn run(self, out: Output) -> anyhow::Result<()> {
+        let started = Instant::now();
+        let (located, options) = (self.ledger.locate()?, Options::default());
+        let (sources, anchor, since) = (&located.sources, &located.anchor, Seqno(self.since));
+        let work = || audit(located.data(), sources, anchor, since, &options);
+        let mut audit = gauge::showing(&options.progress, work)?;
+        audit.report.seconds = started.elapsed().as_secs_f64();
+        audit.report.warnings.extend(located.warnings);
+        let (report, sound) = (&audit.report, soundness(&audit));
+        if let Some(newest) = report.rejected.first() {
+            let count = report.rejected.len();
+            let message = format!(
+                "{sound}, but {count} of its snapshots do not verify, the newest being {newest}; \
+                 run `kedge sidecars` if a chain is at fault, and otherwise remove them"
+            );
+            return Err(Refusal::new(newest.code, message).into());
+        }
+        let mut text = String::new();
+        for loss in &report.losses {
+            writeln!(text, "{loss}")?;
+        }
+        write!(
+            text,
+            "{sound}.\n{} snapshots verify.",
+            audit.snapshots_verified
+        )?;
+        out.print(&audit, with_warnings(&report.warnings, text))
+    }
+}
+
+fn soundness(Audit { report, first, .. }: &Audit) -> String {
+    let from = match first.0 {
+        ..=1 => "genesis".to_owned(),
+        first => format!("seqno {first}"),
+    };
+    format!(
+        "The ledger is sound from {from} to seqno {} in epoch {}, with state digest {}",
+        report.seqno, report.epoch, report.state_digest
+    )
+}

@@ -1,0 +1,248 @@
+//! Checks every copy of each sealed segment of the anchor's history.
+//!
+//! A sealed segment is a function of its entries. So the audit verifies each block's signature,
+//! executes it, seals the entries again with the writer of the segment's own format, and requires
+//! the very same bytes: that covers every derived section with no second description of it.
+
+use std::collections::{BTreeMap, HashSet};
+
+use kedge_books::{Executor, State};
+use kedge_ledger::{ProvenSegment, SegmentCopy, WholeFile};
+use kedge_store::{Cut, Entry, Head, Manifest, Sealer, SegmentName};
+use kedge_trust::{BlockHeader, Code, Epoch};
+
+use super::Findings;
+use crate::anchored::{AnchoredLedger, Recorded, confirms, in_batches};
+use crate::progress::{Phase, Progress};
+use crate::replay::{Crossed, Replayed, read_ahead, transactions};
+use crate::restored::commit;
+use crate::{Error, Warning};
+
+/// A verified state at a cut, with that cut's manifest.
+pub(super) struct Start {
+    pub state: State,
+    pub manifest: Option<Manifest>,
+}
+
+/// The first copy of a segment, and what became of the others.
+struct Copies {
+    copy: SegmentCopy,
+    file: WholeFile,
+    damage: Vec<Error>,
+    /// The sources that have none.
+    lacking: Vec<String>,
+}
+
+/// Audits the segments from `start` to `tail`, and gives the state there and their names. It stops at
+/// the first one that it cannot execute. Other copies' damage goes to `found`.
+pub(super) fn check(
+    ledger: &AnchoredLedger,
+    Start { state, manifest }: Start,
+    tail: &Head,
+    progress: &Progress,
+    found: &mut Findings,
+) -> Result<(Replayed, HashSet<SegmentName>), Error> {
+    let from = state.seqno();
+    progress.begin(Phase::FullReplay, ledger.top.seqno().0 - from.0);
+    let (mut crossed, mut audited) = (Crossed::default(), HashSet::new());
+    let mut lacking = BTreeMap::<String, (u64, SegmentName)>::new();
+    let mut rebuild = Rebuild {
+        ledger,
+        executor: Executor::new(state),
+        manifest,
+        sealer: None,
+        closed: false,
+    };
+    in_batches(ledger.segments_after(from), |batch| {
+        let segments: Vec<_> = batch.iter().map(|next| &next.segment).collect();
+        let read = |segment: &ProvenSegment| read_copies(ledger, segment);
+        read_ahead(&ledger.reader, &segments, read, |files| {
+            batch.iter().zip(files).try_for_each(|(next, copies)| {
+                let (Recorded { segment, evidence }, copies) = (next, copies?);
+                let cut = rebuild.seal(&copies.copy, &copies.file)?;
+                confirms(evidence.as_ref(), &cut.evidence)?;
+                if cut.bytes() != copies.file.bytes {
+                    let problem = "one of its derived sections is not what its transactions give";
+                    return Err(Error::damaged(&copies.copy, segment.first(), problem));
+                }
+                found.damage.extend(copies.damage);
+                for source in copies.lacking {
+                    lacking.entry(source).or_insert((0, segment.name())).0 += 1;
+                }
+                audited.insert(segment.name());
+                crossed.add(segment);
+                crossed.segments_executed += 1;
+                progress.advance(transactions(segment))
+            })
+        })
+    })?;
+    rebuild.check_leads_to(tail)?;
+    for (source, (count, first)) in lacking {
+        let message = format!("{source} lacks {count} of the sealed segments, from {first} on");
+        found
+            .warnings
+            .push(Warning::new(Code::HistoryIncomplete, message));
+    }
+    let executor = rebuild.executor;
+    Ok((Replayed { executor, crossed }, audited))
+}
+
+fn read_copies(ledger: &AnchoredLedger, segment: &ProvenSegment) -> Result<Copies, Error> {
+    let (mut first, mut damage, mut lacking) = (None, Vec::new(), Vec::new());
+    for copy in ledger.reader.copies(segment.name()) {
+        let read = match first {
+            None => segment.read_whole(&copy),
+            Some(_) => segment.read_unhashed(&copy),
+        };
+        match (read, &first) {
+            (Err(error), _) if error.is_absent() => lacking.push(copy.source.label()),
+            (read, None) => first = Some((copy, read?)),
+            (Err(error), Some(_)) => damage.push(error.into()),
+            (Ok(other), Some((_, file))) if is_same(file, &other) => {}
+            (Ok(_), Some((best, _))) => {
+                let problem = format!("it differs from {best}");
+                damage.push(Error::damaged(copy, segment.first(), problem));
+            }
+        }
+    }
+    let (copy, file) = match first {
+        Some(first) => first,
+        None => (segment.copy().clone(), segment.read_whole(segment.copy())?),
+    };
+    check_signatures(ledger, &copy, &file)?;
+    Ok(Copies {
+        copy,
+        file,
+        damage,
+        lacking,
+    })
+}
+
+/// Two recoveries may end an epoch with the same blocks but other unsigned entries after them.
+fn is_same(file: &WholeFile, other: &WholeFile) -> bool {
+    fn to_last_block(entries: &[Entry]) -> &[Entry] {
+        let last = entries.iter().rposition(|entry| entry.block().is_some());
+        &entries[..last.map_or(0, |last| last + 1)]
+    }
+    let (own, others) = (&file.parts.entries, &other.parts.entries);
+    file.bytes == other.bytes
+        || (own != others
+            && !own.iter().any(Entry::closes)
+            && to_last_block(own) == to_last_block(others)
+            && (file.sealed.head(), &file.parts.delta) == (other.sealed.head(), &other.parts.delta))
+}
+
+/// Checks that the identity of the segment's epoch signed every block.
+fn check_signatures(
+    ledger: &AnchoredLedger,
+    copy: &SegmentCopy,
+    file: &WholeFile,
+) -> Result<(), Error> {
+    let first = file.sealed.first();
+    let epoch = ledger.chain.epoch_of(first);
+    let key = epoch
+        .and_then(|epoch| ledger.chain.key_of(epoch))
+        .ok_or_else(|| {
+            Error::damaged(
+                copy,
+                first,
+                "no segment of the epoch after it holds its endorsement",
+            )
+        })?;
+    for block in file.parts.entries.iter().filter_map(Entry::block) {
+        let header = BlockHeader::verify(&block.signature, &key)
+            .map_err(|error| Error::damaged(copy, block.first, error))?;
+        if (header.ledger, Some(header.epoch)) != (ledger.id, epoch) {
+            let problem = "a block is signed for another ledger or epoch";
+            return Err(Error::damaged(copy, block.first, problem));
+        }
+    }
+    Ok(())
+}
+
+/// Does again what the replicas did.
+struct Rebuild<'a> {
+    ledger: &'a AnchoredLedger,
+    executor: Executor,
+    /// That of the cut at which the audit starts.
+    manifest: Option<Manifest>,
+    sealer: Option<Sealer>,
+    /// Whether the last segment ended in a closing block, as all but an epoch's last must.
+    closed: bool,
+}
+
+impl Rebuild<'_> {
+    fn seal(&mut self, copy: &SegmentCopy, file: &WholeFile) -> Result<Cut, Error> {
+        let (found, entries) = (file.sealed.head(), &file.parts.entries);
+        let damaged = |problem: &str| Error::damaged(copy, found.first(), problem);
+        let head = self.epoch_head(found)?;
+        let sealer = match (head, &mut self.sealer) {
+            (Some(head), Some(sealer)) => {
+                sealer.begin_epoch(head);
+                sealer
+            }
+            (None, Some(sealer)) if self.closed => sealer,
+            (None, Some(_)) => return Err(damaged("the segment before it ends too soon")),
+            // After a snapshot, nothing was read that the first head could be derived from.
+            (head, none) => {
+                let (state, head) = (self.executor.state().clone(), head.unwrap_or(found.clone()));
+                none.insert(Sealer::new(state, head, self.manifest.take(), None))
+            }
+        };
+        let mut cut = None;
+        for entry in entries {
+            let last = sealer.open_part().last_id();
+            let is_next = entry.id.index.0 == last.map_or(0, |last| last.index.0 + 1)
+                && Some(entry.id) > last;
+            if !is_next || cut.is_some() {
+                return Err(damaged(&format!("entry {} is out of place", entry.id)));
+            }
+            cut = commit(&mut self.executor, sealer, entry).map_err(|error| match error {
+                Error::Diverged { seqno, problem } => Error::damaged(copy, seqno, problem),
+                other => other,
+            })?;
+        }
+        self.closed = cut.is_some();
+        self.executor.begin_epoch();
+        Ok(cut
+            .or_else(|| sealer.end_epoch())
+            .expect("a proved segment holds a transaction"))
+    }
+
+    /// The head that the chain requires of the segment that starts here, if an epoch starts here.
+    fn epoch_head(&self, found: &Head) -> Result<Option<Head>, Error> {
+        let (chain, start) = (&self.ledger.chain, self.executor.state().frontier());
+        let link = chain
+            .links_since(start.seqno())
+            .first()
+            .filter(|link| link.claims().last == start.seqno());
+        if (link.is_none() || self.sealer.is_none()) && start.size() > 0 {
+            return Ok(None);
+        }
+        let epoch = link.map_or(Epoch(0), |link| link.claims().epoch);
+        let key = chain.key_of(epoch).ok_or_else(|| {
+            Error::damaged(
+                found.open_name(),
+                found.first(),
+                "its identity is not endorsed",
+            )
+        })?;
+        Ok(Some(match link.zip(self.sealer.as_ref()) {
+            Some((link, sealer)) => {
+                (sealer.open_part().head()).next_epoch(start, key, link.clone())
+            }
+            None => Head::genesis(found.format, self.ledger.id, key),
+        }))
+    }
+
+    fn check_leads_to(&self, tail: &Head) -> Result<(), Error> {
+        let closed = self.sealer.as_ref().filter(|_| self.closed);
+        let next = closed.map(|sealer| sealer.open_part().head().clone());
+        let has_read_nothing = self.sealer.is_none() && tail.start.size() > 0;
+        if has_read_nothing || self.epoch_head(tail)?.or(next).as_ref() == Some(tail) {
+            return Ok(());
+        }
+        let problem = "its head does not follow from the segment before";
+        Err(Error::damaged(tail.open_name(), tail.first(), problem))
+    }
+}

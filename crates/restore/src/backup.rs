@@ -1,0 +1,286 @@
+//! Copies a data directory while its node runs, taking only what the copy lacks.
+//!
+//! The log is read at one moment, after the snapshots were listed and before the sealed segments
+//! are listed for the last time. So the copy holds everything below its log, and no snapshot beyond
+//! it. Files appear whole, and in this order: sealed segments, pieces, open segments, the `reach`
+//! note, snapshots. Only then is anything removed, and never a sealed segment.
+
+mod snapshots;
+
+use std::collections::{BTreeMap, HashMap};
+
+use kedge_ledger::{Window, place, prefetch};
+use kedge_store::{
+    Disk, FileSource, HighWaterMark, InFile, LEDGER, Sealed, SegmentFile, SegmentName, Tail,
+    Unsealed, remove_partial_files, write_atomic,
+};
+use kedge_trust::{Code, Epoch, Fingerprint, Seqno};
+use serde::Serialize;
+
+use crate::identities::{names_on, tips};
+use crate::own_log::check_whole;
+use crate::progress::{Phase, Progress};
+use crate::signed::check_blocks;
+use crate::{Error, Warning};
+
+/// A few segments at a time keep both disks busy, and leave the node its share.
+const COPYING: Window = Window::new(4, 320 << 20);
+
+/// What a backup holds, and what it took to bring it there.
+#[derive(Clone, Debug, Serialize)]
+pub struct Backup {
+    pub identity: Fingerprint,
+    pub epoch: Epoch,
+    /// The last seqno of its log.
+    pub seqno: Seqno,
+    pub snapshots: u64,
+    pub files_copied: u64,
+    pub bytes_copied: u64,
+    pub warnings: Vec<Warning>,
+}
+
+/// Makes or refreshes the backup `to`. It refuses to put another ledger, or less of the same one,
+/// in the place of what `to` holds.
+pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Result<Backup, Error> {
+    let held = newest_log(to).ok().flatten().map(|(tail, _)| tail);
+    let read_log = || sound_log(from).and_then(|tail| check_ahead(from, tail, to, held.as_ref()));
+    read_log()?;
+    remove_partial_files(to).map_err(|error| Error::storage(to, error))?;
+    let mut copy = Copier {
+        from,
+        to,
+        files: 0,
+        bytes: 0,
+        damaged: BTreeMap::new(),
+        warnings: Vec::new(),
+    };
+    copy.sealed_segments(progress)?;
+    let snapshots = copy.pieces()?;
+    let tail = read_log()?;
+    copy.sealed_segments(progress)?;
+    copy.open_segments(&tail)?;
+    let mark = HighWaterMark {
+        identity: tail.head().key.fingerprint(),
+        seqno: tail.last_seqno(),
+    };
+    mark.write(to).map_err(|error| Error::storage(to, error))?;
+    copy.snapshots(&snapshots)?;
+    copy.remove_outdated(&tail)?;
+    if let Some((_, damage)) = copy.damaged.pop_first() {
+        return Err(damage);
+    }
+    copy.warnings.extend(gap_in(to, &tail)?);
+    Ok(Backup {
+        identity: mark.identity,
+        epoch: tail.head().epoch,
+        seqno: mark.seqno,
+        snapshots: snapshots.len() as u64,
+        files_copied: copy.files,
+        bytes_copied: copy.bytes,
+        warnings: copy.warnings,
+    })
+}
+
+/// The log that a directory's node ran last or, with no note of that, the newest that has opened.
+fn newest_log(source: &dyn FileSource) -> Result<Option<(Tail, Option<HighWaterMark>)>, Error> {
+    let failed = |error| Error::reading(source, Seqno(0), error);
+    let mark = HighWaterMark::read(source).map_err(failed)?;
+    let identity = match mark {
+        Some(mark) => Some(mark.identity),
+        None => (tips(source, &names_on(source)?).iter())
+            .rfind(|tip| tip.holds_own_link && tip.has_opened(source))
+            .map(|tip| tip.fingerprint()),
+    };
+    let tail = identity.map(|identity| Tail::read(source, &identity).map_err(failed));
+    Ok(tail.transpose()?.flatten().map(|tail| (tail, mark)))
+}
+
+fn sound_log(from: &dyn FileSource) -> Result<Tail, Error> {
+    let (tail, mark) = newest_log(from)?.ok_or_else(|| {
+        Error::BackupRefused(format!(
+            "{} holds no log; give --data the data directory of a replica that has been open",
+            from.label()
+        ))
+    })?;
+    check_whole(from, &tail, mark)?;
+    for segment in &tail.segments {
+        check_blocks(&segment.head, &segment.entries).map_err(|block| {
+            Error::damaged(
+                place(from, segment.head.open_name()),
+                block.seqno,
+                block.problem,
+            )
+        })?;
+    }
+    Ok(tail)
+}
+
+fn check_ahead(
+    from: &dyn FileSource,
+    tail: Tail,
+    to: &dyn Disk,
+    held: Option<&Tail>,
+) -> Result<Tail, Error> {
+    let Some(held) = held else {
+        return Ok(tail);
+    };
+    let (from, to, own, other) = (from.label(), to.label(), tail.head(), held.head());
+    if other.ledger != own.ledger {
+        return Err(Error::BackupRefused(format!(
+            "{to} holds ledger {}, and {from} holds ledger {}; choose another folder",
+            other.ledger, own.ledger
+        )));
+    }
+    if (other.epoch, held.last_id()) > (own.epoch, tail.last_id()) {
+        return Err(Error::BackupRefused(format!(
+            "{to} reaches seqno {} in epoch {}, which is further than {from} does, at seqno {} in \
+             epoch {}; back up a replica that is current, or choose another folder",
+            held.last_seqno(),
+            other.epoch,
+            tail.last_seqno(),
+            own.epoch
+        )));
+    }
+    Ok(tail)
+}
+
+/// Says which seqnos the backup lacks, as far as the names show.
+fn gap_in(to: &dyn Disk, tail: &Tail) -> Result<Option<Warning>, Error> {
+    let starts: HashMap<_, _> = (names_on(to)?.into_iter())
+        .filter_map(|name| match name {
+            SegmentName::Sealed { first, last, .. } if first <= last => Some((last.next(), first)),
+            _ => None,
+        })
+        .collect();
+    let back = std::iter::successors(Some(tail.head().first()), |next| starts.get(next).copied());
+    Ok(back.last().filter(|first| first.0 > 1).map(|first| {
+        let message = format!(
+            "the backup's history is unbroken only from seqno {first}, since the replica holds no \
+             more; the rest is in the archive if it has a disk budget, and otherwise on its peers"
+        );
+        Warning::new(Code::HistoryIncomplete, message)
+    }))
+}
+
+struct Copier<'a> {
+    from: &'a dyn FileSource,
+    to: &'a dyn Disk,
+    files: u64,
+    bytes: u64,
+    /// The sealed segments that failed their checksums, by name. None of them was copied.
+    damaged: BTreeMap<String, Error>,
+    warnings: Vec<Warning>,
+}
+
+impl Copier<'_> {
+    fn sealed_segments(&mut self, progress: &Progress) -> Result<(), Error> {
+        let mut new = self.unlike_the_backups()?;
+        new.retain(|file| matches!(file.name, SegmentName::Sealed { .. }));
+        progress.begin(Phase::Keeping, new.iter().map(|file| file.length).sum());
+        let from = self.from;
+        let read = |file: &SegmentFile| {
+            let name = file.name.to_string();
+            let bytes = from.read(&name, 0..file.length).in_file(&name)?;
+            Sealed::parse(&name, &bytes)?.split(&bytes).map(|_| bytes)
+        };
+        prefetch(
+            &new,
+            COPYING,
+            |file| file.length,
+            read,
+            |files| {
+                new.iter().zip(files).try_for_each(|(file, bytes)| {
+                    let name = file.name.to_string();
+                    match bytes {
+                        Ok(bytes) => self.write(&name, &bytes)?,
+                        // The node has dropped it, to stay within its disk budget.
+                        Err(error) if error.is_not_found() => {}
+                        Err(error) => {
+                            let damage = Error::reading(from, file.name.first(), error);
+                            self.damaged.insert(name, damage);
+                        }
+                    }
+                    progress.advance(file.length)
+                })
+            },
+        )
+    }
+
+    /// Writes the log, and the open segments of other identities. One of those may be that of a
+    /// recovery which has published its certificate and not yet opened.
+    fn open_segments(&mut self, tail: &Tail) -> Result<(), Error> {
+        let own = tail.head().key.fingerprint();
+        for SegmentFile { name, length } in self.unlike_the_backups()? {
+            if matches!(name, SegmentName::Open { .. }) && !name.is_open_under(&own) {
+                let file = name.to_string();
+                match self.from.read(&file, 0..length).in_file(&file) {
+                    Ok(bytes) => self.write(&file, &bytes)?,
+                    Err(error) if error.is_not_found() => {}
+                    Err(error) => return Err(Error::storage(self.from, error)),
+                }
+            }
+        }
+        tail.segments.iter().try_for_each(|segment| {
+            let (head, entries) = (segment.head.clone(), segment.entries.clone());
+            let name = head.open_name().to_string();
+            self.write_if_new(&name, &Unsealed { head, entries }.encode())
+        })
+    }
+
+    /// Removes the open segments that the log has left behind, and those of earlier identities that
+    /// are now sealed and that the replica does not hold.
+    fn remove_outdated(&self, tail: &Tail) -> Result<(), Error> {
+        let (own, held) = (tail.head().key.fingerprint(), names_on(self.to)?);
+        let current = names_on(self.from)?;
+        let is_open = |name: &&SegmentName| matches!(name, SegmentName::Open { .. });
+        let is_outdated = |name: &&SegmentName| {
+            if name.is_open_under(&own) {
+                return !(tail.segments.iter()).any(|segment| segment.head.open_name() == **name);
+            }
+            let seals = |other: &SegmentName| !is_open(&other) && other.first() == name.first();
+            !current.contains(name) && held.iter().any(seals)
+        };
+        let outdated = held.iter().filter(is_open).filter(is_outdated);
+        self.remove(LEDGER, outdated.map(ToString::to_string))
+    }
+
+    /// The replica's segments that the backup has no file of the same name and length for.
+    fn unlike_the_backups(&self) -> Result<Vec<SegmentFile>, Error> {
+        let list =
+            |source| SegmentFile::list(source).map_err(|error| Error::storage(source, error));
+        let held: HashMap<_, _> = (list(self.to)?.into_iter())
+            .map(|file| (file.name, file.length))
+            .collect();
+        let mut files = list(self.from)?;
+        files.retain(|file| held.get(&file.name) != Some(&file.length));
+        Ok(files)
+    }
+
+    fn write_if_new(&mut self, name: &str, bytes: &[u8]) -> Result<(), Error> {
+        let held = self.to.read(name, 0..bytes.len() as u64 + 1);
+        if held.is_ok_and(|held| held == bytes) {
+            return Ok(());
+        }
+        self.write(name, bytes)
+    }
+
+    fn write(&mut self, name: &str, bytes: &[u8]) -> Result<(), Error> {
+        write_atomic(self.to, name, bytes).map_err(|error| Error::storage(self.to, error))?;
+        self.to.uncache(name);
+        self.files += 1;
+        self.bytes += bytes.len() as u64;
+        Ok(())
+    }
+
+    fn remove(&self, folder: &str, names: impl Iterator<Item = String>) -> Result<(), Error> {
+        let names: Vec<_> = names.collect();
+        let remove = || {
+            (names.iter()).try_for_each(|name| self.to.remove(name).in_file(name))?;
+            self.to.sync_folder(folder).in_file(folder)
+        };
+        match names.is_empty() {
+            true => Ok(()),
+            false => remove().map_err(|error| Error::storage(self.to, error)),
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Gives a backup the replica's snapshots, and thins them as the replica does.
+
+use std::collections::{HashMap, HashSet};
+
+use kedge_ledger::place;
+use kedge_store::snapshot::{self, PieceFile, SnapshotFile};
+use kedge_store::{FileSource, InFile, PIECES, SNAPSHOTS};
+use kedge_trust::{Code, Hash, Sidecar};
+
+use super::Copier;
+use crate::{Error, Warning};
+
+/// A snapshot whose pieces are all in the backup.
+pub(super) struct Ready {
+    name: String,
+    file: SnapshotFile,
+    pieces: Vec<PieceFile>,
+}
+
+impl Copier<'_> {
+    /// Copies the pieces that the backup lacks, newest snapshot first.
+    pub(super) fn pieces(&mut self) -> Result<Vec<Ready>, Error> {
+        let from = self.from;
+        let mut held: HashMap<_, _> = listing(self.to, PIECES)?.into_iter().collect();
+        let listed = snapshot::list(from).map_err(|error| Error::storage(from, error))?;
+        let mut ready = Vec::new();
+        for snapshot::Listed { name, .. } in listed.into_iter().rev() {
+            match self.pieces_of(&name, &mut held)? {
+                Ok(snapshot) => ready.push(snapshot),
+                // The node has thinned its snapshots meanwhile.
+                Err(_) if from.read(&name, 0..1).is_err() => {}
+                Err(error) => {
+                    let message = format!("{} was left out: {error}", place(from, &name));
+                    self.warnings
+                        .push(Warning::new(Code::SnapshotDamaged, message));
+                }
+            }
+        }
+        Ok(ready)
+    }
+
+    /// The inner error is the replica's, and costs only this snapshot.
+    fn pieces_of(
+        &mut self,
+        name: &str,
+        held: &mut HashMap<String, u64>,
+    ) -> Result<kedge_store::Result<Ready>, Error> {
+        let sources = [self.from, self.to];
+        let read = SnapshotFile::read(self.from, name).and_then(|file| {
+            let outline = file.packing.read_outline(&sources)?;
+            Ok(Ready {
+                name: name.to_owned(),
+                pieces: file.packing.files(&outline).collect(),
+                file,
+            })
+        });
+        for piece in read.iter().flat_map(|ready| &ready.pieces) {
+            if held.get(&piece.name()) != Some(&piece.size()) {
+                match piece.read(self.from) {
+                    Ok(bytes) => self.write(&piece.name(), &bytes)?,
+                    Err(error) => return Ok(Err(error)),
+                }
+                held.insert(piece.name(), piece.size());
+            }
+        }
+        Ok(read)
+    }
+
+    /// Writes the snapshots and their sidecars, and removes the others unless none would be left.
+    /// One that the operator has pinned in the backup, by giving it a name, stays.
+    pub(super) fn snapshots(&mut self, ready: &[Ready]) -> Result<(), Error> {
+        let mut kept = HashSet::new();
+        for Ready { name, file, .. } in ready {
+            self.write_if_new(name, &file.encode())?;
+            let sidecar = snapshot::sidecar_name(name);
+            let bytes = self.from.read(&sidecar, 0..Sidecar::MAX_LEN as u64 + 1);
+            if let Some(bytes) = bytes
+                .ok()
+                .filter(|bytes| Sidecar::from_bytes(bytes).is_ok())
+            {
+                self.write_if_new(&sidecar, &bytes)?;
+            }
+            kept.insert(name.clone());
+        }
+        if ready.is_empty() {
+            return Ok(());
+        }
+        let mut needed: HashSet<Hash> = (ready.iter())
+            .flat_map(|ready| ready.pieces.iter().map(|piece| piece.hash))
+            .collect();
+        let mut unwanted = HashSet::new();
+        let held = snapshot::list(self.to).map_err(|error| Error::storage(self.to, error))?;
+        for other in held.iter().filter(|other| !kept.contains(&other.name)) {
+            if other.name == snapshot::name(other.seqno) {
+                unwanted.extend([snapshot::sidecar_name(&other.name), other.name.clone()]);
+            } else if let Ok(SnapshotFile { packing, .. }) =
+                SnapshotFile::read(self.to, &other.name)
+                && let Ok(outline) = packing.read_outline(&[self.to])
+            {
+                needed.extend(packing.files(&outline).map(|piece| piece.hash));
+            }
+        }
+        let names =
+            |folder| listing(self.to, folder).map(|all| all.into_iter().map(|(name, _)| name));
+        self.remove(
+            SNAPSHOTS,
+            names(SNAPSHOTS)?.filter(|name| unwanted.contains(name)),
+        )?;
+        let is_unneeded = |name: &String| {
+            let hash = name[PIECES.len() + 1..].parse();
+            hash.is_ok_and(|hash| !needed.contains(&hash))
+        };
+        self.remove(PIECES, names(PIECES)?.filter(is_unneeded))
+    }
+}
+
+fn listing(source: &dyn FileSource, folder: &str) -> Result<Vec<(String, u64)>, Error> {
+    (source.list(folder).in_file(folder)).map_err(|error| Error::storage(source, error))
+}

@@ -1,0 +1,187 @@
+//! Puts an open segment together from the runs of unsealed entries in an archive.
+
+use std::collections::HashMap;
+
+use kedge_ledger::{place, read_all};
+use kedge_store::{
+    FileSource, InFile, Index, OpenSegment, Prefix, UNSEALED, Unsealed, UnsealedName,
+};
+use kedge_trust::{Anchor, Seqno};
+
+use super::{Cure, Fault};
+use crate::Error;
+use crate::signed::check_blocks;
+
+/// The names asked for at once: one page of an object store's.
+pub(super) const PAGE: usize = 1000;
+/// The most pages that are read, whatever has been put in the folder.
+const MOST_PAGES: usize = 256;
+
+/// What the folder of runs shows.
+#[derive(Default)]
+pub(super) struct Runs {
+    /// The anchor's, by segment, newest first.
+    pub own: Vec<Vec<UnsealedName>>,
+    /// The newest run of each other identity that was met on the way, newest first.
+    pub others: Vec<UnsealedName>,
+}
+
+impl Runs {
+    /// Lists the runs of the anchor's newest `segments` segments. It costs one request if the
+    /// anchor is the newest identity here, and one more for each that is newer.
+    pub fn list(source: &dyn FileSource, anchor: &Anchor, segments: usize) -> Result<Self, Error> {
+        let own = Prefix::from(&anchor.fingerprint());
+        let (mut runs, mut after) = (Runs::default(), String::new());
+        for _ in 0..MOST_PAGES {
+            let page = source.list_after(UNSEALED, &after, PAGE).in_file(UNSEALED);
+            let page = page.map_err(|error| Error::storage(source, error))?;
+            after = page.last().cloned().unwrap_or_default();
+            for name in page.iter().filter_map(|name| UnsealedName::parse(name)) {
+                if name.identity != own {
+                    after = after.max(name.past_identity());
+                    if runs
+                        .others
+                        .last()
+                        .is_none_or(|last| last.identity != name.identity)
+                    {
+                        runs.others.push(name);
+                    }
+                    continue;
+                }
+                match runs.own.last_mut() {
+                    Some(same) if same[0].first == name.first => same.push(name),
+                    _ => runs.own.push(vec![name]),
+                }
+            }
+            let has_passed = |other: &UnsealedName| {
+                (runs.own.last()).is_some_and(|own| other.epoch < own[0].epoch)
+            };
+            if page.len() < PAGE || runs.own.len() > segments || runs.others.iter().any(has_passed)
+            {
+                break;
+            }
+        }
+        runs.own.truncate(segments);
+        Ok(runs)
+    }
+}
+
+/// As much of one segment as its runs give without a hole, all of it signed by the anchor, and the
+/// run in which it ends. A run that fails is reported, and others take its place.
+pub(super) fn assemble(
+    source: &dyn FileSource,
+    anchor: &Anchor,
+    mut names: Vec<UnsealedName>,
+    faults: &mut Vec<Fault>,
+) -> Option<(OpenSegment, UnsealedName)> {
+    let newest = names.first()?.clone();
+    let (mut read, faults_before) = (HashMap::new(), faults.len());
+    let found = loop {
+        let chosen = cover(&names);
+        let unread: Vec<_> = chosen
+            .iter()
+            .filter(|name| !read.contains_key(*name))
+            .cloned()
+            .collect();
+        let runs = read_all(&unread, |name| {
+            Unsealed::read(source, name).map_err(|error| Error::reading(source, name.first, error))
+        });
+        read.extend(unread.into_iter().zip(runs));
+        let (bad, error) = match join(source, anchor, &chosen, &mut read) {
+            Ok(segment) => break segment.zip(chosen.last().cloned()),
+            Err(failure) => failure,
+        };
+        names.retain(|name| name != bad);
+        faults.push(Fault {
+            error: *error,
+            cure: cure_of(bad),
+        });
+    };
+    let reaches = |(_, last): &(_, UnsealedName)| last.indexes.end >= newest.indexes.end;
+    if !found.as_ref().is_some_and(reaches) && faults.len() == faults_before {
+        let problem = "a run of the entries before it is missing";
+        faults.push(Fault {
+            error: Error::damaged(place(source, &newest), newest.first, problem),
+            cure: cure_of(&newest),
+        });
+    }
+    found
+}
+
+fn cure_of(run: &UnsealedName) -> Cure {
+    match run.indexes.end.checked_sub(1) {
+        Some(last) => Cure::ReachingEntry(Index(last)),
+        None => Cure::Unneeded,
+    }
+}
+
+/// The fewest runs that lead furthest from the earliest entry.
+fn cover(names: &[UnsealedName]) -> Vec<UnsealedName> {
+    let mut chosen: Vec<UnsealedName> = Vec::new();
+    let mut next = names
+        .iter()
+        .map(|name| name.indexes.start)
+        .min()
+        .unwrap_or_default();
+    loop {
+        let adds = |name: &&UnsealedName| {
+            name.indexes.start <= next && (name.indexes.end > next || chosen.is_empty())
+        };
+        let Some(best) = names
+            .iter()
+            .filter(adds)
+            .max_by_key(|name| name.indexes.end)
+        else {
+            return chosen;
+        };
+        next = best.indexes.end;
+        chosen.push(best.clone());
+    }
+}
+
+/// Joins the runs, or gives the first that is at fault. It is `None` if the first is missing.
+fn join<'a>(
+    source: &dyn FileSource,
+    anchor: &Anchor,
+    chosen: &'a [UnsealedName],
+    read: &mut HashMap<UnsealedName, Result<Unsealed, Error>>,
+) -> Result<Option<OpenSegment>, (&'a UnsealedName, Box<Error>)> {
+    let blame = |name: &'a UnsealedName, seqno: Seqno, problem: &dyn ToString| {
+        let error = Error::damaged(place(source, name), seqno, problem.to_string());
+        (name, Box::new(error))
+    };
+    let mut segment: Option<OpenSegment> = None;
+    for name in chosen {
+        if read[name].is_err() {
+            let failure = read.remove(name).and_then(Result::err);
+            return Err((name, Box::new(failure.expect("it is an error"))));
+        }
+        let Unsealed { head, entries } = read[name].as_ref().expect("it is no error");
+        if head.key != anchor.key() {
+            return Err(blame(name, name.first, &"it is another identity's"));
+        }
+        if segment.is_none() && name.indexes.start != Index::after(head.previous).0 {
+            return Ok(None);
+        }
+        let segment = segment.get_or_insert_with(|| OpenSegment {
+            head: head.clone(),
+            entries: Vec::new(),
+        });
+        segment
+            .extend(entries)
+            .map_err(|error| blame(name, name.first, &error))?;
+    }
+    if let Some(segment) = &segment
+        && let Err(block) = check_blocks(&segment.head, &segment.entries)
+    {
+        let holder = chosen
+            .iter()
+            .find(|name| name.indexes.contains(&block.index.0));
+        return Err(blame(
+            holder.unwrap_or(&chosen[0]),
+            block.seqno,
+            &block.problem,
+        ));
+    }
+    Ok(segment)
+}

@@ -1,0 +1,371 @@
+//! What one source holds of the anchor's epoch.
+
+use std::collections::HashMap;
+
+use kedge_ledger::{place, read_all, segment_names};
+use kedge_store::snapshot::{self, Listed};
+use kedge_store::{
+    Entry, FileSource, Head, HighWaterMark, InFile, LEDGER, Sealed, SegmentName, Tail, UnsealedName,
+};
+use kedge_trust::{Anchor, BlockHeader, Code, Seqno, Term};
+
+use super::runs::{self, Runs};
+use super::{Cure, Fault};
+use crate::identities::{Identity, names_on};
+use crate::own_log::{check_mark, check_not_superseded, check_whole, stale};
+use crate::signed::{check_blocks, signed_header};
+use crate::{Error, Warning};
+
+/// Where an archive's newest runs lead nowhere, those of this many segments are tried.
+const MOST_SEGMENTS: usize = 8;
+/// The most ends of sealed branches that are looked at, and the most steps back from a bad one.
+const MOST_TIPS: usize = 256;
+
+/// One way in which the ledger may end.
+pub(super) struct Offer {
+    pub origin: Origin,
+    /// The file in which it ends.
+    pub file: String,
+    /// What a sealed segment's summary gives as its rank. A log's is in its blocks.
+    pub end: Option<(Term, Seqno)>,
+}
+
+pub(super) enum Origin {
+    /// Open segments, verified.
+    Open(Tail),
+    /// Runs of unsealed entries, verified.
+    Runs(Tail),
+    /// Only the signature in its summary is verified.
+    Sealed(Box<Sealed>),
+}
+
+pub(super) struct Survey<'a> {
+    pub source: &'a dyn FileSource,
+    pub offers: Vec<Offer>,
+    pub faults: Vec<Fault>,
+    pub warnings: Vec<Warning>,
+    /// The note and the snapshots are read before the log, which a running node only lengthens.
+    pub mark: Option<HighWaterMark>,
+    pub snapshots: Vec<Listed>,
+    /// Whether an offer failed, and older names that were not listed may give another.
+    pub needs_listing: bool,
+    /// All of the source's segments, or those from where its log begins.
+    names: Vec<SegmentName>,
+    has_all_names: bool,
+    other_runs: Vec<UnsealedName>,
+}
+
+impl<'a> Survey<'a> {
+    /// Unless it `lists_all`, an archive's segments are listed only from its newest run, or `from`.
+    pub fn of(
+        source: &'a dyn FileSource,
+        anchor: &Anchor,
+        from: Option<Seqno>,
+        lists_all: bool,
+    ) -> Self {
+        let mut survey = Survey {
+            source,
+            offers: Vec::new(),
+            faults: Vec::new(),
+            warnings: Vec::new(),
+            mark: None,
+            snapshots: Vec::new(),
+            needs_listing: false,
+            names: Vec::new(),
+            has_all_names: true,
+            other_runs: Vec::new(),
+        };
+        if let Err(error) = survey.look(anchor, from, lists_all) {
+            survey.fault(error, Cure::Unneeded);
+        }
+        survey
+    }
+
+    fn look(&mut self, anchor: &Anchor, from: Option<Seqno>, lists_all: bool) -> Result<(), Error> {
+        let source = self.source;
+        match HighWaterMark::read(source).map_err(|error| Error::reading(source, Seqno(0), error)) {
+            Ok(mark) => self.mark = mark,
+            Err(damage) if damage.code() == Code::LedgerDamaged => {
+                self.fault(damage, Cure::Impossible)
+            }
+            Err(failure) => return Err(failure),
+        }
+        self.snapshots = snapshot::list(source).unwrap_or_default();
+        let runs = Runs::list(source, anchor, if lists_all { MOST_SEGMENTS } else { 1 })?;
+        let from = (runs.own.first().map(|names| names[0].first)).or(from);
+        self.other_runs = runs.others;
+        self.names = match from.filter(|_| !lists_all) {
+            Some(from) => {
+                self.has_all_names = false;
+                let names = segment_names(source, from).collect::<Result<_, _>>();
+                (names.in_file(LEDGER)).map_err(|error| Error::storage(source, error))?
+            }
+            None => names_on(source)?,
+        };
+        for names in runs.own {
+            match runs::assemble(source, anchor, names, &mut self.faults) {
+                Some((segment, last)) => self.offers.push(Offer {
+                    origin: Origin::Runs(Tail::new(segment.head, segment.entries)),
+                    file: place(source, last),
+                    end: None,
+                }),
+                None => self.needs_listing |= !self.has_all_names,
+            }
+        }
+        let has_log = self.open_segments(anchor);
+        self.sealed_tips(anchor, has_log);
+        let sealed = self
+            .offers
+            .iter()
+            .filter_map(|offer| Some((offer.end?.1, offer)));
+        if let Some((last, offer)) = sealed.max_by_key(|(last, _)| *last)
+            && let Some(mark) = self.mark.filter(|_| !has_log)
+            && let Err(error) =
+                check_mark(source, offer.head(), offer.file.clone(), last, self.mark)
+        {
+            self.fault(error, Cure::Reaching(mark.seqno));
+        }
+        Ok(())
+    }
+
+    /// Offers the anchor's log as far as it is sound, and says whether there is one.
+    fn open_segments(&mut self, anchor: &Anchor) -> bool {
+        let (source, identity) = (self.source, anchor.fingerprint());
+        let own = self
+            .names
+            .iter()
+            .rfind(|name| name.is_open_under(&identity));
+        let unreadable = own.map_or(Cure::Impossible, |name| Cure::Sealing(name.first()));
+        let is_noted = self.mark.filter(|mark| mark.identity == identity);
+        if own.is_none() && is_noted.is_none() {
+            return false;
+        }
+        let mut tail = match Tail::read(source, &identity) {
+            Ok(Some(tail)) => tail,
+            Ok(None) => {
+                let last = self
+                    .names
+                    .iter()
+                    .filter_map(last_of)
+                    .max()
+                    .unwrap_or_default();
+                let error = Error::NoLog {
+                    identity,
+                    place: source.label(),
+                    last,
+                };
+                let known = is_noted.map_or(last, |mark| mark.seqno.max(last));
+                self.fault(error, Cure::Reaching(known));
+                return false;
+            }
+            Err(error) => {
+                self.fault(Error::reading(source, Seqno(0), error), unreadable);
+                return false;
+            }
+        };
+        match check_whole(source, &tail, self.mark) {
+            Ok(()) => {}
+            Err(error @ Error::CutShort { known, .. }) => self.fault(error, Cure::Reaching(known)),
+            Err(error) => self.fault(error, unreadable),
+        }
+        tail.damage = None;
+        if let Some(torn) = &tail.torn {
+            let message = format!(
+                "{} ends in the middle of an entry, after seqno {}: a crash or an interrupted copy \
+                 has cut it short",
+                place(source, &torn.file),
+                torn.after
+            );
+            self.warnings.push(Warning::new(Code::LogTorn, message));
+        }
+        if let Err(error) = keep_signed(source, anchor, &mut tail) {
+            self.fault(error, unreadable);
+        }
+        if let Some(last) = tail.segments.last() {
+            self.offers.push(Offer {
+                file: place(source, last.head.open_name()),
+                origin: Origin::Open(tail),
+                end: None,
+            });
+        }
+        true
+    }
+
+    /// Offers the last sealed segment of each branch that is the anchor's and leads beyond the
+    /// source's logs. In place of one that is damaged, it tries the one before.
+    fn sealed_tips(&mut self, anchor: &Anchor, has_log: bool) {
+        let source = self.source;
+        let logs = self.offers.iter().filter_map(Offer::log);
+        let reached = logs
+            .map(Tail::last_seqno)
+            .max()
+            .filter(|_| has_log || !self.has_all_names);
+        let mut pending = tips_among(&self.names);
+        for _ in 0..MOST_TIPS {
+            pending.retain(|name| last_of(name) > reached);
+            let offers = read_all(&pending, |name| sealed_offer(source, anchor, *name));
+            let mut damaged = Vec::new();
+            for (name, offer) in pending.iter().zip(offers) {
+                match offer {
+                    Ok(offer) => self.offers.extend(offer),
+                    Err(error) => {
+                        // Beside a log of its own, a source's later segments are none of its ledger.
+                        let last = last_of(name).filter(|_| !has_log);
+                        self.fault(error, last.map_or(Cure::Unneeded, Cure::Reaching));
+                        damaged.push(name.first());
+                    }
+                }
+            }
+            let precedes = |name: &&SegmentName| {
+                last_of(name).is_some_and(|last| damaged.contains(&last.next()))
+            };
+            pending = self.names.iter().filter(precedes).copied().collect();
+            if pending.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Notes why an offer did not hold up.
+    pub fn reject(&mut self, offer: &Offer, error: Error) {
+        self.needs_listing |= !self.has_all_names;
+        let last = match &offer.origin {
+            Origin::Open(log) | Origin::Runs(log) => log.last_seqno(),
+            Origin::Sealed(sealed) => sealed.last(),
+        };
+        self.fault(error, Cure::Reaching(last));
+    }
+
+    fn fault(&mut self, error: Error, cure: Cure) {
+        self.faults.push(Fault { error, cure });
+    }
+
+    /// See [`check_not_superseded`]. Only an identity that has opened uploads runs.
+    pub fn check_not_superseded(&self, tail: &Tail) -> Result<Vec<String>, Error> {
+        let head = tail.head();
+        let later = self.other_runs.iter().filter(|run| run.epoch > head.epoch);
+        let mut later = later.filter_map(|run| Identity::of_run(self.source, run));
+        match later.find(|other| other.ledger == head.ledger) {
+            Some(later) => Err(stale(self.source, head.key.fingerprint(), &later)),
+            None => check_not_superseded(self.source, &self.names, tail, Some(&self.mark)),
+        }
+    }
+
+    /// The newest identity other than the anchor that has uploaded a run.
+    pub fn newest_archived(&self) -> Option<Identity> {
+        (self.other_runs.iter()).find_map(|run| Identity::of_run(self.source, run))
+    }
+}
+
+impl Offer {
+    pub fn log(&self) -> Option<&Tail> {
+        match &self.origin {
+            Origin::Open(log) | Origin::Runs(log) => Some(log),
+            Origin::Sealed(_) => None,
+        }
+    }
+
+    pub fn head(&self) -> &Head {
+        match &self.origin {
+            Origin::Open(log) | Origin::Runs(log) => log.head(),
+            Origin::Sealed(sealed) => sealed.head(),
+        }
+    }
+
+    /// The offer as a verified log.
+    pub fn read(&self, source: &dyn FileSource) -> Result<Tail, Error> {
+        let sealed = match &self.origin {
+            Origin::Open(log) | Origin::Runs(log) => return Ok(log.clone()),
+            Origin::Sealed(sealed) => sealed,
+        };
+        let failed = |error| Error::reading(source, sealed.first(), error);
+        let mut tail = Tail::new(sealed.head().clone(), Vec::new());
+        let segment = &mut tail.segments[0];
+        (segment.extend(&sealed.entries(source).map_err(failed)?))
+            .map_err(|error| Error::damaged(&self.file, sealed.first(), error))?;
+        check_blocks(&segment.head, &segment.entries)
+            .map_err(|block| Error::damaged(&self.file, block.seqno, block.problem))?;
+        if signed_end(&tail) != self.end {
+            let problem = "it does not end where its summary says";
+            return Err(Error::damaged(&self.file, sealed.last(), problem));
+        }
+        Ok(tail)
+    }
+}
+
+/// The term and size in the last block of a verified log.
+pub(super) fn signed_end(log: &Tail) -> Option<(Term, Seqno)> {
+    let block = log.entries().rev().find_map(Entry::block)?;
+    let header = BlockHeader::peek(&block.signature).ok()?;
+    Some((header.term, header.size))
+}
+
+/// Cuts `tail` back to the blocks that the anchor signed, which may leave it no segment.
+fn keep_signed(source: &dyn FileSource, anchor: &Anchor, tail: &mut Tail) -> Result<(), Error> {
+    for (position, segment) in tail.segments.iter_mut().enumerate() {
+        let (file, first) = (
+            place(source, segment.head.open_name()),
+            segment.head.first(),
+        );
+        if segment.head.key != anchor.key() {
+            tail.segments.truncate(position);
+            return Err(Error::damaged(file, first, "it is another identity's"));
+        }
+        if let Err(block) = check_blocks(&segment.head, &segment.entries) {
+            segment.entries.retain(|entry| entry.id.index < block.index);
+            tail.segments.truncate(position + 1);
+            return Err(Error::damaged(file, block.seqno, block.problem));
+        }
+    }
+    Ok(())
+}
+
+/// `None` if the segment is another identity's, or if its summary is damaged and its head says so.
+fn sealed_offer(
+    source: &dyn FileSource,
+    anchor: &Anchor,
+    name: SegmentName,
+) -> Result<Option<Offer>, Error> {
+    let (text, file) = (name.to_string(), place(source, name));
+    let sealed = match Sealed::open_end(source, &text) {
+        Ok(sealed) if sealed.head().key == anchor.key() => sealed,
+        Ok(_) => return Ok(None),
+        Err(_) if Head::read(source, &text).is_ok_and(|head| head.key != anchor.key()) => {
+            return Ok(None);
+        }
+        Err(error) => return Err(Error::reading(source, name.first(), error)),
+    };
+    let header = signed_header(sealed.head(), &sealed.summary().signature)
+        .map_err(|problem| Error::damaged(&file, sealed.last(), problem))?;
+    Ok(Some(Offer {
+        end: Some((header.term, header.size)),
+        origin: Origin::Sealed(Box::new(sealed)),
+        file,
+    }))
+}
+
+/// The sealed segments in which a branch may end: those that nothing follows, and those that end
+/// at the same seqno as another, since the names do not say which of the two goes on.
+fn tips_among(names: &[SegmentName]) -> Vec<SegmentName> {
+    let sealed = || {
+        names
+            .iter()
+            .filter_map(|name| Some((*name, last_of(name)?)))
+    };
+    let mut loose_ends: HashMap<Seqno, (usize, bool)> = HashMap::new();
+    for (name, last) in sealed() {
+        loose_ends.entry(last.next()).or_default().0 += 1;
+        loose_ends.entry(name.first()).or_default().1 = true;
+    }
+    let is_tip = |(_, last): &(_, Seqno)| loose_ends[&last.next()] != (1, true);
+    let tips = sealed().rev().filter(is_tip).take(MOST_TIPS);
+    tips.map(|(name, _)| name).collect()
+}
+
+/// Where a sealed segment ends, unless its name is nonsense.
+fn last_of(name: &SegmentName) -> Option<Seqno> {
+    match *name {
+        SegmentName::Sealed { first, last, .. } if first <= last && last.0 < u64::MAX => Some(last),
+        _ => None,
+    }
+}
