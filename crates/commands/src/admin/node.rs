@@ -87,7 +87,7 @@ impl Arguments {
 
         let failure = tokio::select! {
             _ = api::serve(listener, key, node.service()) => None,
-            () = stop => None,
+            () = async { stop.await; node.hand_over().await } => None,
             () = huge_pages_while_closed(node.service()), if config.role != NodeRole::Mirror => None,
             () = node.released(), if self.hold => None,
             failure = node.failed() => Some(failure),
@@ -184,6 +184,12 @@ impl Node {
         match self {
             Self::Replica(replica) => replica.failed().await,
             Self::Mirror(_) => std::future::pending().await,
+        }
+    }
+
+    async fn hand_over(&self) {
+        if let Self::Replica(replica) = self {
+            replica.hand_over().await;
         }
     }
 

@@ -1,19 +1,21 @@
 //! Decides which of the other replicas' messages reach Raft.
 //!
-//! Two things are kept out: anything that a suspect replica must not vote for or acknowledge, and
-//! any block that this replica cannot reproduce. So a leader with corrupted memory commits nothing.
+//! Three things are kept out: anything that a suspect replica must not vote for or acknowledge,
+//! entries that would displace committed ones, and any block that this replica cannot reproduce. So
+//! a leader with corrupted memory commits nothing.
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, maybe_done, ready};
 use kedge_store::{Entry, EntryId, ReplicaId};
 use kedge_trust::{BlockHeader, Term};
-use openraft::raft::{AppendEntriesRequest, AppendError, VoteRequest};
+use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
+use tokio::time::Instant;
 
 use super::machine::{self, Machine, next_index};
 use super::types::{self, Types};
 use super::{Core, Ending, Engine};
 use crate::Refusal;
-use crate::protocol::{Append, Appended, Reading, Vote, VoteAsked, VoteGiven};
+use crate::protocol::{Append, Appended, Reading, TakeOver, Vote, VoteAsked, VoteGiven};
 use crate::rules::clearance::{Candidacy, Clearance};
 
 fn suspect() -> Refusal {
@@ -44,6 +46,9 @@ impl Engine {
         }
         if append.leader.candidacy.term >= self.core.log.vote().candidacy.term {
             self.core.note_contact();
+            if let Err(doubt) = self.check_truncation(&append) {
+                return ready(Err(doubt)).boxed();
+            }
             if let Some(disputed) = self.check(&append).await {
                 return ready(Ok(Appended::Disputed(disputed))).boxed();
             }
@@ -112,7 +117,9 @@ impl Engine {
         if !self.core.clearance().may_vote(asked.vote.candidacy) {
             return Err(suspect());
         }
-        let request = VoteRequest::new(types::raft_vote(asked.vote), asked.last.map(types::log_id));
+        let mut request =
+            VoteRequest::new(types::raft_vote(asked.vote), asked.last.map(types::log_id));
+        request.leadership_transfer_from = asked.succeeds.map(types::raft_vote);
         let given = if binding {
             self.raft.vote(request).await
         } else {
@@ -146,11 +153,31 @@ impl Engine {
         // A leader that lost its majority would otherwise be protected from elections.
         request.leadership_transfer_from = Some(types::raft_vote(self.core.log.vote()));
         let granted = self.raft.vote(request).await.map_err(stopped)?.vote_granted;
-        if !granted {
+        if granted {
+            *self.promised_at.lock() = Some(Instant::now());
+        } else {
             host.change_clearance(identity, |_| before);
             self.allow_elections(before == Clearance::Cleared);
         }
         Ok(granted)
+    }
+
+    /// Stands at once if this replica is the successor, and otherwise frees its vote for that one.
+    pub async fn take_over(&self, asked: TakeOver) -> Result<(), Refusal> {
+        if self.core.clearance() != Clearance::Cleared {
+            return Err(suspect());
+        }
+        let (leader, last) = (
+            types::raft_vote(asked.leader),
+            asked.last.map(types::log_id),
+        );
+        let request = TransferLeaderRequest::new(leader, asked.successor.0, last);
+        let taken = self
+            .raft
+            .handle_transfer_leader(request)
+            .await
+            .map_err(stopped)?;
+        taken.map_err(|error| Refusal::catching_up(error.to_string()))
     }
 
     /// Moves to `term` without voting for any replica in it.
@@ -178,6 +205,7 @@ impl Engine {
             Appended::Matched(_) => Ok(leader),
             Appended::HigherVote(vote) => Ok(vote),
             Appended::Conflict { .. } | Appended::Disputed(_) => {
+                self.check_set_aside(leader.candidacy)?;
                 self.core.end(Ending::Behind);
                 Err(Refusal::catching_up("this replica is fetching a snapshot"))
             }

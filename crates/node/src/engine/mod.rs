@@ -11,6 +11,8 @@
 mod apply;
 mod attest;
 mod gate;
+mod guard;
+mod listing;
 mod log;
 mod machine;
 mod members;
@@ -27,7 +29,7 @@ mod types;
 mod window;
 mod writer;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,6 +52,7 @@ use crate::feed::Subscriber;
 use crate::host::Host;
 use crate::rules::clearance::{Candidacy, Clearance};
 use crate::rules::disks::LogSummary;
+use crate::rules::planned_stop::Deposit;
 use crate::tasks::Batched;
 use writer::Write;
 
@@ -155,7 +158,11 @@ impl Core {
 pub struct Engine {
     pub core: Arc<Core>,
     pub seal_progress: watch::Receiver<SealProgress>,
+    /// The tokens of replicas that stopped while this one led.
+    pub deposits: Mutex<BTreeMap<ReplicaId, Deposit>>,
     raft: types::Raft,
+    guard: guard::Guard,
+    promised_at: Mutex<Option<Instant>>,
     proposals: mpsc::Sender<sequencer::Proposal>,
     /// Tells the sequencer that a request is waiting which is worth a block by itself.
     bulk_proposed: Notify,
@@ -204,6 +211,24 @@ impl Engine {
 
     pub fn is_leading(&self) -> bool {
         self.raft.server_metrics().borrow_watched().state == ServerState::Leader
+    }
+
+    /// The term that this replica has won, if it has.
+    pub fn leads(&self) -> Option<Candidacy> {
+        let vote = self.core.log.vote();
+        (vote.won && vote.candidacy.replica == self.core.host.id).then_some(vote.candidacy)
+    }
+
+    pub fn promised_ago(&self) -> Option<Duration> {
+        self.promised_at.lock().map(|then| then.elapsed())
+    }
+
+    /// Has `successor` stand, and returns once another replica leads.
+    pub async fn hand_over(&self, successor: ReplicaId) {
+        self.allow_elections(false);
+        let _ = self.raft.trigger().transfer_leader(successor.0).await;
+        self.until_leader(|leader| leader.is_some_and(|id| id != self.core.host.id))
+            .await;
     }
 
     /// Whether this replica leads, and a majority has answered it lately. It only saves callers a
@@ -275,12 +300,13 @@ impl Engine {
     }
 
     pub fn log_summary(&self) -> LogSummary {
+        let committed = self.committed();
         let window = self.core.log.window.read();
         let Core { host, identity, .. } = &*self.core;
         host.log_summary(
             identity,
             window.last(),
-            window.last_seqno(),
+            (window.last_seqno(), committed),
             window.quorum(),
         )
     }

@@ -8,13 +8,13 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use kedge_books::Member;
-use kedge_store::EntryId;
+use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::Code;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest,
-    VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::SnapshotOf;
 use tokio::time::timeout;
@@ -23,7 +23,8 @@ use super::Core;
 use super::types::{self, RaftVote, Types};
 use crate::Refusal;
 use crate::protocol::{
-    Append, Appended, Connection, PreVote, Reach, Request, ServiceCall, VoteAsked, VoteGiven,
+    Append, Appended, Connection, PreVote, Reach, Request, ServiceCall, TakeOver, VoteAsked,
+    VoteGiven,
 };
 
 /// Messages in flight to one follower.
@@ -187,6 +188,7 @@ impl Peer {
         let asked = VoteAsked {
             vote: types::vote(request.vote),
             last: request.last_log_id.map(types::entry_id),
+            succeeds: request.leadership_transfer_from.map(types::vote),
         };
         // A candidate counts its own vote, so a suspect one must not be able to win.
         if !self.core.clearance().may_vote(asked.vote.candidacy) {
@@ -259,6 +261,21 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         self.ask_vote(request, PreVote).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        let call = TakeOver {
+            leader: types::vote(*request.from_leader()),
+            successor: ReplicaId(*request.to_node_id()),
+            last: request.last_log_id().copied().map(types::entry_id),
+        };
+        let call = call.under(self.core.identity);
+        self.shared.ask(&call, BRIEF).await.map_err(unreachable)?;
+        Ok(Ok(()))
     }
 
     async fn full_snapshot(

@@ -22,7 +22,7 @@ use super::stamps::Stamps;
 use super::types::{Raft, Seeded};
 use super::window::Window;
 use super::writer::Writer;
-use super::{Applied, Core, Ending, Engine, attest, members, sequencer};
+use super::{Applied, Core, Ending, Engine, attest, listing, members, sequencer};
 use crate::Refusal;
 use crate::host::Host;
 use crate::protocol::Vote;
@@ -138,7 +138,10 @@ impl Engine {
             Self {
                 core,
                 seal_progress,
+                deposits: Default::default(),
                 raft,
+                guard: Default::default(),
+                promised_at: None.into(),
                 proposals,
                 bulk_proposed: Default::default(),
                 pace: Default::default(),
@@ -149,6 +152,7 @@ impl Engine {
             }
         });
         tasks.spawn(sequencer::run(engine.clone(), proposed));
+        tasks.spawn(listing::run(engine.clone()));
         tasks.spawn(members::run(engine.clone()));
         tasks.spawn(attest::run(engine.clone()));
         tasks.spawn(skip_unreadable(engine.clone()).map(drop));

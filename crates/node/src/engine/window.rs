@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use kedge_store::{Entry, EntryId, Head, Index, Membership, Payload};
-use kedge_trust::{Fingerprint, Seqno};
+use kedge_trust::{BlockHeader, Fingerprint, Hash, Seqno};
 
 use super::sealed::OwnSegment;
+use crate::protocol::Checkpoint;
+use crate::rules::discard;
 use crate::rules::quorum::Quorum;
 
 /// Sealed entries stay in memory until all come to this many bytes, for followers that lag a little.
@@ -25,6 +27,9 @@ pub struct Window {
     /// Where the newest sealed segment ends.
     sealed_end: Option<(EntryId, Seqno)>,
     start: Seqno,
+    start_root: Hash,
+    /// The highest commit point in any entry that has been cut off.
+    cut_commit: Seqno,
 }
 
 impl Window {
@@ -38,6 +43,8 @@ impl Window {
             sealed: Vec::new(),
             sealed_end: head.previous.map(|previous| (previous, start)),
             start,
+            start_root: head.start.root(),
+            cut_commit: Seqno(0),
         }
     }
 
@@ -55,6 +62,53 @@ impl Window {
             .rev()
             .find_map(Entry::block)
             .map_or(self.start, |block| block.last())
+    }
+
+    /// The highest commit point that was signed or sealed. Every block here has been verified.
+    pub fn signed_commit(&self) -> Seqno {
+        let last = self.entries.iter().rev().find_map(Entry::block);
+        let signed = last.and_then(|block| BlockHeader::peek(&block.signature).ok());
+        let sealed = self.sealed_end.map(|(_, seqno)| seqno);
+        let known = signed.map(|header| header.commit).max(sealed);
+        known.unwrap_or_default().max(self.cut_commit)
+    }
+
+    /// The end of the block of this epoch that holds `seqno`, if that is here.
+    pub fn checkpoint_at(&self, seqno: Seqno) -> Option<Checkpoint> {
+        if seqno <= self.start {
+            let root = self.start_root;
+            return (seqno == self.start && self.base.is_some())
+                .then_some(Checkpoint { seqno, root });
+        }
+        let blocks = self.entries.iter().rev().filter_map(Entry::block);
+        let block = blocks
+            .take_while(|block| block.last() >= seqno)
+            .find(|block| block.first <= seqno)?;
+        let header = BlockHeader::peek(&block.signature).ok()?;
+        Some(Checkpoint {
+            seqno: header.size,
+            root: header.root,
+        })
+    }
+
+    /// The last seqno before the first entry that differs from a leader's, if any does.
+    pub fn kept_by(&self, previous: Option<EntryId>, entries: &[Entry]) -> Option<Seqno> {
+        let differs = |id: EntryId, entry: Option<&Entry>| match self.get(id.index) {
+            Some(own) => {
+                own.id != id || entry.is_some_and(|entry| signature(entry) != signature(own))
+            }
+            None => self.sealed_end.is_some_and(|(sealed, _)| {
+                id.index <= sealed.index && discard::contradicts(id, sealed)
+            }),
+        };
+        let theirs = entries.iter().map(|entry| (entry.id, Some(entry)));
+        let mut theirs = previous.map(|id| (id, None)).into_iter().chain(theirs);
+        let (first, _) = theirs.find(|(id, entry)| differs(*id, *entry))?;
+        if self.get(first.index).is_none() {
+            return Some(Seqno(0));
+        }
+        let dropped = self.range(first.index.0..u64::MAX).find_map(Entry::block);
+        Some(dropped.map_or(self.last_seqno(), |block| Seqno(block.first.index())))
     }
 
     pub fn sealed_end(&self) -> Option<(EntryId, Seqno)> {
@@ -115,6 +169,7 @@ impl Window {
     }
 
     pub fn truncate_after(&mut self, last: Option<Index>) {
+        self.cut_commit = self.signed_commit();
         while let Some(entry) = self
             .entries
             .pop_back_if(|entry| Some(entry.id.index) > last)
@@ -129,4 +184,8 @@ impl Window {
         self.sealed.push((last.index, segment));
         self.sealed_end = Some((last, seqno));
     }
+}
+
+fn signature(entry: &Entry) -> Option<&[u8]> {
+    entry.block().map(|block| &*block.signature)
 }

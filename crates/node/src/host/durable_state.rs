@@ -17,9 +17,11 @@ use kedge_trust::{Code, Fingerprint};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::StoredPeers;
 use crate::Refusal;
 use crate::protocol::Successor;
 use crate::rules::clearance::Candidacy;
+use crate::rules::discard::Loss;
 use crate::rules::fence::Fence;
 
 const FILE: &str = "standing";
@@ -37,6 +39,14 @@ pub struct DurableState {
     pub opened: Option<Fingerprint>,
     /// That identity's ancestors. Being here is a fence for good, and replaces the one in `fences`.
     pub retired: BTreeSet<Fingerprint>,
+    #[serde(default)]
+    pub peers: Option<StoredPeers>,
+    /// The run that left a token with the leader as it stopped.
+    #[serde(default)]
+    pub planned_stop: Option<u64>,
+    /// A loss under this identity, which only a recovery gets past.
+    #[serde(default)]
+    pub loss: Option<(Fingerprint, Loss)>,
 }
 
 impl DurableState {
@@ -49,7 +59,15 @@ impl DurableState {
             fences,
             opened,
             retired,
+            peers: None,
+            planned_stop: None,
+            loss: None,
         }
+    }
+
+    pub fn loss(&self, identity: &Fingerprint) -> Option<&Loss> {
+        let (under, loss) = self.loss.as_ref()?;
+        (under == identity).then_some(loss)
     }
 
     pub fn is_fenced(&self, identity: &Fingerprint) -> bool {
@@ -71,7 +89,8 @@ impl DurableState {
         ancestors: impl IntoIterator<Item = Fingerprint>,
     ) {
         self.retired.extend(ancestors);
-        self.opened = Some(identity);
+        (self.opened, self.planned_stop) = (Some(identity), None);
+        self.loss.take_if(|(under, _)| *under != identity);
         self.counts_for.insert(identity);
         self.counts_for
             .retain(|earlier| !self.retired.contains(earlier));
@@ -126,6 +145,8 @@ impl DurableStateFile {
                 owner,
                 counts_for: BTreeSet::new(),
                 vote: None,
+                planned_stop: None,
+                loss: None,
                 ..copied
             },
             None => DurableState::empty(owner),

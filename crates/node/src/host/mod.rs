@@ -3,19 +3,20 @@
 
 pub(crate) mod durable_state;
 mod operators;
+mod peers;
 mod setup;
 mod vault;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kedge_books::Member;
 use kedge_store::{EntryId, FileSource, ReplicaId};
-use kedge_trust::{Fingerprint, Seqno};
+use kedge_trust::{Anchor, Fingerprint, Seqno};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 pub use operators::OperatorsNote;
+pub(crate) use peers::StoredPeers;
 pub use setup::Setup;
 pub use vault::{KeyFolder, Vault};
 
@@ -23,10 +24,13 @@ use crate::Refusal;
 use crate::peer::AddressBook;
 use crate::protocol::{Connection, Connections, Start};
 use crate::rules::clearance::Clearance;
+use crate::rules::discard::Loss;
 use crate::rules::disks::LogSummary;
 use crate::rules::quorum::Quorum;
+use crate::tasks::offload;
 use durable_state::DurableStateFile;
 use operators::Operators;
+use peers::Peers;
 
 const ALARMS_KEPT: usize = 32;
 
@@ -41,10 +45,9 @@ pub(crate) struct Host {
     /// Forwarded requests travel apart, so that a brief call neither waits behind them nor, by
     /// running out of patience, ends their connection.
     forwarding: Connections,
-    /// Replicas that the operator or a known replica has named, and this one's ledger may not.
-    introduced: Mutex<BTreeMap<Fingerprint, Member>>,
+    pub peers: Mutex<Peers>,
     /// The clearance under the one identity that has any.
-    clearance: Mutex<Option<(Fingerprint, Clearance)>>,
+    clearance: watch::Sender<Option<(Fingerprint, Clearance)>>,
     alarms: Mutex<Vec<String>>,
     pub failure: watch::Sender<Option<Refusal>>,
 }
@@ -61,8 +64,8 @@ impl Host {
             addresses,
             connections: Connections::new(setup.network.clone()),
             forwarding: Connections::new(setup.network.clone()),
-            introduced: Mutex::default(),
-            clearance: Mutex::default(),
+            peers: Mutex::default(),
+            clearance: watch::Sender::new(None),
             alarms: Mutex::default(),
             failure: watch::Sender::new(None),
             setup,
@@ -73,9 +76,18 @@ impl Host {
         Ok(host)
     }
 
+    /// Nothing clears a replica under an identity that is known to have lost payments.
     pub fn clearance(&self, identity: &Fingerprint) -> Clearance {
-        let known = self.clearance.lock().filter(|(under, _)| under == identity);
+        let is_sound = self.durable_state.get().loss(identity).is_none();
+        let known = self
+            .clearance
+            .borrow()
+            .filter(|(under, _)| is_sound && under == identity);
         known.map_or(Clearance::Suspect, |(_, clearance)| clearance)
+    }
+
+    pub fn watch_clearance(&self) -> watch::Receiver<impl Send + Sync + use<>> {
+        self.clearance.subscribe()
     }
 
     /// Returns the clearance from before the change.
@@ -84,27 +96,49 @@ impl Host {
         identity: Fingerprint,
         change: impl FnOnce(Clearance) -> Clearance,
     ) -> Clearance {
-        let mut known = self.clearance.lock();
-        let before = known.filter(|(under, _)| *under == identity);
-        let before = before.map_or(Clearance::Suspect, |(_, clearance)| clearance);
-        *known = Some((identity, change(before)));
+        let mut before = Clearance::Suspect;
+        self.clearance.send_if_modified(|known| {
+            let own = known.filter(|(under, _)| *under == identity);
+            before = own.map_or(Clearance::Suspect, |(_, clearance)| clearance);
+            let now = Some((identity, change(before)));
+            std::mem::replace(known, now) != now
+        });
         before
     }
 
-    /// Describes this replica's log of `identity`.
+    /// Stops this replica under `identity` for good. Of several losses, it keeps the earliest.
+    pub async fn note_loss(self: &Arc<Self>, identity: Fingerprint, loss: Loss) {
+        let host = self.clone();
+        offload(move || {
+            let noted = host.durable_state.update(|state| {
+                if state
+                    .loss(&identity)
+                    .is_none_or(|known| loss.after < known.after)
+                {
+                    state.loss = Some((identity, loss));
+                }
+            });
+            noted.unwrap_or_else(|cause| host.fail(cause));
+        })
+        .await;
+    }
+
+    /// Describes this replica's log of `identity`, given its last seqno and its commit point.
     pub fn log_summary(
         &self,
         identity: &Fingerprint,
         last: Option<EntryId>,
-        seqno: Seqno,
+        (seqno, committed): (Seqno, Seqno),
         quorum: Quorum,
     ) -> LogSummary {
-        let counts = self.durable_state.get().counts_for.contains(identity);
+        let durable_state = self.durable_state.get();
         LogSummary {
             last,
             seqno,
             quorum,
-            counts,
+            committed,
+            loss: durable_state.loss(identity).cloned(),
+            counts: durable_state.counts_for.contains(identity),
             cleared: self.clearance(identity) == Clearance::Cleared,
         }
     }
@@ -127,26 +161,19 @@ impl Host {
         self.forwarding.to(leader)
     }
 
+    pub fn set_anchor(&self, anchor: &Anchor) {
+        let durable_state = self.durable_state.get();
+        self.peers
+            .lock()
+            .set_anchor(anchor.key(), durable_state.peers.as_ref());
+    }
+
+    /// Lets the machines that the operator names in a recovery read this replica's files.
     pub fn introduce(&self, members: impl IntoIterator<Item = Member>) {
-        self.introduced.lock().extend(
-            members
-                .into_iter()
-                .inspect(|member| self.addresses.learn(member))
-                .map(|member| (member.key, member)),
-        );
-    }
-
-    pub fn introduced(&self) -> Vec<Member> {
-        self.introduced.lock().values().cloned().collect()
-    }
-
-    pub fn was_introduced(&self, key: &Fingerprint) -> bool {
-        self.introduced.lock().contains_key(key)
-    }
-
-    /// Leaves it to the ledger to say who is a replica, now that this replica is current.
-    pub fn forget_introductions(&self) {
-        self.introduced.lock().clear();
+        let members = members
+            .into_iter()
+            .inspect(|member| self.addresses.learn(member));
+        self.peers.lock().welcome(members);
     }
 
     pub fn alarm(&self, what: String) {

@@ -48,6 +48,8 @@ pub struct Reading {
 pub struct VoteAsked {
     pub vote: Vote,
     pub last: Option<EntryId>,
+    /// The leader that asked this candidate to take over, and so need not be waited for.
+    pub succeeds: Option<Vote>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -8,6 +8,8 @@ mod request;
 mod service;
 pub mod steps;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use kedge_books::Member;
 use kedge_store::EntryId;
@@ -22,6 +24,7 @@ pub use steps::{Choices, DiskReport, Minted, Prepare, RecoveryStep, Successor};
 
 use self::request::requests;
 use crate::Refusal;
+use crate::rules::discard::Loss;
 use crate::rules::roll_call::Presence;
 
 /// A postcard value of the type that the call names.
@@ -64,6 +67,7 @@ requests! {
     pub enum ReplicaCall {
         Roll(CallRoll) -> Roll,
         Key(FetchKey) -> String,
+        Loss(ReportLoss) -> (),
     }
 }
 
@@ -73,6 +77,10 @@ pub struct CallRoll;
 /// Asks for the identity's private key, in PEM. For its replicas only.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FetchKey;
+
+/// Tells a replica to stop under this identity.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReportLoss(pub Loss);
 
 requests! {
     pub enum FileCall {
@@ -98,18 +106,25 @@ pub struct ReadFile {
 pub struct Roll {
     pub start: Start,
     pub presence: Presence,
+    /// It leads, and a majority has answered it lately.
     pub leading: bool,
+    /// It leads, with or without a majority.
+    pub elected: bool,
+    /// Since it started, or was given this identity.
+    pub serving_for: Duration,
+    /// Since it last gave a roll call its vote.
+    pub promised_ago: Option<Duration>,
+    pub loss: Option<Loss>,
+    /// A signed [`kedge_trust::Grant`] of its own identity.
+    pub grant: Option<Bytes>,
     /// The end of its last sealed segment, which is committed.
     pub sealed: Option<(EntryId, Seqno)>,
-    /// The replicas that it knows of.
+    /// Where it would look for the replicas that it knows of.
     pub members: Vec<Member>,
 }
 
 impl Roll {
     pub fn is_cleared(&self) -> bool {
-        self.presence
-            .log_summary
-            .as_ref()
-            .is_some_and(|log_summary| log_summary.cleared)
+        self.presence.is_cleared()
     }
 }

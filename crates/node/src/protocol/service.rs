@@ -1,12 +1,14 @@
 //! Calls to a replica's running service.
 
-use kedge_store::EntryId;
-use kedge_trust::{Evidence, Fingerprint, Seqno};
+use kedge_store::{EntryId, ReplicaId};
+use kedge_trust::{Evidence, Fingerprint, Hash, Seqno, Term};
 use serde::{Deserialize, Serialize};
 
 use super::request::requests;
 use super::{Append, Appended, Reading, Start, Vote, VoteAsked, VoteGiven};
 use crate::rules::clearance::Candidacy;
+use crate::rules::discard::Finding;
+use crate::rules::planned_stop::Token;
 
 requests! {
     pub enum ServiceCall {
@@ -17,6 +19,10 @@ requests! {
         Promise(Promise) -> (),
         Permit(Permit) -> (),
         Vouch(Vouch) -> EntryId,
+        Compare(Compare) -> Finding,
+        TakeOver(TakeOver) -> (),
+        LeaveToken(LeaveToken) -> (),
+        Redeem(Redeem) -> EntryId,
         Submit(Submit) -> kedge_books::Reply,
         Confirm(Confirm) -> EntryId,
         Evidence(OwnEvidence) -> Option<Evidence>,
@@ -52,6 +58,39 @@ pub struct Permit {
 /// Asks for an entry that the leader made after this call, once it is committed.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Vouch;
+
+/// A ledger's size and root at the end of a block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub seqno: Seqno,
+    pub root: Hash,
+}
+
+/// Asks the leader whether it holds what was `committed` by `term`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Compare {
+    pub committed: Checkpoint,
+    pub term: Term,
+}
+
+/// A leader that is stopping asks `successor` to stand at once, when its log ends in `last`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TakeOver {
+    pub leader: Vote,
+    pub successor: ReplicaId,
+    pub last: Option<EntryId>,
+}
+
+/// A replica that has stopped voting tells the leader what its disk holds.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LeaveToken(pub Token);
+
+/// Asks the leader to vouch for a replica that is back with just that, without a barrier.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Redeem {
+    pub token: Token,
+    pub start: Start,
+}
 
 /// A request from the holder of this key.
 #[derive(Debug, Serialize, Deserialize)]

@@ -121,7 +121,16 @@ fn too_few(plan: &Plan, found: TooFew, surveys: &Surveys, members: &[Member]) ->
         of,
         bare_majority,
         last_seqno,
+        lost_through,
     } = found;
+    if let Some(through) = lost_through {
+        let message = format!(
+            "a disk holds transactions that were committed up to seqno {through}, and the service \
+             went on from seqno {last_seqno} without them. Copy every data directory first; then \
+             --accept-loss-after {last_seqno} reopens from the newest log, and tells the banks"
+        );
+        return Refusal::new(Code::TooFewLedgers, message);
+    }
     let way_on = if bare_majority {
         "That is a bare majority, which is enough only if none of these disks was restored from a \
          backup or damaged. Bring another replica back, or attest to that with --disks-intact"

@@ -4,19 +4,19 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
-use kedge_books::Principal;
-use kedge_trust::{Code, Fingerprint, Term};
+use kedge_store::ReplicaId;
+use kedge_trust::Fingerprint;
 
-use super::{Replica, files};
+use super::{Replica, Running, files, loss, planned_stop};
 use crate::Refusal;
-use crate::engine::Engine;
 use crate::protocol::{
-    Append, Call, CallRoll, Confirm, FetchKey, FileCall, ListFiles, OwnEvidence, Permit, PreVote,
-    Promise, Reach, ReadFile, ReplicaCall, Reply, Request, Roll, ServiceCall, Start, Submit,
-    VoteAsked, Vouch,
+    Append, Call, CallRoll, Compare, Confirm, FetchKey, FileCall, LeaveToken, ListFiles,
+    OwnEvidence, Permit, PreVote, Promise, Reach, ReadFile, Redeem, ReplicaCall, Reply, ReportLoss,
+    Request, Roll, ServiceCall, Submit, TakeOver, VoteAsked, Vouch,
 };
 use crate::rules::clearance::Clearance;
-use crate::rules::roll_call::Presence;
+use crate::rules::planned_stop::Deposit;
+use crate::rules::rights::{FileReader, KeyHolder, Peer};
 use crate::tasks::offload;
 
 type Work = BoxFuture<'static, Reply>;
@@ -26,31 +26,6 @@ pub fn done(answer: Reply) -> Work {
 }
 
 impl Replica {
-    /// Whether `key` is a replica's. The configuration has a say only until a ledger has verified.
-    pub(super) fn is_replica(&self, key: &Fingerprint) -> bool {
-        let is_listed = match self.known_directory() {
-            Some(directory) => matches!(directory.principal(key), Some(Principal::Replica(_))),
-            None => self.host.setup.peers.iter().any(|peer| peer.key == *key),
-        };
-        is_listed
-            || self.host.was_introduced(key)
-            || self
-                .running()
-                .is_some_and(|running| running.engine.is_member(key))
-    }
-
-    /// An identity's key goes only to that identity's own replicas, never to those that it replaced.
-    fn may_hold_key(&self, identity: &Fingerprint, key: &Fingerprint) -> bool {
-        let Some(engine) = self.engine(identity) else {
-            return self.new_replicas.lock().contains(&(*identity, *key));
-        };
-        let is_listed = matches!(
-            engine.core.directory.load().principal(key),
-            Some(Principal::Replica(_))
-        );
-        engine.is_member(key) || (is_listed && self.open().is_ok())
-    }
-
     /// A healthy replica that is fetching a snapshot must not be taken for a suspect one.
     fn is_reloading(&self, identity: &Fingerprint) -> bool {
         self.engine(identity).is_none()
@@ -62,85 +37,103 @@ impl Replica {
         Refusal::catching_up(format!("{} is not serving", self.host.setup.name))
     }
 
-    pub(super) fn stranger(&self, key: &Fingerprint) -> Refusal {
-        let message = format!(
-            "{} does not know key {key} in that role; use the current key. If that is the \
-             operator's and this replica missed its change, put the certificate in the replica's \
-             operator.pem and restart it",
-            self.host.setup.name
-        );
-        Refusal::new(Code::NotAdmitted, message)
-    }
-
     /// Takes one call, in the order of its connection, and returns the rest of the work.
     pub(super) async fn accept(self: &Arc<Self>, caller: Fingerprint, call: Call) -> Work {
-        let is_allowed = match call {
-            Call::Recovery(..) => self.is_operator(&caller),
-            Call::Replica(_, ReplicaCall::Roll(_)) => {
-                self.is_replica(&caller) || self.is_operator(&caller)
+        let work = match call {
+            Call::Service(identity, call) => match self.peer(caller) {
+                Some(peer) => Some(self.accept_for_service(peer, identity, call).await),
+                None => None,
+            },
+            Call::Replica(identity, ReplicaCall::Roll(_)) => {
+                let may_ask = self.peer(caller).is_some() || self.is_operator(&caller);
+                may_ask.then(|| done(CallRoll::reply(self.presence(&identity))))
             }
-            Call::Replica(identity, ReplicaCall::Key(_)) => self.may_hold_key(&identity, &caller),
-            _ => self.is_replica(&caller),
+            Call::Replica(identity, ReplicaCall::Key(_)) => self
+                .key_holder(&identity, caller)
+                .map(|holder| self.send_key(holder, &identity)),
+            Call::Replica(identity, ReplicaCall::Loss(report)) => self
+                .peer(caller)
+                .map(|peer| self.hear_of_loss(peer, identity, report)),
+            Call::Files(call) => self
+                .file_reader(caller)
+                .map(|reader| self.send_file(reader, call)),
+            Call::Recovery(identity, step) => self
+                .is_operator(&caller)
+                .then(|| self.accept_step(caller, identity, *step)),
         };
-        if !is_allowed {
-            return done(Err(self.stranger(&caller)));
+        work.unwrap_or_else(|| done(Err(self.stranger(&caller))))
+    }
+
+    fn presence(&self, identity: &Fingerprint) -> Result<Roll, Refusal> {
+        match self.is_reloading(identity) {
+            true => Err(self.not_serving()),
+            false => Ok(self.answer_roll(identity)),
         }
+    }
+
+    fn send_key(&self, _: KeyHolder, identity: &Fingerprint) -> Work {
+        let key = self.host.setup.vault.get(identity).map(|key| key.to_pem());
+        done(FetchKey::reply(
+            key.ok_or_else(|| Refusal::catching_up("no such key is here")),
+        ))
+    }
+
+    fn send_file(&self, _: FileReader, call: FileCall) -> Work {
         let source = self.offered();
         match call {
-            Call::Service(identity, call) => match self.engine(&identity) {
-                Some(engine) => self.accept_for(engine, call).await,
-                None => done(Err(self.not_serving())),
-            },
-            Call::Replica(identity, ReplicaCall::Roll(_)) if self.is_reloading(&identity) => {
-                done(Err(self.not_serving()))
-            }
-            Call::Replica(identity, ReplicaCall::Roll(_)) => {
-                done(CallRoll::reply(Ok(self.answer_roll(&identity))))
-            }
-            Call::Replica(identity, ReplicaCall::Key(_)) => {
-                let key = self.host.setup.vault.get(&identity).map(|key| key.to_pem());
-                done(FetchKey::reply(
-                    key.ok_or_else(|| Refusal::catching_up("no such key is here")),
-                ))
-            }
-            Call::Files(FileCall::List(ListFiles(folder))) => {
+            FileCall::List(ListFiles(folder)) => {
                 offload(move || ListFiles::reply(files::list(&*source, &folder))).boxed()
             }
-            Call::Files(FileCall::Read(ReadFile { name, start, end })) => {
+            FileCall::Read(ReadFile { name, start, end }) => {
                 offload(move || ReadFile::reply(files::read(&*source, &name, start..end))).boxed()
             }
-            Call::Recovery(identity, step) => self.accept_step(caller, identity, *step),
         }
     }
 
-    async fn accept_for(&self, engine: Arc<Engine>, call: ServiceCall) -> Work {
-        let own_start = self.host.start;
+    /// A loss under any other identity is one that a recovery has accepted, or none of this service's.
+    fn hear_of_loss(&self, _: Peer, identity: Fingerprint, ReportLoss(loss): ReportLoss) -> Work {
+        if identity != self.anchor.load().fingerprint() {
+            return done(Err(self.not_serving()));
+        }
+        let host = self.host.clone();
+        async move {
+            host.note_loss(identity, loss).await;
+            ReportLoss::reply(Ok(()))
+        }
+        .boxed()
+    }
+
+    async fn accept_for_service(
+        self: &Arc<Self>,
+        peer: Peer,
+        identity: Fingerprint,
+        call: ServiceCall,
+    ) -> Work {
+        let Some(running) = self
+            .running()
+            .filter(|running| running.engine.core.identity == identity)
+        else {
+            return done(Err(self.not_serving()));
+        };
+        let replica = self.clone();
         match call {
-            ServiceCall::Append(append) => engine.append(append).await.map(Append::reply).boxed(),
-            call => async move { answer(&engine, own_start, call).await }.boxed(),
-        }
-    }
-
-    pub(super) fn answer_roll(&self, identity: &Fingerprint) -> Roll {
-        let engine = self.engine(identity);
-        let engine = engine.as_deref();
-        Roll {
-            start: self.host.start,
-            presence: Presence {
-                log_summary: engine.map(Engine::log_summary),
-                term: engine.map_or(Term(0), Engine::term),
-                fenced: self.host.durable_state.get().is_fenced(identity),
-            },
-            leading: engine.is_some_and(Engine::has_majority),
-            sealed: engine.and_then(Engine::sealed_end),
-            members: engine
-                .map(|engine| engine.membership().members.into_values().collect())
-                .unwrap_or_default(),
+            ServiceCall::Append(append) => running
+                .engine
+                .append(append)
+                .await
+                .map(Append::reply)
+                .boxed(),
+            call => async move { answer(&replica, &running, peer, call).await }.boxed(),
         }
     }
 }
 
-async fn answer(engine: &Engine, own_start: Start, call: ServiceCall) -> Reply {
+async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceCall) -> Reply {
+    let (engine, own_start, caller) = (
+        &*running.engine,
+        replica.host.start,
+        ReplicaId::of(&peer.key()),
+    );
     let withheld = || Refusal::catching_up("this replica gives that roll call no vote");
     match call {
         ServiceCall::Append(append) => Append::reply(engine.append(append).await.await),
@@ -171,7 +164,26 @@ async fn answer(engine: &Engine, own_start: Start, call: ServiceCall) -> Reply {
                 });
             Permit::reply(Ok(()))
         }
-        ServiceCall::Vouch(_) => Vouch::reply(engine.barrier().await),
+        ServiceCall::Vouch(_) => {
+            let barrier = engine.barrier().await?;
+            engine.deposits.lock().remove(&caller);
+            Vouch::reply(Ok(barrier))
+        }
+        ServiceCall::Compare(asked) => Compare::reply(loss::judge(running, asked).await),
+        ServiceCall::TakeOver(asked) => TakeOver::reply(engine.take_over(asked).await),
+        ServiceCall::LeaveToken(LeaveToken(token)) => {
+            let deposit = engine
+                .leads()
+                .and_then(|leader| Deposit::new(token, leader));
+            engine
+                .deposits
+                .lock()
+                .insert(caller, deposit.ok_or_else(Refusal::no_leader)?);
+            LeaveToken::reply(Ok(()))
+        }
+        ServiceCall::Redeem(asked) => {
+            Redeem::reply(planned_stop::honour(replica, engine, caller, asked).await)
+        }
         ServiceCall::Submit(Submit(key, request)) => {
             Submit::reply(engine.propose(Some(key), request).await)
         }

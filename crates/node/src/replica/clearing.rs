@@ -1,38 +1,37 @@
 //! Gets a suspect replica cleared: by a leader's word if there is one, or else by a roll call.
 //!
-//! The decisions are those of [`crate::rules`]; this only carries the messages.
+//! The decisions are those of [`crate::rules`]; this only carries the messages, and keeps the time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kedge_books::Member;
-use kedge_store::ReplicaId;
-use kedge_trust::{Fingerprint, Term};
-use tokio::time::{Instant, sleep, timeout};
+use kedge_store::{EntryId, ReplicaId};
+use kedge_trust::Fingerprint;
+use tokio::time::{Instant, sleep};
 
-use super::{Phase, Replica};
+use super::roll::{self, ROLL_TIMEOUT, RollWatch, Rolls};
+use super::{Phase, Replica, Running, campaign, loss, planned_stop};
 use crate::Refusal;
 use crate::engine::{Ending, Engine};
-use crate::protocol::{CallRoll, Permit, Promise, Request, Roll, TypedCall, Vouch};
-use crate::recovery::gather;
+use crate::protocol::{CallRoll, Request, Roll, Vouch};
 use crate::rules::clearance::{Candidacy, Clearance};
+use crate::rules::discard::{self, Finding};
 use crate::rules::roll_call::{self, Verdict};
 use crate::tasks::offload;
 
-const INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A permit or a leader's word lapses when no leader has been heard for this long.
 const SILENCE: Duration = Duration::from_secs(2);
-/// How long a roll call that could go ahead waits for the remaining replicas.
-const STRAGGLERS: Duration = Duration::from_secs(1);
-const ROLL_TIMEOUT: Duration = Duration::from_millis(500);
+/// Machines that get their power back together start within about this time. A roll call does not go
+/// ahead without some of them until the last of the others has been up so long, restoring meanwhile.
+const START_SPREAD: Duration = Duration::from_millis(500);
+/// No roll call begins this soon after a promise to another, which is probably still under way.
+const ROLL_CALL_TIME: Duration = Duration::from_millis(500);
 /// For a call that ends in a sync.
-const SYNC_TIMEOUT: Duration = Duration::from_secs(3);
-/// A replica that lags by more transactions than this restores instead of following the log.
-const FAR_BEHIND: u64 = 4_000_000;
+pub const SYNC_TIMEOUT: Duration = Duration::from_secs(3);
 
 const WAY_ON: &str = "Start them; if their disks are lost, run a recovery";
-
-pub type Rolls = BTreeMap<ReplicaId, (Member, Roll)>;
 
 pub fn fenced(identity: &Fingerprint) -> Refusal {
     Refusal::recovering(format!(
@@ -41,47 +40,26 @@ pub fn fenced(identity: &Fingerprint) -> Refusal {
     ))
 }
 
-/// Runs as long as the engine does.
-pub async fn run(replica: &Replica, engine: &Engine, first: bool) {
+/// Runs as long as the engine does, or until a loss is known. The replica that is `first` in a new
+/// epoch calls its roll at once.
+pub async fn run(replica: &Replica, running: &Running, first: bool) {
     let clearing = Clearing {
         replica,
-        engine,
-        identity: engine.core.identity,
+        running,
+        engine: &running.engine,
+        identity: running.engine.core.identity,
     };
-    tokio::join!(clearing.clear(), clearing.seek(first));
-}
-
-impl Replica {
-    /// Calls the roll of the other replicas. It stops waiting for more once `enough` have answered.
-    pub(super) async fn roll(
-        &self,
-        identity: Fingerprint,
-        enough: impl Fn(&Rolls) -> bool,
-    ) -> Rolls {
-        let call = &CallRoll.under(identity);
-        let ask = async |member: Member| {
-            let connection = self.host.connection(&member);
-            (
-                connection.id(),
-                connection
-                    .ask(call, ROLL_TIMEOUT)
-                    .await
-                    .map(|roll| (member, roll)),
-            )
-        };
-        let rolls = gather(self.contacts().into_iter().map(ask), enough, Duration::ZERO)
-            .await
-            .answers;
-        // A replica that was cut off may not know the one that leads now.
-        let current = rolls.values().filter(|(_, roll)| roll.is_cleared());
-        self.host
-            .introduce(current.flat_map(|(_, roll)| roll.members.clone()));
-        rolls
+    tokio::select! {
+        biased;
+        () = clearing.seek(first) => {}
+        () = clearing.clear() => {}
+        () = loss::settle_doubts(replica, running) => {}
     }
 }
 
 struct Clearing<'a> {
     replica: &'a Replica,
+    running: &'a Running,
     engine: &'a Engine,
     identity: Fingerprint,
 }
@@ -98,8 +76,10 @@ impl Clearing<'_> {
     /// Opens the replica each time that it comes to hold the entry that clears it.
     async fn clear(&self) {
         let mut applied = self.engine.core.applied.subscribe();
+        let mut changes = self.replica.host.watch_clearance();
         let mut is_open = false;
         loop {
+            changes.mark_unchanged();
             let (clearance, entry) = (self.clearance(), applied.borrow_and_update().entry);
             let held =
                 |clearance: Clearance| entry.map_or(clearance, |entry| clearance.hold(entry));
@@ -116,10 +96,10 @@ impl Clearing<'_> {
                 }
                 tracing::info!("open under identity {}", self.identity);
             }
-            if is_open {
-                sleep(INTERVAL).await;
-            } else {
-                let _ = timeout(INTERVAL, applied.changed()).await;
+            tokio::select! {
+                biased;
+                _ = changes.changed() => {}
+                _ = applied.changed(), if !is_open => {}
             }
         }
     }
@@ -127,16 +107,16 @@ impl Clearing<'_> {
     /// Notes durably that the disk counts and the identity has opened, and destroys older keys.
     async fn note_open(&self) -> Result<(), Refusal> {
         self.engine.flush().await?;
+        let peers = self.engine.follow_directory();
+        self.replica.host.peers.lock().recovery_is_over();
         let (core, identity) = (self.engine.core.clone(), self.identity);
         offload(move || {
-            let ancestors = core
-                .chain
-                .links()
-                .iter()
-                .map(|link| link.claims().previous.fingerprint());
-            core.host
-                .durable_state
-                .update(|durable_state| durable_state.open(identity, ancestors))?;
+            let links = core.chain.links().iter();
+            let ancestors = links.map(|link| link.claims().previous.fingerprint());
+            core.host.durable_state.update(|durable_state| {
+                durable_state.open(identity, ancestors);
+                durable_state.peers = peers.or(durable_state.peers.take());
+            })?;
             let setup = &core.host.setup;
             if let Some(archive) = &setup.archive {
                 archive.note_in(&*setup.disk)?;
@@ -149,136 +129,160 @@ impl Clearing<'_> {
     /// Whenever no leader is at work here, finds one or helps to make one.
     async fn seek(&self, mut first: bool) {
         let (mut seen, mut since) = (self.clearance(), Instant::now());
-        let (mut could_call_since, mut leader_checked) = (None, Instant::now());
-        loop {
+        let (mut watch, mut leader_checked) = (None, Instant::now());
+        while self
+            .replica
+            .host
+            .durable_state
+            .get()
+            .loss(&self.identity)
+            .is_none()
+        {
             let clearance = self.clearance();
             if clearance != seen {
                 (seen, since) = (clearance, Instant::now());
             }
             let is_abandoned = since.elapsed() > SILENCE
-                && (!self.engine.is_led(SILENCE) || self.is_misled(&mut leader_checked).await);
-            if is_abandoned || matches!(clearance, Clearance::Suspect | Clearance::Promised) {
-                self.lapse(clearance);
-                let waited = first
-                    || could_call_since.is_some_and(|since: Instant| since.elapsed() > STRAGGLERS);
-                let could_call = self.look_around(waited).await;
-                could_call_since =
-                    could_call.then(|| could_call_since.unwrap_or_else(Instant::now));
-            } else if clearance == Clearance::Cleared && self.engine.is_led(INTERVAL * 4) {
-                self.replica.host.forget_introductions();
-                (first, could_call_since) = (false, None);
+                && (!self.engine.is_led(SILENCE)
+                    || self
+                        .is_misled(
+                            &mut leader_checked,
+                            watch.as_ref().map(|watch: &RollWatch| &watch.rolls),
+                        )
+                        .await);
+            if !is_abandoned && !matches!(clearance, Clearance::Suspect | Clearance::Promised) {
+                (watch, first) = (None, first && clearance != Clearance::Cleared);
+                sleep(POLL_INTERVAL).await;
+                continue;
             }
-            let is_opening = self.engine.term() <= Term(2) && since.elapsed() < SILENCE;
-            sleep(if is_opening { INTERVAL / 10 } else { INTERVAL }).await;
+            let own = self.engine.candidacy();
+            let won =
+                (own.replica == self.replica.host.id && self.engine.is_leading()).then_some(own);
+            self.change(|now| {
+                if now == clearance {
+                    now.lapse(won)
+                } else {
+                    now
+                }
+            });
+            let looking = watch.get_or_insert_with(|| RollWatch::new(self.replica, self.identity));
+            looking.next().await;
+            let has_heard_all = looking.has_heard_all();
+            if self.act_on(&looking.rolls, has_heard_all, first).await {
+                watch = None;
+                if self.clearance() == clearance {
+                    sleep(POLL_INTERVAL).await;
+                }
+            }
         }
     }
 
     /// Whether the leader says that it has lost its majority. Its heartbeats still arrive then, yet
     /// this replica may be the one that has to call the roll. A good answer is trusted for a while.
-    async fn is_misled(&self, checked: &mut Instant) -> bool {
+    async fn is_misled(&self, checked: &mut Instant, rolls: Option<&Rolls>) -> bool {
         let leader = self.engine.leader().filter(|_| !self.engine.is_leading());
         let Some(leader) = leader.filter(|_| checked.elapsed() > SILENCE) else {
             return false;
         };
-        let (connection, call) = (
-            self.replica.host.connection(&leader),
-            CallRoll.under(self.identity),
-        );
-        let roll = connection.ask(&call, ROLL_TIMEOUT).await;
-        let is_misled = roll.is_ok_and(|roll| !roll.leading);
+        let is_misled = match rolls.and_then(|rolls| rolls.get(&ReplicaId::of(&leader.key))) {
+            Some((_, roll)) => !roll.leading,
+            None => {
+                let (connection, call) = (
+                    self.replica.host.connection(&leader),
+                    CallRoll.under(self.identity),
+                );
+                connection
+                    .ask(&call, ROLL_TIMEOUT)
+                    .await
+                    .is_ok_and(|roll| !roll.leading)
+            }
+        };
         if !is_misled {
             *checked = Instant::now();
         }
         is_misled
     }
 
-    /// Gives up a `stale` promise, permit or leader's word, so that another can be asked for. A
-    /// replica that won its roll call keeps the permit, since nobody else could vouch for it.
-    fn lapse(&self, stale: Clearance) {
-        let own = self.engine.candidacy();
-        let has_won = own.replica == self.replica.host.id && self.engine.is_leading();
-        self.change(|now| match now {
-            Clearance::Cleared => now,
-            _ if now != stale => now,
-            Clearance::Permitted(_) | Clearance::Suspect if has_won => now.permit(own),
-            _ => Clearance::Suspect,
-        });
-    }
-
-    /// Returns whether a roll call could go ahead.
-    async fn look_around(&self, waited: bool) -> bool {
+    /// Returns whether it called on anyone, which leaves the answers out of date.
+    async fn act_on(&self, rolls: &Rolls, has_heard_all: bool, first: bool) -> bool {
         let host = &self.replica.host;
-        let leader = |rolls: &Rolls| {
-            let leaders = rolls.values().filter(|(_, roll)| roll.leading);
-            leaders.max_by_key(|(_, roll)| roll.presence.term).cloned()
-        };
-        let own = self.replica.answer_roll(&self.identity);
-        let verdict = |rolls: &Rolls| {
-            let presences = rolls
-                .iter()
-                .map(|(id, (_, roll))| (*id, roll.presence.clone()));
-            roll_call::decide(&presences.chain([(host.id, own.presence.clone())]).collect())
-        };
-        let is_new_epoch = own.presence.term == Term(0) && waited;
-        let enough = |rolls: &Rolls| {
-            leader(rolls).is_some()
-                || (is_new_epoch && matches!(verdict(rolls), Verdict::Call { .. }))
-        };
-        let rolls = self.replica.roll(self.identity, enough).await;
-        if let Some((leader, roll)) = leader(&rolls) {
-            self.follow(&leader, &roll).await;
-            return false;
+        if let Some(known) = rolls.values().find_map(|(_, roll)| roll.loss.clone()) {
+            host.note_loss(self.identity, known).await;
+            return true;
         }
-        let reason = match verdict(&rolls) {
+        if let Some((leader, roll)) = roll::leader(rolls, |roll| roll.leading) {
+            self.follow(leader, roll).await;
+            return true;
+        }
+        if let Some((leader, roll)) = roll::leader(rolls, |roll| roll.elected)
+            && self.resume(leader, roll).await
+        {
+            return true;
+        }
+        let own = self.replica.answer_roll(&self.identity);
+        let answers = roll::presences(rolls, (host.id, own.presence.clone()));
+        let reason = match roll_call::decide(&answers) {
             Verdict::Call {
                 candidacy,
                 all_present,
             } => {
-                // A new epoch's logs are all the same, so whoever was told to can call its roll.
-                let candidacy = if is_new_epoch
-                    && rolls
-                        .values()
-                        .all(|(_, roll)| roll.presence.term == Term(0))
-                {
-                    Candidacy {
+                let first = first && roll_call::is_new_epoch(&answers);
+                let everyone = || rolls.values().map(|(_, roll)| roll).chain([&own]);
+                let may_come =
+                    !all_present && everyone().any(|roll| roll.serving_for < START_SPREAD);
+                let is_under_way = everyone()
+                    .any(|roll| roll.promised_ago.is_some_and(|ago| ago < ROLL_CALL_TIME));
+                let is_due = first || (candidacy.replica == host.id && !may_come && !is_under_way);
+                if is_due {
+                    let own = Candidacy {
                         replica: host.id,
                         ..candidacy
-                    }
-                } else {
-                    candidacy
-                };
-                if candidacy.replica == host.id && (all_present || waited) {
-                    self.call(candidacy, &rolls).await;
+                    };
+                    campaign::run(self.engine, own, rolls).await;
                 }
-                return true;
+                return is_due;
             }
             Verdict::Fenced => fenced(&self.identity),
-            Verdict::NotNeeded => self.waiting_for_leader(&rolls),
-            Verdict::WaitFor(missing) => self.waiting_for(&missing),
+            _ if !has_heard_all => return false,
+            Verdict::NotNeeded => self.waiting_for_leader(rolls, &own),
+            Verdict::WaitFor(missing) => Refusal::recovering(format!(
+                "the roll call needs one more than a majority with their disks, and waits for: {}. \
+                 {WAY_ON}",
+                self.names_of(&missing)
+            )),
         };
         self.replica.wait_because(reason);
         false
     }
 
-    fn waiting_for(&self, missing: &BTreeSet<ReplicaId>) -> Refusal {
-        Refusal::recovering(format!(
-            "the roll call needs one more than a majority with their disks, and waits for: {}. \
-             {WAY_ON}",
-            self.names_of(missing)
-        ))
-    }
-
     /// Silent replicas are presumed to be electing a leader, but in the worst disasters they are gone.
-    fn waiting_for_leader(&self, rolls: &Rolls) -> Refusal {
-        let quorum = self.engine.log_summary().quorum;
-        let answers = |id: &ReplicaId| *id == self.replica.host.id || rolls.contains_key(id);
-        if quorum.may_elect(answers) {
+    fn waiting_for_leader(&self, rolls: &Rolls, own: &Roll) -> Refusal {
+        let (quorum, own_id) = (self.engine.log_summary().quorum, self.replica.host.id);
+        let answer = |id: &ReplicaId| {
+            rolls
+                .get(id)
+                .map(|(_, roll)| roll)
+                .or((*id == own_id).then_some(own))
+        };
+        if quorum.may_elect(|id| answer(id).is_some_and(Roll::is_cleared)) {
             return Refusal::catching_up("this replica is waiting for a leader to vouch for it");
         }
-        let silent = quorum.voters().into_iter().filter(|id| !answers(id));
+        let mut silent = quorum.voters();
+        silent.retain(|id| answer(id).is_none());
+        let silent = self.names_of(&silent);
+        if !quorum.may_elect(|id| answer(id).is_some()) {
+            return Refusal::catching_up(format!(
+                "no leader is possible among the replicas that answer, so this one waits for: {silent}. {WAY_ON}"
+            ));
+        }
+        let mut suspect = quorum.voters();
+        suspect.retain(|id| answer(id).is_some_and(|roll| !roll.is_cleared()));
         Refusal::catching_up(format!(
-            "no leader is possible among the replicas that answer, so this one waits for: {}. {WAY_ON}",
-            self.names_of(&silent.collect())
+            "the service takes no payments. A majority is running, but {} restarted without a \
+             planned stop under the present leader, and a disk may be rolled back in a crash, so no \
+             such replica votes until the others commit without it. This one waits for: {silent}. \
+             Start them; or run a recovery, which loses nothing but changes the certificate",
+            self.names_of(&suspect)
         ))
     }
 
@@ -294,88 +298,48 @@ impl Clearing<'_> {
 
     /// Asks the leader to commit an entry without this replica.
     async fn follow(&self, leader: &Member, roll: &Roll) {
+        let finding = loss::compare(self.replica, self.running, leader, roll.presence.term).await;
+        let own = self.engine.log_summary();
         if roll
             .sealed
-            .is_some_and(|(_, seqno)| seqno.0 > self.engine.log_summary().seqno.0 + FAR_BEHIND)
+            .is_some_and(|(_, sealed)| discard::is_far_behind(own.seqno, sealed))
         {
-            return self.engine.core.end(Ending::Behind);
-        }
-        if self.clearance() != Clearance::Suspect {
+            if discard::may_set_aside(own.counts, finding) {
+                self.engine.core.end(Ending::Behind);
+            }
             return;
         }
-        let call = Vouch.under(self.identity);
-        match self
-            .replica
-            .host
-            .connection(leader)
-            .ask(&call, SYNC_TIMEOUT)
-            .await
+        if self.clearance() != Clearance::Suspect
+            || finding == Some(Finding::Lacking)
+            || self.resume(leader, roll).await
         {
-            Ok(barrier) => {
-                self.change(|clearance| clearance.vouch(barrier));
-                self.replica.wait_because(Refusal::catching_up(
-                    "this replica is catching up with the leader",
-                ));
-            }
+            return;
+        }
+        let (connection, call) = (
+            self.replica.host.connection(leader),
+            Vouch.under(self.identity),
+        );
+        match connection.ask(&call, SYNC_TIMEOUT).await {
+            Ok(barrier) => self.take_word(barrier),
             Err(refusal) => self
                 .replica
                 .wait_because(Refusal::catching_up(refusal.message)),
         }
     }
 
-    /// Collects promises, and stands if there are enough.
-    async fn call(&self, candidacy: Candidacy, rolls: &Rolls) {
-        let (host, before) = (&self.replica.host, Term(candidacy.term.0 - 1));
-        if self.engine.step_into(before).await != Ok(true) {
-            return;
+    /// Returns whether the leader has vouched for this replica on the strength of a planned stop.
+    async fn resume(&self, leader: &Member, roll: &Roll) -> bool {
+        if self.clearance() != Clearance::Suspect || roll.presence.term != self.engine.term() {
+            return false;
         }
-        let own = self.engine.log_summary();
-        let ask = async |id: &ReplicaId, call: TypedCall<()>| {
-            (
-                *id,
-                host.connection(&rolls[id].0).ask(&call, SYNC_TIMEOUT).await,
-            )
-        };
-        let enough = |others: &BTreeMap<ReplicaId, ()>| {
-            own.counts
-                && roll_call::may_stand(
-                    &own.quorum,
-                    &others.keys().copied().chain([host.id]).collect(),
-                )
-        };
-        let start = |id| rolls[id].1.start;
-        let asked = rolls.keys().map(|id| {
-            ask(
-                id,
-                Promise {
-                    candidacy,
-                    last: own.last,
-                    start: start(id),
-                }
-                .under(self.identity),
-            )
-        });
-        let promised = gather(asked, enough, INTERVAL / 2).await.answers;
-        if !enough(&promised) || self.engine.term() != before {
-            return;
-        }
-        let permits = promised.keys().map(|id| {
-            ask(
-                id,
-                Permit {
-                    candidacy,
-                    start: start(id),
-                }
-                .under(self.identity),
-            )
-        });
-        gather(permits, enough, INTERVAL / 2).await;
-        tracing::info!(
-            "{} replicas answered the roll; standing in term {}",
-            promised.len() + 1,
-            candidacy.term
-        );
-        self.change(|clearance| clearance.permit(candidacy));
-        self.engine.stand().await;
+        let word = planned_stop::redeem(self.engine, leader).await;
+        word.map(|entry| self.take_word(entry)).is_some()
+    }
+
+    fn take_word(&self, barrier: EntryId) {
+        self.change(|clearance| clearance.vouch(barrier));
+        self.replica.wait_because(Refusal::catching_up(
+            "this replica is catching up with the leader",
+        ));
     }
 }

@@ -168,7 +168,7 @@ impl Service for Replica {
     fn peer_standing(&self, key: &Fingerprint) -> PeerStanding {
         match self.principal(key) {
             Ok(Some(Principal::Mirror(name))) => PeerStanding::Mirror(name),
-            _ if self.is_replica(key) || self.is_operator(key) => PeerStanding::Trusted,
+            _ if self.file_reader(*key).is_some() || self.is_operator(key) => PeerStanding::Trusted,
             _ => PeerStanding::Unknown,
         }
     }
@@ -187,7 +187,7 @@ impl Service for Replica {
                     .serve(running, key, stream)
                     .await;
             }
-        } else if self.is_replica(&key) || self.is_operator(&key) {
+        } else if self.file_reader(key).is_some() || self.is_operator(&key) {
             let serving = peer::serve(stream, peer::Limits::TRUSTED, |call| {
                 replica.accept(key, call)
             });

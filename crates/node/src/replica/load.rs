@@ -7,17 +7,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Member;
-use kedge_restore::{Finished, Options, Restored, Sources, own_log, restore};
+use kedge_ledger::Error::Storage;
+use kedge_restore::{Error, Finished, Options, Restored, Sources, own_log, restore};
+use kedge_store::Error::NewerFormat;
 use kedge_store::snapshot::SnapshotFile;
 use kedge_store::{Disk, ThrottledDisk};
-use kedge_store::{Entry, EntryId, FileSource, Log, Tail, snapshot};
-use kedge_trust::{
-    Anchor, BlockHeader, Chain, Code, Epoch, Evidence, Fingerprint, Seqno, ServiceKey, leaf,
-};
+use kedge_store::{EntryId, FileSource, Log, Tail, snapshot};
+use kedge_trust::{Anchor, Chain, Code, Epoch, Evidence, Fingerprint, ServiceKey, leaf};
+
+use tokio::time::Instant;
 
 use super::Replica;
-use super::clearing::Rolls;
 use super::job::SupervisorJob;
+use super::roll::{self, RollWatch, Rolls};
 use crate::Refusal;
 use crate::engine::Loaded;
 use crate::host::Host;
@@ -26,9 +28,12 @@ use crate::pool::Pool;
 use crate::protocol::{Connection, FetchKey, Request};
 use crate::recovery::gather;
 use crate::rules::clearance::Clearance;
+use crate::rules::discard::{self, Trouble};
 use crate::tasks::offload;
 
 const KEY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A log that cannot be read for this long is given up, if the others are open without it.
+const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Where a restore may read.
 pub struct Supply {
@@ -48,32 +53,6 @@ pub struct Chosen {
     pub holder: Member,
     /// The best log among the other fenced disks, if there are any.
     pub shared: Option<EntryId>,
-}
-
-/// The entry before the block at `seqno`, which does not replay, if it is safe to end the log there.
-///
-/// Followers execute a block before they take it, so a leader with corrupted memory can leave a
-/// false one only in its own log. A block that another disk may hold, or that was signed as
-/// committed, points to a fault in this program instead, and is never dropped.
-fn before_false_block(tail: &Tail, seqno: Seqno, shared: EntryId) -> Option<EntryId> {
-    let holds = |entry: &&Entry| {
-        entry
-            .block()
-            .is_some_and(|block| block.count > 0 && block.last() >= seqno)
-    };
-    let entry = tail.entries().find(holds)?;
-    let first = entry.block()?.first;
-    let mut headers = tail
-        .entries()
-        .filter_map(Entry::block)
-        .map(|block| BlockHeader::peek(&block.signature));
-    let is_uncommitted = headers.all(|header| header.is_ok_and(|header| header.commit < first));
-    let earlier = tail
-        .entries()
-        .map(|earlier| earlier.id)
-        .take_while(|id| *id < entry.id);
-    (is_uncommitted && first <= seqno && entry.id > shared)
-        .then(|| earlier.last().or(tail.head().previous))?
 }
 
 impl Supply {
@@ -130,9 +109,10 @@ impl Supply {
             restored => restored?,
         };
         match restored.finish(&tail) {
-            Err(error @ kedge_restore::Error::Diverged { seqno, .. }) => {
-                let Some(last) = shared.and_then(|shared| before_false_block(&tail, seqno, shared))
-                else {
+            Err(error @ Error::Diverged { seqno, .. }) => {
+                let Some(last) = shared.and_then(|shared| {
+                    discard::before_false_block(tail.head().previous, tail.entries(), seqno, shared)
+                }) else {
                     let message = format!(
                         "{error}. If several replicas log this, {} made a false block that nobody \
                          acknowledged: move its data directory aside, start it, and recover again",
@@ -190,6 +170,20 @@ fn check_descent(chain: &Chain, opened: Option<Fingerprint>) -> Result<(), Refus
 }
 
 impl Replica {
+    /// The anchor's private key. A replica without it still calls the roll, to learn who its peers are.
+    pub(super) async fn own_service_key(
+        &self,
+        identity: Fingerprint,
+        job: &SupervisorJob,
+    ) -> Result<ServiceKey, Refusal> {
+        let key = self.service_key(&identity, &self.contacts(), job).await;
+        if key.is_err() {
+            let asking = RollWatch::new(self, identity).once(|rolls| !rolls.is_empty());
+            job.cancelled.run_until_cancelled(asking).await;
+        }
+        key
+    }
+
     /// The private key of `identity`: from the vault, or else from one of `holders`.
     pub(super) async fn service_key(
         &self,
@@ -240,21 +234,26 @@ impl Replica {
         anchor: &Anchor,
         job: &SupervisorJob,
         is_behind: bool,
+        unreadable_since: &mut Option<Instant>,
     ) -> Result<Loaded, Refusal> {
         self.wait_because(Refusal::catching_up("this replica is verifying its ledger"));
-        let (host, own_anchor) = (self.host.clone(), anchor.clone());
-        let own = offload(move || read_own_log(&host, &own_anchor)).await?;
-        let donor = match &own {
-            Ok(_) if !is_behind => None,
-            Ok(tail) => self.donor(anchor, Some(tail)).await,
-            Err(trouble) => Some(self.donor(anchor, None).await.ok_or_else(|| {
-                Refusal::catching_up(format!(
-                    "{trouble}. This replica will catch up from the others once they are open"
-                ))
-            })?),
-        };
+        // The roll is called the moment that the state is restored, and need not wait for handshakes.
+        self.contacts()
+            .iter()
+            .for_each(|peer| self.host.connection(peer).warm());
+        let (own, donor) = self.choose_log(anchor, is_behind, unreadable_since).await?;
+        let identity = anchor.fingerprint();
+        let counted = own
+            .as_ref()
+            .filter(|_| self.host.durable_state.get().counts_for.contains(&identity));
+        self.outlook.lock().restoring = counted.map(|tail| {
+            (
+                identity,
+                discard::signed_commit(tail.entries(), &anchor.key()),
+            )
+        });
         let mut peers = self.contacts();
-        if let Ok(tail) = &own {
+        if let Some(tail) = &own {
             let members = tail
                 .membership()
                 .into_iter()
@@ -279,8 +278,8 @@ impl Replica {
         let (host, anchor) = (self.host.clone(), anchor.clone());
         let work = move || {
             let tail = match own {
-                Ok(tail) if donor.is_none() => tail,
-                _ => copy_of_log(&*supply.peers[0], &anchor, own.ok().as_ref())?,
+                Some(tail) if donor.is_none() => tail,
+                _ => copy_of_log(&*supply.peers[0], &anchor, own.as_ref())?,
             };
             let restored = supply.restore(&host, &anchor, &tail, &options)?;
             let snapshot = restored.snapshot().and_then(|file| describe(file, &host));
@@ -309,18 +308,80 @@ impl Replica {
         }
     }
 
+    /// The disk's own log if it is sound, and the replica to copy one from if that is needed.
+    async fn choose_log(
+        &self,
+        anchor: &Anchor,
+        is_behind: bool,
+        unreadable_since: &mut Option<Instant>,
+    ) -> Result<(Option<Tail>, Option<Fingerprint>), Refusal> {
+        self.outlook.lock().restoring = None;
+        let (host, own_anchor) = (self.host.clone(), anchor.clone());
+        let own = offload(move || {
+            host.durable_state.remove_partial_files()?;
+            Ok::<_, Refusal>(own_log(&*host.setup.disk, &own_anchor))
+        });
+        let error = match own.await? {
+            Ok(tail) => {
+                *unreadable_since = None;
+                let donor = if is_behind {
+                    self.donor(anchor, Some(&tail)).await
+                } else {
+                    None
+                };
+                return Ok((Some(tail), donor));
+            }
+            Err(stale) if stale.code() == Code::StaleIdentity => return Err(stale.into()),
+            Err(error) => error,
+        };
+        let trouble = match &error {
+            Error::Ledger(Storage {
+                cause: NewerFormat { .. },
+                ..
+            }) => Trouble::NewerFormat,
+            Error::Ledger(Storage { .. }) => Trouble::Unreadable {
+                lasting: unreadable_since.get_or_insert_with(Instant::now).elapsed()
+                    > UNREADABLE_TIMEOUT,
+            },
+            _ => Trouble::Damaged,
+        };
+        let (donor, error) = (self.donor(anchor, None).await, Refusal::from(error));
+        if !discard::gives_up_on_log(trouble, donor.is_some()) {
+            return Err(Refusal::catching_up(format!(
+                "{error}. This replica keeps its log, and is trying again"
+            )));
+        }
+        let (host, identity, why) = (self.host.clone(), anchor.fingerprint(), error.clone());
+        offload(move || stop_counting(&host, identity, &why)).await?;
+        let none = || {
+            Refusal::catching_up(format!(
+                "{error}. This replica will catch up from the others once they are open"
+            ))
+        };
+        Ok((None, Some(donor.ok_or_else(none)?)))
+    }
+
     /// A current replica whose sealed ledger ends beyond `own`, a follower if there is one.
     async fn donor(&self, anchor: &Anchor, own: Option<&Tail>) -> Option<Fingerprint> {
-        let own_last = own.map(|tail| tail.last_id().map(|last| last.index));
         let choose = |rolls: &Rolls| {
             let suitable = rolls.values().filter(|(_, roll)| {
-                let sealed = roll.sealed.map(|(last, _)| last.index);
-                (roll.leading || roll.is_cleared()) && own_last.is_none_or(|own| sealed > own)
+                let sealed = roll.sealed.map(|(last, _)| last);
+                (roll.leading || roll.is_cleared())
+                    && own.is_none_or(|own| discard::is_superseded(own.last_id(), sealed))
             });
             let best = suitable.max_by_key(|(_, roll)| (roll.sealed, !roll.leading));
             best.map(|(member, _)| member.key)
         };
-        choose(&self.roll(anchor.fingerprint(), |_| false).await)
+        // The leader and a follower are as good a choice as any, so nobody else is waited for.
+        let has_choice = |rolls: &Rolls| {
+            let leader = roll::leader(rolls, |roll| roll.leading);
+            leader.is_some_and(|(leader, _)| choose(rolls).is_some_and(|donor| donor != leader.key))
+        };
+        choose(
+            &RollWatch::new(self, anchor.fingerprint())
+                .once(has_choice)
+                .await,
+        )
     }
 }
 
@@ -338,35 +399,27 @@ fn describe(file: &SnapshotFile, host: &Host) -> Option<(Evidence, u64)> {
     ))
 }
 
-/// The disk's own log, or what is wrong with it. A disk in trouble stops counting, durably.
-fn read_own_log(host: &Host, anchor: &Anchor) -> Result<Result<Tail, Refusal>, Refusal> {
-    let identity = anchor.fingerprint();
-    host.durable_state.remove_partial_files()?;
-    let trouble = match own_log(&*host.setup.disk, anchor).map_err(Refusal::from) {
-        Ok(tail) => return Ok(Ok(tail)),
-        Err(stale) if stale.is(Code::StaleIdentity) => return Err(stale),
-        Err(trouble) => trouble,
-    };
+/// Notes durably that the disk may lack what its replica acknowledged. Blocks.
+fn stop_counting(host: &Host, identity: Fingerprint, why: &Refusal) -> Result<(), Refusal> {
     host.change_clearance(identity, |_| Clearance::Suspect);
     if host
         .durable_state
-        .update(|durable_state| durable_state.counts_for.remove(&identity))?
+        .update(|state| state.counts_for.remove(&identity))?
     {
-        host.alarm(format!("this replica's log is damaged: {trouble}"));
+        host.alarm(format!("this replica's log is damaged: {why}"));
     }
-    Ok(Err(trouble))
+    Ok(())
 }
 
-/// A peer's open segments. They may replace a sound log only if all of that is older than what the
-/// peer has sealed: then each of its entries is either in the sealed ledger or was never committed.
+/// A peer's open segments, if they may replace the replica's `own` log.
 fn copy_of_log(
     peer: &dyn FileSource,
     anchor: &Anchor,
     own: Option<&Tail>,
 ) -> Result<Tail, Refusal> {
-    let index = |id: Option<EntryId>| id.map(|id| id.index);
-    let tail = Tail::read(peer, &anchor.fingerprint())?
-        .filter(|tail| own.is_none_or(|own| index(tail.head().previous) > index(own.last_id())));
+    let tail = Tail::read(peer, &anchor.fingerprint())?.filter(|tail| {
+        own.is_none_or(|own| discard::is_superseded(own.last_id(), tail.head().previous))
+    });
     let tail = tail.ok_or_else(|| {
         Refusal::catching_up(format!("{} has no newer log to copy", peer.label()))
     })?;

@@ -4,15 +4,20 @@
 //! identity, and stops it for a recovery's steps, a new anchor or a fault. Only the supervisor
 //! starts engines and runs steps, one thing at a time, so they never share the disk.
 
+mod access;
 mod calls;
+mod campaign;
 mod clearing;
 mod files;
 mod front;
 mod job;
 mod load;
+mod loss;
 mod maintenance;
 mod operators;
 mod phase;
+mod planned_stop;
+mod roll;
 mod seeding;
 mod steps;
 mod succession;
@@ -26,9 +31,10 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use kedge_books::Member;
 use kedge_restore::FirstSegment;
 use kedge_store::{Disk, FileSource};
-use kedge_trust::{Anchor, Fingerprint, ServiceKey};
+use kedge_trust::{Anchor, Fingerprint, Seqno, ServiceKey};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -47,6 +53,10 @@ struct Lasting {
     certificate: Option<Vec<u8>>,
     /// What engines that have ended sent to mirrors.
     served: Served,
+    /// When it began to serve under the anchor.
+    serving_since: Option<Instant>,
+    /// The commit point in the log that it is restoring, if its disk counts.
+    restoring: Option<(Fingerprint, Seqno)>,
 }
 
 pub struct Replica {
@@ -73,6 +83,7 @@ impl Replica {
     pub fn start(setup: Setup) -> Result<Arc<Self>, Refusal> {
         let (orders, queue) = mpsc::channel(64);
         let (anchor, host) = (setup.anchor.read()?, Arc::new(Host::new(setup)?));
+        host.set_anchor(&anchor);
         let replica = Arc::new_cyclic(|this| Self {
             this: this.clone(),
             anchor: ArcSwap::from_pointee(anchor),
@@ -96,6 +107,13 @@ impl Replica {
             .spawn(supervisor::run(replica.clone(), queue));
         replica.supervisor.close();
         Ok(replica)
+    }
+
+    /// The first step of a planned stop: a leader has another take over. It needs its listener.
+    pub async fn hand_over(&self) {
+        if let Some(running) = self.running() {
+            planned_stop::hand_over(self, &running.engine).await;
+        }
     }
 
     /// Stops serving, and notes exactly how far the ledger reaches.
@@ -153,7 +171,7 @@ impl Replica {
     /// Every other replica that this one has heard of.
     fn contacts(&self) -> Vec<Member> {
         let mut known = self.host.setup.peers.clone();
-        known.extend(self.host.introduced());
+        known.extend(self.host.peers.lock().contacts());
         if let Some(running) = self.running() {
             known.extend(running.engine.membership().members.into_values());
         }

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use kedge_trust::{Anchor, Code, Fingerprint, ServiceKey};
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::job::{Handover, Order, SupervisorJob};
 use super::maintenance::MaintenanceHandle;
 use super::steps::Attempt;
-use super::{Phase, Replica, Running, clearing};
+use super::{Phase, Replica, Running, clearing, loss, planned_stop};
 use crate::Refusal;
 use crate::engine::{Ending, Engine};
 use crate::rules::clearance::Clearance;
@@ -91,6 +91,7 @@ impl Replica {
     pub(super) fn set_anchor(&self, anchor: Anchor) {
         let key = self.host.setup.vault.get(&anchor.fingerprint());
         self.certify(key.as_ref());
+        self.host.set_anchor(&anchor);
         self.anchor.store(Arc::new(anchor));
     }
 
@@ -110,14 +111,24 @@ impl Replica {
         if self.outlook.lock().certificate.is_none() {
             self.set_anchor(anchor.clone());
         }
-        if let Some(reason) = self.reason_to_idle(&anchor.fingerprint()) {
-            self.wait_because(reason);
-            return job.cancelled.cancelled().await;
-        }
+        self.outlook.lock().serving_since = Some(Instant::now());
         let (mut is_behind, mut wait) = (false, INTERVAL);
+        let mut unreadable_since = None;
         while !job.cancelled.is_cancelled() {
+            job.cancelled
+                .run_until_cancelled(self.idle(anchor.fingerprint()))
+                .await;
+            if job.cancelled.is_cancelled() {
+                return;
+            }
             match self
-                .run_engine(anchor, job, std::mem::take(&mut handover), is_behind)
+                .run_engine(
+                    anchor,
+                    job,
+                    std::mem::take(&mut handover),
+                    is_behind,
+                    &mut unreadable_since,
+                )
                 .await
             {
                 _ if self.host.has_failed() => job.cancel(),
@@ -135,6 +146,27 @@ impl Replica {
                 }
             }
         }
+    }
+
+    /// Returns at once if the replica may serve under `identity`, and otherwise never.
+    async fn idle(&self, identity: Fingerprint) {
+        if let Some(reason) = self.reason_to_idle(&identity) {
+            self.wait_because(reason);
+            return std::future::pending().await;
+        }
+        let Some(known) = self.host.durable_state.get().loss(&identity).cloned() else {
+            return;
+        };
+        let message = format!(
+            "committed transactions are lost: {} holds a ledger that was committed up to seqno {}, \
+             and the service went on from seqno {} without the rest, so more than one disk was \
+             rolled back. No replica takes payments until a recovery accepts the loss. Copy {0}'s \
+             data directory, then run the recover command, which says how",
+            known.witness, known.through, known.after
+        );
+        self.host.alarm(message.clone());
+        self.wait_because(Refusal::recovering(message));
+        loss::spread(self, identity, &known).await;
     }
 
     fn reason_to_idle(&self, identity: &Fingerprint) -> Option<Refusal> {
@@ -157,16 +189,15 @@ impl Replica {
         job: &SupervisorJob,
         handover: Handover,
         is_behind: bool,
+        unreadable_since: &mut Option<Instant>,
     ) -> Result<Option<Ending>, Refusal> {
-        let key = self
-            .service_key(&anchor.fingerprint(), &self.contacts(), job)
-            .await?;
+        let key = self.own_service_key(anchor.fingerprint(), job).await?;
         if self.outlook.lock().certificate.is_none() {
             self.certify(Some(&key));
         }
         let loaded = match handover.loaded {
             Some(loaded) => loaded,
-            None => self.load(anchor, job, is_behind).await?,
+            None => self.load(anchor, job, is_behind, unreadable_since).await?,
         };
         let engine = Engine::start(self.host.clone(), loaded, Arc::new(key)).await?;
         let running = Arc::new(Running {
@@ -179,13 +210,16 @@ impl Replica {
             () = job.cancelled.cancelled() => None,
             _ = self.failed() => None,
             ending = engine.ended() => Some(ending),
-            () = clearing::run(self, &engine, handover.first) => None,
+            () = clearing::run(self, &running, handover.first) => None,
             () = self.follow_operators(&engine) => None,
         };
         self.note_operators(&engine).await;
         self.directory.store(self.known_directory());
         self.enter(Phase::closed());
         engine.stop().await;
+        if ending.is_none() && self.stopping.is_cancelled() {
+            planned_stop::leave(&engine).await;
+        }
         running.maintenance.stop().await;
         let (served, total) = (
             engine.core.subscriber.served(),

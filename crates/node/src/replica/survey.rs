@@ -7,6 +7,7 @@ use kedge_trust::{Anchor, Code};
 use super::Replica;
 use crate::Refusal;
 use crate::protocol::{Choices, DiskReport};
+use crate::rules::discard;
 use crate::rules::quorum::Quorum;
 
 impl Choices {
@@ -40,7 +41,10 @@ impl Replica {
             let mut log_summary = self.host.log_summary(
                 &identity,
                 tail.last_id(),
-                tail.last_seqno(),
+                (
+                    tail.last_seqno(),
+                    discard::signed_commit(tail.entries(), &anchor.key()),
+                ),
                 Quorum::of(&membership),
             );
             log_summary.counts &= trouble.is_none();

@@ -69,6 +69,17 @@ impl Clearance {
         }
     }
 
+    /// The clearance once a promise, a permit or a leader's word has gone stale, so that another can
+    /// be asked for. A replica that `won` its roll call keeps the permit: nobody else could vouch for it.
+    #[must_use]
+    pub fn lapse(self, won: Option<Candidacy>) -> Self {
+        match (self, won) {
+            (Self::Cleared, _) => self,
+            (Self::Permitted(_) | Self::Suspect, Some(own)) => Self::Permitted(own),
+            _ => Self::Suspect,
+        }
+    }
+
     /// The clearance once the replica holds the committed log up to `entry`.
     #[must_use]
     pub fn hold(self, entry: EntryId) -> Self {

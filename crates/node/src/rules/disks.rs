@@ -9,6 +9,7 @@ use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Completeness, Seqno};
 use serde::{Deserialize, Serialize};
 
+use super::discard::Loss;
 use super::quorum::Quorum;
 
 /// What one replica holds of one identity's log.
@@ -16,6 +17,10 @@ use super::quorum::Quorum;
 pub struct LogSummary {
     pub last: Option<EntryId>,
     pub seqno: Seqno,
+    /// How far it knows the ledger to be committed.
+    pub committed: Seqno,
+    /// A loss that has stopped this replica.
+    pub loss: Option<Loss>,
     /// The newest membership in this log.
     pub quorum: Quorum,
     /// False for a disk that was emptied, damaged or copied, and has not caught up since.
@@ -41,7 +46,10 @@ pub struct TooFew {
     pub disks: usize,
     pub of: usize,
     pub bare_majority: bool,
+    /// The last seqno that is sure to be kept, which the operator must repeat to accept a loss.
     pub last_seqno: Seqno,
+    /// A commit point that the chosen log may lack. No number of disks makes up for that.
+    pub lost_through: Option<Seqno>,
 }
 
 /// The log with the highest entry id. A longer log from an older term is a dead leader's tail.
@@ -68,28 +76,42 @@ pub fn completeness(
     let counts = |id: &ReplicaId| log_summaries.get(id).is_some_and(|held| held.counts);
     let running = |id: &ReplicaId| counts(id) && log_summaries[id].cleared;
     let everyone = chosen.quorum.voters();
+    let loss = known_loss(log_summaries, chosen);
     let found = TooFew {
         disks: everyone.iter().filter(|id| counts(id)).count(),
         of: everyone.len(),
-        bare_majority: chosen.quorum.may_elect(counts),
-        last_seqno: chosen.seqno,
+        bare_majority: loss.is_none() && chosen.quorum.may_elect(counts),
+        last_seqno: loss.map_or(chosen.seqno, |(after, _)| after),
+        lost_through: loss.map(|(_, through)| through),
     };
     let (disks, of) = (found.disks as _, found.of as _);
-    if chosen.quorum.outlasts_a_rollback(counts) {
+    if loss.is_none() && chosen.quorum.outlasts_a_rollback(counts) {
         Ok(Completeness::Quorum { disks, of })
-    } else if chosen.quorum.may_elect(running) {
+    } else if loss.is_none() && chosen.quorum.may_elect(running) {
         Ok(Completeness::MajorityRunning { disks, of })
     } else if found.bare_majority && attested.disks_intact {
         Ok(Completeness::MajorityAttested { disks, of })
-    } else if attested.accept_loss_after == Some(chosen.seqno) {
+    } else if attested.accept_loss_after == Some(found.last_seqno) {
         Ok(Completeness::LossAccepted {
             disks,
             of,
-            after: chosen.seqno,
+            after: found.last_seqno,
         })
     } else {
         Err(found)
     }
+}
+
+/// The seqnos between which committed transactions are known to be at stake: a replica has reported
+/// a loss, or a disk that counts has a commit point beyond the end of the chosen log.
+fn known_loss(log_summaries: &LogSummaries, chosen: &LogSummary) -> Option<(Seqno, Seqno)> {
+    let reported = log_summaries.values().filter_map(|held| held.loss.as_ref());
+    let reported = reported.map(|loss| (loss.after.min(chosen.seqno), loss.through));
+    let ahead = log_summaries
+        .values()
+        .filter(|held| held.counts && held.committed > chosen.seqno);
+    let losses = reported.chain(ahead.map(|held| (chosen.seqno, held.committed)));
+    losses.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)))
 }
 
 /// Whether the old service is surely over, given the replicas that have not restarted between their

@@ -3,7 +3,10 @@
 //! Replicas, the recovery command and the model check call these same functions.
 
 pub mod clearance;
+pub mod discard;
 pub mod disks;
 pub mod fence;
+pub mod planned_stop;
 pub mod quorum;
+pub mod rights;
 pub mod roll_call;

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_store::ReplicaId;
-use kedge_trust::Term;
+use kedge_trust::{Seqno, Term};
 use serde::{Deserialize, Serialize};
 
 use super::clearance::Candidacy;
@@ -22,6 +22,14 @@ pub struct Presence {
     pub log_summary: Option<LogSummary>,
     pub term: Term,
     pub fenced: bool,
+    /// While it restores from a disk that counts, the commit point that is signed in its log.
+    pub restoring: Option<Seqno>,
+}
+
+impl Presence {
+    pub fn is_cleared(&self) -> bool {
+        self.log_summary.as_ref().is_some_and(|log| log.cleared)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -75,6 +83,15 @@ pub fn decide(answers: &BTreeMap<ReplicaId, Presence>) -> Verdict {
     if !best.quorum.outlasts_a_rollback(counts) {
         return Verdict::WaitFor(missing);
     }
+    // Only more than one rollback can cause this, and a moment's wait then saves the payments.
+    let is_ahead = |id: &ReplicaId| {
+        answers
+            .get(id)
+            .is_some_and(|answer| answer.restoring > Some(best.seqno))
+    };
+    if missing.iter().any(is_ahead) {
+        return Verdict::WaitFor(missing.into_iter().filter(is_ahead).collect());
+    }
     let highest = answers
         .values()
         .map(|answer| answer.term.0)
@@ -89,6 +106,12 @@ pub fn decide(answers: &BTreeMap<ReplicaId, Presence>) -> Verdict {
         candidacy,
         all_present: missing.is_empty(),
     }
+}
+
+/// Whether nobody has stood in this epoch yet. Its logs are then all the same, so any may be the
+/// candidate's.
+pub fn is_new_epoch(answers: &BTreeMap<ReplicaId, Presence>) -> bool {
+    answers.values().all(|answer| answer.term == Term(0))
 }
 
 /// The best log of a replica that can stand. One that only listens cannot, although it may hold an

@@ -99,6 +99,7 @@ impl Protocol {
             let presence = Presence {
                 log_summary: store.and_then(|store| world.log_summary(store, replica.is_cleared())),
                 term: store.map_or(Term(0), |store| store.vote.term),
+                restoring: None,
                 fenced: replica.disk[identity].is_fenced(),
             };
             (id(at), presence)

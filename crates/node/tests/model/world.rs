@@ -285,6 +285,8 @@ impl World {
             last: Some(last),
             seqno: Seqno(last.index.0),
             quorum: self.quorum(&store.log),
+            committed: Seqno(0),
+            loss: None,
             counts: store.counts,
             cleared,
         })

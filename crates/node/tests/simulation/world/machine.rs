@@ -154,6 +154,7 @@ impl Machine {
         if let Some(running) = &mut self.running {
             let replica = running.replica.clone();
             running.exit = running.process.spawn(async move {
+                replica.hand_over().await;
                 replica.shutdown().await;
                 None
             });

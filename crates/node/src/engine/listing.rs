@@ -1,0 +1,54 @@
+//! Keeps the host's list of peers in step with the committed directory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::Member;
+
+use super::Engine;
+use crate::host::StoredPeers;
+use crate::rules::rights::Committed;
+use crate::tasks::offload;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Engine {
+    pub fn committed_replicas(&self) -> (Committed, Vec<Member>) {
+        // In this order, the directory is never older than its seqno says.
+        let applied = *self.core.applied.borrow();
+        let members: Vec<_> = self.core.directory.load().replicas().cloned().collect();
+        let replicas = members.iter().map(|member| member.key).collect();
+        (
+            Committed {
+                entry: applied.entry,
+                seqno: applied.seqno,
+                replicas,
+            },
+            members,
+        )
+    }
+
+    /// Returns what must be stored, if the replicas have changed.
+    pub fn follow_directory(&self) -> Option<StoredPeers> {
+        let (own, members) = self.committed_replicas();
+        self.core
+            .host
+            .peers
+            .lock()
+            .follow(&own, members, &self.core.signer.key)
+    }
+}
+
+pub async fn run(engine: Arc<Engine>) {
+    loop {
+        if let Some(peers) = engine.follow_directory() {
+            let host = engine.core.host.clone();
+            let storing = offload(move || {
+                let stored = host.durable_state.update(|state| state.peers = Some(peers));
+                stored.unwrap_or_else(|cause| host.fail(cause));
+            });
+            let _ = engine.writing.spawn(storing).await;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

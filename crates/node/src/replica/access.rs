@@ -1,0 +1,57 @@
+//! Gathers what [`crate::rules::rights`] needs to say what another node may do here.
+
+use kedge_trust::{Code, Fingerprint};
+
+use super::Replica;
+use crate::Refusal;
+use crate::rules::rights::{self, FileReader, KeyHolder, Peer};
+
+impl Replica {
+    pub(super) fn peer(&self, key: Fingerprint) -> Option<Peer> {
+        let is_in_own_log = self
+            .phase
+            .load()
+            .running()
+            .is_some_and(|running| running.engine.is_member(&key));
+        self.host.peers.lock().listing().peer(key, is_in_own_log)
+    }
+
+    /// A machine that a recovery left behind may hold the only copy of early history, so it goes on
+    /// serving those whom the operator recorded as its successors.
+    pub(super) fn file_reader(&self, key: Fingerprint) -> Option<FileReader> {
+        let durable_state = self.host.durable_state.get();
+        let records = durable_state
+            .fences
+            .values()
+            .filter_map(|fence| fence.record.as_ref());
+        let mut successors = records.flat_map(|(_, successor)| &successor.replicas);
+        let is_named =
+            self.host.peers.lock().is_guest(&key) || successors.any(|member| member.key == key);
+        rights::file_reader(self.peer(key), is_named)
+    }
+
+    pub(super) fn key_holder(&self, identity: &Fingerprint, key: Fingerprint) -> Option<KeyHolder> {
+        let own = self
+            .engine(identity)
+            .map(|engine| engine.committed_replicas().0);
+        let is_in_opening = self.new_replicas.lock().contains(&(*identity, key));
+        rights::new_key_holder(is_in_opening, own.as_ref()).or_else(|| {
+            let clearance = self.host.clearance(identity);
+            self.host
+                .peers
+                .lock()
+                .listing()
+                .key_holder(&key, &own?, clearance)
+        })
+    }
+
+    pub(super) fn stranger(&self, key: &Fingerprint) -> Refusal {
+        let message = format!(
+            "{} does not know key {key} in that role; use the current key. If that is the \
+             operator's and this replica missed its change, put the certificate in the replica's \
+             operator.pem and restart it",
+            self.host.setup.name
+        );
+        Refusal::new(Code::NotAdmitted, message)
+    }
+}

@@ -1,0 +1,147 @@
+//! Finding out that a leader lacks committed transactions, and telling every replica.
+//!
+//! [`crate::rules::discard`] has the rules. Ledgers are compared by their signed roots, never by
+//! entry ids: nothing signs those, and disks that forgot a term can use it again.
+
+use std::time::Duration;
+
+use kedge_books::Member;
+use kedge_store::ReplicaId;
+use kedge_trust::{BlockHeader, Fingerprint, Seqno, Term};
+use tokio::time::{sleep, timeout};
+
+use super::clearing::SYNC_TIMEOUT;
+use super::{Replica, Running};
+use crate::Refusal;
+use crate::protocol::{Checkpoint, Compare, ReportLoss, Request};
+use crate::rules::discard::{self, Finding, Loss};
+use crate::tasks::offload;
+
+/// How long a checkpoint is looked for in sealed history, which may lie in a slow archive.
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY: Duration = Duration::from_millis(50);
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The end of the block that holds `seqno`, in this replica's own ledger.
+async fn checkpoint_at(running: &Running, seqno: Seqno) -> Option<Checkpoint> {
+    if let Some(recent) = running.engine.checkpoint_at(seqno) {
+        return Some(recent);
+    }
+    let (history, key) = (
+        running.maintenance.history(),
+        running.engine.core.signer.key.public(),
+    );
+    let reading = offload(move || {
+        let block = history.blocks_from(seqno, 1).ok()?.into_iter().next()?;
+        let header = BlockHeader::verify(&block.signature, &key).ok()?;
+        (header.size == block.last()).then_some(Checkpoint {
+            seqno: header.size,
+            root: header.root,
+        })
+    });
+    timeout(HISTORY_TIMEOUT, reading).await.ok()?
+}
+
+/// A leader's answer to a follower's commit point.
+pub async fn judge(running: &Running, asked: Compare) -> Result<Finding, Refusal> {
+    let engine = &running.engine;
+    let leads = engine.leads().ok_or_else(Refusal::no_leader)?;
+    if !discard::may_judge(leads.term, asked.term) {
+        engine.confirm().await?;
+    }
+    if asked.committed.seqno > engine.log_summary().seqno {
+        return Ok(Finding::Lacking);
+    }
+    Ok(match checkpoint_at(running, asked.committed.seqno).await {
+        Some(own) if own == asked.committed => Finding::Held,
+        Some(_) => Finding::Lacking,
+        None => Finding::Unknown,
+    })
+}
+
+/// Asks the leader of `term` whether it holds what this replica knows to be committed, and notes the
+/// loss if it does not. `None` if it gives no answer.
+pub async fn compare(
+    replica: &Replica,
+    running: &Running,
+    leader: &Member,
+    term: Term,
+) -> Option<Finding> {
+    let (engine, host) = (&running.engine, &replica.host);
+    let committed = engine
+        .commit_checkpoint()
+        .filter(|_| engine.log_summary().counts);
+    let Some(committed) = committed else {
+        engine.note_finding(term, Finding::Held);
+        return Some(Finding::Held);
+    };
+    let finding = ask(running, leader, committed).await?;
+    engine.note_finding(term, finding);
+    if finding == Finding::Lacking {
+        let loss = Loss {
+            after: last_shared(running, leader, committed.seqno).await,
+            through: committed.seqno,
+            witness: host.setup.name.clone(),
+        };
+        host.note_loss(engine.core.identity, loss).await;
+    }
+    Some(finding)
+}
+
+async fn ask(running: &Running, leader: &Member, committed: Checkpoint) -> Option<Finding> {
+    let (core, term) = (&running.engine.core, running.engine.term());
+    let call = Compare { committed, term }.under(core.identity);
+    core.host
+        .connection(leader)
+        .ask(&call, SYNC_TIMEOUT)
+        .await
+        .ok()
+}
+
+/// Searches back from a seqno that is `lost`, in growing strides, as far as the epoch's start.
+/// Whatever cannot be read is taken for lost.
+async fn last_shared(running: &Running, leader: &Member, mut lost: Seqno) -> Seqno {
+    let links = running.engine.core.chain.links().iter();
+    let mut shared = links
+        .map(|link| link.claims().last)
+        .max()
+        .unwrap_or_default();
+    let mut stride = 1u64;
+    while lost.0 > shared.0 + 1 {
+        let probe = Seqno(lost.0 - stride.min((lost.0 - shared.0) / 2));
+        match checkpoint_at(running, probe).await {
+            Some(own) if ask(running, leader, own).await == Some(Finding::Held) => {
+                shared = own.seqno
+            }
+            _ => (lost, stride) = (probe, stride.saturating_mul(4)),
+        }
+    }
+    shared
+}
+
+/// Asks each leader whose entries the gate is holding back. Never returns.
+pub async fn settle_doubts(replica: &Replica, running: &Running) {
+    loop {
+        let doubted = running.engine.doubted().await;
+        let is_it = |member: &Member| ReplicaId::of(&member.key) == doubted.replica;
+        if let Some(leader) = replica.contacts().into_iter().find(is_it) {
+            compare(replica, running, &leader, doubted.term).await;
+        }
+        sleep(RETRY).await;
+    }
+}
+
+/// Tells every other replica, again and again, since some may be down. Never returns.
+pub async fn spread(replica: &Replica, identity: Fingerprint, loss: &Loss) {
+    let call = ReportLoss(loss.clone()).under(identity);
+    let tell = async |member: Member| loop {
+        let _ = replica
+            .host
+            .connection(&member)
+            .ask(&call, SYNC_TIMEOUT)
+            .await;
+        sleep(REPORT_INTERVAL).await;
+    };
+    futures::future::join_all(replica.contacts().into_iter().map(tell)).await;
+    std::future::pending().await
+}

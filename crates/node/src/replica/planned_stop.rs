@@ -1,0 +1,130 @@
+//! Stopping so that the replica can vote again as soon as it is back.
+//!
+//! [`crate::rules::planned_stop`] has the rules. Every step may fail or be cut short, and the stop
+//! is then no worse than a crash.
+
+use std::time::Duration;
+
+use kedge_books::Member;
+use kedge_store::{EntryId, ReplicaId};
+use tokio::time::timeout;
+
+use super::Replica;
+use super::clearing::SYNC_TIMEOUT;
+use super::roll::{self, ROLL_TIMEOUT, RollWatch, Rolls};
+use crate::Refusal;
+use crate::engine::Engine;
+use crate::protocol::{LeaveToken, Redeem, Request};
+use crate::rules::clearance::Clearance;
+use crate::rules::planned_stop::{self, Token};
+use crate::tasks::offload;
+
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// If this replica leads, has another take over, since a leader's tokens end with its process.
+pub async fn hand_over(replica: &Replica, engine: &Engine) {
+    if !engine.has_majority() {
+        return;
+    }
+    let (quorum, own) = (engine.log_summary().quorum, replica.host.id);
+    let is_ready =
+        |rolls: &Rolls, id: &ReplicaId| rolls.get(id).is_some_and(|(_, roll)| roll.is_cleared());
+    let can_elect = |rolls: &Rolls| quorum.may_elect(|id| *id == own || is_ready(rolls, id));
+    let rolls = RollWatch::new(replica, engine.core.identity)
+        .once(can_elect)
+        .await;
+    let voters = rolls
+        .iter()
+        .filter(|(id, _)| is_ready(&rolls, id) && quorum.after_change().contains(id));
+    let furthest =
+        voters.max_by_key(|(_, (_, roll))| roll.presence.log_summary.as_ref().map(|log| log.last));
+    if let Some((successor, _)) = furthest.filter(|_| can_elect(&rolls)) {
+        let _ = timeout(HAND_OVER_TIMEOUT, engine.hand_over(*successor)).await;
+    }
+}
+
+fn token(engine: &Engine, run: u64) -> Token {
+    Token {
+        run,
+        vote: engine.candidacy(),
+        last: engine.log_summary().last,
+    }
+}
+
+/// Leaves a token with the leader. The engine has stopped, and no other will start.
+pub async fn leave(engine: &Engine) -> Option<()> {
+    let host = engine.core.host.clone();
+    let (token, identity) = (token(engine, host.start.0), engine.core.identity);
+    let leader = engine.membership().members.remove(&token.vote.replica)?;
+    if engine.core.clearance() != Clearance::Cleared
+        || host.has_failed()
+        || token.vote.replica == host.id
+    {
+        return None;
+    }
+    let call = LeaveToken(token).under(identity);
+    host.connection(&leader)
+        .ask(&call, ROLL_TIMEOUT)
+        .await
+        .ok()?;
+    tracing::info!(
+        "{} will vouch for this replica when it is back",
+        leader.name
+    );
+    offload(move || {
+        host.durable_state
+            .update(|state| state.planned_stop = Some(token.run))
+            .ok()
+    })
+    .await
+}
+
+/// Shows the leader this disk's token, if it has one. Gives the entry that will clear the replica.
+pub async fn redeem(engine: &Engine, leader: &Member) -> Option<EntryId> {
+    let host = &engine.core.host;
+    let run = host
+        .durable_state
+        .get()
+        .planned_stop
+        .filter(|_| engine.log_summary().counts)?;
+    let call = Redeem {
+        token: token(engine, run),
+        start: host.start,
+    }
+    .under(engine.core.identity);
+    host.connection(leader).ask(&call, SYNC_TIMEOUT).await.ok()
+}
+
+/// A leader's answer to a token.
+pub async fn honour(
+    replica: &Replica,
+    engine: &Engine,
+    returning: ReplicaId,
+    asked: Redeem,
+) -> Result<EntryId, Refusal> {
+    let void = || Refusal::catching_up("the leader cannot vouch on the strength of that stop");
+    let (leader, identity) = (engine.leads().ok_or_else(void)?, engine.core.identity);
+    let redeemed = |deposit: Option<&planned_stop::Deposit>| {
+        deposit?.redeem(asked.token, asked.start.0, leader)
+    };
+    redeemed(engine.deposits.lock().get(&returning)).ok_or_else(void)?;
+    let is_confirmed = |rolls: &Rolls| {
+        let own = (replica.host.id, replica.answer_roll(&identity).presence);
+        let quorum = engine.log_summary().quorum;
+        planned_stop::is_confirmed(&quorum, leader, returning, &roll::presences(rolls, own))
+    };
+    let none = Rolls::new();
+    if !is_confirmed(&none)
+        && !is_confirmed(&RollWatch::new(replica, identity).once(is_confirmed).await)
+    {
+        return Err(void());
+    }
+    let mut deposits = engine.deposits.lock();
+    let deposit = redeemed(deposits.get(&returning)).ok_or_else(void)?;
+    deposits.insert(returning, deposit);
+    engine
+        .log_summary()
+        .last
+        .filter(|last| last.term == leader.term)
+        .ok_or_else(void)
+}

@@ -1,0 +1,190 @@
+//! Calling the roll of the other replicas, and answering theirs.
+//!
+//! Each is asked again as soon as it has answered, so a silent one delays no other's news. An answer
+//! counts only if its sender is a [`Peer`](crate::rules::rights::Peer), by the grant that it carries
+//! or by what was known before.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use kedge_books::Member;
+use kedge_store::ReplicaId;
+use kedge_trust::{Fingerprint, Term};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Replica;
+use crate::Refusal;
+use crate::engine::Engine;
+use crate::protocol::{CallRoll, Request, Roll};
+use crate::rules::roll_call::Presence;
+
+pub const ROLL_TIMEOUT: Duration = Duration::from_millis(500);
+/// The pause before a replica is asked again grows from one to the other as a wait goes on.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+
+pub type Rolls = BTreeMap<ReplicaId, (Member, Roll)>;
+
+/// The newest answer of each replica that is answering.
+pub struct RollWatch<'a> {
+    replica: &'a Replica,
+    identity: Fingerprint,
+    began: Instant,
+    asking: FuturesUnordered<BoxFuture<'a, (Member, Result<Roll, Refusal>)>>,
+    asked: BTreeSet<ReplicaId>,
+    /// Those whose first call has ended, one way or the other.
+    heard: BTreeSet<ReplicaId>,
+    pub rolls: Rolls,
+}
+
+impl<'a> RollWatch<'a> {
+    pub fn new(replica: &'a Replica, identity: Fingerprint) -> Self {
+        let (asking, asked, heard, rolls) = Default::default();
+        Self {
+            replica,
+            identity,
+            began: Instant::now(),
+            asking,
+            asked,
+            heard,
+            rolls,
+        }
+    }
+
+    /// Asks everyone once. It stops waiting for more as soon as the answers are `enough`.
+    pub async fn once(mut self, enough: impl Fn(&Rolls) -> bool) -> Rolls {
+        loop {
+            self.next().await;
+            if self.has_heard_all() || enough(&self.rolls) {
+                return self.rolls;
+            }
+        }
+    }
+
+    pub fn has_heard_all(&self) -> bool {
+        self.asked.is_subset(&self.heard)
+    }
+
+    /// Waits for news of one replica, or for a moment.
+    pub async fn next(&mut self) {
+        let pause = (self.began.elapsed() / 100).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        for member in self.replica.contacts() {
+            let id = ReplicaId::of(&member.key);
+            if self.asked.insert(id) {
+                let pause = Some(pause).filter(|_| self.heard.contains(&id));
+                self.asking
+                    .push(ask(self.replica, self.identity, member, pause).boxed());
+            }
+        }
+        let (member, answer) = match timeout(pause, self.asking.next()).await {
+            Ok(Some(news)) => news,
+            Ok(None) => return sleep(pause).await,
+            Err(_) => return,
+        };
+        let id = ReplicaId::of(&member.key);
+        self.asked.remove(&id);
+        self.heard.insert(id);
+        match answer
+            .ok()
+            .filter(|roll| self.replica.believes(&member, roll))
+        {
+            Some(roll) => self.rolls.insert(id, (member, roll)),
+            None => self.rolls.remove(&id),
+        };
+    }
+}
+
+async fn ask(
+    replica: &Replica,
+    identity: Fingerprint,
+    member: Member,
+    pause: Option<Duration>,
+) -> (Member, Result<Roll, Refusal>) {
+    if let Some(pause) = pause {
+        sleep(pause).await;
+    }
+    let connection = replica.host.connection(&member);
+    let answer = connection
+        .ask(&CallRoll.under(identity), ROLL_TIMEOUT)
+        .await;
+    (member, answer)
+}
+
+/// The one that leads the highest term, among those for which `leads` holds.
+pub fn leader(rolls: &Rolls, leads: impl Fn(&Roll) -> bool) -> Option<&(Member, Roll)> {
+    let leaders = rolls.values().filter(|(_, roll)| leads(roll));
+    leaders.max_by_key(|(_, roll)| roll.presence.term)
+}
+
+pub fn presences(rolls: &Rolls, own: (ReplicaId, Presence)) -> BTreeMap<ReplicaId, Presence> {
+    let others = rolls
+        .iter()
+        .map(|(id, (_, roll))| (*id, roll.presence.clone()));
+    others.chain([own]).collect()
+}
+
+impl Replica {
+    fn believes(&self, sender: &Member, roll: &Roll) -> bool {
+        if let Some(grant) = &roll.grant {
+            self.host
+                .peers
+                .lock()
+                .adopt(grant, &sender.key, &roll.members);
+        }
+        let is_peer = self.peer(sender.key).is_some();
+        let known = roll.members.iter().filter(|_| is_peer && roll.is_cleared());
+        known.for_each(|member| self.host.addresses.learn(member));
+        is_peer
+    }
+
+    pub(super) fn answer_roll(&self, identity: &Fingerprint) -> Roll {
+        let (engine, durable_state) = (self.engine(identity), self.host.durable_state.get());
+        let engine = engine.as_deref();
+        let log_summary = engine.map(Engine::log_summary);
+        let members = engine.map(|engine| engine.membership().members.into_values());
+        let mut members: Vec<_> = members.into_iter().flatten().collect();
+        let grant = match engine {
+            Some(engine) => {
+                let is_cleared = log_summary.as_ref().is_some_and(|log| log.cleared);
+                let leaving = members
+                    .iter()
+                    .filter(|_| is_cleared)
+                    .map(|member| member.key);
+                self.host
+                    .peers
+                    .lock()
+                    .grant(leaving, &engine.core.signer.key)
+            }
+            None => {
+                members.extend(self.host.peers.lock().contacts());
+                self.host.peers.lock().stored_grant()
+            }
+        };
+        let outlook = self.outlook.lock();
+        Roll {
+            start: self.host.start,
+            presence: Presence {
+                term: engine.map_or(Term(0), Engine::term),
+                fenced: durable_state.is_fenced(identity),
+                restoring: outlook
+                    .restoring
+                    .filter(|(under, _)| under == identity && engine.is_none())
+                    .map(|(_, committed)| committed),
+                log_summary,
+            },
+            leading: engine.is_some_and(Engine::has_majority),
+            elected: engine.is_some_and(Engine::is_leading),
+            serving_for: outlook
+                .serving_since
+                .map_or(Duration::ZERO, |since| since.elapsed()),
+            promised_ago: engine.and_then(Engine::promised_ago),
+            sealed: engine.and_then(Engine::sealed_end),
+            loss: durable_state.loss(identity).cloned(),
+            grant,
+            members,
+        }
+    }
+}
