@@ -12,3 +12,4 @@ mod mirrors;
 mod offline;
 mod scenarios;
 mod synth;
+mod upgrade;

@@ -1,0 +1,64 @@
+//! The sample ledger carried on into format 2, with every kind of block that it has.
+
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use kedge_books::{Block, Executor, Request, Shadow, Signer, Stamp, State, Transaction, parties};
+use kedge_trust::merkle::Frontier;
+use kedge_trust::{Epoch, LedgerId, ServiceKey, Term, Time};
+
+use crate::messages;
+use crate::sample::SAMPLE;
+
+pub static STAMPED: LazyLock<Stamped> = LazyLock::new(Stamped::make);
+
+pub struct Stamped {
+    /// Each block, after the executor that is about to replay it.
+    pub blocks: Vec<(Executor, Block)>,
+    /// The state before them, the tree after them, and the delta between.
+    pub delta: (State, Frontier, Bytes),
+}
+
+impl Stamped {
+    fn make() -> Self {
+        let signer = Signer {
+            key: Arc::new(ServiceKey::from_seed([0; 32])),
+            ledger: LedgerId([0; 16]),
+            epoch: Epoch(0),
+        };
+        let mut executor = SAMPLE.blocks[SAMPLE.blocks.len() - 1].0.clone();
+        let before = executor.state().clone();
+        let (mut shadow, mut blocks) = (Shadow::new(before.clone()), Vec::new());
+        let upgrade = Request::Upgrade(SAMPLE.chain.links().to_vec());
+        for (number, request) in (1..).zip([upgrade].into_iter().chain(messages::requests())) {
+            let stamp = Stamp {
+                time: Time::from_millis(1_800_000_000_000 + u64::from(number)),
+                secret: [number; 32],
+            };
+            let follower = executor.clone();
+            let (block, _) = executor.execute_stamped(&[request], &signer, Term(1), stamp);
+            shadow.apply(&executor.commit());
+            blocks.push((follower, block));
+        }
+        let end = executor.state().frontier().clone();
+        Self {
+            blocks,
+            delta: (before, end, shadow.cut().0.bytes().clone()),
+        }
+    }
+}
+
+pub fn leaves() -> Vec<Vec<u8>> {
+    let blocks = STAMPED.blocks.iter().chain(&SAMPLE.blocks[..3]);
+    blocks.flat_map(|(_, block)| block.leaves().take(4)).map(Vec::from).collect()
+}
+
+/// Whatever a leaf is read as can be shown.
+pub fn leaf(input: &[u8]) {
+    parties(input);
+    if let Ok(transaction) = Transaction::decode(input) {
+        assert_eq!(Some(transaction.seqno), kedge_trust::leaf::seqno(input));
+        let shown = transaction.time.map(|time| time.to_string().parse().unwrap());
+        assert_eq!(shown, transaction.time);
+    }
+}

@@ -1,0 +1,201 @@
+//! A service that release 0.1.0 made goes on under this program.
+//!
+//! `KEDGE_RELEASED` names a folder in which that release is unpacked and built, as `.ci/run` does.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Backup, Cluster, Kedge, Node, Witness, eventually, kedge, state_in};
+
+/// `kedge WORDS`, by the released program.
+fn released(words: &str) -> Kedge {
+    let folder = std::env::var_os("KEDGE_RELEASED").expect("KEDGE_RELEASED is set");
+    Kedge(Command::new(Path::new(&folder).join("target/release/kedge"))).words(words)
+}
+
+fn released_on(cluster: &Cluster, words: &str) -> Value {
+    released("cluster").words(words).with("--dir", cluster.dir()).ok()
+}
+
+/// What a bank kept of one request to the released program.
+struct Kept {
+    request: Value,
+    results: Vec<Value>,
+    seqno: u64,
+    receipt: PathBuf,
+}
+
+impl Kept {
+    fn pay(cluster: &Cluster, witness: &Witness) -> Self {
+        let request = witness.request(7);
+        let results = witness.send(&request);
+        let seqno = results[6]["seqno"].as_u64().unwrap();
+        let receipt = save(cluster, witness, &format!("/v1/transactions/{seqno}/receipt"), &format!("{seqno}.receipt"));
+        Self { request, results, seqno, receipt }
+    }
+
+    /// The resend gets the first answer, and the old receipt and a fresh one prove the same.
+    fn check(&self, cluster: &Cluster, witness: &Witness) {
+        assert_eq!(witness.send(&self.request), untimed(&self.results));
+        let seqno = self.seqno;
+        let chain = save(cluster, witness, &format!("/v1/identity/chain?seqno={seqno}"), "chain");
+        let fresh = save(cluster, witness, &format!("/v1/transactions/{seqno}/receipt"), "fresh");
+        let [old, fresh] = [&self.receipt, &fresh].map(|receipt| {
+            let verify = kedge("verify").with("--identity", cluster.identity());
+            verify.with("--chain", &chain).arg(receipt).ok()["transaction"].take()
+        });
+        assert_eq!(old, fresh);
+        assert_eq!(old["reference"], self.request["payments"][6]["reference"]);
+    }
+}
+
+fn save(cluster: &Cluster, witness: &Witness, path: &str, name: &str) -> PathBuf {
+    let file = cluster.dir().join(name);
+    std::fs::write(&file, witness.read(path).body).unwrap();
+    file
+}
+
+/// What the released program answered, as this one answers it.
+fn untimed(answers: &[Value]) -> Vec<Value> {
+    let mut answers = answers.to_vec();
+    answers.iter_mut().for_each(|answer| answer["time"] = Value::Null);
+    answers
+}
+
+fn wait_for_format_2(cluster: &Cluster) {
+    for node in cluster.nodes() {
+        eventually(&format!("{} is in format 2", node.name), || {
+            (cluster.wait_open(&node)["format"] == 2).then_some(())
+        });
+    }
+}
+
+fn fill_segments(witness: &Witness) {
+    (0..8).for_each(|_| _ = witness.pay(25));
+}
+
+#[test]
+#[ignore = "needs release 0.1.0 in KEDGE_RELEASED"]
+fn a_released_service_opens_whole_goes_on_in_format_2_and_recovers_from_a_format_1_snapshot() {
+    let cluster = Cluster::empty();
+    let archive = cluster.dir().join("archive");
+    released("cluster up --replicas 3 --banks 2 --mirrors 2 --snapshot-every 50 --disk-budget 20KB")
+        .with("--archive", &archive)
+        .with("--dir", cluster.dir())
+        .ok();
+    let (witness, mut kept) = (Witness::of(&cluster), Vec::new());
+    for _ in 0..2 {
+        fill_segments(&witness);
+        kept.push(Kept::pay(&cluster, &witness));
+        released("cluster recover --die-after mint").with("--dir", cluster.dir()).output();
+        released_on(&cluster, "recover");
+    }
+    fill_segments(&witness);
+    kept.push(Kept::pay(&cluster, &witness));
+    let before = untimed(&witness.check());
+    let archived = eventually("segments are archived", || {
+        let files = Backup::of(&archive.join("ledger"));
+        let sealed = files.0.into_iter().filter(|(name, _)| name.extension().is_some_and(|end| end == "segment"));
+        Some(Vec::from_iter(sealed)).filter(|sealed| sealed.len() > 8)
+    });
+
+    // The old program dies in mid-write, and the banks go on trying until the new one answers.
+    witness.under_load(|| {
+        cluster.crash();
+        cluster.command("up").ok();
+        wait_for_format_2(&cluster);
+        witness.wait_for_more();
+    });
+    let check = || {
+        let ledger = witness.check();
+        assert_eq!(ledger[..before.len()], before);
+        let upgrade = ledger.iter().position(|found| found["kind"] == "upgrade").unwrap();
+        assert!(ledger[..upgrade].iter().all(|found| found["time"].is_null()));
+        assert!(ledger[upgrade..].is_sorted_by_key(|found| found["time"].as_str().unwrap()));
+        kept.iter().for_each(|kept| kept.check(&cluster, &witness));
+    };
+    fill_segments(&witness);
+    check();
+    let request = witness.request(3);
+    let results = witness.send(&request);
+    let page = format!("/v1/transactions?from={}&limit=1", results[0]["seqno"]);
+    for mirror in cluster.nodes().iter().filter(|node| node.role == "mirror") {
+        let read = || cluster.bank("bank01").get(&mirror.url, &page).ok().filter(|reply| reply.status == 200);
+        assert_eq!(eventually("a mirror answers", read).json()["transactions"][0]["time"], results[0]["time"]);
+    }
+
+    cluster.settle();
+    cluster.crash();
+    cluster.replicas().iter().for_each(|node| _ = node.keep_oldest_snapshot());
+    let is_sidecar_or_newer = |path: &PathBuf| path.file_name() != cluster.replicas()[0].snapshots()[0].file_name();
+    let copies = crate::harness::files_under(&archive.join("snapshots"));
+    for path in copies.into_iter().filter(|path| path.parent().unwrap().ends_with("snapshots")) {
+        if is_sidecar_or_newer(&path) {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+    let report = cluster.command("recover").ok();
+    assert_eq!(report["path"], "snapshot", "{report}");
+    assert!(report["snapshot"]["seqno"].as_u64().unwrap() < before.len() as u64, "{report}");
+    fill_segments(&witness);
+    check();
+    assert_eq!(witness.send(&request), results);
+    wait_for_format_2(&cluster);
+
+    cluster.settle();
+    cluster.command("down").ok();
+    for node in cluster.replicas() {
+        let offline = |words| node.offline(words, &cluster.identity()).with("--archive", &archive).ok();
+        offline("audit");
+        assert_eq!(state_in(&offline("rehearse")), state_in(&offline("rehearse --full-replay")));
+    }
+    let now = Backup::of(&archive.join("ledger")).0;
+    assert!(archived.iter().all(|(name, bytes)| now.get(name) == Some(bytes)), "a sealed segment changed");
+}
+
+#[test]
+#[ignore = "needs release 0.1.0 in KEDGE_RELEASED"]
+fn the_ledger_stays_in_format_1_while_a_voter_runs_the_released_program() {
+    let cluster = Cluster::empty();
+    released_on(&cluster, "up --replicas 5 --banks 1 --snapshot-every 50");
+    let witness = Witness::of(&cluster);
+    fill_segments(&witness);
+    released_on(&cluster, "down");
+
+    let replicas = cluster.replicas();
+    let (old, new): (&Node, _) = replicas.split_last().unwrap();
+    released_on(&cluster, &format!("start {}", old.name));
+    cluster.start(new);
+    fill_segments(&witness);
+    assert!(witness.send(&witness.request(1))[0]["time"].is_null());
+    assert!(new.iter().all(|node| cluster.wait_open(node)["format"] == json!(1)));
+
+    cluster.node(&old.name).kill();
+    cluster.start(std::slice::from_ref(old));
+    wait_for_format_2(&cluster);
+    assert!(witness.send(&witness.request(1))[0]["time"].is_string());
+    witness.check();
+}
+
+#[test]
+#[ignore = "needs release 0.1.0 in KEDGE_RELEASED"]
+fn the_first_thing_that_this_program_does_to_a_released_service_may_be_to_recover_it() {
+    let cluster = Cluster::empty();
+    released_on(&cluster, "up --replicas 3 --banks 1 --snapshot-every 50");
+    let witness = Witness::of(&cluster);
+    fill_segments(&witness);
+    let kept = Kept::pay(&cluster, &witness);
+    released("cluster recover --die-after record").with("--dir", cluster.dir()).output();
+    cluster.crash();
+
+    cluster.command("recover").ok();
+    wait_for_format_2(&cluster);
+    fill_segments(&witness);
+    kept.check(&cluster, &witness);
+    witness.check();
+    cluster.settle();
+    cluster.command("down").ok();
+    cluster.replicas()[0].offline("audit", &cluster.identity()).ok();
+}

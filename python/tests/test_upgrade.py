@@ -1,0 +1,87 @@
+"""A service that release 0.1.0 made, under this program, with both releases' Python packages."""
+
+import json
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from real_cluster import Cluster, check_with_public_libraries
+
+from kedge import NewAccount, Payment
+from kedge.verifier import Anchor, verify_receipt
+
+RELEASED = os.environ.get("KEDGE_RELEASED")
+pytestmark = pytest.mark.skipif(not RELEASED, reason="needs release 0.1.0 in KEDGE_RELEASED")
+
+# What a bank wrote against that release's documents.
+RELEASED_BANK = """
+import json, pathlib, sys
+import kedge
+from kedge.verifier import Anchor, verify_receipt
+
+home, urls = pathlib.Path(sys.argv[1]), sys.argv[2:]
+keys = {"certificate": home / "banks/bank01.pem", "key": home / "banks/bank01.key"}
+with kedge.Client(urls, identity=home / "service.pem", **keys) as bank:
+    payments = [kedge.Payment("A", "B", 7, "EUR", "old client")] * 2
+    outcomes = bank.channel("old").pay(payments)
+    assert bank.channel("old", sequence=0).pay(payments) == outcomes
+    assert bank.status()["state"] == "open" and bank.account("A").balance < 0
+    listed, anchor = list(bank.transactions()), Anchor.from_pem((home / "service.pem").read_bytes())
+    proven = [verify_receipt(anchor, bank.receipt(each["seqno"])).transaction for each in listed]
+print(json.dumps({"package": kedge.__file__, "listed": listed, "proven": proven}))
+"""
+
+
+@pytest.fixture(scope="module")
+def upgraded(program, tmp_path_factory):
+    """The cluster, and the outcomes of one payment in each format."""
+    home = tmp_path_factory.mktemp("kedge") / "cluster"
+    old, new = Cluster(Path(RELEASED) / "target/release/kedge", home), Cluster(program, home)
+    try:
+        old.do("up", "--replicas", "3", "--banks", "2")
+        with old.client("operator") as operator:
+            accounts = [NewAccount("A", "bank01", "EUR", 1000), NewAccount("B", "bank02", "EUR")]
+            operator.open_accounts(accounts)
+        with old.client("banks/bank01") as bank:
+            outcomes = bank.channel("gw").pay([Payment("A", "B", 1, "EUR", "format 1")])
+        old.do("down")
+        new.do("up")
+        with new.client("banks/bank01") as bank:
+            deadline = time.monotonic() + 180
+            while bank.status()["format"] != 2:
+                assert time.monotonic() < deadline, "the ledger stays in format 1"
+                time.sleep(0.05)
+            outcomes += bank.channel("gw").pay([Payment("A", "B", 2, "EUR", "format 2")])
+        yield new, outcomes
+    finally:
+        new.do("down")
+
+
+def test_every_verifier_proves_receipts_of_both_formats(upgraded):
+    cluster, outcomes = upgraded
+    assert [outcome.time is None for outcome in outcomes] == [True, False]
+    anchor = Anchor.from_pem(cluster.identity.read_bytes())
+    with cluster.client("operator") as operator:
+        for outcome in outcomes:
+            receipt = operator.receipt(outcome.seqno)
+            check_with_public_libraries(receipt, cluster.identity, outcome.seqno)
+            assert verify_receipt(anchor, receipt).transaction["time"] == outcome.time
+        listed = list(operator.transactions())
+        assert {"genesis", "upgrade", "payment"} < {each["kind"] for each in listed}
+        for each in listed:
+            proven = verify_receipt(anchor, operator.receipt(each["seqno"])).transaction
+            assert proven.items() <= each.items() and "time" in proven
+
+
+def test_the_released_client_pays_and_its_verifier_reads_payments_of_both_formats(upgraded):
+    cluster, _ = upgraded
+    environment = os.environ | {"PYTHONPATH": f"{RELEASED}/python"}
+    command = [sys.executable, "-P", "-c", RELEASED_BANK, cluster.home, *cluster.urls()]
+    seen = json.loads(subprocess.check_output(command, env=environment))
+    assert Path(seen["package"]).is_relative_to(RELEASED)
+    times = [each.pop("time") for each in seen["listed"]]
+    assert [each is None for each in times] == [True, False, False, False]
+    assert seen["proven"] == seen["listed"]
