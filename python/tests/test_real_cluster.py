@@ -1,42 +1,14 @@
 """Plain curl, other people's COSE libraries and this package, against a running cluster."""
 
 import json
-import subprocess
 
-import cbor2
-import cwt
 import pytest
-import scitt_cose
-from cryptography import x509
-from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from kedge import Client, NewAccount, Payment, Refused, SequenceConflict
+from kedge import NewAccount, Payment, Refused, SequenceConflict
 from kedge.verifier import Anchor, Rejected, verify_receipt
+from real_cluster import Cluster, check_with_public_libraries
 
 PAYER, PAYEE = "../Zürich ?#%", ".."
-
-
-class Cluster:
-    def __init__(self, program, home):
-        self.program, self.home = program, home
-        self.identity = home / "service.pem"
-
-    def do(self, *command):
-        subprocess.run([self.program, "cluster", *command, "--dir", self.home], check=True)
-
-    def urls(self):
-        return [
-            node["url"] for node in json.loads((self.home / "cluster.json").read_text())["nodes"]
-        ]
-
-    def client(self, name):
-        keys = {"certificate": self.home / f"{name}.pem", "key": self.home / f"{name}.key"}
-        return Client(self.urls(), identity=self.identity, **keys)
-
-    def curl(self, path, *options):
-        bank = ["--cert", self.home / "banks/bank01.pem", "--key", self.home / "banks/bank01.key"]
-        command = ["curl", "-fsS", "--retry", "30", "--cacert", self.identity, *bank, *options]
-        return subprocess.check_output([*command, self.urls()[0] + path])
 
 
 @pytest.fixture(scope="module")
@@ -61,31 +33,7 @@ def test_public_libraries_verify_a_receipt_fetched_with_curl(cluster):
     reply = cluster.curl("/v1/payments", "-H", "Content-Type: application/json", "-d", body)
     seqno = json.loads(reply)["results"][0]["seqno"]
     receipt = cluster.curl(f"/v1/transactions/{seqno}/receipt")
-    key = x509.load_pem_x509_certificate(cluster.identity.read_bytes()).public_key()
-    pem = key.public_bytes(Encoding.PEM, PublicFormat.SubjectPublicKeyInfo)
-
-    unprotected = cbor2.loads(receipt).value[1]
-    leaf = unprotected[-70002]
-    assert leaf.startswith(seqno.to_bytes(8)) and b"paid with curl" in leaf
-    altered = leaf.replace(b"curl", b"hurl")
-
-    def by_scitt_cose(leaf):
-        return scitt_cose.verify_receipt(receipt, leaf_entry_hex=leaf.hex(), log_public_key_pem=pem)
-
-    assert by_scitt_cose(leaf).ok and by_scitt_cose(leaf).leaf_index == seqno - 1
-    assert not by_scitt_cose(altered).ok
-
-    def by_cwt(leaf):
-        """cwt knows COSE but not Merkle trees, so it is handed the root that the proof leads to."""
-        size, index, path = cbor2.loads(unprotected[396][-1][0])
-        nodes = [node.hex() for node in path]
-        root = scitt_cose.merkle.root_from_inclusion_proof(leaf.hex(), index, size, nodes)
-        cose_key = cwt.COSEKey.from_pem(pem)
-        return cwt.COSE.new().decode(receipt, cose_key, detached_payload=bytes.fromhex(root))
-
-    assert len(by_cwt(leaf)) == 32
-    with pytest.raises(cwt.VerifyError):
-        by_cwt(altered)
+    assert b"paid with curl" in check_with_public_libraries(receipt, cluster.identity, seqno)
 
 
 def test_a_bank_pays_once_and_proves_it_across_recoveries(cluster):

@@ -8,10 +8,10 @@ import time
 from pathlib import Path
 
 import pytest
-from real_cluster import Cluster, check_with_public_libraries
 
 from kedge import NewAccount, Payment
 from kedge.verifier import Anchor, verify_receipt
+from real_cluster import Cluster, check_with_public_libraries
 
 RELEASED = os.environ.get("KEDGE_RELEASED")
 pytestmark = pytest.mark.skipif(not RELEASED, reason="needs release 0.1.0 in KEDGE_RELEASED")

@@ -7,6 +7,7 @@ mod directory;
 mod messages;
 mod sample;
 mod signed;
+mod stamped;
 mod state;
 
 /// One family of parsers.
@@ -17,7 +18,7 @@ pub struct Target {
     pub run: fn(&[u8]),
 }
 
-pub const TARGETS: [Target; 7] = [
+pub const TARGETS: [Target; 8] = [
     Target {
         name: "receipt",
         seeds: signed::receipts,
@@ -27,6 +28,11 @@ pub const TARGETS: [Target; 7] = [
         name: "sidecar",
         seeds: signed::sidecars,
         run: signed::sidecar,
+    },
+    Target {
+        name: "leaf",
+        seeds: stamped::leaves,
+        run: stamped::leaf,
     },
     Target {
         name: "block",

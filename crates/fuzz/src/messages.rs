@@ -148,7 +148,7 @@ fn member() -> Member {
     }
 }
 
-fn requests() -> Vec<Request> {
+pub fn requests() -> Vec<Request> {
     let state = SAMPLE.blocks[SAMPLE.blocks.len() - 1].0.state();
     let ids: Vec<String> = state.balances().map(|(id, _)| id.into()).collect();
     let payment = |to: &String| Payment {

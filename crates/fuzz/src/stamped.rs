@@ -50,7 +50,10 @@ impl Stamped {
 
 pub fn leaves() -> Vec<Vec<u8>> {
     let blocks = STAMPED.blocks.iter().chain(&SAMPLE.blocks[..3]);
-    blocks.flat_map(|(_, block)| block.leaves().take(4)).map(Vec::from).collect()
+    blocks
+        .flat_map(|(_, block)| block.leaves().take(4))
+        .map(Vec::from)
+        .collect()
 }
 
 /// Whatever a leaf is read as can be shown.
@@ -58,7 +61,9 @@ pub fn leaf(input: &[u8]) {
     parties(input);
     if let Ok(transaction) = Transaction::decode(input) {
         assert_eq!(Some(transaction.seqno), kedge_trust::leaf::seqno(input));
-        let shown = transaction.time.map(|time| time.to_string().parse().unwrap());
+        let shown = transaction
+            .time
+            .map(|time| time.to_string().parse().unwrap());
         assert_eq!(shown, transaction.time);
     }
 }

@@ -4,15 +4,27 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use kedge_books::{
-    Block, Delta, Outline, Piece, PieceEntry, State, Transaction, Unverified, parties,
+    Block, Delta, Executor, Outline, Piece, PieceEntry, State, Transaction, Unverified, parties,
 };
 use kedge_trust::ProvenEvidence;
+use kedge_trust::merkle::Frontier;
 
 use crate::sample::SAMPLE;
+use crate::stamped::STAMPED;
 use crate::{pick, picking};
 
+static BLOCKS: LazyLock<Vec<(Executor, Block)>> =
+    LazyLock::new(|| [&STAMPED.blocks[..], &SAMPLE.blocks].concat());
+
+/// Each delta, after the state that it applies to and the tree that it leads to.
+static DELTAS: LazyLock<Vec<(State, Frontier, Bytes)>> = LazyLock::new(|| {
+    let segments = SAMPLE.segments.iter().cloned();
+    let deltas = segments.map(|(before, sealed, delta)| (before, sealed.end().clone(), delta));
+    deltas.chain([STAMPED.delta.clone()]).collect()
+});
+
 pub fn blocks() -> Vec<Vec<u8>> {
-    picking(SAMPLE.blocks.iter().map(|(_, block)| {
+    picking(BLOCKS.iter().map(|(_, block)| {
         let mut bytes = Vec::new();
         block.encode(&mut bytes);
         bytes
@@ -21,7 +33,7 @@ pub fn blocks() -> Vec<Vec<u8>> {
 
 /// A block that is refused, or rolled back, leaves the state as it was.
 pub fn block(input: &[u8]) {
-    let Some(((before, _), bytes)) = pick(&SAMPLE.blocks, input) else {
+    let Some(((before, _), bytes)) = pick(&BLOCKS, input) else {
         return;
     };
     let Ok(block) = Block::decode(Bytes::copy_from_slice(bytes)) else {
@@ -38,16 +50,16 @@ pub fn block(input: &[u8]) {
 }
 
 pub fn deltas() -> Vec<Vec<u8>> {
-    picking(SAMPLE.segments.iter().map(|(.., delta)| delta))
+    picking(DELTAS.iter().map(|(.., delta)| delta))
 }
 
 pub fn delta(input: &[u8]) {
-    let Some(((before, sealed, _), bytes)) = pick(&SAMPLE.segments, input) else {
+    let Some(((before, end, _), bytes)) = pick(&DELTAS, input) else {
         return;
     };
     let mut state = before.clone();
     if let Ok(delta) = Delta::decode(Bytes::copy_from_slice(bytes))
-        && state.apply_all(&[delta], sealed.end().clone()).is_ok()
+        && state.apply_all(&[delta], end.clone()).is_ok()
     {
         state.digest();
     }

@@ -12,11 +12,17 @@ use crate::harness::{Backup, Cluster, Kedge, Node, Witness, eventually, kedge, s
 /// `kedge WORDS`, by the released program.
 fn released(words: &str) -> Kedge {
     let folder = std::env::var_os("KEDGE_RELEASED").expect("KEDGE_RELEASED is set");
-    Kedge(Command::new(Path::new(&folder).join("target/release/kedge"))).words(words)
+    Kedge(Command::new(
+        Path::new(&folder).join("target/release/kedge"),
+    ))
+    .words(words)
 }
 
 fn released_on(cluster: &Cluster, words: &str) -> Value {
-    released("cluster").words(words).with("--dir", cluster.dir()).ok()
+    released("cluster")
+        .words(words)
+        .with("--dir", cluster.dir())
+        .ok()
 }
 
 /// What a bank kept of one request to the released program.
@@ -32,16 +38,36 @@ impl Kept {
         let request = witness.request(7);
         let results = witness.send(&request);
         let seqno = results[6]["seqno"].as_u64().unwrap();
-        let receipt = save(cluster, witness, &format!("/v1/transactions/{seqno}/receipt"), &format!("{seqno}.receipt"));
-        Self { request, results, seqno, receipt }
+        let receipt = save(
+            cluster,
+            witness,
+            &format!("/v1/transactions/{seqno}/receipt"),
+            &format!("{seqno}.receipt"),
+        );
+        Self {
+            request,
+            results,
+            seqno,
+            receipt,
+        }
     }
 
     /// The resend gets the first answer, and the old receipt and a fresh one prove the same.
     fn check(&self, cluster: &Cluster, witness: &Witness) {
         assert_eq!(witness.send(&self.request), untimed(&self.results));
         let seqno = self.seqno;
-        let chain = save(cluster, witness, &format!("/v1/identity/chain?seqno={seqno}"), "chain");
-        let fresh = save(cluster, witness, &format!("/v1/transactions/{seqno}/receipt"), "fresh");
+        let chain = save(
+            cluster,
+            witness,
+            &format!("/v1/identity/chain?seqno={seqno}"),
+            "chain",
+        );
+        let fresh = save(
+            cluster,
+            witness,
+            &format!("/v1/transactions/{seqno}/receipt"),
+            "fresh",
+        );
         let [old, fresh] = [&self.receipt, &fresh].map(|receipt| {
             let verify = kedge("verify").with("--identity", cluster.identity());
             verify.with("--chain", &chain).arg(receipt).ok()["transaction"].take()
@@ -60,7 +86,9 @@ fn save(cluster: &Cluster, witness: &Witness, path: &str, name: &str) -> PathBuf
 /// What the released program answered, as this one answers it.
 fn untimed(answers: &[Value]) -> Vec<Value> {
     let mut answers = answers.to_vec();
-    answers.iter_mut().for_each(|answer| answer["time"] = Value::Null);
+    answers
+        .iter_mut()
+        .for_each(|answer| answer["time"] = Value::Null);
     answers
 }
 
@@ -81,15 +109,19 @@ fn fill_segments(witness: &Witness) {
 fn a_released_service_opens_whole_goes_on_in_format_2_and_recovers_from_a_format_1_snapshot() {
     let cluster = Cluster::empty();
     let archive = cluster.dir().join("archive");
-    released("cluster up --replicas 3 --banks 2 --mirrors 2 --snapshot-every 50 --disk-budget 20KB")
-        .with("--archive", &archive)
-        .with("--dir", cluster.dir())
-        .ok();
+    released(
+        "cluster up --replicas 3 --banks 2 --mirrors 2 --snapshot-every 50 --disk-budget 20KB",
+    )
+    .with("--archive", &archive)
+    .with("--dir", cluster.dir())
+    .ok();
     let (witness, mut kept) = (Witness::of(&cluster), Vec::new());
     for _ in 0..2 {
         fill_segments(&witness);
         kept.push(Kept::pay(&cluster, &witness));
-        released("cluster recover --die-after mint").with("--dir", cluster.dir()).output();
+        released("cluster recover --die-after mint")
+            .with("--dir", cluster.dir())
+            .output();
         released_on(&cluster, "recover");
     }
     fill_segments(&witness);
@@ -97,7 +129,10 @@ fn a_released_service_opens_whole_goes_on_in_format_2_and_recovers_from_a_format
     let before = untimed(&witness.check());
     let archived = eventually("segments are archived", || {
         let files = Backup::of(&archive.join("ledger"));
-        let sealed = files.0.into_iter().filter(|(name, _)| name.extension().is_some_and(|end| end == "segment"));
+        let sealed = files
+            .0
+            .into_iter()
+            .filter(|(name, _)| name.extension().is_some_and(|end| end == "segment"));
         Some(Vec::from_iter(sealed)).filter(|sealed| sealed.len() > 8)
     });
 
@@ -111,8 +146,15 @@ fn a_released_service_opens_whole_goes_on_in_format_2_and_recovers_from_a_format
     let check = || {
         let ledger = witness.check();
         assert_eq!(ledger[..before.len()], before);
-        let upgrade = ledger.iter().position(|found| found["kind"] == "upgrade").unwrap();
-        assert!(ledger[..upgrade].iter().all(|found| found["time"].is_null()));
+        let upgrade = ledger
+            .iter()
+            .position(|found| found["kind"] == "upgrade")
+            .unwrap();
+        assert!(
+            ledger[..upgrade]
+                .iter()
+                .all(|found| found["time"].is_null())
+        );
         assert!(ledger[upgrade..].is_sorted_by_key(|found| found["time"].as_str().unwrap()));
         kept.iter().for_each(|kept| kept.check(&cluster, &witness));
     };
@@ -122,23 +164,42 @@ fn a_released_service_opens_whole_goes_on_in_format_2_and_recovers_from_a_format
     let results = witness.send(&request);
     let page = format!("/v1/transactions?from={}&limit=1", results[0]["seqno"]);
     for mirror in cluster.nodes().iter().filter(|node| node.role == "mirror") {
-        let read = || cluster.bank("bank01").get(&mirror.url, &page).ok().filter(|reply| reply.status == 200);
-        assert_eq!(eventually("a mirror answers", read).json()["transactions"][0]["time"], results[0]["time"]);
+        let read = || {
+            cluster
+                .bank("bank01")
+                .get(&mirror.url, &page)
+                .ok()
+                .filter(|reply| reply.status == 200)
+        };
+        assert_eq!(
+            eventually("a mirror answers", read).json()["transactions"][0]["time"],
+            results[0]["time"]
+        );
     }
 
     cluster.settle();
     cluster.crash();
-    cluster.replicas().iter().for_each(|node| _ = node.keep_oldest_snapshot());
-    let is_sidecar_or_newer = |path: &PathBuf| path.file_name() != cluster.replicas()[0].snapshots()[0].file_name();
+    cluster
+        .replicas()
+        .iter()
+        .for_each(|node| _ = node.keep_oldest_snapshot());
+    let is_sidecar_or_newer =
+        |path: &PathBuf| path.file_name() != cluster.replicas()[0].snapshots()[0].file_name();
     let copies = crate::harness::files_under(&archive.join("snapshots"));
-    for path in copies.into_iter().filter(|path| path.parent().unwrap().ends_with("snapshots")) {
+    for path in copies
+        .into_iter()
+        .filter(|path| path.parent().unwrap().ends_with("snapshots"))
+    {
         if is_sidecar_or_newer(&path) {
             std::fs::remove_file(path).unwrap();
         }
     }
     let report = cluster.command("recover").ok();
     assert_eq!(report["path"], "snapshot", "{report}");
-    assert!(report["snapshot"]["seqno"].as_u64().unwrap() < before.len() as u64, "{report}");
+    assert!(
+        report["snapshot"]["seqno"].as_u64().unwrap() < before.len() as u64,
+        "{report}"
+    );
     fill_segments(&witness);
     check();
     assert_eq!(witness.send(&request), results);
@@ -147,12 +208,24 @@ fn a_released_service_opens_whole_goes_on_in_format_2_and_recovers_from_a_format
     cluster.settle();
     cluster.command("down").ok();
     for node in cluster.replicas() {
-        let offline = |words| node.offline(words, &cluster.identity()).with("--archive", &archive).ok();
+        let offline = |words| {
+            node.offline(words, &cluster.identity())
+                .with("--archive", &archive)
+                .ok()
+        };
         offline("audit");
-        assert_eq!(state_in(&offline("rehearse")), state_in(&offline("rehearse --full-replay")));
+        assert_eq!(
+            state_in(&offline("rehearse")),
+            state_in(&offline("rehearse --full-replay"))
+        );
     }
     let now = Backup::of(&archive.join("ledger")).0;
-    assert!(archived.iter().all(|(name, bytes)| now.get(name) == Some(bytes)), "a sealed segment changed");
+    assert!(
+        archived
+            .iter()
+            .all(|(name, bytes)| now.get(name) == Some(bytes)),
+        "a sealed segment changed"
+    );
 }
 
 #[test]
@@ -170,7 +243,10 @@ fn the_ledger_stays_in_format_1_while_a_voter_runs_the_released_program() {
     cluster.start(new);
     fill_segments(&witness);
     assert!(witness.send(&witness.request(1))[0]["time"].is_null());
-    assert!(new.iter().all(|node| cluster.wait_open(node)["format"] == json!(1)));
+    assert!(
+        new.iter()
+            .all(|node| cluster.wait_open(node)["format"] == json!(1))
+    );
 
     cluster.node(&old.name).kill();
     cluster.start(std::slice::from_ref(old));
@@ -187,7 +263,9 @@ fn the_first_thing_that_this_program_does_to_a_released_service_may_be_to_recove
     let witness = Witness::of(&cluster);
     fill_segments(&witness);
     let kept = Kept::pay(&cluster, &witness);
-    released("cluster recover --die-after record").with("--dir", cluster.dir()).output();
+    released("cluster recover --die-after record")
+        .with("--dir", cluster.dir())
+        .output();
     cluster.crash();
 
     cluster.command("recover").ok();
@@ -197,5 +275,7 @@ fn the_first_thing_that_this_program_does_to_a_released_service_may_be_to_recove
     witness.check();
     cluster.settle();
     cluster.command("down").ok();
-    cluster.replicas()[0].offline("audit", &cluster.identity()).ok();
+    cluster.replicas()[0]
+        .offline("audit", &cluster.identity())
+        .ok();
 }

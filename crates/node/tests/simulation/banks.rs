@@ -114,6 +114,19 @@ impl Banks {
         }
     }
 
+    /// Takes over a transaction from before the world began.
+    pub fn remember(&mut self, transaction: Transaction) {
+        let Some(payment) = transaction.payment() else {
+            return self.record.note(transaction);
+        };
+        let payer = self
+            .payers
+            .iter_mut()
+            .find(|payer| bank_name(payer.bank) == payment.bank);
+        payer.unwrap().sequence = payment.sequence;
+        self.record.note_acknowledged(transaction);
+    }
+
     pub fn resume(&mut self) {
         self.is_paying = true;
     }

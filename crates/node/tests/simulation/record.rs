@@ -37,7 +37,7 @@ impl Record {
         self.note(transaction);
     }
 
-    fn note(&mut self, transaction: Transaction) {
+    pub fn note(&mut self, transaction: Transaction) {
         let earlier = self.transactions.entry(transaction.seqno);
         let earlier = earlier.or_insert_with(|| transaction.clone());
         assert_eq!(*earlier, transaction, "P1: one seqno, two transactions");

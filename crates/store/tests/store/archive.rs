@@ -117,10 +117,9 @@ fn what_was_put_in_a_directory_survives_power_loss() {
 }
 
 #[test]
+#[ignore = "needs SeaweedFS (weed) on the path"]
 fn a_real_s3_server_is_an_archive() {
-    let Some(server) = seaweed::Server::start() else {
-        return;
-    };
+    let server = seaweed::Server::start();
     let settings = settings(&[server.url()]);
     let archive = Archive::on_s3("s3://kedge/a prefix/", &settings).unwrap();
     server.wait_until(|| archive.put("ready", random_bytes(1)).is_ok());

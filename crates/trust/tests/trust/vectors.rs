@@ -1,7 +1,6 @@
 //! The Merkle proof vectors of github.com/transparency-dev/merkle, as one JSON case a line, from the
 //! folder that `KEDGE_MERKLE_VECTORS` names.
 
-use std::io::Write;
 use std::path::Path;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -12,15 +11,7 @@ use serde_json::Value;
 /// Checks each case. `accepts` gives `None` if a hash has the wrong length, which our types cannot
 /// even hold.
 fn check(file: &str, accepts: impl Fn(&Value) -> Option<bool>) {
-    let Some(folder) = std::env::var_os("KEDGE_MERKLE_VECTORS") else {
-        // Written past the test harness's capture, so that the skip is seen.
-        writeln!(
-            std::io::stderr().lock(),
-            "SKIPPED: {file}, since KEDGE_MERKLE_VECTORS is not set"
-        )
-        .unwrap();
-        return;
-    };
+    let folder = std::env::var_os("KEDGE_MERKLE_VECTORS").expect("KEDGE_MERKLE_VECTORS is set");
     let lines = std::fs::read_to_string(Path::new(&folder).join(file)).unwrap();
     let mut accepted = 0;
     for line in lines.lines() {
@@ -52,6 +43,7 @@ fn proof(case: &Value) -> Option<Vec<Hash>> {
 }
 
 #[test]
+#[ignore = "needs the vectors in KEDGE_MERKLE_VECTORS"]
 fn inclusion_proofs_get_the_published_verdicts() {
     check("inclusion.jsonl", |case| {
         let (index, size) = (
@@ -69,6 +61,7 @@ fn inclusion_proofs_get_the_published_verdicts() {
 }
 
 #[test]
+#[ignore = "needs the vectors in KEDGE_MERKLE_VECTORS"]
 fn consistency_proofs_get_the_published_verdicts() {
     check("consistency.jsonl", |case| {
         let (old, new) = (

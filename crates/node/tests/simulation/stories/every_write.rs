@@ -4,7 +4,7 @@
 //! and the last seed must lie beyond its end, which shows that no write was left out.
 
 use kedge_node::recovery::Milestone;
-use kedge_trust::Seqno;
+use kedge_trust::{Format, Seqno};
 
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;
@@ -115,4 +115,48 @@ fn snapshotting_survives_a_power_loss_at_every_write_of_all_replicas() {
         world.finish();
         was_reached
     });
+}
+
+/// From the first start on the disks of release 0.1.0 to the first snapshot in format 2.
+fn upgrade(victims: &[usize], writes: u64) -> bool {
+    let mut world = World::released(WORLD);
+    let next = world.banks.record.known_committed().next();
+    world.banks.resume();
+    victims
+        .iter()
+        .for_each(|place| world.machines[*place].disk.fail_after(writes));
+    world.start(0..3);
+    let is_upgraded = |world: &World, place: &usize| {
+        let status = world.machines[*place].status();
+        status.is_some_and(|status| {
+            status.format == Some(Format::V2) && status.snapshot_seqno > Some(next)
+        })
+    };
+    let has_failed = |world: &World| {
+        victims
+            .iter()
+            .any(|place| !world.machines[*place].is_running())
+    };
+    world.expect("the upgrade ends or is cut short", |world| {
+        has_failed(world) || victims.iter().all(|place| is_upgraded(world, place))
+    });
+    let was_reached = has_failed(&world);
+    world.cut_all_power();
+    world.finish();
+    assert!(
+        (0..3).all(|place| is_upgraded(&world, &place)),
+        "{}",
+        world.describe()
+    );
+    was_reached
+}
+
+#[test]
+fn an_upgrade_survives_a_power_loss_at_every_write_of_one_replica() {
+    (0..3).for_each(|place| for_every_write(60, |writes| upgrade(&[place], writes)));
+}
+
+#[test]
+fn an_upgrade_survives_a_power_loss_at_every_write_of_all_replicas() {
+    for_every_write(60, |writes| upgrade(&[0, 1, 2], writes));
 }

@@ -8,6 +8,7 @@ mod machine;
 mod network;
 mod operator;
 mod process;
+mod released;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -97,6 +98,13 @@ impl World {
             epoch: Epoch(0),
         };
         let anchor = signer.key.anchor(signer.ledger, signer.epoch);
+        let mut world = Self::assemble(random, shape, members, anchor);
+        world.found(&signer, shape);
+        world
+    }
+
+    /// Machines with empty disks, none of them running.
+    fn assemble(mut random: StdRng, shape: Shape, members: Vec<Member>, anchor: Anchor) -> Self {
         let net = Net::new(random.random(), shape.latency);
         let archive = shape.has_archive.then(|| MemoryDisk::new(random.random()));
         let surroundings = machine::Surroundings {
@@ -114,7 +122,7 @@ impl World {
                 random.random(),
             )
         };
-        let mut world = Self {
+        Self {
             now: Duration::ZERO,
             time: surroundings.time.clone(),
             machines: members.iter().cloned().map(build).collect(),
@@ -123,9 +131,7 @@ impl World {
             archive,
             net,
             random,
-        };
-        world.found(&signer, shape);
-        world
+        }
     }
 
     fn found(&mut self, signer: &Signer, shape: Shape) {

@@ -28,7 +28,8 @@ impl World {
             let old = LocalDisk::new(folder.join(&machine.member.name));
             for within in ["", LEDGER, SNAPSHOTS, PIECES] {
                 for (name, length) in old.list(within).unwrap() {
-                    write_atomic(&machine.disk, &name, &old.read(&name, 0..length).unwrap()).unwrap();
+                    write_atomic(&machine.disk, &name, &old.read(&name, 0..length).unwrap())
+                        .unwrap();
                 }
             }
             machine.vault.put(&key).unwrap();

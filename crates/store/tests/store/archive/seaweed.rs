@@ -1,7 +1,6 @@
-//! A SeaweedFS server on free loopback ports, if `weed` is on the path.
+//! A SeaweedFS server on free loopback ports. `weed` must be on the path.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
 use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -22,7 +21,7 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn start() -> Option<Self> {
+    pub fn start() -> Self {
         let folder = tempfile::tempdir().unwrap();
         let flags = PARTS.map(|part| [format!("-{part}.port"), format!("-{part}.port.grpc")]);
         let listeners = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
@@ -57,24 +56,12 @@ impl Server {
             .stdout(Stdio::null())
             .stderr(File::create(folder.path().join("log")).unwrap())
             .spawn();
-        if started
-            .as_ref()
-            .is_err_and(|error| error.kind() == ErrorKind::NotFound)
-        {
-            // Written past the test harness's capture, so that the skip is seen.
-            writeln!(
-                std::io::stderr().lock(),
-                "SKIPPED: the archive on real S3, since SeaweedFS (weed) is not installed"
-            )
-            .unwrap();
-            return None;
-        }
-        Some(Self {
+        Self {
             ports,
-            process: started.unwrap(),
+            process: started.expect("weed is on the path"),
             url: format!("http://127.0.0.1:{}", ports[0]),
             folder,
-        })
+        }
     }
 
     pub fn url(&self) -> &str {

@@ -1,0 +1,66 @@
+"""Drives a running cluster, and checks its receipts with other people's COSE libraries."""
+
+import json
+import subprocess
+
+import cbor2
+import cwt
+import pytest
+import scitt_cose
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+
+from kedge import Client
+
+
+class Cluster:
+    def __init__(self, program, home):
+        self.program, self.home = program, home
+        self.identity = home / "service.pem"
+
+    def do(self, *command):
+        subprocess.run([self.program, "cluster", *command, "--dir", self.home], check=True)
+
+    def urls(self):
+        return [
+            node["url"] for node in json.loads((self.home / "cluster.json").read_text())["nodes"]
+        ]
+
+    def client(self, name):
+        keys = {"certificate": self.home / f"{name}.pem", "key": self.home / f"{name}.key"}
+        return Client(self.urls(), identity=self.identity, **keys)
+
+    def curl(self, path, *options):
+        bank = ["--cert", self.home / "banks/bank01.pem", "--key", self.home / "banks/bank01.key"]
+        command = ["curl", "-fsS", "--retry", "30", "--cacert", self.identity, *bank, *options]
+        return subprocess.check_output([*command, self.urls()[0] + path])
+
+
+def check_with_public_libraries(receipt, identity, seqno):
+    """Returns the leaf, once `scitt-cose` and `cwt` have each proved it and refused another."""
+    key = x509.load_pem_x509_certificate(identity.read_bytes()).public_key()
+    pem = key.public_bytes(Encoding.PEM, PublicFormat.SubjectPublicKeyInfo)
+
+    unprotected = cbor2.loads(receipt).value[1]
+    leaf = unprotected[-70002]
+    assert leaf.startswith(seqno.to_bytes(8))
+    altered = leaf[:-1] + bytes([leaf[-1] ^ 1])
+
+    def by_scitt_cose(leaf):
+        return scitt_cose.verify_receipt(receipt, leaf_entry_hex=leaf.hex(), log_public_key_pem=pem)
+
+    assert by_scitt_cose(leaf).ok and by_scitt_cose(leaf).leaf_index == seqno - 1
+    assert not by_scitt_cose(altered).ok
+
+    def by_cwt(leaf):
+        """cwt knows COSE but not Merkle trees, so it is handed the root that the proof leads to."""
+        size, index, path = cbor2.loads(unprotected[396][-1][0])
+        nodes = [node.hex() for node in path]
+        root = scitt_cose.merkle.root_from_inclusion_proof(leaf.hex(), index, size, nodes)
+        cose_key = cwt.COSEKey.from_pem(pem)
+        return cwt.COSE.new().decode(receipt, cose_key, detached_payload=bytes.fromhex(root))
+
+    assert len(by_cwt(leaf)) == 32
+    with pytest.raises(cwt.VerifyError):
+        by_cwt(altered)
+    return leaf
