@@ -2,15 +2,18 @@ import io
 import json
 from pathlib import Path
 
+import pytest
+
 from kedge.verifier.transactions import transaction
 
 GOLDEN = Path(__file__).parents[2] / "crates/books/tests/golden"
 
 
-def golden_leaves():
-    def sized(stream, size):
-        return stream.read(int.from_bytes(stream.read(size), "little"))
+def sized(stream, size):
+    return stream.read(int.from_bytes(stream.read(size), "little"))
 
+
+def leaves_of_format_1():
     blocks = io.BytesIO((GOLDEN / "blocks.bin").read_bytes())
     while data := sized(blocks, 4):
         block = io.BytesIO(data[12:])
@@ -19,10 +22,23 @@ def golden_leaves():
             yield leaf
 
 
-def test_a_leaf_reads_as_the_service_shows_it():
-    shown = [json.loads(line) for line in (GOLDEN / "transactions.jsonl").read_bytes().splitlines()]
+def leaves_of_both_formats():
+    leaves = io.BytesIO((GOLDEN / "v2/leaves.bin").read_bytes())
+    while leaf := sized(leaves, 4):
+        yield leaf
+
+
+@pytest.mark.parametrize(
+    ("folder", "leaves"), [(GOLDEN, leaves_of_format_1), (GOLDEN / "v2", leaves_of_both_formats)]
+)
+def test_a_leaf_reads_as_the_service_shows_it(folder, leaves):
+    shown = [json.loads(line) for line in (folder / "transactions.jsonl").read_bytes().splitlines()]
     assert {"payment", "account"} < {each["kind"] for each in shown}
-    for leaf, expected in zip(golden_leaves(), shown, strict=True):
-        if expected["kind"] not in ("payment", "account"):
-            expected = {"seqno": expected["seqno"], "kind": expected["kind"]}
-        assert transaction(leaf) == expected | {"time": None}
+    for leaf, expected in zip(leaves(), shown, strict=True):
+        common = {
+            "seqno": expected["seqno"],
+            "kind": expected["kind"],
+            "time": expected.get("time"),
+        }
+        has_fields = expected["kind"] in ("payment", "account")
+        assert transaction(leaf) == (expected | common if has_fields else common)

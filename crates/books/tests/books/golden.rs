@@ -1,4 +1,4 @@
-//! Files of the first format version, which every later release must open.
+//! Files of each format, which every later release must open.
 //!
 //! `KEDGE_WRITE_GOLDEN=1` writes any that are missing. Never replace one.
 
@@ -6,7 +6,9 @@ use std::path::PathBuf;
 
 use bytes::{Buf, Bytes};
 use kedge_books::*;
-use kedge_trust::{Completeness, Endorsement, Epoch, Link, Seqno, ServiceKey};
+use kedge_trust::{
+    Completeness, Endorsement, Epoch, Evidence, Hash, Link, Seqno, ServiceKey, leaf,
+};
 
 use crate::harness::*;
 
@@ -92,6 +94,44 @@ pub fn sample() -> Leader {
     leader
 }
 
+/// [`sample`] carried on through an upgrade, with every kind of leaf that can follow one.
+pub fn upgraded() -> Leader {
+    let mut leader = sample();
+    let mut records = leader.blocks.iter().flat_map(Block::records);
+    let link = records.find(|record| leaf::kind(record) == Some(leaf::Kind::Endorsement));
+    let link = Link::from_bytes(leaf::body(link.unwrap())).unwrap();
+    leader.ask(Request::Upgrade(vec![link.clone()]));
+    let (_, evidence) = leader.shadow.clone().cut();
+    let next = Endorsement {
+        epoch: Epoch(2),
+        previous: link.signer(),
+        first: link.claims().last.next(),
+        last: evidence.seqno,
+        root: leader.shadow.state().frontier().root(),
+        previous_link: Some(link.hash()),
+        ..*link.claims()
+    };
+    leader.commit(&[
+        Request::Endorsement(Link::sign(&next, &ServiceKey::from_seed([4; 32]))),
+        Request::Changes(vec![add_bank("east", 9)]),
+        Request::Evidence(Evidence {
+            manifest: Some(Hash([5; 32])),
+            ..evidence
+        }),
+    ]);
+    leader.commit(&[]);
+    leader.commit(&[
+        open([account("e1", "east", "EUR", 5)]),
+        pay(
+            "east",
+            "gw-1",
+            1,
+            &[payment("e1", "n2", 5), payment("e1", "n2", 1)],
+        ),
+    ]);
+    leader
+}
+
 pub fn encoded(block: &Block) -> Vec<u8> {
     let mut bytes = Vec::new();
     block.encode(&mut bytes);
@@ -126,12 +166,30 @@ fn split(mut bytes: Bytes) -> impl Iterator<Item = Bytes> {
 
 #[test]
 fn the_same_requests_still_give_the_golden_bytes() {
-    let mut leader = sample();
+    check_bytes(sample(), "");
+    check_bytes(upgraded(), "v2/");
+    let leaves = upgraded()
+        .blocks
+        .iter()
+        .flat_map(Block::leaves)
+        .map(Vec::from)
+        .collect::<Vec<_>>();
+    expect("v2/leaves.bin", &join(leaves.into_iter()));
+}
+
+fn expect(name: &str, bytes: &[u8]) {
+    if std::env::var_os("KEDGE_WRITE_GOLDEN").is_some() && !path(name).exists() {
+        std::fs::write(path(name), bytes).unwrap();
+    }
+    assert!(read(name) == bytes, "{name} differs");
+}
+
+fn check_bytes(mut leader: Leader, folder: &str) {
     let (delta, outline) = (leader.shadow.cut().0, leader.shadow.outline());
-    // The one field that the JSON has gained since these files were written.
+    // The one field that the JSON has gained since the files of format 1 were written.
     let json = |leaf: Bytes| {
         let json = serde_json::to_string(&Transaction::decode(&leaf).unwrap()).unwrap();
-        json.replacen(r#""time":null,"#, "", 1) + "\n"
+        json.replacen(r#""time":null,"#, "", folder.is_empty().into()) + "\n"
     };
     for (name, bytes) in [
         ("blocks.bin", join(leader.blocks.iter().map(encoded))),
@@ -157,15 +215,17 @@ fn the_same_requests_still_give_the_golden_bytes() {
         ),
         ("delta.bin", delta.bytes().to_vec()),
     ] {
-        if std::env::var_os("KEDGE_WRITE_GOLDEN").is_some() && !path(name).exists() {
-            std::fs::write(path(name), &bytes).unwrap();
-        }
-        assert!(read(name) == bytes, "{name} differs");
+        expect(&format!("{folder}{name}"), &bytes);
     }
 }
 
 #[test]
 fn the_golden_files_open_and_agree_with_each_other() {
+    ["", "v2/"].into_iter().for_each(open_files);
+}
+
+fn open_files(folder: &str) {
+    let read = |name| read(&format!("{folder}{name}"));
     let outline = Outline::decode(&read("outline.bin")).unwrap();
     let json = read("transactions.jsonl");
     let mut transactions = serde_json::Deserializer::from_slice(&json).into_iter::<Transaction>();
@@ -182,7 +242,7 @@ fn the_golden_files_open_and_agree_with_each_other() {
     assert_eq!(executed.digest(), outline.digest());
 
     let delta = Delta::decode(read("delta.bin")).unwrap();
-    let evidence = proven(&kedge_trust::Evidence {
+    let evidence = proven(&Evidence {
         manifest: None,
         after: delta.after(),
         seqno: delta.seqno(),
