@@ -142,12 +142,11 @@ fn upgrade(victims: &[usize], writes: u64) -> bool {
     });
     let was_reached = has_failed(&world);
     world.cut_all_power();
+    world.mend();
+    world.expect("every replica has a snapshot in format 2", |world| {
+        (0..3).all(|place| is_upgraded(world, &place))
+    });
     world.finish();
-    assert!(
-        (0..3).all(|place| is_upgraded(&world, &place)),
-        "{}",
-        world.describe()
-    );
     was_reached
 }
 
