@@ -89,7 +89,7 @@ impl Batch {
 
     /// About how many bytes of a block its leaves take.
     pub fn weight(&self) -> usize {
-        const FRAMING_AND_PAYEE: usize = 22 + kedge_trust::leaf::TRAILER_LEN;
+        const FRAMING_AND_PAYEE: usize = 22;
         self.bytes.len()
             + self.count * (self.origin().encoded_len() + FRAMING_AND_PAYEE)
             + size_of::<Hash>()

@@ -1,6 +1,8 @@
 //! A run of consecutive leaves under one signature: the unit of consensus.
 //!
-//! A block stores each leaf whole, with its time and its salt.
+//! A block stores a *record* for each leaf. In format 1 the record is the leaf. In format 2 the
+//! leaf also has a trailer, which follows from the block's [`Stamp`]. Only leaves are hashed, proved
+//! and handed to callers.
 
 use bytes::Bytes;
 use kedge_trust::merkle::{self, CompactRange, Frontier};
@@ -9,7 +11,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::cache;
-use crate::stamp::{Salter, Stamp};
+use crate::stamp::Stamp;
 use crate::wire::{self, Malformed, Put, Reader};
 
 /// The tree is hashed, and a segment's index keeps it, in aligned runs of this many leaves.
@@ -57,15 +59,7 @@ impl Block {
     }
 
     /// The header and the body of each leaf, as stored: enough to read a kind or the parties.
-    pub fn records(&self) -> impl Iterator<Item = &[u8]> + Clone {
-        let trailer = self.stamp.map_or(0, |_| leaf::TRAILER_LEN);
-        self.stored().map(move |leaf| match leaf::is_marked(leaf) {
-            true => leaf,
-            false => &leaf[..leaf.len().saturating_sub(trailer)],
-        })
-    }
-
-    fn stored(&self) -> Records<'_> {
+    pub fn records(&self) -> Records<'_> {
         Records(Reader::new(&self.records))
     }
 
@@ -77,8 +71,16 @@ impl Block {
     /// The whole leaves from `from` on. Those before it cost next to nothing.
     pub fn leaves_from(&self, from: Seqno) -> impl Iterator<Item = Bytes> + '_ {
         let skipped = from.0.saturating_sub(self.first.0).min(self.count.into());
-        let leaves = self.stored().skip(skipped as usize);
-        leaves.map(|leaf| self.records.slice_ref(leaf))
+        let mut salter = self.stamp.map(|stamp| stamp.salter(skipped));
+        let records = self.records().enumerate().skip(skipped as usize);
+        records.map(move |(position, record)| match &mut salter {
+            Some(salter) => {
+                let (mut leaf, left) = (Vec::new(), (self.count as usize).saturating_sub(position));
+                salter.complete(record, left, &mut leaf);
+                leaf.into()
+            }
+            None => self.records.slice_ref(record),
+        })
     }
 
     /// The whole leaf with that seqno, if it is in this block.
@@ -88,7 +90,20 @@ impl Block {
 
     /// The hash of each leaf, in order.
     pub fn leaf_hashes(&self) -> Vec<Hash> {
-        self.stored().map(merkle::leaf_hash).collect()
+        self.hash_records(0, &self.records().collect::<Vec<_>>())
+    }
+
+    /// The leaf hashes of `records`, which are this block's from `position` on.
+    fn hash_records(&self, position: u64, records: &[&[u8]]) -> Vec<Hash> {
+        let Some(stamp) = &self.stamp else {
+            return records.iter().map(|leaf| merkle::leaf_hash(leaf)).collect();
+        };
+        let (mut salter, mut leaf) = (stamp.salter(position), Vec::new());
+        let hash = |(done, record): (usize, &&[u8])| {
+            salter.complete(record, records.len() - done, &mut leaf);
+            merkle::leaf_hash(&leaf)
+        };
+        records.iter().enumerate().map(hash).collect()
     }
 
     /// Whether the block is worth more than one thread.
@@ -99,12 +114,12 @@ impl Block {
     /// Adds the leaves to `tree`. Works in parallel if there are enough.
     pub(crate) fn grow(&self, tree: &mut Frontier) -> Hashed {
         cache::stream(&self.records);
-        let records: Vec<_> = self.stored().collect();
+        let records: Vec<_> = self.records().collect();
         let (start, end) = (tree.size(), tree.size() + records.len() as u64);
         let hash = |tile: u64| {
             let (from, to) = (start.max(tile * TILE), end.min((tile + 1) * TILE));
             let own = &records[(from - start) as usize..(to - start) as usize];
-            let hashes: Vec<_> = own.iter().map(|leaf| merkle::leaf_hash(leaf)).collect();
+            let hashes = self.hash_records(from - start, own);
             (CompactRange::of_leaves(from, &hashes), hashes)
         };
         let tiles = start / TILE..end.div_ceil(TILE);
@@ -177,7 +192,7 @@ impl Block {
             if leaf::seqno(record) != Some(Seqno(seqno)) {
                 return Err(Malformed("a leaf is out of place in its block"));
             }
-            if leaf::is_marked(record) && self.stamp.is_none() {
+            if leaf::is_marked(record) {
                 return Err(Malformed("a record is of no known kind"));
             }
         }
@@ -204,7 +219,6 @@ pub(crate) struct LeafWriter {
     first: Seqno,
     count: u32,
     pub stamp: Option<Stamp>,
-    salter: Option<Salter>,
 }
 
 impl LeafWriter {
@@ -213,7 +227,6 @@ impl LeafWriter {
             bytes: Vec::with_capacity(capacity),
             first,
             count: 0,
-            salter: stamp.map(|stamp| stamp.salter()),
             stamp,
         }
     }
@@ -229,9 +242,6 @@ impl LeafWriter {
         self.bytes.extend_from_slice(&[0; 2]);
         leaf::put_header(&mut self.bytes, seqno, kind);
         body(&mut self.bytes);
-        if let Some(salter) = &mut self.salter {
-            salter.complete(&mut self.bytes, start + 2);
-        }
         let len = u16::try_from(self.bytes.len() - start - 2).expect("within the limits");
         self.bytes[start..start + 2].copy_from_slice(&len.to_le_bytes());
         self.count += 1;

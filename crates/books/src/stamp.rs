@@ -34,9 +34,10 @@ impl Stamp {
         out.extend_from_slice(&self.secret);
     }
 
-    /// Completes the block's records.
-    pub(crate) fn salter(&self) -> Salter {
-        let stream = blake3::Hasher::new_keyed(&self.secret).finalize_xof();
+    /// Completes the block's records, from the one at `position` on.
+    pub(crate) fn salter(&self, position: u64) -> Salter {
+        let mut stream = blake3::Hasher::new_keyed(&self.secret).finalize_xof();
+        stream.set_position(position * SALT_LEN as u64);
         Salter {
             time: self.time,
             stream,
@@ -68,19 +69,19 @@ pub(crate) struct Salter {
 }
 
 impl Salter {
-    /// Adds the trailer to the record that ends `block`, and begins at `start`.
+    /// Replaces the content of `leaf` with that of the next `record`. `left` counts that record and
+    /// those still to come, so that a small block derives few salts.
     #[inline]
-    pub fn complete(&mut self, block: &mut Vec<u8>, start: usize) {
+    pub fn complete(&mut self, record: &[u8], left: usize, leaf: &mut Vec<u8>) {
         if self.unused.is_empty() {
-            self.unused = 0..SALTS_AT_ONCE;
-            self.stream.fill(self.salts.as_flattened_mut());
+            self.unused = 0..left.clamp(1, SALTS_AT_ONCE);
+            let salts = &mut self.salts[self.unused.clone()];
+            self.stream.fill(salts.as_flattened_mut());
         }
-        let kind = &mut block[start + leaf::HEADER_LEN - 1];
-        if *kind > leaf::Kind::Account as u8 {
-            *kind |= 0x80;
-        }
-        block.extend_from_slice(&self.time.encode());
-        block.extend_from_slice(&self.salts[self.unused.start]);
+        leaf.clear();
+        leaf.reserve(record.len() + leaf::TRAILER_LEN);
+        leaf.extend_from_slice(record);
+        leaf::put_trailer(leaf, self.time, &self.salts[self.unused.start]);
         self.unused.start += 1;
     }
 }
