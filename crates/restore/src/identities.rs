@@ -150,3 +150,8 @@ pub(crate) fn names_on(source: &dyn FileSource) -> Result<Vec<SegmentName>, Erro
     let files = SegmentFile::list(source).map_err(|error| Error::reading(source, Seqno(0), error));
     Ok(files?.into_iter().map(|file| file.name).collect())
 }
+
+/// The names of the open segments alone, which a node's disk knows without a listing.
+pub(crate) fn open_names(source: &dyn FileSource) -> Result<Vec<SegmentName>, Error> {
+    SegmentName::list_open(source).map_err(|error| Error::reading(source, Seqno(0), error))
+}

@@ -11,7 +11,7 @@ use kedge_store::{FileSource, Head, HighWaterMark, SegmentName, Tail};
 use kedge_trust::{Anchor, Epoch, Fingerprint, Seqno};
 
 use crate::Error;
-use crate::identities::{Identity, identities, names_on, tips};
+use crate::identities::{Identity, identities, names_on, open_names, tips};
 
 /// The anchor's own log on a source, unless the source shows that it is not the ledger's true end.
 ///
@@ -19,8 +19,12 @@ use crate::identities::{Identity, identities, names_on, tips};
 /// and a rival of its own epoch has.
 pub fn own_log(source: &dyn FileSource, anchor: &Anchor) -> Result<Tail, Error> {
     let (mark, tail) = read(source, anchor)?;
-    let names = names_on(source)?;
-    for stray in check_not_superseded(source, &names, &tail, mark.as_ref().ok())? {
+    let noted = mark.as_ref().ok().copied().flatten();
+    let names = match noted.is_some_and(|mark| mark.identity == anchor.fingerprint()) {
+        true => open_names(source)?,
+        false => names_on(source)?,
+    };
+    for stray in check_not_superseded(source, &names, &tail, noted)? {
         tracing::warn!("{stray}");
     }
     check_whole(source, &tail, mark?).map(|()| tail)
@@ -101,16 +105,27 @@ pub(crate) fn check_not_superseded(
     source: &dyn FileSource,
     names: &[SegmentName],
     tail: &Tail,
-    mark: Option<&Mark>,
+    mark: Mark,
 ) -> Result<Vec<String>, Error> {
     let (head, supplied) = (tail.head(), tail.head().key.fingerprint());
-    let ran_last = mark.is_some_and(|mark| mark.is_some_and(|mark| mark.identity == supplied));
+    let ran_last = mark.is_some_and(|mark| mark.identity == supplied);
     let is_later = |other: &Identity| {
         let rival = other.epoch == head.epoch && other.key != head.key && !tail.has_opened();
         other.ledger == head.ledger && (other.epoch > head.epoch || rival)
     };
     let (mut opened, mut strays, mut unreadable) = (Vec::new(), Vec::new(), None);
-    for later in tips(source, names).into_iter().filter(is_later) {
+    let mut claims = tips(source, names);
+    claims.retain(is_later);
+    // Whether a claim stands alone takes all the names to tell.
+    if ran_last
+        && claims
+            .iter()
+            .any(|later| later.opening(source) == Some(true))
+    {
+        claims = tips(source, &names_on(source)?);
+        claims.retain(is_later);
+    }
+    for later in claims {
         if !later.holds_own_link {
             strays.push(later);
             continue;

@@ -11,7 +11,7 @@ use kedge_trust::{Anchor, BlockHeader, Code, Seqno, Term};
 
 use super::runs::{self, Runs};
 use super::{Cure, Fault};
-use crate::identities::{Identity, names_on};
+use crate::identities::{Identity, names_on, open_names};
 use crate::own_log::{check_mark, check_not_superseded, check_whole, stale};
 use crate::signed::{check_blocks, signed_header};
 use crate::{Error, Warning};
@@ -56,7 +56,7 @@ pub(super) struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
-    /// Unless it `lists_all`, an archive's segments are listed only from its newest run, or `from`.
+    /// Unless it `lists_all`, segments are listed only from the source's log, its newest run or `from`.
     pub fn of(
         source: &'a dyn FileSource,
         anchor: &Anchor,
@@ -93,6 +93,7 @@ impl<'a> Survey<'a> {
         self.snapshots = snapshot::list(source).unwrap_or_default();
         let runs = Runs::list(source, anchor, if lists_all { MOST_SEGMENTS } else { 1 })?;
         let from = (runs.own.first().map(|names| names[0].first)).or(from);
+        let from = self.start_of_noted_log(anchor)?.or(from);
         self.other_runs = runs.others;
         self.names = match from.filter(|_| !lists_all) {
             Some(from) => {
@@ -126,6 +127,18 @@ impl<'a> Survey<'a> {
             self.fault(error, Cure::Reaching(mark.seqno));
         }
         Ok(())
+    }
+
+    /// Where the anchor's log begins, if the source's note says that its node ran that log last.
+    fn start_of_noted_log(&self, anchor: &Anchor) -> Result<Option<Seqno>, Error> {
+        let identity = anchor.fingerprint();
+        if self.mark.is_none_or(|mark| mark.identity != identity) {
+            return Ok(None);
+        }
+        let mut open = open_names(self.source)?.into_iter();
+        Ok(open
+            .find(|name| name.is_open_under(&identity))
+            .map(|name| name.first()))
     }
 
     /// Offers the anchor's log as far as it is sound, and says whether there is one.
@@ -247,7 +260,7 @@ impl<'a> Survey<'a> {
         let mut later = later.filter_map(|run| Identity::of_run(self.source, run));
         match later.find(|other| other.ledger == head.ledger) {
             Some(later) => Err(stale(self.source, head.key.fingerprint(), &later)),
-            None => check_not_superseded(self.source, &self.names, tail, Some(&self.mark)),
+            None => check_not_superseded(self.source, &self.names, tail, self.mark),
         }
     }
 
