@@ -1,0 +1,34 @@
+"""The Python follower gives the same verdicts as the service's own."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from kedge.verifier import Rejected
+from kedge.verifier.succession import follow
+
+GOLDEN = Path(__file__).parents[2] / "crates/trust/tests/golden/successions.jsonl"
+CASES = [json.loads(line) for line in GOLDEN.read_text(encoding="utf-8").splitlines()]
+
+
+@pytest.mark.parametrize("case", CASES, ids=[case["name"] for case in CASES])
+def test_golden_successions(case):
+    lineage = case["lineage"]
+    if case["verdict"] == "follows":
+        followed = follow(lineage, case["held"], case["pinned"])
+        assert followed.certificate == lineage["certificate"]
+        assert followed.roster == lineage["rosters"][-1]["statement"]
+    else:
+        with pytest.raises(Rejected) as refusal:
+            follow(lineage, case["held"], case["pinned"])
+        assert refusal.value.code == case["verdict"]
+
+
+@pytest.mark.parametrize("field", ["certificate", "links", "rosters", "successions"])
+@pytest.mark.parametrize("junk", [None, 7, "zz", [], [{}], {"a": 1}])
+def test_a_malformed_reply_is_only_invalid(field, junk):
+    case = next(case for case in CASES if case["name"] == "one-recovery")
+    with pytest.raises(Rejected) as refusal:
+        follow(case["lineage"] | {field: junk}, case["held"])
+    assert refusal.value.code == "succession_invalid"
