@@ -98,7 +98,9 @@ impl Ledger {
         {
             let fetched = wanted.par_iter().map(|extent| {
                 let ((base, footer), range) = (&self.footers[&extent.name], &extent.bytes);
-                extent.decode(footer.slice((range.start - base) as usize..(range.end - base) as usize))
+                extent.decode(
+                    footer.slice((range.start - base) as usize..(range.end - base) as usize),
+                )
             });
             for fetched in fetched.collect::<Vec<_>>() {
                 image.add(fetched?);
