@@ -28,6 +28,8 @@ mod reader;
 mod rebuild;
 mod search;
 mod segment;
+mod slices;
+mod spread;
 mod tree;
 mod walk;
 
@@ -40,5 +42,6 @@ pub use names::segment_names;
 pub use prefetch::{Window, Windows, prefetch, read_all};
 pub use reader::{Fault, Reader};
 pub use segment::ProvenSegment;
+pub use spread::{Spread, Turns};
 pub use tree::Tree;
 pub use walk::{Gap, Walk};

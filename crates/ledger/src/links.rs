@@ -1,12 +1,14 @@
-//! Collects the chain of endorsements from segments' heads, and makes sidecars.
+//! Collects the chain of endorsements, and makes sidecars.
 //!
-//! Every segment carries its epoch's endorsement, and each endorsement says where its parent epoch
-//! ends. A link is taken only if it has the hash that its child fixed, so the segment that it came
-//! from needs no proof.
+//! In format 2 one slice holds all the links. Besides, every segment's head carries its epoch's
+//! endorsement, and each endorsement says where its parent epoch ends. A link is taken only if it has
+//! the hash that its child fixed, so the place that it came from needs no proof.
+
+use std::collections::HashMap;
 
 use kedge_store::{Head, SegmentName};
 use kedge_trust::merkle;
-use kedge_trust::{Anchor, Chain, Endorsement, Epoch, Link, Seqno, Sidecar};
+use kedge_trust::{Anchor, Chain, Endorsement, Epoch, Format, Link, Seqno, Sidecar};
 
 use crate::description::Derived;
 use crate::search::Wanted;
@@ -29,14 +31,24 @@ impl Reader {
         };
         // Checked first, so that only hashes that the anchor fixed steer the search.
         Chain::walk(anchor, std::slice::from_ref(own), parent_epoch(own))?;
-        let (mut known, mut links) = (known.iter().rev(), vec![own.clone()]);
-        let mut pointers = Tree::committed(head).pointers().to_vec();
+        let by_hash = |links: Vec<Link>| links.into_iter().map(|link| (link.hash(), link));
+        let mut known: HashMap<_, _> = by_hash(known.to_vec()).collect();
+        let (tree, mut links) = (Tree::committed(head), vec![own.clone()]);
+        let mut pointers = tree.pointers().to_vec();
+        let mut unasked = Some(&tree).filter(|_| head.format > Format::V1);
         while let Some(child) = links.last().map(Link::claims)
             && let Some(wanted) = child.previous_link
-            && let Some(parent) = (known.find(|link| link.hash() == wanted).cloned())
-                .or_else(|| self.parent_link(child, &mut pointers).ok())
         {
-            links.push(parent);
+            if let Some(tree) = unasked.take_if(|_| !known.contains_key(&wanted)) {
+                known.extend(by_hash(self.stored_links(tree).unwrap_or_default()));
+            }
+            match known
+                .remove(&wanted)
+                .map_or_else(|| self.parent_link(child, &mut pointers), Ok)
+            {
+                Ok(parent) => links.push(parent),
+                Err(_) => break,
+            }
         }
         links.reverse();
         Chain::walk(anchor, &links, parent_epoch(&links[0]))

@@ -107,7 +107,9 @@ impl Reader {
         name: SegmentName,
         mut attempt: impl FnMut(&SegmentCopy) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        self.first_good_by(name, &[Derived::Stored], |copy, _| attempt(copy))
+        self.first_good_by(name, self.copies(name), Derived::Stored, |copy, _| {
+            attempt(copy)
+        })
     }
 
     /// [`Self::first_good`], and then once more on the damaged copies, without their summaries and
@@ -117,31 +119,40 @@ impl Reader {
         name: SegmentName,
         attempt: impl FnMut(&SegmentCopy, Derived) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        self.first_good_by(name, &[Derived::Stored, Derived::Rebuilt], attempt)
+        self.first_good_by(name, self.copies(name), Derived::Rebuilt, attempt)
     }
 
-    fn first_good_by<T>(
+    pub(crate) fn first_good_by<T>(
         &self,
         name: SegmentName,
-        passes: &[Derived],
+        copies: impl Iterator<Item = SegmentCopy>,
+        at_worst: Derived,
         mut attempt: impl FnMut(&SegmentCopy, Derived) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let mut copies: Vec<_> = self.copies(name).collect();
-        let mut failures = Failures::default();
-        for &derived in passes {
-            for copy in std::mem::take(&mut copies) {
-                match attempt(&copy, derived) {
-                    Ok(value) => {
-                        self.note_server(&copy);
-                        return Ok(value);
-                    }
-                    Err(error) if error.is_absent() => {}
-                    Err(error) => {
-                        self.report(&copy, derived, &error);
-                        copies.extend(matches!(error, Error::Damaged { .. }).then_some(copy));
-                        failures.add(error);
-                    }
+        let (mut failures, mut damaged) = (Failures::default(), Vec::new());
+        let mut try_copy = |copy: &SegmentCopy, derived| match attempt(copy, derived) {
+            Ok(value) => {
+                self.note_server(copy);
+                Ok(value)
+            }
+            Err(error) => {
+                let is_damaged = matches!(error, Error::Damaged { .. });
+                if !error.is_absent() {
+                    self.report(copy, derived, &error);
+                    failures.add(error);
                 }
+                Err(is_damaged)
+            }
+        };
+        for copy in copies {
+            match try_copy(&copy, Derived::Stored) {
+                Ok(value) => return Ok(value),
+                Err(is_damaged) => damaged.extend(is_damaged.then_some(copy)),
+            }
+        }
+        for copy in damaged.iter().filter(|_| at_worst == Derived::Rebuilt) {
+            if let Ok(value) = try_copy(copy, Derived::Rebuilt) {
+                return Ok(value);
             }
         }
         Err(failures.into_error(self, |places| Error::Missing {

@@ -4,11 +4,17 @@
 //! here is under that signature. No retired key's signature plays any part.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, LazyLock};
 
+use kedge_books::State;
 use kedge_ledger::{ProvenSegment, Reader, Tree, Walk};
-use kedge_store::{Prefix, SegmentFile, SegmentName, Tail};
-use kedge_trust::{Anchor, Chain, Evidence, LedgerId, ProvenEvidence, Seqno, Sidecar, merkle};
+use kedge_store::{Prefix, SegmentName, Tail};
+use kedge_trust::{
+    Anchor, Chain, Epoch, Evidence, Format, LedgerId, Link, ProvenEvidence, Seqno, Sidecar, merkle,
+};
+use parking_lot::Mutex;
 
+use crate::checkpoint::Checkpoint;
 use crate::{Error, Sources, tail};
 
 /// A cut's evidence is looked for in this many of the segments after it. It is nearly always in
@@ -19,11 +25,18 @@ pub(crate) struct AnchoredLedger {
     pub reader: Reader,
     pub id: LedgerId,
     pub anchor: Anchor,
-    pub chain: Chain,
+    /// Collected when it is first needed, which a recent snapshot may spare altogether.
+    pub chain: LazyLock<Chain, Box<dyn FnOnce() -> Chain + Send>>,
+    /// Links that need not be looked for.
+    known_links: Arc<Mutex<Vec<Link>>>,
+    pub epoch: Epoch,
+    /// That of the tail's first segment.
+    pub format: Format,
     /// Where the sealed ledger ends and the tail starts.
     pub top: Tree,
     /// What the tail records, by the cut that it describes.
-    evidence: BTreeMap<Seqno, ProvenEvidence>,
+    pub evidence: BTreeMap<Seqno, ProvenEvidence>,
+    pub newest_checkpoint: Mutex<Option<Checkpoint>>,
 }
 
 /// A sealed segment, with what the ledger records about the cut that ends it.
@@ -33,24 +46,37 @@ pub(crate) struct Recorded {
 }
 
 impl AnchoredLedger {
-    /// Verifies the tail and collects the chain.
+    /// Verifies the tail and the anchor's own link.
     pub fn open(sources: &Sources, anchor: &Anchor, tail: &Tail) -> Result<Self, Error> {
         let (reader, head) = (Reader::new(sources.sources.clone()), tail.head());
         let proven = tail::verify(&reader, anchor, tail)?;
         let damaged = |problem: String| Error::damaged(head.open_name(), head.first(), problem);
-        let chain = reader.chain(anchor, head, &[]);
-        let chain = chain.map_err(|error| damaged(error.to_string()))?;
+        let own = Reader::new(Vec::new()).chain(anchor, head, &[]);
+        let chain = own.map_err(|error| damaged(error.to_string()))?;
         if chain.epoch() != head.epoch {
             return Err(damaged(format!(
                 "it lacks the endorsement of epoch {}",
                 head.epoch
             )));
         }
+        let known_links = Arc::<Mutex<Vec<Link>>>::default();
+        let collect = {
+            let (reader, anchor) = (reader.clone(), anchor.clone());
+            let (head, known) = (head.clone(), known_links.clone());
+            move || {
+                let known = known.lock().clone();
+                reader.chain(&anchor, &head, &known).unwrap_or(chain)
+            }
+        };
         Ok(AnchoredLedger {
             reader,
             id: head.ledger,
             anchor: anchor.clone(),
-            chain,
+            chain: LazyLock::new(Box::new(collect)),
+            known_links,
+            epoch: head.epoch,
+            format: head.format,
+            newest_checkpoint: Mutex::default(),
             top: proven.start,
             evidence: by_cut(proven.evidence).collect(),
         })
@@ -66,18 +92,9 @@ impl AnchoredLedger {
         }
     }
 
-    /// The evidence for the newest cut from `from` to the tail's start that has any.
-    pub fn newest_evidence(&self, from: Seqno) -> Result<Option<ProvenEvidence>, Error> {
-        let (mut tree, mut evidence) = (self.top.clone(), self.evidence.clone());
-        while tree.seqno() > from {
-            if let Some(found) = evidence.get(&tree.seqno()) {
-                return Ok(Some(*found));
-            }
-            let segment = self.reader.last_segment(&tree)?;
-            evidence.extend(by_cut(segment.anchored_evidence()));
-            tree = segment.start().clone();
-        }
-        Ok(None)
+    /// Offers the links that a verified state holds, for the chain.
+    pub fn learn_links(&self, state: &State) {
+        *self.known_links.lock() = state.links().to_vec();
     }
 
     /// Whether the tail records the evidence that this node `computed`. If it records other
@@ -103,8 +120,8 @@ impl AnchoredLedger {
         })
     }
 
-    /// How many identities have an open segment among `files` although they are not on the chain.
-    pub fn dangling(&self, files: &[SegmentFile]) -> u64 {
+    /// How many identities have an open segment among `names` although they are not on the chain.
+    pub fn dangling(&self, names: &[SegmentName]) -> u64 {
         let links = self.chain.links();
         let keys = links
             .iter()
@@ -114,7 +131,7 @@ impl AnchoredLedger {
         let horizon = links
             .first()
             .map_or(Seqno(0), |oldest| oldest.claims().first);
-        let off_chain = files.iter().filter_map(|file| match file.name {
+        let off_chain = names.iter().filter_map(|name| match *name {
             SegmentName::Open { first, identity }
                 if first >= horizon && !on_chain.contains(&identity) =>
             {
@@ -158,7 +175,9 @@ pub(crate) fn confirms(
     }
 }
 
-fn by_cut(evidence: Vec<ProvenEvidence>) -> impl Iterator<Item = (Seqno, ProvenEvidence)> {
+pub(crate) fn by_cut(
+    evidence: Vec<ProvenEvidence>,
+) -> impl Iterator<Item = (Seqno, ProvenEvidence)> {
     evidence
         .into_iter()
         .map(|evidence| (evidence.seqno, evidence))

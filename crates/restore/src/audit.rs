@@ -8,7 +8,7 @@ mod segments;
 
 use kedge_books::State;
 use kedge_store::FileSource;
-use kedge_trust::{Anchor, Code, Evidence, Seqno, leaf};
+use kedge_trust::{Anchor, Code, Seqno};
 use serde::Serialize;
 
 use self::files::Truth;
@@ -114,10 +114,10 @@ fn start_before(
     let mut pieces = Pieces::new(sources);
     let load = |candidate: Candidate| {
         let loaded = candidate.load(ledger, &mut pieces, Sidecars::Ignore, progress);
-        let Loaded { state, file, .. } = loaded.ok()?;
-        let evidence = Evidence::decode(leaf::body(file.receipt.leaf())).ok()?;
-        let manifest = file.packing.manifest_in(&evidence);
-        (manifest.is_some() == evidence.manifest.is_some()).then_some(Start { state, manifest })
+        let Loaded {
+            state, manifest, ..
+        } = loaded.ok()?;
+        Some(Start { state, manifest })
     };
     let start = Candidate::list(sources)
         .into_iter()

@@ -1,18 +1,18 @@
 //! One snapshot that a restore may start from, and the verdict on it.
 
-use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
 
 use kedge_books::State;
 use kedge_ledger::{Meter, place, read_all};
 use kedge_store::snapshot::{self, SnapshotFile};
-use kedge_store::{FileSource, LocalDisk};
+use kedge_store::{FileSource, LocalDisk, Manifest};
 use kedge_trust::{
     Anchor, Code, Evidence, ProvenEvidence, ProvenLeaf, Receipt, Seqno, Sidecar, leaf,
 };
 
 use crate::anchored::AnchoredLedger;
+pub(crate) use crate::pieces::Pieces;
 use crate::progress::{Phase, Progress};
 use crate::report::{ChainFrom, Rejected, SnapshotUsed};
 use crate::{Error, Sources};
@@ -49,6 +49,7 @@ pub(crate) enum Unused {
 /// A snapshot whose state is proved to be the ledger's.
 pub(crate) struct Loaded {
     pub state: State,
+    pub manifest: Option<Manifest>,
     pub file: SnapshotFile,
     pub used: SnapshotUsed,
 }
@@ -126,12 +127,12 @@ impl Candidate {
     }
 
     /// The sources that may hold its pieces, best first.
-    pub(crate) fn file_sources<'a>(&'a self, sources: &'a Sources) -> Vec<&'a dyn FileSource> {
+    pub(crate) fn file_sources(&self, sources: &Sources) -> Vec<Arc<dyn FileSource>> {
         let chosen = self.named_for.is_none().then_some(&self.home);
         chosen
             .into_iter()
             .chain(&sources.sources)
-            .map(|source| &**source)
+            .cloned()
             .collect()
     }
 
@@ -194,15 +195,15 @@ impl Candidate {
         if cut > ledger.top.seqno() {
             return Err(self.ahead(proven.is_some(), cut, ledger));
         }
-        let at_cut = ledger.reader.tree_at(&ledger.top, cut);
-        let at_cut = at_cut.map_err(|error| Unused::Ledger(error.into()))?;
         let (evidence, chain_from) = match proven {
             Some(proven) => (self.evidence(Ok(proven))?, chain_from),
             None => (self.collect(ledger, &file.receipt)?.1, ChainFrom::Ledger),
         };
         progress.begin(Phase::LoadingSnapshot, 0);
         let state = pieces.load(self, &file, &evidence)?;
-        if at_cut.frontier() != state.frontier() {
+        // A gap may hide the cut. The digest that the state must lead to shows the same.
+        let at_cut = ledger.reader.tree_at(&ledger.top, cut);
+        if at_cut.is_ok_and(|tree| tree.frontier() != state.frontier()) {
             return Err(self
                 .reject(
                     Code::NotEndorsed,
@@ -211,7 +212,7 @@ impl Candidate {
                 .into());
         }
         let epoch = file.receipt.epoch();
-        let chain_links = ledger.chain.epoch().0.saturating_sub(epoch.0);
+        let chain_links = ledger.epoch.0.saturating_sub(epoch.0);
         let used = SnapshotUsed {
             file: self.file(),
             seqno: cut,
@@ -219,7 +220,18 @@ impl Candidate {
             chain_links,
             chain_from,
         };
-        Ok(Loaded { state, file, used })
+        let manifest = file.packing.manifest_in(&evidence);
+        if manifest.is_none() && evidence.manifest.is_some() {
+            return Err(self
+                .reject(Code::SnapshotDamaged, "it lacks its manifest")
+                .into());
+        }
+        Ok(Loaded {
+            state,
+            manifest,
+            file,
+            used,
+        })
     }
 
     /// Proves the receipt with the chain that the ledger itself holds, and gives that as a sidecar.
@@ -309,55 +321,5 @@ pub fn verify_receipt(
 impl From<Rejected> for Unused {
     fn from(rejected: Rejected) -> Self {
         Unused::Rejected(rejected)
-    }
-}
-
-/// Loads snapshots' states, remembering the files that no source has a good copy of. Thousands of
-/// snapshots may share one, and must not each be loaded to find that out.
-pub(crate) struct Pieces<'a> {
-    sources: &'a Sources,
-    bad: HashSet<String>,
-}
-
-impl<'a> Pieces<'a> {
-    pub fn new(sources: &'a Sources) -> Self {
-        Pieces {
-            sources,
-            bad: HashSet::new(),
-        }
-    }
-
-    pub fn load(
-        &mut self,
-        candidate: &Candidate,
-        file: &SnapshotFile,
-        evidence: &ProvenEvidence,
-    ) -> Result<State, Rejected> {
-        let file_sources = candidate.file_sources(self.sources);
-        let loaded = self
-            .check_known(&file_sources, file)
-            .and_then(|()| snapshot::load(&file_sources, &file.packing, evidence));
-        if let Err(kedge_store::Error::Damaged { file, .. }) = &loaded {
-            self.bad.insert(file.clone());
-        }
-        loaded.map_err(|error| candidate.reject(Code::SnapshotDamaged, error))
-    }
-
-    /// Reads first any file of the snapshot that was bad before. The same name may come with
-    /// another length, so it is read again rather than presumed bad.
-    fn check_known(
-        &self,
-        file_sources: &[&dyn FileSource],
-        file: &SnapshotFile,
-    ) -> kedge_store::Result<()> {
-        if self.bad.is_empty() {
-            return Ok(());
-        }
-        let outline = file.packing.read_outline(file_sources)?;
-        let mut suspects = file
-            .packing
-            .files(&outline)
-            .filter(|piece| self.bad.contains(&piece.name()));
-        suspects.try_for_each(|piece| piece.read_any(file_sources).map(drop))
     }
 }

@@ -91,7 +91,7 @@ pub fn inspect(
     let ledger = tail
         .as_ref()
         .and_then(|tail| AnchoredLedger::open(sources, anchor, tail).ok());
-    let chain = ledger.as_ref().map(|ledger| &ledger.chain);
+    let chain = ledger.as_ref().map(|ledger| &*ledger.chain);
     let identities = lineage::reigns(sources, anchor, chain, tail.as_ref());
     let (segments, gaps) = gaps::find(own, sources, tail.as_ref());
     let mut snapshots = judge_all(sources, anchor, ledger.as_ref(), newest, &options.progress)?;

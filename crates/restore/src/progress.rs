@@ -21,6 +21,7 @@ pub enum Phase {
     /// Proving segment summaries under the anchor. Counts transactions.
     ProvingSegments,
     LoadingSnapshot,
+    ReadingSlices,
     /// Applying deltas, and executing the segments that have none. Counts transactions.
     CatchingUp,
     /// Counts transactions.
@@ -38,6 +39,7 @@ impl fmt::Display for Phase {
             Phase::Starting => "starting",
             Phase::ProvingSegments => "proving segments",
             Phase::LoadingSnapshot => "loading the snapshot",
+            Phase::ReadingSlices => "reading slices",
             Phase::CatchingUp => "applying deltas",
             Phase::FullReplay => "replaying in full",
             Phase::Keeping => "copying to this disk",

@@ -5,14 +5,16 @@
 
 use kedge_books::{Block, Delta, Executor, State, StateError};
 use kedge_ledger::{ProvenSegment, Reader, SegmentCopy, prefetch};
-use kedge_store::Entry;
+use kedge_store::{Entry, Manifest};
 use kedge_trust::merkle::Frontier;
-use kedge_trust::{ProvenEvidence, Seqno};
+use kedge_trust::{Format, ProvenEvidence, Seqno};
 use parking_lot::Mutex;
 
 use crate::Error;
 use crate::anchored::{AnchoredLedger, Recorded, in_batches};
+use crate::checkpoint::Checkpoint;
 use crate::progress::{Phase, Progress};
+use crate::reseal::reseal;
 
 /// Deltas are applied this many bytes at a time, which passes over the state once for all of them.
 const BATCH_BYTES: u64 = 48 << 20;
@@ -39,6 +41,8 @@ pub(crate) enum Mode {
 /// The state at the start of the tail, and how the segments before it were crossed.
 pub(crate) struct Replayed {
     pub executor: Executor,
+    /// That of the cut at which the executor stands, if the segment before is in format 2.
+    pub manifest: Option<Manifest>,
     pub crossed: Crossed,
 }
 
@@ -71,16 +75,17 @@ impl<E: Into<Error>> From<E> for Stopped {
     }
 }
 
-/// Takes `state`, which stands at a cut, to the tail's start, and checks it on the way against the
-/// newest evidence.
+/// Takes `state`, which stands at a cut with `manifest`, to the tail's start, and checks it on the
+/// way against the newest checkpoint.
 pub(crate) fn replay(
     ledger: &AnchoredLedger,
-    state: State,
+    (state, manifest): (State, Option<Manifest>),
     mode: Mode,
     progress: &Progress,
 ) -> Result<Replayed, Stopped> {
     let from = state.seqno();
-    let newest = ledger.newest_evidence(from)?;
+    let newest = ledger.newest_checkpoint(from)?;
+    let checked = newest.as_ref().map_or(from, Checkpoint::seqno);
     let phase = match mode {
         Mode::Full => Phase::FullReplay,
         Mode::Deltas => Phase::CatchingUp,
@@ -94,24 +99,33 @@ pub(crate) fn replay(
         crossed: Crossed::default(),
         met_false_copy: false,
     };
-    let crossing = in_batches(ledger.segments_after(from), |batch| {
-        let is_newest = |next: &Recorded| Some(next.segment.last()) == newest.map(|it| it.seqno);
-        for part in batch.split_inclusive(is_newest) {
-            run.cross(part)?;
-            if let Some(evidence) = newest.filter(|it| it.seqno == run.state.seqno()) {
-                run.state.check(&evidence)?;
-            }
+    let mut cross = |after: Seqno, until: Seqno, evidence: Option<&ProvenEvidence>| {
+        let segments = (after < until).then(|| ledger.segments_after(after));
+        let is_due =
+            |next: &Result<Recorded, _>| !next.as_ref().is_ok_and(|it| it.segment.last() > until);
+        let crossing = in_batches(segments.into_iter().flatten().take_while(is_due), |batch| {
+            run.cross(batch)
+        });
+        match crossing.and_then(|()| evidence.map_or(Ok(()), |it| run.state.check(it))) {
+            Err(_) if run.met_false_copy => Err(Stopped::FalseCopy),
+            crossed => Ok(crossed?),
         }
-        Ok(())
-    });
-    match crossing {
-        Err(_) if run.met_false_copy => Err(Stopped::FalseCopy),
-        Err(error) => Err(Stopped::Failed(error)),
-        Ok(()) => Ok(Replayed {
-            executor: run.state.into_executor(),
-            crossed: run.crossed,
-        }),
+    };
+    cross(
+        from,
+        checked,
+        newest.as_ref().map(|newest| &newest.evidence),
+    )?;
+    // With no manifest to compute, the last segments are crossed like the others.
+    if ledger.format == Format::V1 {
+        cross(checked, ledger.top.seqno(), None)?;
     }
+    let replayed = Replayed {
+        executor: run.state.into_executor(),
+        manifest: newest.map_or(manifest, |newest| newest.manifest),
+        crossed: run.crossed,
+    };
+    reseal(ledger, replayed, progress)
 }
 
 struct Run<'a> {
@@ -245,13 +259,6 @@ enum ReplayState {
 }
 
 impl ReplayState {
-    fn seqno(&self) -> Seqno {
-        match self {
-            ReplayState::Plain(state) => state.seqno(),
-            ReplayState::Indexed(executor) => executor.tip(),
-        }
-    }
-
     fn apply(&mut self, deltas: &[Delta], end: Frontier) -> Result<(), StateError> {
         match self {
             ReplayState::Plain(state) => state.apply_all(deltas, end),

@@ -1,6 +1,7 @@
 //! The recovery report: which path a restore took, and the state that it reached.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use kedge_ledger::Fault;
 use kedge_trust::{Code, Epoch, Hash, Seqno};
@@ -23,8 +24,8 @@ pub struct Report {
     pub seqno: Seqno,
     pub epoch: Epoch,
     pub state_digest: Hash,
-    /// The size of the ledger that the state stands for. Format 1 segments that were neither read
-    /// nor on the first source are estimated.
+    /// The size of the ledger that the state stands for. Format 1 segments that were not read
+    /// are estimated.
     pub ledger_bytes: u64,
     pub bytes_read: u64,
     /// Requests to disks, peers and the archive. Each page of a listing is one.
@@ -53,6 +54,15 @@ impl Warning {
     pub fn new(code: Code, message: impl ToString) -> Self {
         let message = message.to_string();
         Warning { code, message }
+    }
+
+    pub(crate) fn of_unread(seqnos: &RangeInclusive<Seqno>) -> Warning {
+        let (first, last) = (seqnos.start(), seqnos.end());
+        let message = format!(
+            "the state is verified, but seqnos {first} to {last} were not read; the scrub or an \
+             audit will show whether every segment of them still exists"
+        );
+        Warning::new(Code::HistoryUnread, message)
     }
 
     /// One for each of the first few copies that were passed over, and one for the rest.
@@ -84,6 +94,8 @@ impl fmt::Display for Warning {
 pub enum Path {
     Snapshot,
     FullReplay,
+    /// The last resort, where a gap in the ledger defeats both a snapshot's chain and a full replay.
+    Slices,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,6 +135,7 @@ impl fmt::Display for Report {
         }
         match &self.snapshot {
             Some(snapshot) => writeln!(f, "Started from {snapshot}.")?,
+            None if self.path == Path::Slices => writeln!(f, "Built the state from slices alone.")?,
             None => writeln!(f, "Replayed the whole ledger from genesis.")?,
         }
         writeln!(

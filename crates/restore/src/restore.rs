@@ -1,17 +1,23 @@
 //! Chooses the path from files to a verified state.
 //!
 //! 1. The newest snapshot that verifies, by its sidecar or else by the ledger's own chain.
+//!    From there, slices lead past the middle of the ledger, or else deltas through it.
 //! 2. With none left, a full replay.
 //! 3. If that is impossible too, the snapshots that fell to their sidecars, once more without
-//!    them. So a sidecar decides how long a restore takes, and never whether it succeeds.
+//!    them.
+//! 4. If a gap hides a snapshot's chain, the slices alone.
+//!
+//! So a sidecar decides how long a restore takes, and never whether it succeeds.
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
 
 use bytes::Bytes;
 use kedge_books::State;
-use kedge_store::Tail;
-use kedge_trust::{Anchor, Code, Seqno};
+use kedge_store::{Manifest, Tail};
+use kedge_trust::{Anchor, Code, Format, Seqno};
 
 use crate::anchored::AnchoredLedger;
 use crate::candidate::{Candidate, Loaded, Pieces, Sidecars, Unused};
@@ -19,6 +25,7 @@ use crate::progress::{Phase, Progress};
 use crate::replay::{Mode, Replayed, Stopped, replay, transactions};
 use crate::report::Rejected;
 use crate::restored::{Restored, Snapshot, StateOrigin};
+use crate::slices::{Jump, Jumped, Older, Slices};
 use crate::{Error, Sources};
 
 /// The operator's say in a restore.
@@ -40,22 +47,27 @@ pub fn restore(
     tail: &Tail,
     options: &Options,
 ) -> Result<Restored, Error> {
-    let origin = StateOrigin::open(sources, anchor, tail, options)?;
+    let mut origin = StateOrigin::open(sources, anchor, tail, options)?;
     let (ledger, sources) = (&origin.ledger, &origin.sources);
     let mut search = Search {
         ledger,
         pieces: Pieces::new(sources),
+        slices: Slices::new(ledger, &options.progress),
         progress: &options.progress,
         rejected: Vec::new(),
         second_chances: Vec::new(),
+        behind_gap: None,
     };
-    let Found { replayed, snapshot } = match &options.snapshot {
+    let found = match &options.snapshot {
         _ if options.full_replay => search.run([].into_iter()),
         Some(path) => search.run([Candidate::at(path).metered(&origin.meter)].into_iter()),
         None => search.run(candidates(ledger, sources)),
     }?;
-    let rejected = search.rejected;
-    Ok(origin.restored(replayed, snapshot, rejected, tail))
+    let (rejected, warnings) = (search.rejected, search.pieces.into_warnings());
+    (origin.jump, origin.crossed_from) = (found.jump, found.crossed_from);
+    let mut restored = origin.restored(found.replayed, found.snapshot, rejected, tail);
+    restored.report.warnings.extend(warnings);
+    Ok(restored)
 }
 
 /// The snapshots of as few of the first sources as hold the ledger from their newest one on, and
@@ -74,7 +86,8 @@ fn candidates(ledger: &AnchoredLedger, sources: &Sources) -> impl Iterator<Item 
         let cuts = near.iter().filter_map(Candidate::named_for);
         let leads_to_top = |cut: Seqno| {
             cut == top.seqno()
-                || (reader.last_segment(top).is_ok() && reader.segment(top, cut.next()).is_ok())
+                || (reader.last_segment(top).is_ok()
+                    && (ledger.format > Format::V1 || reader.segment(top, cut.next()).is_ok()))
         };
         if cuts
             .filter(|cut| *cut <= top.seqno())
@@ -95,15 +108,20 @@ fn candidates(ledger: &AnchoredLedger, sources: &Sources) -> impl Iterator<Item 
 struct Search<'a> {
     ledger: &'a AnchoredLedger,
     pieces: Pieces<'a>,
+    slices: Slices<'a>,
     progress: &'a Progress,
     rejected: Vec<Rejected>,
     /// The snapshots that were rejected for their sidecars, newest first.
     second_chances: Vec<Candidate>,
+    /// The newest snapshot that a gap kept from being verified or used.
+    behind_gap: Option<Candidate>,
 }
 
 struct Found {
     replayed: Replayed,
     snapshot: Option<Snapshot>,
+    jump: Jump,
+    crossed_from: Seqno,
 }
 
 impl Search<'_> {
@@ -118,8 +136,13 @@ impl Search<'_> {
         outcome.or_else(|error| {
             self.progress.advance(0)?;
             let second_chances = std::mem::take(&mut self.second_chances);
-            let found = self.first_usable(second_chances.into_iter(), Sidecars::Ignore)?;
-            found.ok_or_else(|| error.after_rejecting(&self.rejected))
+            let found = self.first_usable(second_chances.into_iter(), Sidecars::Ignore);
+            if let Ok(None) | Err(Error::Ledger(_)) = found
+                && let Some(found) = self.slices_alone()?
+            {
+                return Ok(found);
+            }
+            found?.ok_or_else(|| error.after_rejecting(&self.rejected))
         })
     }
 
@@ -147,6 +170,7 @@ impl Search<'_> {
                 Err(Unused::Ahead) => {}
                 Err(Unused::Ledger(error @ Error::Ledger(_))) => {
                     gap = Some((candidate.named_for(), error));
+                    self.behind_gap.get_or_insert(candidate);
                 }
                 Err(Unused::Ledger(error)) => return Err(error),
             }
@@ -157,17 +181,22 @@ impl Search<'_> {
     fn try_snapshot(&mut self, candidate: &Candidate, sidecars: Sidecars) -> Result<Found, Unused> {
         loop {
             self.progress.advance(0).map_err(Unused::Ledger)?;
-            let Loaded { state, file, used } =
-                candidate.load(self.ledger, &mut self.pieces, sidecars, self.progress)?;
-            match replay(self.ledger, state, Mode::Deltas, self.progress) {
-                Ok(replayed) => {
+            let Loaded {
+                state,
+                manifest,
+                file,
+                used,
+            } = self.load(candidate, sidecars)?;
+            self.ledger.learn_links(&state);
+            match self.catch_up(state, manifest) {
+                Ok(found) => {
                     let candidate = candidate.clone();
                     let snapshot = Some(Snapshot {
                         candidate,
                         file,
                         used,
                     });
-                    return Ok(Found { replayed, snapshot });
+                    return Ok(Found { snapshot, ..found });
                 }
                 Err(Stopped::FalseCopy) => {}
                 Err(Stopped::Failed(error)) => {
@@ -181,17 +210,100 @@ impl Search<'_> {
         }
     }
 
-    fn full_replay(&mut self) -> Result<Found, Error> {
-        prove_all(self.ledger, self.progress)?;
-        loop {
-            match replay(self.ledger, State::empty(), Mode::Full, self.progress) {
-                Ok(replayed) => {
-                    let snapshot = None;
-                    return Ok(Found { replayed, snapshot });
-                }
-                Err(Stopped::FalseCopy) => {}
-                Err(Stopped::Failed(error)) => return Err(error),
+    /// Verifying an old snapshot takes many small reads, one after another. The first candidate
+    /// nearly always passes, so the slices that it will need are fetched meanwhile.
+    fn load(&mut self, candidate: &Candidate, sidecars: Sidecars) -> Result<Loaded, Unused> {
+        let (ledger, slices, in_vain) = (self.ledger, &self.slices, AtomicBool::new(false));
+        let is_hopeful = self.rejected.is_empty() && ledger.format > Format::V1;
+        let claims = is_hopeful.then(|| {
+            let (file, cut) = candidate.read().ok()?;
+            Some((cut, self.pieces.full_chunks(candidate, &file)?))
+        });
+        thread::scope(|scope| {
+            if let Some((cut, full_chunks)) = claims.flatten() {
+                let in_vain = &in_vain;
+                scope.spawn(move || slices.read_ahead(cut, full_chunks, in_vain));
             }
+            let loaded = candidate.load(ledger, &mut self.pieces, sidecars, self.progress);
+            in_vain.store(loaded.is_err(), Relaxed);
+            loaded
+        })
+    }
+
+    fn catch_up(&self, state: State, manifest: Option<Manifest>) -> Result<Found, Stopped> {
+        match self.slices.jump(Older::State(&state))? {
+            Some(jumped) => {
+                drop(state);
+                self.cross(
+                    (jumped.state, jumped.to.manifest),
+                    jumped.jump,
+                    Mode::Deltas,
+                )
+            }
+            None => self.cross((state, manifest), Jump::default(), Mode::Deltas),
+        }
+    }
+
+    fn cross(
+        &self,
+        from: (State, Option<Manifest>),
+        jump: Jump,
+        mode: Mode,
+    ) -> Result<Found, Stopped> {
+        Ok(Found {
+            crossed_from: from.0.seqno(),
+            replayed: replay(self.ledger, from, mode, self.progress)?,
+            snapshot: None,
+            jump,
+        })
+    }
+
+    fn full_replay(&self) -> Result<Found, Error> {
+        prove_all(self.ledger, self.progress)?;
+        until_copies_run_out(|| self.cross((State::empty(), None), Jump::default(), Mode::Full))
+    }
+
+    /// With a sidecar, the snapshot would have lent its terms, which may lie in the gap too. So
+    /// they are tried here, as mere bytes.
+    fn slices_alone(&self) -> Result<Option<Found>, Error> {
+        let Some(candidate) = self
+            .behind_gap
+            .as_ref()
+            .filter(|_| self.ledger.format > Format::V1)
+        else {
+            return Ok(None);
+        };
+        let terms = self.pieces.terms(candidate);
+        let attempt = |terms| {
+            until_copies_run_out(|| {
+                let jumped = self.slices.jump(Older::Terms(terms))?;
+                let cross = |jumped: Jumped| {
+                    self.cross(
+                        (jumped.state, jumped.to.manifest),
+                        jumped.jump,
+                        Mode::Deltas,
+                    )
+                };
+                jumped.map(cross).transpose()
+            })
+        };
+        for terms in terms.iter().map(Some).chain([None]) {
+            match attempt(terms) {
+                Ok(None) | Err(Error::Ledger(_)) => {}
+                outcome => return outcome,
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Starts `work` afresh each time that it has rejected a false copy.
+fn until_copies_run_out<T>(work: impl Fn() -> Result<T, Stopped>) -> Result<T, Error> {
+    loop {
+        match work() {
+            Ok(value) => return Ok(value),
+            Err(Stopped::FalseCopy) => {}
+            Err(Stopped::Failed(error)) => return Err(error),
         }
     }
 }

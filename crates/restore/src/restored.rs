@@ -5,14 +5,15 @@ use std::time::Instant;
 use kedge_books::Executor;
 use kedge_ledger::Meter;
 use kedge_store::snapshot::SnapshotFile;
-use kedge_store::{Cut, Entry, Manifest, Sealer, SegmentFile, SegmentName, Tail};
+use kedge_store::{Cut, Entry, Sealer, SegmentName, Tail};
 use kedge_trust::{Anchor, Chain, Seqno};
 
 use crate::anchored::AnchoredLedger;
 use crate::candidate::Candidate;
 use crate::progress::Phase;
-use crate::replay::{Crossed, Replayed};
+use crate::replay::Replayed;
 use crate::report::{Path, Rejected, SnapshotUsed, Warning};
+use crate::slices::Jump;
 use crate::{Error, Finished, Loss, Options, Report, Sources, receipts, tail};
 
 /// The executor and the sealer both stand just before the tail's first entry.
@@ -31,6 +32,9 @@ pub(crate) struct StateOrigin {
     pub ledger: AnchoredLedger,
     pub sources: Sources,
     pub snapshot: Option<Snapshot>,
+    pub jump: Jump,
+    /// Every segment after this cut was crossed, by its delta or by executing it.
+    pub crossed_from: Seqno,
     pub options: Options,
     pub meter: Meter,
     pub started: Instant,
@@ -43,7 +47,7 @@ pub(crate) struct Snapshot {
 }
 
 impl StateOrigin {
-    /// Verifies the tail and collects the chain.
+    /// Verifies the tail.
     pub fn open(
         sources: &Sources,
         anchor: &Anchor,
@@ -58,6 +62,8 @@ impl StateOrigin {
             ledger,
             sources,
             snapshot: None,
+            jump: Jump::default(),
+            crossed_from: Seqno(0),
             options: options.clone(),
             meter,
             started,
@@ -81,49 +87,47 @@ impl StateOrigin {
             .chain(tail.entries().map(Entry::encoded_len))
             .sum::<usize>() as u64;
         meter.add(tail.segments.len() as u64, tail_bytes);
+        ledger.learn_links(replayed.executor.state());
         let own = self
             .sources
             .sources
             .first()
             .filter(|own| !own.is_object_store());
-        let own = own
-            .and_then(|own| SegmentFile::list(&**own).ok())
-            .unwrap_or_default();
+        let open = own.and_then(|own| SegmentName::list_open(&**own).ok());
+        let dangling_ignored = ledger.dangling(&open.unwrap_or_default());
+        let sealed_bytes = sealed_bytes(ledger, &replayed);
+        let mut warnings = Warning::of_faults(&ledger.reader.take_faults());
+        warnings.extend(self.jump.unread.as_ref().map(Warning::of_unread));
         let report = Report {
             path: if snapshot.is_some() {
                 Path::Snapshot
+            } else if self.crossed_from > Seqno(0) {
+                Path::Slices
             } else {
                 Path::FullReplay
             },
             snapshot: snapshot.as_ref().map(|snapshot| snapshot.used.clone()),
             rejected,
-            dangling_ignored: ledger.dangling(&own),
+            dangling_ignored,
             seqno: replayed.executor.tip(),
             epoch: tail.head().epoch,
             state_digest: replayed.executor.digest(),
-            ledger_bytes: sealed_bytes(ledger, &own, replayed.crossed).saturating_add(tail_bytes),
+            ledger_bytes: sealed_bytes.saturating_add(tail_bytes),
             bytes_read: meter.bytes(),
             reads: meter.reads(),
-            deltas_applied: replayed.crossed.deltas_applied,
+            deltas_applied: self.jump.deltas + replayed.crossed.deltas_applied,
             segments_executed: replayed.crossed.segments_executed,
             losses: Loss::all_in(&ledger.chain),
-            warnings: Warning::of_faults(&ledger.reader.take_faults()),
+            warnings,
             seconds: self.started.elapsed().as_secs_f64(),
         };
         let packing = snapshot
             .as_ref()
             .map(|snapshot| snapshot.file.packing.clone());
-        let start = tail.head().start.seqno();
-        let in_snapshot = (packing.as_ref().filter(|it| it.end.seqno() == start))
-            .and_then(|packing| Manifest::decode(packing.manifest.clone()?).ok());
-        let manifest = in_snapshot.or_else(|| {
-            let last = ledger.reader.last_segment(&ledger.top).ok()?;
-            last.sealed()?.manifest(&*last.copy().source).ok()?
-        });
         let sealer = Sealer::new(
             replayed.executor.state().clone(),
             tail.head().clone(),
-            manifest,
+            replayed.manifest,
             packing,
         );
         self.options.progress.begin(Phase::Done, 0);
@@ -206,19 +210,20 @@ pub(crate) fn commit(
     Ok(sealer.feed(entry, Some(&executor.commit())))
 }
 
-/// The length of the sealed ledger: of the segments that were `crossed`, of those before them as far
-/// as the names in `files` lead back, and of the rest at the same rate.
-fn sealed_bytes(ledger: &AnchoredLedger, files: &[SegmentFile], crossed: Crossed) -> u64 {
-    let top = ledger.top.seqno().0;
-    let (mut bytes, mut unknown) = (crossed.bytes, top - crossed.transactions);
-    for file in files.iter().rev() {
-        if let SegmentName::Sealed { first, last, .. } = file.name
-            && last == Seqno(unknown)
-            && (Seqno(1)..=last).contains(&first)
-        {
-            (bytes, unknown) = (bytes.saturating_add(file.length), first.0 - 1);
-        }
+/// The length of the sealed ledger. A manifest knows that of format 2. That of format 1 is known as
+/// far as it was crossed, and is otherwise estimated by its transactions.
+fn sealed_bytes(ledger: &AnchoredLedger, replayed: &Replayed) -> u64 {
+    let (mut known, top) = (replayed.crossed, ledger.top.seqno().0);
+    if let Some(manifest) = replayed
+        .manifest
+        .as_ref()
+        .filter(|_| known.transactions < top)
+    {
+        (known.bytes, known.transactions) = (manifest.ledger_bytes(), top - manifest.began().0);
+    } else if known.transactions == 0 && top > 0 {
+        (ledger.reader.last_segment(&ledger.top).iter()).for_each(|last| known.add(last));
     }
-    let rate = bytes as f64 / (top - unknown).max(1) as f64;
-    bytes.saturating_add((rate * unknown as f64) as u64)
+    let rate = known.bytes as f64 / known.transactions.max(1) as f64;
+    let estimate = rate * (top - known.transactions) as f64;
+    known.bytes.saturating_add(estimate as u64)
 }

@@ -4,7 +4,10 @@
 //! copies it has and as many at once as it likes. Nothing between an old snapshot and the rotation
 //! is read, and nothing here is believed: the state is released only if it has the proven digest.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::BTreeSet,
+    ops::{Range, RangeInclusive},
+};
 
 use bytes::Bytes;
 use kedge_books::{Delta, FullTerms, Slice, State, Unverified};
@@ -22,17 +25,17 @@ use crate::{
 
 /// A state that is being gathered. Add all that is [`Self::wanted`] until nothing is, which takes
 /// one round, or two if the rotation is long.
-pub struct Image<'a> {
+pub struct Image {
     name: SegmentName,
-    cut: Seqno,
-    older: Option<&'a State>,
+    /// The cut of the older state.
+    known: Seqno,
     /// The segments that end here or later are needed.
     from: Seqno,
     /// The last seqnos of the segments that have been asked for.
     asked: BTreeSet<Seqno>,
+    /// The first seqno of the oldest of those.
+    read_from: Seqno,
     wanted: Vec<Extent>,
-    /// The terms that have yet to be asked for, with the numbers of their chunks.
-    unasked_terms: Vec<(Place, Vec<u32>)>,
     terms: Vec<FullTerms>,
     slices: Vec<Slice>,
     deltas: Vec<Delta>,
@@ -65,15 +68,13 @@ enum Content {
     Places(Vec<Place>),
 }
 
-impl<'a> Image<'a> {
-    /// Begins the state at the cut of `manifest`. What is still current in `older`, a state at an
-    /// earlier cut of the same ledger, is not read. `None` if the first rotation after an upgrade
-    /// is not yet whole, and `older` is from before it began.
-    pub fn new(manifest: &Manifest, older: Option<&'a State>) -> Option<Self> {
+impl Image {
+    /// Begins the state at the cut of `manifest`. What is still current in the state at `known`, an
+    /// earlier cut, is not read, and nor are the terms of the first `full_chunks`. `None` if the
+    /// first rotation after an upgrade is not yet whole, and `known` is from before it began.
+    pub fn new(manifest: &Manifest, known: Seqno, full_chunks: u32) -> Option<Self> {
         let stored = &manifest.stored;
         let (newest, earliest) = (stored.recent.last()?, stored.recent.first()?);
-        let older = older.filter(|state| state.seqno() <= manifest.seqno());
-        let known = older.map_or(Seqno(0), State::seqno);
         let oldest = Seqno(stored.rotation.first()?.cut);
         let named_from = stored.pages.first().unwrap_or(earliest).segment.first();
         if oldest == Seqno(0) && known.next() < named_from {
@@ -81,12 +82,11 @@ impl<'a> Image<'a> {
         }
         let mut image = Self {
             name: newest.segment.into(),
-            cut: manifest.seqno(),
-            older,
+            known,
+            read_from: newest.segment.first(),
             from: oldest.max(known.next()),
             asked: BTreeSet::new(),
             wanted: Vec::new(),
-            unasked_terms: stored.terms.clone(),
             terms: Vec::new(),
             slices: Vec::new(),
             deltas: Vec::new(),
@@ -97,6 +97,9 @@ impl<'a> Image<'a> {
             (image.wanted).extend(pages.map(|page| Extent::of(page, Holds::Manifest)));
         }
         image.want_segments(&stored.recent);
+        let lacks = |chunks: &[u32]| chunks.iter().any(|chunk| *chunk >= full_chunks);
+        let lacking = stored.terms.iter().filter(|(_, chunks)| lacks(chunks));
+        (image.wanted).extend(lacking.map(|(place, _)| Extent::of(place, Holds::Terms)));
         Some(image)
     }
 
@@ -104,6 +107,7 @@ impl<'a> Image<'a> {
         for place in places {
             let last = place.segment.last();
             if last >= self.from && self.asked.insert(last) {
+                self.read_from = self.read_from.min(place.segment.first());
                 self.wanted.push(Extent::of(place, Holds::SliceAndDelta));
             }
         }
@@ -111,23 +115,18 @@ impl<'a> Image<'a> {
 
     /// The reads that have become necessary since the last call. They may all be made at once.
     pub fn wanted(&mut self) -> Vec<Extent> {
-        let held = self.older.map_or(0, State::full_chunks);
-        let terms = self.unasked_terms.drain(..);
-        let lacking = terms.filter(|(_, chunks)| chunks.iter().any(|chunk| *chunk >= held));
-        (self.wanted).extend(lacking.map(|(place, _)| Extent::of(&place, Holds::Terms)));
-        self.wanted_but_terms()
-    }
-
-    /// Like [`Self::wanted`], without the reads that [`Self::keep`] may yet save.
-    pub fn wanted_but_terms(&mut self) -> Vec<Extent> {
         std::mem::take(&mut self.wanted)
     }
 
-    /// Takes the full terms from `older`, a state that was not at hand when the image was begun.
-    pub fn keep(&mut self, older: &'a State) {
-        if older.seqno() <= self.cut {
-            self.older.get_or_insert(older);
-        }
+    /// How many reads [`Self::wanted`] would give.
+    pub fn reads(&self) -> usize {
+        self.wanted.len()
+    }
+
+    /// The transactions between the older state and the segments asked for so far.
+    pub fn unread(&self) -> Option<RangeInclusive<Seqno>> {
+        Some(self.known.next()..=Seqno(self.read_from.0.checked_sub(1)?))
+            .filter(|unread| !unread.is_empty())
     }
 
     pub fn add(&mut self, fetched: Fetched) {
@@ -147,9 +146,16 @@ impl<'a> Image<'a> {
     }
 
     /// Builds the state, whose tree is `end`, and releases it if it is the one in `evidence`.
-    pub fn finish(mut self, end: Frontier, evidence: &ProvenEvidence) -> Result<State> {
+    /// `older` and `terms` hold what [`Self::new`] was told not to read.
+    pub fn finish(
+        mut self,
+        (older, terms): (Option<State>, Option<FullTerms>),
+        end: Frontier,
+        evidence: &ProvenEvidence,
+    ) -> Result<State> {
         self.deltas.sort_by_key(Delta::seqno);
-        let older = self.older.cloned().unwrap_or_else(State::empty);
+        self.terms.splice(..0, terms);
+        let older = older.unwrap_or_else(State::empty);
         Unverified::from_slices(older, (self.terms, self.slices), &self.deltas, end)
             .and_then(|state| state.verify(evidence))
             .map_err(|error| Error::damaged(&self.name.to_string(), error))

@@ -72,6 +72,7 @@ pub enum Code {
     DisksAttested,
     SuccessionInvalid,
     HistoryDiverged,
+    HistoryUnread,
 
     // Snapshots and receipts.
     SnapshotDamaged,

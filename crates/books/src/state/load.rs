@@ -80,7 +80,7 @@ impl Piece {
 
 /// A state put together from bytes that nothing vouches for yet.
 #[derive(Debug)]
-pub struct Unverified(State);
+pub struct Unverified(pub(super) State);
 
 impl Unverified {
     /// Joins all of a state's pieces, given in any order.

@@ -189,6 +189,11 @@ impl FullTerms {
         Ok(Self { chunks, hash })
     }
 
+    /// How many chunks it holds.
+    pub fn count(&self) -> u32 {
+        self.chunks.len() as u32
+    }
+
     /// The hash of the chunks' numbers and hashes.
     pub fn hash(&self) -> Hash {
         self.hash
@@ -196,6 +201,25 @@ impl FullTerms {
 }
 
 impl Unverified {
+    /// The terms of its full chunks, for [`Self::from_slices`].
+    pub fn full_terms(&self) -> FullTerms {
+        let full = self
+            .0
+            .accounts
+            .chunks
+            .iter()
+            .take(self.0.full_chunks() as usize);
+        let chunks: Vec<_> = (0..).zip(full.map(|chunk| chunk.terms.clone())).collect();
+        let mut hasher = blake3::Hasher::new();
+        for (index, mut terms) in chunks.clone() {
+            hasher
+                .update(&u32::to_le_bytes(index))
+                .update(&terms.hash().0);
+        }
+        let hash = Hash(hasher.finalize().into());
+        FullTerms { chunks, hash }
+    }
+
     /// Builds the state at `end` from parts of different ages: each from the newest of `slices`
     /// that holds it, or else from `older`. The `deltas` are consecutive, and reach from the oldest
     /// part that is used to `end`. Each chunk takes those that are newer than it, on its own thread.

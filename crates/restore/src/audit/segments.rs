@@ -84,7 +84,15 @@ pub(super) fn check(
             .push(Warning::new(Code::HistoryIncomplete, message));
     }
     let executor = rebuild.executor;
-    Ok((Replayed { executor, crossed }, audited))
+    let manifest = (rebuild.sealer).map_or(rebuild.manifest, |sealer| sealer.manifest().cloned());
+    Ok((
+        Replayed {
+            executor,
+            manifest,
+            crossed,
+        },
+        audited,
+    ))
 }
 
 fn read_copies(ledger: &AnchoredLedger, segment: &ProvenSegment) -> Result<Copies, Error> {

@@ -90,6 +90,8 @@ pub struct Manifest {
     pub ledger_bytes: [u8; 8],
     /// The hash of this segment's head, terms and slice.
     pub content: Hash,
+    /// The cut at which this format began.
+    pub began: u64,
     /// How many segments in this format come before this one.
     pub ordinal: u64,
     /// The bytes by which slices are ahead of their allowance.

@@ -71,6 +71,11 @@ impl Manifest {
         u64::from_be_bytes(self.stored.ledger_bytes)
     }
 
+    /// The cut at which format 2 began.
+    pub fn began(&self) -> Seqno {
+        Seqno(self.stored.began)
+    }
+
     fn own(&self) -> &Place {
         self.stored.recent.last().expect("checked on the way in")
     }
@@ -168,6 +173,7 @@ fn first(segment: &Sealing<'_>) -> v2::Manifest {
     let parts = segment.state.parts().filter(|_| is_upgrade);
     v2::Manifest {
         rotation: parts.map(waiting).collect(),
+        began: segment.head.start.size(),
         ..v2::Manifest::default()
     }
 }

@@ -16,6 +16,7 @@ use crate::{
 
 /// This many files are synced together.
 const BATCH: usize = 32;
+const MISSING: &str = "it is missing";
 
 /// A file under `snapshots/pieces/`: a piece of the state, an outline or a delta.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -92,7 +93,17 @@ impl PieceFile {
                 Err(error) => failure = failure.or(Some(error)),
             }
         }
-        Err(failure.unwrap_or_else(|| Error::damaged(&name, "it is missing")))
+        Err(failure.unwrap_or_else(|| self.missing()))
+    }
+
+    /// Says that no source has the file.
+    pub fn missing(&self) -> Error {
+        Error::damaged(&self.name(), MISSING)
+    }
+
+    /// Whether `error` is that of [`Self::missing`].
+    pub fn is_missing(error: &Error) -> bool {
+        matches!(error, Error::Damaged { detail, .. } if detail == MISSING)
     }
 
     /// Writes the file. Its name is durable once the folder of pieces is synced.

@@ -1,7 +1,7 @@
 //! Reads a snapshot's files from wherever good copies lie.
 
 use kedge_books::{Delta, Outline, Piece, PieceEntry, State, Unverified};
-use kedge_trust::ProvenEvidence;
+use kedge_trust::{ProvenEvidence, merkle::Frontier};
 use rayon::prelude::*;
 
 use super::{Packing, PieceFile, SnapshotFile, name, piece};
@@ -30,15 +30,32 @@ pub fn load(
             )
         },
     );
-    let (pieces, deltas) = (pieces?, deltas?);
-    let damaged = |detail: &dyn std::fmt::Display| Error::damaged(&name(evidence.seqno), detail);
-    let state = Unverified::from_pieces(pieces, frontier)
-        .and_then(|base| match deltas.as_slice() {
+    verify(
+        assemble(frontier, pieces?, &deltas?, packing)?,
+        packing,
+        evidence,
+    )
+}
+
+/// Joins the pieces of `packing`'s base, whose tree is `base`, and applies its deltas.
+pub fn assemble(
+    base: Frontier,
+    pieces: Vec<Piece>,
+    deltas: &[Delta],
+    packing: &Packing,
+) -> Result<Unverified> {
+    Unverified::from_pieces(pieces, base)
+        .and_then(|base| match deltas {
             [] => Ok(base),
             deltas => base.apply_all(deltas, packing.end.clone()),
         })
-        .and_then(|state| state.verify(evidence))
-        .map_err(|error| damaged(&error))?;
+        .map_err(|error| Error::damaged(&name(packing.end.seqno()), error))
+}
+
+/// Releases `state` if it and its `packing` are those in `evidence`.
+pub fn verify(state: Unverified, packing: &Packing, evidence: &ProvenEvidence) -> Result<State> {
+    let damaged = |detail: &dyn std::fmt::Display| Error::damaged(&name(evidence.seqno), detail);
+    let state = state.verify(evidence).map_err(|error| damaged(&error))?;
     if *state.frontier() != packing.end {
         return Err(damaged(&"it states another tree than its pieces do"));
     }
@@ -53,13 +70,15 @@ fn first_error<T: Send>(results: impl ParallelIterator<Item = Result<T>>) -> Res
     results.collect::<Vec<_>>().into_iter().collect()
 }
 
-fn read_piece(sources: &[&dyn FileSource], entry: &PieceEntry) -> Result<Piece> {
+/// Reads, checks and parses one piece of a base.
+pub fn read_piece(sources: &[&dyn FileSource], entry: &PieceEntry) -> Result<Piece> {
     PieceFile::from(entry).decode_any(sources, |bytes| {
         Piece::decode(entry.id, bytes).map(|piece| (piece.hash(), piece))
     })
 }
 
-fn read_delta(sources: &[&dyn FileSource], file: &PieceFile) -> Result<Delta> {
+/// Reads, checks and parses one delta.
+pub fn read_delta(sources: &[&dyn FileSource], file: &PieceFile) -> Result<Delta> {
     file.decode_any(sources, |bytes| {
         Delta::decode(bytes).map(|delta| (delta.hash(), delta))
     })

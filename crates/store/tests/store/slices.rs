@@ -70,7 +70,11 @@ impl History {
     fn image(&self, at: usize, older: Option<usize>) -> Option<(Result<State>, Vec<Vec<Extent>>)> {
         let point = &self.cuts[at];
         let older = older.map(|older| &self.cuts[older].state);
-        let (mut image, mut rounds) = (Image::new(point.cut.manifest()?, older)?, Vec::new());
+        let known = older.map_or((Default::default(), 0), |it| (it.seqno(), it.full_chunks()));
+        let (mut image, mut rounds) = (
+            Image::new(point.cut.manifest()?, known.0, known.1)?,
+            Vec::new(),
+        );
         while let wanted = image.wanted()
             && !wanted.is_empty()
         {
@@ -80,7 +84,10 @@ impl History {
             rounds.push(wanted);
         }
         let end = point.state.frontier().clone();
-        Some((image.finish(end, &point.evidence), rounds))
+        Some((
+            image.finish((older.cloned(), None), end, &point.evidence),
+            rounds,
+        ))
     }
 
     /// The bytes that these segments give to terms, and to slices and manifests, and to entries.
@@ -214,12 +221,15 @@ fn an_image_that_lacks_any_read_releases_no_state() {
     let point = &history.cuts[11];
     let extents = history.image(11, None).unwrap().1.concat();
     for lacking in 0..extents.len() {
-        let mut image = Image::new(point.cut.manifest().unwrap(), None).unwrap();
+        let mut image = Image::new(point.cut.manifest().unwrap(), Default::default(), 0).unwrap();
         for (_, extent) in extents.iter().enumerate().filter(|(n, _)| *n != lacking) {
             image.add(extent.decode(history.read(extent)).unwrap());
         }
         let end = point.state.frontier().clone();
-        assert!(image.finish(end, &point.evidence).is_err(), "{lacking}");
+        assert!(
+            image.finish((None, None), end, &point.evidence).is_err(),
+            "{lacking}"
+        );
     }
 }
 

@@ -1,0 +1,75 @@
+//! The cuts at which a restore can check its state, and from which a sealer can go on.
+
+use kedge_ledger::Tree;
+use kedge_store::Manifest;
+use kedge_trust::{ProvenEvidence, Seqno};
+
+use crate::Error;
+use crate::anchored::{AnchoredLedger, by_cut};
+
+/// A cut with proved evidence and, in format 2, the manifest that the evidence names.
+#[derive(Clone)]
+pub(crate) struct Checkpoint {
+    pub tree: Tree,
+    pub evidence: ProvenEvidence,
+    pub manifest: Option<Manifest>,
+}
+
+impl Checkpoint {
+    pub fn seqno(&self) -> Seqno {
+        self.tree.seqno()
+    }
+}
+
+impl AnchoredLedger {
+    /// The newest checkpoint after `floor`. It is nearly always the tail's start.
+    pub fn newest_checkpoint(&self, floor: Seqno) -> Result<Option<Checkpoint>, Error> {
+        let mut newest = self.newest_checkpoint.lock();
+        if newest.is_none() {
+            *newest = self.checkpoint_in(self.top.clone(), floor, self.top.seqno())?;
+        }
+        Ok(newest.clone().filter(|newest| newest.seqno() > floor))
+    }
+
+    /// The newest checkpoint after `floor` that is before the segment that holds `seqno`.
+    pub fn checkpoint_before(
+        &self,
+        floor: Seqno,
+        seqno: Seqno,
+    ) -> Result<Option<Checkpoint>, Error> {
+        if seqno <= floor.next() {
+            return Ok(None);
+        }
+        let segment = self.reader.segment(&self.top, seqno)?;
+        self.checkpoint_in(segment.end().clone(), floor, segment.start().seqno())
+    }
+
+    /// Goes back from the end of `tree`, since a cut's evidence lies after it.
+    fn checkpoint_in(
+        &self,
+        mut tree: Tree,
+        floor: Seqno,
+        latest: Seqno,
+    ) -> Result<Option<Checkpoint>, Error> {
+        let mut recorded = self.evidence.clone();
+        while tree.seqno() > floor {
+            let segment = self.reader.last_segment(&tree)?;
+            let evidence = recorded.remove(&tree.seqno());
+            if let Some(evidence) = evidence.filter(|_| tree.seqno() <= latest) {
+                let manifest = evidence
+                    .manifest
+                    .map(|_| self.reader.manifest(&segment, &evidence));
+                if let Ok(manifest) = manifest.transpose() {
+                    return Ok(Some(Checkpoint {
+                        tree,
+                        evidence,
+                        manifest,
+                    }));
+                }
+            }
+            recorded.extend(by_cut(segment.anchored_evidence()));
+            tree = segment.start().clone();
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,176 @@
+//! Loads snapshots' states, each piece from any source that has a good copy.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use kedge_books::{Delta, FullTerms, Outline, Piece, PieceId, State, Unverified};
+use kedge_ledger::{Spread, place, prefetch};
+use kedge_store::snapshot::{self, PieceFile, SnapshotFile};
+use kedge_store::{Error, FileSource};
+use kedge_trust::{Code, ProvenEvidence};
+use parking_lot::Mutex;
+
+use crate::candidate::Candidate;
+use crate::{Rejected, Sources, Warning};
+
+/// A report names this many bad copies of pieces.
+const FAULTS_NAMED: usize = 16;
+
+/// Remembers the files that no source has a good copy of. Thousands of snapshots may share one, and
+/// must not each be loaded to find that out.
+pub(crate) struct Pieces<'a> {
+    sources: &'a Sources,
+    bad: HashSet<String>,
+    /// Of the copies that were passed over.
+    warnings: Mutex<Vec<Warning>>,
+}
+
+enum Part {
+    Piece(Piece),
+    Delta(Delta),
+}
+
+impl<'a> Pieces<'a> {
+    pub fn new(sources: &'a Sources) -> Self {
+        Pieces {
+            sources,
+            bad: HashSet::new(),
+            warnings: Mutex::default(),
+        }
+    }
+
+    pub fn into_warnings(self) -> Vec<Warning> {
+        self.warnings.into_inner()
+    }
+
+    /// The snapshot's state, if it is the one in `evidence`.
+    pub fn load(
+        &mut self,
+        candidate: &Candidate,
+        file: &SnapshotFile,
+        evidence: &ProvenEvidence,
+    ) -> Result<State, Rejected> {
+        let loaded = self.unverified(candidate, file);
+        let loaded = loaded.and_then(|state| snapshot::verify(state, &file.packing, evidence));
+        if let Err(Error::Damaged { file, .. }) = &loaded {
+            self.bad.insert(file.clone());
+        }
+        loaded.map_err(|error| candidate.reject(Code::SnapshotDamaged, error))
+    }
+
+    /// The terms of the snapshot's full chunks. Nothing vouches for them.
+    pub fn terms(&self, candidate: &Candidate) -> Option<FullTerms> {
+        let state = self.unverified(candidate, &candidate.read().ok()?.0);
+        Some(state.ok()?.full_terms())
+    }
+
+    /// How many full chunks of accounts the snapshot has at least.
+    pub fn full_chunks(&self, candidate: &Candidate, file: &SnapshotFile) -> Option<u32> {
+        let outline = self
+            .outline(&candidate.file_sources(self.sources), file)
+            .ok()?;
+        let chunks = outline.pieces.iter().filter_map(|piece| match piece.id {
+            PieceId::Accounts(index) => Some(index),
+            _ => None,
+        });
+        Some(chunks.max().unwrap_or(0))
+    }
+
+    fn outline(
+        &self,
+        sources: &[Arc<dyn FileSource>],
+        file: &SnapshotFile,
+    ) -> kedge_store::Result<Outline> {
+        let (spread, packing) = (Spread::new(sources.to_vec(), 0), &file.packing);
+        self.first_good(&spread, packing.outline, |source| {
+            packing.read_outline(&[source])
+        })
+    }
+
+    fn unverified(
+        &self,
+        candidate: &Candidate,
+        file: &SnapshotFile,
+    ) -> kedge_store::Result<Unverified> {
+        let sources = candidate.file_sources(self.sources);
+        let outline = self.outline(&sources, file)?;
+        let pieces = outline
+            .pieces
+            .iter()
+            .map(|entry| (entry.into(), Some(entry)));
+        let deltas = file.packing.deltas.iter().map(|delta| (*delta, None));
+        let files: Vec<(PieceFile, _)> = pieces.chain(deltas).collect();
+        let spread = Spread::new(sources, files.iter().map(|(file, _)| file.size()).sum());
+        let read = |(file, entry): &(PieceFile, Option<_>)| {
+            self.first_good(&spread, *file, |source| match entry {
+                Some(entry) => snapshot::read_piece(&[source], *entry).map(Part::Piece),
+                None => snapshot::read_delta(&[source], file).map(Part::Delta),
+            })
+        };
+        // The same name may come with another length, so it is read again rather than presumed bad.
+        let mut suspects = files
+            .iter()
+            .filter(|(file, _)| self.bad.contains(&file.name()));
+        suspects.try_for_each(|suspect| read(suspect).map(drop))?;
+
+        let (mut pieces, mut deltas) = (Vec::new(), Vec::new());
+        prefetch(
+            &files,
+            spread.window(),
+            |_| 0,
+            read,
+            |parts| {
+                for part in parts {
+                    match part? {
+                        Part::Piece(piece) => pieces.push(piece),
+                        Part::Delta(delta) => deltas.push(delta),
+                    }
+                }
+                Ok(())
+            },
+        )?;
+        snapshot::assemble(outline.frontier.clone(), pieces, &deltas, &file.packing)
+    }
+
+    /// If no copy is good, the error is about the first one that exists.
+    fn first_good<T>(
+        &self,
+        spread: &Spread,
+        file: PieceFile,
+        read: impl Fn(&dyn FileSource) -> kedge_store::Result<T>,
+    ) -> kedge_store::Result<T> {
+        let mut failures = Vec::new();
+        for source in spread.turns(file.name()) {
+            match read(&*source) {
+                Ok(value) => {
+                    failures.iter().for_each(|failure| self.warn(file, failure));
+                    return Ok(value);
+                }
+                Err(error) if PieceFile::is_missing(&error) => {}
+                Err(error) => failures.push((source, error)),
+            }
+        }
+        let damage = failures
+            .iter()
+            .position(|(_, error)| matches!(error, Error::Damaged { .. }));
+        let first = failures.into_iter().nth(damage.unwrap_or(0));
+        Err(first.map_or_else(|| file.missing(), |(_, error)| error))
+    }
+
+    fn warn(&self, file: PieceFile, (source, error): &(Arc<dyn FileSource>, Error)) {
+        let copy = place(&**source, file.name());
+        let warning = match error {
+            Error::Damaged { detail, .. } => {
+                Warning::new(Code::CopyDamaged, format!("{copy} is damaged: {detail}"))
+            }
+            _ => Warning::new(
+                Code::CopyUnreadable,
+                format!("{copy} could not be read: {error}"),
+            ),
+        };
+        let mut warnings = self.warnings.lock();
+        if warnings.len() < FAULTS_NAMED && !warnings.contains(&warning) {
+            warnings.push(warning);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Crosses the sealed segments after the newest checkpoint as the replicas did: entry by entry,
+//! through a sealer. That is the only way to a manifest for which no evidence has been recorded yet,
+//! or of which no good copy is left.
+
+use kedge_books::Executor;
+use kedge_ledger::{ProvenSegment, SegmentCopy};
+use kedge_store::{Entry, Head, Index, Manifest, Sealer};
+
+use crate::Error;
+use crate::anchored::{AnchoredLedger, Recorded, confirms};
+use crate::progress::Progress;
+use crate::replay::{Replayed, Stopped, prefer_another_copy, transactions};
+use crate::restored::commit;
+
+/// Takes `replayed` from a cut to the tail's start.
+pub(crate) fn reseal(
+    ledger: &AnchoredLedger,
+    mut replayed: Replayed,
+    progress: &Progress,
+) -> Result<Replayed, Stopped> {
+    let mut sealer = None;
+    for next in ledger.segments_after(replayed.executor.tip()) {
+        let Recorded { segment, evidence } = next?;
+        let (executor, manifest) = (&mut replayed.executor, &replayed.manifest);
+        let follows = |copy: &SegmentCopy, entries: &[Entry]| {
+            let head = head_for(ledger, sealer.as_ref(), &segment, copy)?;
+            let sound = head.format == executor.state().format() && are_in_order(&head, entries);
+            let problem = "its head and its entries do not follow each other";
+            sound
+                .then_some(())
+                .ok_or_else(|| copy.damaged(segment.first(), problem))
+        };
+        let (copy, entries) = ledger.reader.all_entries(&segment, follows)?;
+        let head = head_for(ledger, sealer.as_ref(), &segment, &copy)?;
+        let sealed = seal(executor, &mut sealer, (head, manifest), &entries)
+            .and_then(|computed| confirms(evidence.as_ref(), &computed));
+        if let Err(error) = sealed {
+            let has_another = prefer_another_copy(&ledger.reader, &segment, &entries);
+            return Err(if has_another {
+                Stopped::FalseCopy
+            } else {
+                error.into()
+            });
+        }
+        replayed.manifest = sealer.as_ref().and_then(Sealer::manifest).cloned();
+        replayed.crossed.add(&segment);
+        replayed.crossed.segments_executed += 1;
+        progress.advance(transactions(&segment))?;
+    }
+    Ok(replayed)
+}
+
+/// The head that follows from the segment before. The first segment has only its own word.
+fn head_for(
+    ledger: &AnchoredLedger,
+    sealer: Option<&Sealer>,
+    segment: &ProvenSegment,
+    copy: &SegmentCopy,
+) -> Result<Head, kedge_ledger::Error> {
+    let start = segment.start().frontier();
+    let link = ledger.chain.links_since(start.seqno()).first();
+    let link = link.filter(|link| link.claims().last == start.seqno());
+    let head = match (sealer.map(|sealer| sealer.open_part().head()), link) {
+        (Some(before), Some(link)) => before.next_epoch(start, link.signer(), link.clone()),
+        (Some(next), None) => next.clone(),
+        (None, _) => Head::read(&*copy.source, &copy.name.to_string())
+            .unwrap_or_else(|_| segment.head().clone()),
+    };
+    let problem = "it does not begin where the segment before it ends";
+    (head.start == *start)
+        .then_some(head)
+        .ok_or_else(|| copy.damaged(segment.first(), problem))
+}
+
+fn are_in_order(head: &Head, entries: &[Entry]) -> bool {
+    let previous = [head.previous]
+        .into_iter()
+        .chain(entries.iter().map(|it| Some(it.id)));
+    let follows = |(previous, entry): (_, &Entry)| {
+        entry.id.index == Index::after(previous) && Some(entry.id) > previous
+    };
+    previous.zip(entries).all(follows) && !entries.iter().rev().skip(1).any(Entry::closes)
+}
+
+fn seal(
+    executor: &mut Executor,
+    sealer: &mut Option<Sealer>,
+    (head, manifest): (Head, &Option<Manifest>),
+    entries: &[Entry],
+) -> Result<kedge_trust::Evidence, Error> {
+    let sealer = match sealer {
+        Some(sealer) => {
+            sealer.begin_epoch(head);
+            sealer
+        }
+        None => sealer.insert(Sealer::new(
+            executor.state().clone(),
+            head,
+            manifest.clone(),
+            None,
+        )),
+    };
+    let mut cut = None;
+    for entry in entries {
+        cut = commit(executor, sealer, entry)?;
+    }
+    executor.begin_epoch();
+    let cut = cut.or_else(|| sealer.end_epoch());
+    Ok(cut.expect("a proved segment holds a transaction").evidence)
+}

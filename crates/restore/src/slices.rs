@@ -1,0 +1,186 @@
+//! Jumps from an old state to a checkpoint by the last rotation of slices, whatever lies between.
+//!
+//! The manifest names every read, so all are made at once. If one has no good copy, the rotation
+//! that ends before that segment is tried, and the caller crosses the rest by deltas or execution.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use kedge_books::{FullTerms, State};
+use kedge_ledger::prefetch;
+use kedge_store::{Extent, Fetched, Image, SegmentName};
+use kedge_trust::Seqno;
+use parking_lot::Mutex;
+
+use crate::Error;
+use crate::anchored::AnchoredLedger;
+use crate::checkpoint::Checkpoint;
+use crate::progress::{Phase, Progress};
+
+/// So many rotations are tried, before the deltas of the whole ledger.
+const MOST_ROTATIONS: usize = 8;
+/// So few segments are crossed sooner by their deltas alone.
+const FEW: usize = 4;
+
+/// Fetches slices, and keeps them for a later attempt until one succeeds.
+pub(crate) struct Slices<'a> {
+    ledger: &'a AnchoredLedger,
+    progress: &'a Progress,
+    /// By segment and offset. `None` if no copy is good.
+    fetched: Mutex<HashMap<(SegmentName, u64), Option<Fetched>>>,
+}
+
+/// A state that has its checkpoint's digest.
+pub(crate) struct Jumped {
+    pub state: State,
+    pub to: Checkpoint,
+    pub jump: Jump,
+}
+
+/// What a jump read, and what it did not.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Jump {
+    pub deltas: u64,
+    pub unread: Option<RangeInclusive<Seqno>>,
+    /// The first seqnos of the segments that it read from.
+    pub segments: BTreeSet<Seqno>,
+}
+
+/// What a jump starts from.
+#[derive(Clone, Copy)]
+pub(crate) enum Older<'a> {
+    State(&'a State),
+    /// Only terms, for which nothing vouches but the digest at the end.
+    Terms(Option<&'a FullTerms>),
+}
+
+enum Failed {
+    /// The oldest of the segments that lack a good copy of an extent starts here.
+    At(Seqno),
+    Wholly,
+}
+
+impl<'a> Slices<'a> {
+    pub fn new(ledger: &'a AnchoredLedger, progress: &'a Progress) -> Self {
+        Slices {
+            ledger,
+            progress,
+            fetched: Mutex::default(),
+        }
+    }
+
+    /// Fetches what a jump will need if a snapshot of `cut` with `full_chunks` verifies, while that
+    /// is being found out. Stops early if `in_vain` is set.
+    pub fn read_ahead(&self, cut: Seqno, full_chunks: u32, in_vain: &AtomicBool) {
+        let newest = self.ledger.newest_checkpoint(cut).ok().flatten();
+        let image = newest.and_then(|to| Image::new(&to.manifest?, cut, full_chunks));
+        if let Some(mut image) = image.filter(is_worth_it) {
+            _ = self.fill(&mut image, in_vain);
+        }
+    }
+
+    /// The state at the newest checkpoint that slices lead to, unless deltas are as quick.
+    pub fn jump(&self, older: Older<'_>) -> Result<Option<Jumped>, Error> {
+        let (state, terms) = match older {
+            Older::State(state) => (Some(state), None),
+            Older::Terms(terms) => (None, terms),
+        };
+        let floor = state.map_or(Seqno(0), State::seqno);
+        let full_chunks = state
+            .map(State::full_chunks)
+            .or(terms.map(FullTerms::count));
+        let mut next = self.ledger.newest_checkpoint(floor)?;
+        for _ in 0..MOST_ROTATIONS {
+            let Some(to) = next else { break };
+            let image = (to.manifest.as_ref())
+                .and_then(|manifest| Image::new(manifest, floor, full_chunks.unwrap_or(0)));
+            let Some(mut image) = image.filter(|image| state.is_none() || is_worth_it(image))
+            else {
+                break;
+            };
+            self.progress.begin(Phase::ReadingSlices, 0);
+            let filled = self.fill(&mut image, &AtomicBool::new(false));
+            self.progress.advance(0)?;
+            let segments = match filled {
+                Ok(segments) => segments,
+                Err(Failed::At(first)) => {
+                    next = self.ledger.checkpoint_before(floor, first)?;
+                    continue;
+                }
+                Err(Failed::Wholly) => break,
+            };
+            self.fetched.lock().clear();
+            let jump = Jump {
+                deltas: image.deltas() as u64,
+                unread: image.unread(),
+                segments,
+            };
+            let (older, end) = ((state.cloned(), terms.cloned()), to.tree.frontier().clone());
+            return Ok(match image.finish(older, end, &to.evidence) {
+                Ok(state) => Some(Jumped { state, to, jump }),
+                Err(error) => {
+                    tracing::warn!("the slices are not used: {error}");
+                    None
+                }
+            });
+        }
+        Ok(None)
+    }
+
+    /// Adds to `image` all that it wants, and gives the segments that it came from.
+    fn fill(&self, image: &mut Image, in_vain: &AtomicBool) -> Result<BTreeSet<Seqno>, Failed> {
+        let mut segments = BTreeSet::new();
+        loop {
+            let wanted = image.wanted();
+            if wanted.is_empty() {
+                return Ok(segments);
+            }
+            self.fetch(&wanted, in_vain);
+            let (fetched, mut oldest_bad) = (self.fetched.lock(), None);
+            for extent in &wanted {
+                let first = extent.name.first();
+                match fetched.get(&key(extent)).ok_or(Failed::Wholly)? {
+                    Some(good) => image.add(good.clone()),
+                    None => oldest_bad = Some(first.min(oldest_bad.unwrap_or(first))),
+                }
+                segments.insert(first);
+            }
+            oldest_bad.map_or(Ok(()), |first| Err(Failed::At(first)))?;
+        }
+    }
+
+    fn fetch(&self, wanted: &[Extent], in_vain: &AtomicBool) {
+        let is_new = |extent: &&Extent| !self.fetched.lock().contains_key(&key(extent));
+        let mut new: Vec<&Extent> = wanted.iter().filter(is_new).collect();
+        // The longest first, so that none is left to run alone at the end.
+        new.sort_by_key(|extent| std::cmp::Reverse(length(extent)));
+        let reader = &self.ledger.reader;
+        let spread = reader.spread(new.iter().copied().map(length).sum());
+        let read = |extent: &&Extent| {
+            if !in_vain.load(Relaxed) && self.progress.advance(0).is_ok() {
+                let fetched = reader.extent(extent, &spread).ok();
+                self.fetched.lock().insert(key(extent), fetched);
+            }
+        };
+        prefetch(
+            &new,
+            spread.window(),
+            |_| 0,
+            read,
+            |done| done.for_each(drop),
+        );
+    }
+}
+
+fn is_worth_it(image: &Image) -> bool {
+    image.unread().is_some() || image.reads() > FEW
+}
+
+fn key(extent: &Extent) -> (SegmentName, u64) {
+    (extent.name, extent.bytes.start)
+}
+
+fn length(extent: &Extent) -> u64 {
+    extent.bytes.end - extent.bytes.start
+}
