@@ -91,7 +91,7 @@ impl Ledger {
     /// Builds the state at `cut` from nothing but slices, and says what that took.
     fn rebuild(&self, cut: &Cut, evidence: &ProvenEvidence) -> Result<String> {
         let manifest = cut.manifest().context("no manifest")?;
-        let mut image = Image::new(manifest, None).context("no whole rotation")?;
+        let mut image = Image::new(manifest, Default::default(), 0).context("no whole rotation")?;
         let (start, mut rounds, mut reads, mut bytes) = (Instant::now(), 0, 0, 0);
         while let wanted = image.wanted()
             && !wanted.is_empty()
@@ -109,7 +109,7 @@ impl Ledger {
             bytes += (wanted.iter().map(|it| it.bytes.end - it.bytes.start)).sum::<u64>();
         }
         let rotation = image.deltas();
-        image.finish(cut.segment().frontier(), evidence)?;
+        image.finish((None, None), cut.segment().frontier(), evidence)?;
         Ok(format!(
             "rotation {rotation} segments; {reads} reads of {:.1} MB in {rounds} rounds; {} ms",
             bytes as f64 / 1e6,

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use kedge_books::{Delta, FullTerms, Outline, Piece, PieceId, State, Unverified};
+use kedge_books::{Delta, FullTerms, Outline, Piece, PieceEntry, PieceId, State, Unverified};
 use kedge_ledger::{Spread, place, prefetch};
 use kedge_store::snapshot::{self, PieceFile, SnapshotFile};
 use kedge_store::{Error, FileSource};
@@ -101,9 +101,9 @@ impl<'a> Pieces<'a> {
         let deltas = file.packing.deltas.iter().map(|delta| (*delta, None));
         let files: Vec<(PieceFile, _)> = pieces.chain(deltas).collect();
         let spread = Spread::new(sources, files.iter().map(|(file, _)| file.size()).sum());
-        let read = |(file, entry): &(PieceFile, Option<_>)| {
+        let read = |(file, entry): &(PieceFile, Option<&PieceEntry>)| {
             self.first_good(&spread, *file, |source| match entry {
-                Some(entry) => snapshot::read_piece(&[source], *entry).map(Part::Piece),
+                Some(entry) => snapshot::read_piece(&[source], entry).map(Part::Piece),
                 None => snapshot::read_delta(&[source], file).map(Part::Delta),
             })
         };

@@ -28,6 +28,9 @@ use crate::restored::{Restored, Snapshot, StateOrigin};
 use crate::slices::{Jump, Jumped, Older, Slices};
 use crate::{Error, Sources};
 
+/// So many sources are asked for their snapshots one by one, and the rest all at once.
+const NEAR_SOURCES: usize = 3;
+
 /// The operator's say in a restore.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -79,7 +82,7 @@ fn candidates(ledger: &AnchoredLedger, sources: &Sources) -> impl Iterator<Item 
         Candidate::list(&Sources { sources })
     };
     let (mut near, mut listed) = (Vec::new(), 0);
-    while listed < all.len().min(2) {
+    while listed < all.len().min(NEAR_SOURCES) {
         near.extend(list(&all[listed..=listed]));
         listed += 1;
         let reader = ledger.reader.over(all[..listed].to_vec());
@@ -95,7 +98,7 @@ fn candidates(ledger: &AnchoredLedger, sources: &Sources) -> impl Iterator<Item 
             .is_some_and(leads_to_top)
         {
             break;
-        } else if listed == 2 {
+        } else if listed == NEAR_SOURCES {
             near.extend(list(&all[listed..]));
             listed = all.len();
         }

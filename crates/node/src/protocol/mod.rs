@@ -86,12 +86,34 @@ requests! {
     pub enum FileCall {
         List(ListFiles) -> Vec<(String, u64)>,
         Read(ReadFile) -> Option<Bytes>,
+        Page(ListPage) -> Vec<String>,
+        Unsealed(ListUnsealed) -> Vec<String>,
+        End(ReadEnd) -> Option<(Bytes, u64)>,
     }
 }
 
 /// Asks for the names and sizes of the files in a folder.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ListFiles(pub String);
+
+/// Asks for the first `limit` names in a folder that sort after `after`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListPage {
+    pub folder: String,
+    pub after: String,
+    pub limit: usize,
+}
+
+/// Asks for the names in `ledger/` that are not those of sealed segments.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListUnsealed;
+
+/// Asks for a file's last `count` bytes and its length, unless there is no such file.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadEnd {
+    pub name: String,
+    pub count: u64,
+}
 
 /// Asks for part of a file, unless there is no such file.
 #[derive(Debug, Serialize, Deserialize)]

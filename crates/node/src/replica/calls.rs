@@ -87,6 +87,9 @@ impl Replica {
             FileCall::Read(ReadFile { name, start, end }) => {
                 offload(move || ReadFile::reply(files::read(&*source, &name, start..end))).boxed()
             }
+            FileCall::Page(call) => offload(move || files::page(&*source, call)).boxed(),
+            FileCall::Unsealed(_) => offload(move || files::unsealed(&*source)).boxed(),
+            FileCall::End(call) => offload(move || files::end(&*source, call)).boxed(),
         }
     }
 

@@ -16,10 +16,15 @@ use tokio_util::sync::CancellationToken;
 
 use super::Replica;
 use crate::Refusal;
-use crate::protocol::{Connection, FileCall, ListFiles, ReadFile, Request, TypedCall};
+use crate::protocol::{
+    Connection, FileCall, ListFiles, ListPage, ListUnsealed, ReadEnd, ReadFile, Reply, Request,
+    TypedCall,
+};
 
 /// The most that one call reads.
 const CHUNK: u64 = 4 << 20;
+/// The most names that one call lists.
+const PAGE: usize = 16 << 10;
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// A peer that fell silent is passed over for this long, so that it costs one wait and not one a file.
 const SHUNNED: Duration = Duration::from_secs(10);
@@ -36,21 +41,36 @@ pub fn list(source: &dyn FileSource, folder: &str) -> Result<Vec<(String, u64)>,
     Ok(source.list(folder)?)
 }
 
+pub fn page(source: &dyn FileSource, call: ListPage) -> Reply {
+    let list = |()| Ok(source.list_after(&call.folder, &call.after, call.limit.min(PAGE))?);
+    ListPage::reply(check_folder(&call.folder).and_then(list))
+}
+
+pub fn unsealed(source: &dyn FileSource) -> Reply {
+    ListUnsealed::reply(source.list_unsealed().map_err(Refusal::from))
+}
+
 pub fn read(
     source: &dyn FileSource,
     name: &str,
     range: Range<u64>,
 ) -> Result<Option<Bytes>, Refusal> {
+    let end = (range.end).clamp(range.start, range.start.saturating_add(CHUNK));
+    if_shared(name, || source.read(name, range.start..end))
+}
+
+pub fn end(source: &dyn FileSource, ReadEnd { name, count }: ReadEnd) -> Reply {
+    ReadEnd::reply(if_shared(&name, || {
+        source.read_end(&name, count.min(CHUNK))
+    }))
+}
+
+/// `None` if there is no such file.
+fn if_shared<T>(name: &str, read: impl FnOnce() -> io::Result<T>) -> Result<Option<T>, Refusal> {
     if name != HighWaterMark::FILE {
         check_folder(name.rsplit_once('/').map_or("", |(folder, _)| folder))?;
     }
-    match source.read(
-        name,
-        range.start
-            ..range
-                .end
-                .clamp(range.start, range.start.saturating_add(CHUNK)),
-    ) {
+    match read() {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         read => Ok(Some(read?)),
     }
@@ -124,6 +144,42 @@ impl FileSource for PeerSource {
 
     fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
         self.ask(ListFiles(folder.into()))
+    }
+
+    fn list_after(&self, folder: &str, after: &str, limit: usize) -> io::Result<Vec<String>> {
+        let mut names = Vec::<String>::new();
+        loop {
+            let wanted = (limit - names.len()).min(PAGE);
+            let page = self.ask(ListPage {
+                folder: folder.into(),
+                after: names.last().map_or(after, String::as_str).into(),
+                limit: wanted,
+            })?;
+            let is_last = page.len() < wanted;
+            names.extend(page.into_iter().take(wanted));
+            if is_last || names.len() == limit {
+                return Ok(names);
+            }
+        }
+    }
+
+    fn list_unsealed(&self) -> io::Result<Vec<String>> {
+        self.ask(ListUnsealed)
+    }
+
+    fn read_end(&self, name: &str, count: u64) -> io::Result<(Bytes, u64)> {
+        let call = ReadEnd {
+            name: name.into(),
+            count,
+        };
+        let (bytes, length) = self.ask(call)?.ok_or(io::ErrorKind::NotFound)?;
+        if count.min(length) <= CHUNK {
+            return Ok((bytes, length));
+        }
+        Ok((
+            self.read(name, length.saturating_sub(count)..length)?,
+            length,
+        ))
     }
 
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {

@@ -12,7 +12,7 @@ use kedge_restore::{Error, Finished, Options, Restored, Sources, own_log, restor
 use kedge_store::Error::NewerFormat;
 use kedge_store::snapshot::SnapshotFile;
 use kedge_store::{Disk, ThrottledDisk};
-use kedge_store::{EntryId, FileSource, Log, Tail, snapshot};
+use kedge_store::{EntryId, FileSource, Log, Tail};
 use kedge_trust::{Anchor, Chain, Code, Epoch, Evidence, Fingerprint, ServiceKey, leaf};
 
 use tokio::time::Instant;
@@ -41,7 +41,7 @@ pub struct Supply {
     pub near: Vec<Arc<dyn FileSource>>,
     /// Other replicas, the most useful first.
     pub peers: Vec<Arc<dyn FileSource>>,
-    /// Whether the first peer is asked from the start, and not only after a failure.
+    /// Whether the first peer is asked before the archive.
     pub needs_peer: bool,
     /// Where what was read from them is kept.
     pub keep_on: Arc<dyn Disk>,
@@ -65,24 +65,23 @@ impl Supply {
         tail: &Tail,
         options: &Options,
     ) -> Result<Restored, Refusal> {
-        let has_snapshot = self
-            .near
-            .iter()
-            .any(|source| snapshot::list(&**source).is_ok_and(|found| !found.is_empty()));
-        let first = usize::from(self.needs_peer || !has_snapshot).min(self.peers.len());
-        let attempt = |peers: &[Arc<dyn FileSource>]| {
-            let sources = self.near.iter().chain(peers).cloned().collect();
-            let restored = restore(&Sources { sources }, anchor, tail, options)?;
-            check_descent(&restored.chain, host.durable_state.get().opened).map(|()| restored)
+        // A source is asked only when those before it fail, so those known to answer come first.
+        let archive = host.archive_source();
+        let is_archive = |source: &&Arc<dyn FileSource>| {
+            (archive.as_ref()).is_some_and(|archive| Arc::ptr_eq(archive, source))
         };
-        let restored = match attempt(&self.peers[..first]) {
-            Err(error) if error.is(Code::LedgerDamaged) && first < self.peers.len() => {
-                tracing::warn!("{error}; asking the other replicas");
-                attempt(&self.peers)?
-            }
-            restored => restored?,
-        };
-        restored.keep(&*self.keep_on, host.archive_source().as_slice())?;
+        let own = self.near.iter().filter(|source| !is_archive(source));
+        let (needed, others) =
+            (self.peers).split_at(usize::from(self.needs_peer).min(self.peers.len()));
+        let sources = own
+            .chain(needed)
+            .chain(&archive)
+            .chain(others)
+            .cloned()
+            .collect();
+        let restored = restore(&Sources { sources }, anchor, tail, options)?;
+        check_descent(&restored.chain, host.durable_state.get().opened)?;
+        restored.keep(&*self.keep_on, archive.as_slice())?;
         Ok(restored)
     }
 

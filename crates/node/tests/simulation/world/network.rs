@@ -317,6 +317,10 @@ impl FileSource for PeerFiles {
         self.reach()?.list(folder)
     }
 
+    fn read_end(&self, name: &str, count: u64) -> io::Result<(Bytes, u64)> {
+        self.reach()?.read_end(name, count)
+    }
+
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         self.reach()?.read(name, range)
     }
