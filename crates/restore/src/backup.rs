@@ -26,6 +26,9 @@ use crate::{Error, Warning};
 /// A few segments at a time keep both disks busy, and leave the node its share.
 const COPYING: Window = Window::new(4, 320 << 20);
 
+/// Under a disk budget, a node may drop the segments after a snapshot while that is being copied.
+const ATTEMPTS: usize = 4;
+
 /// What a backup holds, and what it took to bring it there.
 #[derive(Clone, Debug, Serialize)]
 pub struct Backup {
@@ -55,9 +58,27 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
         warnings: Vec::new(),
     };
     copy.sealed_segments(progress)?;
-    let snapshots = copy.pieces()?;
-    let tail = read_log()?;
-    copy.sealed_segments(progress)?;
+    let mut attempts = 0;
+    let (snapshots, tail, unbroken) = loop {
+        let (snapshots, tail) = (copy.pieces()?, read_log()?);
+        copy.sealed_segments(progress)?;
+        let unbroken = unbroken_from(to, &tail)?;
+        if unbroken.0 <= 1 || snapshots.iter().any(|it| it.cut().next() >= unbroken) {
+            break (snapshots, tail, unbroken);
+        }
+        attempts += 1;
+        if attempts == ATTEMPTS {
+            let refusal = Error::BackupRefused(format!(
+                "{} holds its ledger unbroken only from seqno {unbroken}, and no sound snapshot \
+                 from there on, so a copy could not be restored; back up another replica",
+                from.label()
+            ));
+            return Err(copy
+                .damaged
+                .pop_first()
+                .map_or(refusal, |(_, damage)| damage));
+        }
+    };
     copy.open_segments(&tail)?;
     let mark = HighWaterMark {
         identity: tail.head().key.fingerprint(),
@@ -69,7 +90,14 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
     if let Some((_, damage)) = copy.damaged.pop_first() {
         return Err(damage);
     }
-    copy.warnings.extend(gap_in(to, &tail)?);
+    if unbroken.0 > 1 {
+        let message = format!(
+            "the backup's history is unbroken only from seqno {unbroken}, since the replica holds \
+             no more; the rest is in the archive if it has a disk budget, and otherwise on its peers"
+        );
+        copy.warnings
+            .push(Warning::new(Code::HistoryIncomplete, message));
+    }
     Ok(Backup {
         identity: mark.identity,
         epoch: tail.head().epoch,
@@ -144,8 +172,8 @@ fn check_ahead(
     Ok(tail)
 }
 
-/// Says which seqnos the backup lacks, as far as the names show.
-fn gap_in(to: &dyn Disk, tail: &Tail) -> Result<Option<Warning>, Error> {
+/// The first seqno from which the backup's segments lead to `tail`, as far as their names show.
+fn unbroken_from(to: &dyn Disk, tail: &Tail) -> Result<Seqno, Error> {
     let starts: HashMap<_, _> = (names_on(to)?.into_iter())
         .filter_map(|name| match name {
             SegmentName::Sealed { first, last, .. } if first <= last => Some((last.next(), first)),
@@ -153,13 +181,7 @@ fn gap_in(to: &dyn Disk, tail: &Tail) -> Result<Option<Warning>, Error> {
         })
         .collect();
     let back = std::iter::successors(Some(tail.head().first()), |next| starts.get(next).copied());
-    Ok(back.last().filter(|first| first.0 > 1).map(|first| {
-        let message = format!(
-            "the backup's history is unbroken only from seqno {first}, since the replica holds no \
-             more; the rest is in the archive if it has a disk budget, and otherwise on its peers"
-        );
-        Warning::new(Code::HistoryIncomplete, message)
-    }))
+    Ok(back.last().unwrap_or_default())
 }
 
 struct Copier<'a> {

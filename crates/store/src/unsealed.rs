@@ -94,7 +94,7 @@ impl UnsealedName {
 
     /// A text that sorts just after every run of this one's identity.
     pub fn past_identity(&self) -> String {
-        format!("{UNSEALED}/{:016x}-{}~", !self.epoch.0, self.identity)
+        format!("{UNSEALED}/{:016x}-{}z", !self.epoch.0, self.identity)
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use kedge_ledger::place;
 use kedge_store::snapshot::{self, PieceFile, SnapshotFile};
 use kedge_store::{FileSource, InFile, PIECES, SNAPSHOTS};
-use kedge_trust::{Code, Hash, Sidecar};
+use kedge_trust::{Code, Hash, Seqno, Sidecar};
 
 use super::Copier;
 use crate::{Error, Warning};
@@ -17,6 +17,12 @@ pub(super) struct Ready {
     pieces: Vec<PieceFile>,
 }
 
+impl Ready {
+    pub fn cut(&self) -> Seqno {
+        self.file.packing.end.seqno()
+    }
+}
+
 impl Copier<'_> {
     /// Copies the pieces that the backup lacks, newest snapshot first.
     pub(super) fn pieces(&mut self) -> Result<Vec<Ready>, Error> {
@@ -24,6 +30,7 @@ impl Copier<'_> {
         let mut held: HashMap<_, _> = listing(self.to, PIECES)?.into_iter().collect();
         let listed = snapshot::list(from).map_err(|error| Error::storage(from, error))?;
         let mut ready = Vec::new();
+        self.warnings.clear();
         for snapshot::Listed { name, .. } in listed.into_iter().rev() {
             match self.pieces_of(&name, &mut held)? {
                 Ok(snapshot) => ready.push(snapshot),

@@ -96,11 +96,14 @@ fn a_refresh_copies_only_what_is_new_and_a_cut_copy_is_known_as_one() {
     let kept = history.keep_only_snapshot(history.snapshots().len() - 1);
     let pieces = files_under(&backup.join("snapshots/pieces")).len();
     remove(history.file_of(&history.segments()[0]));
-    assert_eq!(back_up(&data, &backup).ok()["snapshots"], 1, "{kept:?}");
+    assert_eq!(back_up(&data, &backup).ok()["snapshots"], 1);
     assert!(files_under(&backup.join("snapshots/pieces")).len() < pieces);
     history.same_state(on("audit", &backup, &identity));
     let partial = back_up(&data, &history.path("partial")).ok();
     assert_ne!(warned(&partial, "history_incomplete"), "");
+    remove(kept);
+    let useless = back_up(&data, &history.path("useless")).refused();
+    assert_eq!(useless.code, "backup_refused");
 }
 
 #[test]

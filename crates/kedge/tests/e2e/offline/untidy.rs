@@ -2,16 +2,16 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kedge_books::Signer;
 use kedge_restore::{Options, Sources, own_log, restore};
-use kedge_store::{Entry, EntryId, Head, Index, Membership, Payload, Unsealed};
-use kedge_trust::{Completeness, Epoch, ServiceKey, Term};
+use kedge_store::{Entry, EntryId, Head, Index, LocalDisk, Membership, Payload, Unsealed};
+use kedge_trust::{Anchor, Completeness, Epoch, ServiceKey, Term};
 
 use super::history::{History, assert_names, edit, name_of, remove, warned};
-use crate::harness::files_under;
+use crate::harness::{Backup, Cluster, Witness, files_under};
 
 /// The drill, the audit and the inspection all reach the state that `synth` did.
 #[track_caller]
@@ -27,7 +27,7 @@ fn assert_unharmed(history: &History) {
 }
 
 /// Writes an open segment that has elected a leader.
-fn plant(history: &History, head: Head, mut entries: Vec<Entry>) -> PathBuf {
+fn plant(disk: &LocalDisk, head: Head, mut entries: Vec<Entry>) -> PathBuf {
     let index = Index::after(entries.last().map(|last| last.id).or(head.previous));
     entries.push(Entry {
         id: EntryId {
@@ -36,15 +36,18 @@ fn plant(history: &History, head: Head, mut entries: Vec<Entry>) -> PathBuf {
         },
         payload: Payload::Blank,
     });
-    let path = history.disk().path(&head.open_name().to_string());
+    let path = disk.path(&head.open_name().to_string());
     fs::write(&path, Unsealed { head, entries }.encode()).unwrap();
     path
 }
 
 /// What anyone who can read the ledger can make: a flawless successor under a key of their own.
-fn plant_successor(history: &History) -> PathBuf {
-    let (tail, sources) = (history.tail(), Sources::one(Arc::new(history.disk())));
-    let restored = restore(&sources, &history.anchor(), &tail, &Options::default());
+fn plant_successor(disk: &LocalDisk, anchor: &Anchor) -> PathBuf {
+    let (tail, sources) = (
+        own_log(disk, anchor).unwrap(),
+        Sources::one(Arc::new(disk.clone())),
+    );
+    let restored = restore(&sources, anchor, &tail, &Options::default());
     let signer = Signer {
         key: Arc::new(ServiceKey::generate()),
         ledger: tail.head().ledger,
@@ -54,28 +57,26 @@ fn plant_successor(history: &History) -> PathBuf {
     let mut finished = restored.unwrap().finish(&tail).unwrap();
     let opening = finished.succeed(&signer, completeness, Membership::default(), Vec::new());
     let opening = opening.unwrap();
-    plant(history, opening.head, opening.entries)
+    plant(disk, opening.head, opening.entries)
 }
 
-#[test]
-fn strays_companions_links_and_folders_change_nothing() {
-    let history = History::small();
-    for path in files_under(&history.path("data")) {
+fn scatter_strays(data: &Path) {
+    for path in files_under(data) {
         let companion = path.with_file_name(format!("._{}", name_of(&path)));
         fs::write(companion, b"\0\x05\x16\x07\0\x02\0\0").unwrap();
     }
-    for folder in [
-        "data",
-        "data/ledger",
-        "data/snapshots",
-        "data/snapshots/pieces",
-    ] {
-        let folder = history.path(folder);
+    for folder in ["", "ledger", "snapshots", "snapshots/pieces"].map(|folder| data.join(folder)) {
         fs::write(folder.join("Thumbs.db"), "junk").unwrap();
         fs::create_dir(folder.join("lost+found")).unwrap();
         symlink("nowhere", folder.join("dangling")).unwrap();
         symlink("loop", folder.join("loop")).unwrap();
     }
+}
+
+#[test]
+fn strays_companions_links_and_folders_change_nothing() {
+    let history = History::small();
+    scatter_strays(&history.path("data"));
     let tail = history.tail_file();
     fs::copy(&tail, tail.with_extension("segment.bak")).unwrap();
     let far = "data/ledger/00000000009000000000-00000000009000000009-0123456789abcdef.segment";
@@ -128,7 +129,7 @@ fn a_planted_head_that_its_own_key_does_not_bear_out_is_ignored() {
         key: ServiceKey::generate().public(),
         ..history.tail().head().clone()
     };
-    let planted = plant(&history, head, Vec::new());
+    let planted = plant(&history.disk(), head, Vec::new());
     assert!(warned(&history.rehearse(), "stray_file").contains(name_of(&planted)));
     own_log(&history.disk(), &history.anchor()).unwrap();
     assert_names(&history.run("audit").refused(), &planted);
@@ -137,7 +138,7 @@ fn a_planted_head_that_its_own_key_does_not_bear_out_is_ignored() {
 #[test]
 fn a_flawless_planted_successor_is_ignored_on_a_nodes_disk_and_named_elsewhere() {
     let history = History::small();
-    let planted = plant_successor(&history);
+    let planted = plant_successor(&history.disk(), &history.anchor());
     assert!(warned(&history.rehearse(), "stray_file").contains(name_of(&planted)));
     own_log(&history.disk(), &history.anchor()).unwrap();
 
@@ -195,4 +196,40 @@ fn the_wrong_disk_is_told_from_an_old_one() {
         [history.certificate(5), history.path("service.pem")].map(|path| fs::read(path).unwrap());
     fs::write(history.path("service.pem"), bundle.concat()).unwrap();
     assert_unharmed(&history);
+}
+
+#[test]
+fn replicas_start_and_recover_on_disks_with_older_copies_strays_and_a_planted_successor() {
+    let cluster = Cluster::up("--replicas 3 --banks 1 --snapshot-every 50");
+    let (witness, replicas) = (Witness::of(&cluster), cluster.replicas());
+    let mut older = Vec::new();
+    for _ in 0..3 {
+        witness.pay(70);
+        cluster.settle();
+        cluster.crash();
+        older.push(Backup::of(&replicas[0].data));
+        cluster.start(&replicas);
+    }
+    witness.pay(70);
+    cluster.settle();
+    cluster.crash();
+    let anchor = Anchor::from_pem(&fs::read(cluster.identity()).unwrap()).unwrap();
+    for node in &replicas {
+        for (path, bytes) in older.iter().flat_map(|backup| &backup.0) {
+            let path = node.data.join(path);
+            if name_of(&path).contains("-open-") && !path.exists() {
+                fs::write(path, bytes).unwrap();
+            }
+        }
+        scatter_strays(&node.data);
+        plant_successor(&LocalDisk::new(&node.data), &anchor);
+    }
+    cluster.start(&replicas);
+    witness.pay(70);
+    cluster.settle();
+    cluster.crash();
+    cluster.command("recover").ok();
+    witness.pay(70);
+    cluster.settle();
+    witness.check();
 }
