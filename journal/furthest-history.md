@@ -26,7 +26,8 @@ the segments after it many pages. An empty run after each sealed upload bounds t
 head, whose membership cannot be had from a summary. An archive from 0.1.0 has no runs, and costs one whole
 listing if it is the only source.
 
-MEASURED
+Finding the end in a folder archive took 6 requests with 37 sealed segments, and 6 with 704
+(`finding_the_end_takes_few_reads_however_many_segments_there_are`). Times were not measured.
 
 ## Ranking
 
@@ -68,3 +69,12 @@ an audit says so when no note vouches for the end.
 0.1.0 took the first, so appending the new certificate gave `stale_identity`. Refusing every such file would
 break those that began with the right one. Certificates already name their ledger and epoch, so the newest of
 one ledger is taken and the others are dropped from the text that TLS is given. Any other mix is refused.
+
+## Backups beside a running node
+
+The first version copied snapshots and then the log, and only warned of a gap. Under a disk budget the node may
+drop the segments after a snapshot meanwhile, which would leave a backup that no recovery can use. It now checks
+by names that genesis or a snapshot leads to its log, before it replaces anything, and starts over if none does.
+
+We also considered writing `reach` first, so that an interrupted run is known as one. That makes yesterday's good
+backup look cut for the whole of today's run, so the note follows the log.
