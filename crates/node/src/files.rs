@@ -41,6 +41,13 @@ pub fn create(path: &Path, contents: &[u8], readers: Readers) -> io::Result<()> 
     })
 }
 
+/// Fails unless a small file could be written beside `path`. Leaves nothing behind.
+pub fn check_writable(path: &Path) -> io::Result<()> {
+    let mut folder = std::path::absolute(path)?;
+    folder.pop();
+    tempfile::tempfile_in(folder)?.write_all(&[0; 4096])
+}
+
 fn write(
     path: &Path,
     contents: &[u8],

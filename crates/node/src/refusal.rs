@@ -60,6 +60,10 @@ impl Refusal {
         Self::new(Code::RecoverySuperseded, message)
     }
 
+    pub fn is_superseded(&self) -> bool {
+        self.is(Code::RecoverySuperseded)
+    }
+
     /// Whether a peer gave no answer at all, as opposed to refusing.
     pub fn is_silence(&self) -> bool {
         self.is(Code::Unreachable) || self.is(Code::NoReply)

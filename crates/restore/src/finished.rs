@@ -62,14 +62,26 @@ impl Finished {
         FirstSegment::after(&mut self.executor, last, signer, succession)
     }
 
-    /// Checks that `opening` is the work of `successor` and follows from this very state, then
-    /// makes both durable. A log that `successor` already has on this disk is left as it is.
+    /// [`Self::store`], then [`Self::enter`].
     pub fn install(
         mut self,
         disk: &dyn Disk,
         successor: &Anchor,
         opening: &FirstSegment,
     ) -> Result<Installed, Error> {
+        let chain = self.store(disk, successor, opening)?;
+        Ok(self.enter(chain, opening))
+    }
+
+    /// Checks that `opening` is the work of `successor` and follows from this very state, then
+    /// makes both durable. A log that `successor` already has on this disk is left as it is.
+    /// Gives the successor's chain. The state stays as it was, in case another succeeds instead.
+    pub fn store(
+        &mut self,
+        disk: &dyn Disk,
+        successor: &Anchor,
+        opening: &FirstSegment,
+    ) -> Result<Chain, Error> {
         let chain = self.check(successor, opening).map_err(Error::BadOpening)?;
         let storage = |error| Error::storage(disk, error);
         self.cuts
@@ -83,8 +95,13 @@ impl Finished {
         {
             opening.write(disk)?;
         }
+        Ok(chain)
+    }
+
+    /// Steps into the epoch whose `opening` was stored.
+    pub fn enter(mut self, chain: Chain, opening: &FirstSegment) -> Installed {
         self.sealer.begin_epoch(opening.head.clone());
-        Ok(Installed {
+        Installed {
             first_cut: self
                 .cuts
                 .pop()
@@ -93,7 +110,7 @@ impl Finished {
             sealer: self.sealer,
             chain,
             report: self.report,
-        })
+        }
     }
 
     fn check(&mut self, successor: &Anchor, opening: &FirstSegment) -> Result<Chain, String> {

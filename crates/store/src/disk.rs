@@ -80,6 +80,19 @@ pub fn write_atomic(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<()> {
     sync_folder(disk, source::split(name).0)
 }
 
+/// Fails if the disk is full, or cannot be written where the notes or the ledger lie. Leaves no file.
+pub fn check_writable(disk: &dyn Disk) -> io::Result<()> {
+    ["", LEDGER].into_iter().try_for_each(|folder| {
+        let name = partial_name(&source::join(folder, "probe"));
+        let written = disk
+            .create(&name)
+            .and_then(|mut file| file.append(&[0; 16 << 10]));
+        // If this fails, the next start removes it.
+        let _ = disk.remove(&name);
+        written
+    })
+}
+
 /// [`write_atomic`] for several files, without the sync of their folder.
 pub(crate) fn place(disk: &dyn Disk, files: &[(String, impl AsRef<[u8]>)]) -> Result<()> {
     let partials: Vec<_> = files.iter().map(|(name, _)| partial_name(name)).collect();

@@ -35,7 +35,8 @@ pub use cut::Cut;
 #[cfg(feature = "faults")]
 pub use disk::MemoryDisk;
 pub use disk::{
-    Disk, DiskFile, InterruptibleDisk, LocalDisk, ThrottledDisk, remove_partial_files, write_atomic,
+    Disk, DiskFile, InterruptibleDisk, LocalDisk, ThrottledDisk, check_writable,
+    remove_partial_files, write_atomic,
 };
 pub use entry::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
 pub use error::{Error, InFile, Result};

@@ -66,6 +66,7 @@ pub enum Code {
     LogTorn,
     HistoryIncomplete,
     NotChecked,
+    NotArchived,
 
     // Following a recovery.
     LossAccepted,

@@ -56,6 +56,17 @@ pub enum Completeness {
 }
 
 impl Completeness {
+    /// How many disks took part, and of how many.
+    pub fn disks(self) -> (u32, u32) {
+        match self {
+            Self::Quorum { disks, of }
+            | Self::MajorityRunning { disks, of }
+            | Self::MajorityAttested { disks, of }
+            | Self::LossAccepted { disks, of, .. }
+            | Self::Drill { disks, of, .. } => (disks, of),
+        }
+    }
+
     /// Whether the identity is a practice copy.
     pub fn is_drill(self) -> bool {
         matches!(self, Self::Drill { .. })

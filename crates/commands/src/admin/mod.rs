@@ -1,5 +1,6 @@
 //! Creating, running and recovering a service on real machines.
 
+mod certificate;
 pub mod folder;
 pub mod init;
 mod node;

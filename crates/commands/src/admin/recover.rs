@@ -1,18 +1,17 @@
 //! `kedge recover`: turns the operator's files and flags into a recovery [`Plan`], and runs it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::bail;
 use kedge_books::{Change, Member};
 use kedge_node::config::{ClusterConfig, OperatorConfig};
-use kedge_node::recovery::{self, AnchorFile, AnchorPath, Attestation, Choices, Milestone, Plan};
+use kedge_node::recovery::{self, Attestation, Choices, Milestone, Outcome, Plan, Preview};
 use kedge_node::tls::{NodeKey, TlsNetwork};
-use kedge_restore::Report;
-use kedge_trust::{Anchor, Code, Fingerprint, Seqno};
-use parking_lot::Mutex;
+use kedge_trust::{Code, Seqno};
 use rustix::process::{Signal, getpid, kill_process};
 
+use super::certificate::Published;
 use super::folder::{self, Folder};
 use super::init;
 use crate::output::{Output, Refusal};
@@ -22,13 +21,23 @@ pub struct Arguments {
     /// The operator's settings, as `kedge init` wrote them
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// The replicas of the new epoch [default: those of the last]
+    /// The replicas of the new epoch [default: those that the ledger lists]
     #[arg(long, value_name = "NAME", num_args = 1.., value_delimiter = ',')]
     onto: Vec<String>,
     /// Take over the history that the replicas offer with `kedge node --hold --from`, such as one
     /// from `kedge synth`, with the keys that `kedge init` made from this cluster file
     #[arg(long, value_name = "CLUSTER_FILE", requires = "identity")]
     import: Option<PathBuf>,
+    /// Say what the recovery would do and whom it would stop, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Save what the dry run says in this file
+    #[arg(long, value_name = "FILE", requires = "dry_run")]
+    plan: Option<PathBuf>,
+    /// Practise on spare machines: restore onto them alone, as an identity that is marked as a
+    /// drill, calls no other node and writes to no archive
+    #[arg(long, conflicts_with = "import")]
+    drill: bool,
     #[command(flatten)]
     flags: Flags,
 }
@@ -87,19 +96,23 @@ impl Arguments {
         if !self.onto.is_empty() {
             recovery.plan.replicas = Some(named(&operator.replicas, &self.onto)?);
         }
-        print_report(out, &recovery.run().await?, &operator.identity)
+        if self.drill {
+            recovery.drill();
+        }
+        if !self.dry_run {
+            return print_report(out, &recovery.run().await?, recovery.published.path());
+        }
+        let preview = recovery.dry_run().await?;
+        if let Some(path) = &self.plan {
+            folder::replace(path, serde_json::to_string_pretty(&preview)? + "\n")?;
+        }
+        out.print(&preview, format_args!("{preview}\nNothing was changed."))
     }
 }
 
 impl Recovery {
     pub fn new(operator: &OperatorConfig, flags: &Flags) -> anyhow::Result<Self> {
         let fatal = flags.die_after.map(Milestone::from);
-        let file = AnchorPath(operator.identity.clone());
-        let published = Published {
-            held: file.read().ok().map(|held| held.fingerprint()),
-            file,
-            own: Mutex::default(),
-        };
         let plan = Plan {
             anchor: folder::anchor_in(flags.identity.as_ref().unwrap_or(&operator.identity))?,
             contacts: operator.replicas.clone(),
@@ -117,6 +130,7 @@ impl Recovery {
                 disks_intact: flags.disks_intact,
                 accept_loss_after: flags.accept_loss_after.map(Seqno),
             },
+            drill: false,
             import: None,
             attempt: rand::random(),
             passed: Arc::new(move |milestone| {
@@ -126,9 +140,9 @@ impl Recovery {
             }),
         };
         Ok(Self {
+            published: Published::new(operator.identity.clone(), plan.anchor.clone()),
             plan,
             key: NodeKey::load(&operator.certificate, &operator.key)?,
-            published,
         })
     }
 
@@ -138,41 +152,73 @@ impl Recovery {
         self.plan.import = Some(admissions);
     }
 
-    pub async fn run(&self) -> Result<Report, Refusal> {
+    /// Makes it a drill on the replicas named, or else on all that are listed.
+    fn drill(&mut self) {
+        let plan = &mut self.plan;
+        plan.drill = true;
+        let spares = plan.replicas.get_or_insert_with(|| plan.contacts.clone());
+        // A file that lists other replicas too is the service's own, and so is its certificate.
+        if spares.len() < plan.contacts.len() {
+            let path = self.published.path().with_file_name("drill.pem");
+            self.published = Published::new(path, plan.anchor.clone());
+        }
+    }
+
+    pub async fn run(&self) -> Result<Outcome, Refusal> {
         let plan = Plan {
             attempt: rand::random(),
             ..self.plan.clone()
         };
         let network = Arc::new(TlsNetwork::new(&self.key));
-        match recovery::recover(plan, network, &self.published).await {
-            // Disks that have moved on to a rival's identity no longer count for this one. The
-            // operator must not be advised to accept a loss for that.
-            Err(refusal)
-                if (refusal.is(Code::TooFewLedgers) || refusal.is(Code::LedgerDamaged))
-                    && self.published.is_a_rivals() =>
-            {
-                Err(Refusal::superseded())
-            }
-            outcome => outcome,
+        let outcome = recovery::recover(plan, network, &self.published).await;
+        outcome.map_err(|refusal| self.explain(refusal))
+    }
+
+    async fn dry_run(&self) -> Result<Preview, Refusal> {
+        let network = Arc::new(TlsNetwork::new(&self.key));
+        let preview = recovery::dry_run(&self.plan, network).await;
+        let preview = preview.map_err(|refusal| self.explain(refusal))?;
+        self.published.check_folder().map(|()| preview)
+    }
+
+    /// Adds to a refusal what only the operator's files show.
+    fn explain(&self, refusal: Refusal) -> Refusal {
+        let is_short = refusal.is(Code::TooFewLedgers) || refusal.is(Code::LedgerDamaged);
+        // Disks that have moved on to a rival's identity no longer count for this one. The
+        // operator must not be advised to accept a loss for that.
+        if is_short && self.published.is_a_rivals() {
+            return Refusal::superseded();
         }
+        let earlier = self.published.before(&self.plan.anchor.fingerprint());
+        if !refusal.is(Code::UnknownIdentity) || !earlier.exists() {
+            return refusal;
+        }
+        let message = format!(
+            "{refusal}. If every disk was lost just after the recovery that made this certificate, \
+             the way back is the certificate before it: add --identity {}",
+            earlier.display()
+        );
+        Refusal::new(refusal.code, message)
     }
 
     /// Whether any recovery has published a certificate since this one began.
     pub fn identity_changed(&self) -> bool {
-        self.published.read().ok().map(|now| now.fingerprint()) != self.published.held
+        self.published.has_changed()
     }
 }
 
-pub fn print_report(
-    out: Output,
-    report: &Report,
-    identity: &std::path::Path,
-) -> anyhow::Result<()> {
+pub fn print_report(out: Output, outcome: &Outcome, identity: &Path) -> anyhow::Result<()> {
     let fingerprint = folder::anchor_in(identity)?.fingerprint();
-    let mut value = serde_json::to_value(report)?;
+    let mut value = serde_json::to_value(outcome)?;
     value["fingerprint"] = fingerprint.to_string().into();
+    value["certificate"] = identity.display().to_string().into();
+    let what = if outcome.completeness.is_drill() {
+        "drill"
+    } else {
+        "service"
+    };
     let text = format_args!(
-        "{report}\nThe service is open. Its new certificate is {}, with fingerprint\n{fingerprint}",
+        "{outcome}\nThe {what} is open. Its new certificate is {}, with fingerprint\n{fingerprint}",
         identity.display()
     );
     out.print(&value, text)
@@ -191,40 +237,6 @@ fn named(replicas: &[Member], names: &[String]) -> anyhow::Result<Vec<Member>> {
         .filter(|known| names.contains(&known.name))
         .cloned()
         .collect())
-}
-
-/// The operator's certificate file. With `--identity` it need not hold the identity that is being
-/// recovered; it is still replaced only if no other recovery has changed it meanwhile.
-struct Published {
-    file: AnchorPath,
-    held: Option<Fingerprint>,
-    /// The last identity that this command tried to publish.
-    own: Mutex<Option<Fingerprint>>,
-}
-
-impl Published {
-    /// Whether the file holds an identity that another recovery has put there since this one began.
-    fn is_a_rivals(&self) -> bool {
-        let now = self.read().ok().map(|now| now.fingerprint());
-        now.is_some() && now != self.held && now != *self.own.lock()
-    }
-}
-
-impl AnchorFile for Published {
-    fn read(&self) -> Result<Anchor, Refusal> {
-        self.file.read()
-    }
-
-    fn replace(&self, parents: &[Fingerprint], successor: &Anchor) -> Result<(), Refusal> {
-        *self.own.lock() = Some(successor.fingerprint());
-        if self.read().is_ok() {
-            return self
-                .file
-                .replace(&[parents, self.held.as_slice()].concat(), successor);
-        }
-        folder::replace(&self.file.0, successor.pem())
-            .map_err(|error| Refusal::new(Code::IoError, format!("{error:#}")))
-    }
 }
 
 impl From<RecoverCommand> for Milestone {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use kedge_node::config::{ClusterConfig, OperatorConfig};
-use kedge_restore::Report;
+use kedge_node::recovery::Outcome;
 use kedge_store::{Archive, FileSource, LEDGER, LocalDisk, PIECES, SNAPSHOTS, SegmentName};
 use kedge_trust::Code;
 use rayon::prelude::*;
@@ -37,7 +37,7 @@ impl Cluster {
         !self.exists() || self.marker().exists()
     }
 
-    pub async fn import(&self, shape: &Shape, source: &Source) -> anyhow::Result<Report> {
+    pub async fn import(&self, shape: &Shape, source: &Source) -> anyhow::Result<Outcome> {
         let data = std::path::absolute(&source.data)?;
         let identity = source
             .flags

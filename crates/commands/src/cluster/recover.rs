@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kedge_node::config::{NodeRole, OperatorConfig};
-use kedge_restore::Report;
+use kedge_node::recovery::Outcome;
 use kedge_trust::Code;
 
 use super::{Cluster, Launch};
@@ -15,7 +15,7 @@ const RETRIES: usize = 2;
 
 impl Cluster {
     /// Returns once the service takes writes under a new identity, whichever nodes were running.
-    pub async fn recover(&self, flags: &Flags) -> anyhow::Result<Report> {
+    pub async fn recover(&self, flags: &Flags) -> anyhow::Result<Outcome> {
         self.listing()?;
         let recovery = Recovery::new(&OperatorConfig::load(&self.folder.config())?, flags)?;
         self.carry_out(&recovery, &Launch::Hold { from: None })
@@ -26,7 +26,7 @@ impl Cluster {
         &self,
         recovery: &Recovery,
         hold: &Launch,
-    ) -> anyhow::Result<Report> {
+    ) -> anyhow::Result<Outcome> {
         let listing = self.listing()?;
         let (replicas, mirrors) = (
             listing.names(NodeRole::Replica),
@@ -59,6 +59,13 @@ impl Cluster {
         replicas
             .iter()
             .try_for_each(|name| self.hand_out_identity(name))?;
+        // One that was held, and too slow to be reached, would end with this command.
+        let unreached = held.iter().map(|node| node.name.clone());
+        let unreached = Vec::from_iter(unreached.filter(|name| !report.stopped.contains(name)));
+        if !unreached.is_empty() {
+            self.stop(&unreached).await?;
+            self.start(&unreached, &Launch::Serve).await?;
+        }
         if !mirrors.is_empty() {
             self.stop(&mirrors).await?;
             self.start(&mirrors, &Launch::Serve).await?;

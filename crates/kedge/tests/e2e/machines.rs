@@ -1,5 +1,7 @@
 //! `kedge init`, `node` and `recover`, used as the runbook says. Each folder stands for a machine.
 
+mod recovery;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};

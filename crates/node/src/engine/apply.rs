@@ -47,7 +47,7 @@ impl Applier {
 
     async fn commit(&mut self, entry: Entry) -> io::Result<()> {
         let core = self.core.clone();
-        let next = entry.clone();
+        let (next, directory) = (entry.clone(), core.directory.load_full());
         let bytes = move |machine: &Machine| {
             if machine.has_executed(&next) {
                 0
@@ -87,6 +87,14 @@ impl Applier {
                 last_log_id: Some(types::log_id(entry.id)),
                 last_membership: self.membership.clone(),
             };
+        }
+        // Before the change can be sealed, and so leave the log that a restart reads unrestored.
+        let now = self.core.directory.load_full();
+        if entry.block().is_some() && !Arc::ptr_eq(&directory, &now) {
+            let seqno = self.core.applied.borrow().seqno;
+            (self.core.host)
+                .note_operators(self.core.identity, seqno, now)
+                .await;
         }
         self.feed.send(entry, committed).await
     }

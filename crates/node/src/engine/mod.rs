@@ -295,6 +295,13 @@ impl Engine {
         self.core.log.window.read().is_member(key)
     }
 
+    /// The entries after `applied`, which may never be committed.
+    pub fn entries_after(&self, applied: Option<EntryId>) -> Vec<kedge_store::Entry> {
+        let first = applied.map_or(0, |applied| applied.index.0 + 1);
+        let window = self.core.log.window.read();
+        window.range(first..u64::MAX).cloned().collect()
+    }
+
     pub fn sealed_end(&self) -> Option<(EntryId, Seqno)> {
         self.core.log.window.read().sealed_end()
     }

@@ -13,8 +13,10 @@ use kedge_trust::{Fingerprint, Seqno};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::Vault;
+use super::{Host, Vault};
 use crate::Refusal;
+use crate::rules::admission::OperatorsAt;
+use crate::tasks::offload;
 
 /// What a current ledger last said.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -28,6 +30,7 @@ pub struct OperatorsNote {
 
 pub struct Operators {
     configured: Fingerprint,
+    was_overruled: bool,
     vault: Arc<dyn Vault>,
     /// Never ahead of the vault's.
     note: ArcSwapOption<OperatorsNote>,
@@ -37,9 +40,11 @@ pub struct Operators {
 impl Operators {
     pub fn read(vault: Arc<dyn Vault>, configured: Fingerprint) -> Result<Self, Refusal> {
         let note = vault.operators()?;
+        let was_overruled = (note.as_ref()).is_some_and(|note| note.configured != configured);
         let note = note.filter(|note| note.configured == configured);
         Ok(Self {
             configured,
+            was_overruled,
             vault,
             note: ArcSwapOption::from_pointee(note),
             writing: Mutex::new(()),
@@ -50,6 +55,18 @@ impl Operators {
         let note = self.note.load();
         note.as_ref()
             .map_or(*key == self.configured, |note| note.keys.contains(key))
+    }
+
+    /// The identity that the note was made under, and what it says.
+    pub fn noted(&self) -> Option<(Fingerprint, OperatorsAt)> {
+        let note = self.note.load_full()?;
+        let (seqno, keys) = (note.seqno, note.keys.clone());
+        Some((note.identity, OperatorsAt { seqno, keys }))
+    }
+
+    /// Whether the machine's administrator has named a key since a ledger last spoke.
+    pub fn is_overruled(&self) -> bool {
+        self.was_overruled && self.note.load().is_none()
     }
 
     pub fn agrees_with(&self, directory: &Directory) -> bool {
@@ -89,6 +106,23 @@ impl Operators {
         self.vault.put_operators(&note)?;
         self.note.store(Some(Arc::new(note)));
         Ok(())
+    }
+}
+
+impl Host {
+    /// Notes the operators of a committed `directory` durably, if they have changed.
+    pub async fn note_operators(
+        self: &Arc<Self>,
+        identity: Fingerprint,
+        seqno: Seqno,
+        directory: Arc<Directory>,
+    ) {
+        if self.operators.agrees_with(&directory) {
+            return;
+        }
+        let host = self.clone();
+        let noted = offload(move || host.operators.note(identity, seqno, &directory));
+        noted.await.unwrap_or_else(|cause| self.fail(cause));
     }
 }
 

@@ -24,6 +24,7 @@ pub use steps::{Choices, DiskReport, Minted, Prepare, RecoveryStep, Successor};
 
 use self::request::requests;
 use crate::Refusal;
+use crate::rules::admission::OperatorsView;
 use crate::rules::discard::Loss;
 use crate::rules::roll_call::Presence;
 
@@ -67,6 +68,7 @@ requests! {
     pub enum ReplicaCall {
         Roll(CallRoll) -> Roll,
         Key(FetchKey) -> String,
+        Operators(AskOperators) -> Option<OperatorsView>,
         Loss(ReportLoss) -> (),
     }
 }
@@ -77,6 +79,10 @@ pub struct CallRoll;
 /// Asks for the identity's private key, in PEM. For its replicas only.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FetchKey;
+
+/// Asks who the identity's operators are, by the replica's note and log.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskOperators;
 
 /// Tells a replica to stop under this identity.
 #[derive(Debug, Serialize, Deserialize)]

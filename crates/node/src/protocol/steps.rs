@@ -4,9 +4,9 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use kedge_books::{Change, Member};
-use kedge_restore::{FirstSegment, Report};
+use kedge_restore::{FirstSegment, Report, Warning};
 use kedge_store::EntryId;
-use kedge_trust::{Code, Completeness};
+use kedge_trust::{Code, Completeness, Seqno, Term};
 use kedge_wire::Progress;
 use serde::{Deserialize, Serialize};
 
@@ -21,14 +21,16 @@ requests! {
     #[derive(Clone)]
     pub enum RecoveryStep {
         Look(Look) -> DiskReport,
+        Search(Search) -> Found,
         Rehearse(Rehearse) -> Report,
         Fence(RaiseFence) -> DiskReport,
-        Prepare(Prepare) -> Report,
-        Watch(Watch) -> Option<Progress>,
+        Prepare(Prepare) -> Prepared,
+        Watch(Watch) -> Vitals,
         Mint(Mint) -> Minted,
         Install(Install) -> (),
         Record(Record) -> (),
         Open(Open) -> (),
+        AwaitOpen(AwaitOpen) -> Opened,
     }
 }
 
@@ -38,13 +40,40 @@ pub struct Look {
     pub anchor: String,
 }
 
+/// Looks for the furthest history that the anchor signed, on the disk and in the archive. Changes
+/// nothing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Search {
+    pub anchor: String,
+}
+
+/// A log that a recovery could restore.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Found {
+    pub log: LogSummary,
+    pub end: LogEnd,
+    pub members: Vec<Member>,
+    /// As in a [`DiskReport`].
+    pub replicas: Vec<Member>,
+    pub warnings: Vec<Warning>,
+}
+
+/// Names a log by where it ends. Two logs that end alike hold the same transactions.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LogEnd {
+    /// A replica's own log, by its last entry and last transaction.
+    Entry(Option<EntryId>, Seqno),
+    /// A history from anywhere, by the term and size that its last block is signed for.
+    Signed(Term, Seqno),
+}
+
 /// Restores the replica's own log beside whatever it is doing. Changes nothing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Rehearse {
     pub anchor: String,
     pub choices: Choices,
-    /// The log's last entry when it was looked at.
-    pub last: Option<EntryId>,
+    /// Where the log ended when it was looked at.
+    pub log: LogEnd,
 }
 
 /// Answered once the fence is durable and the replica has stopped.
@@ -58,6 +87,12 @@ pub struct RaiseFence {
 /// Asks how far the restore has come. Changes nothing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Watch;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Vitals {
+    pub start: Start,
+    pub progress: Option<Progress>,
+}
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Mint {
@@ -93,6 +128,18 @@ pub struct Open {
     pub first: bool,
 }
 
+/// Answered once the replica has applied a committed entry of this identity. Changes nothing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AwaitOpen;
+
+/// The better last.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Opened {
+    /// The archive alone could not yet recover the identity.
+    AwaitingArchive,
+    Done,
+}
+
 /// The operator's say in how the state is restored.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Choices {
@@ -107,8 +154,15 @@ pub struct Choices {
 pub struct DiskReport {
     pub start: Start,
     pub log_summary: Option<LogSummary>,
+    /// The log's newest membership.
     pub members: Vec<Member>,
+    /// The replicas that the directory lists at the log's end, as far as shows without a restore.
+    pub replicas: Vec<Member>,
+    /// The term of the replica's durable vote.
+    pub voted: Term,
     pub fence: Option<Fence<Successor>>,
+    /// Whether the replica itself saw a later identity open.
+    pub saw_replaced: bool,
     /// What is wrong with this disk, or with this identity.
     pub trouble: Option<Refusal>,
 }
@@ -127,12 +181,19 @@ pub struct Prepare {
     pub anchor: String,
     pub ballot: Ballot,
     pub holder: Member,
-    pub last: Option<EntryId>,
+    pub log: LogEnd,
     /// Where the best log among the other fenced disks ends.
     pub shared: Option<EntryId>,
-    /// The replicas that answered, and so can supply files.
+    /// The replicas that answered, and so can supply files. Those with the log come first.
     pub sources: Vec<Member>,
     pub choices: Choices,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Prepared {
+    pub report: Report,
+    /// The replicas that the recovered directory lists.
+    pub replicas: Vec<Member>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -157,7 +218,18 @@ impl RecoveryStep {
             | Self::Mint(Mint { ballot, .. })
             | Self::Install(Install { ballot, .. })
             | Self::Record(Record { ballot, .. }) => Some(*ballot),
-            Self::Look(_) | Self::Watch(_) | Self::Rehearse(_) | Self::Open(_) => None,
+            Self::Look(_)
+            | Self::Search(_)
+            | Self::Rehearse(_)
+            | Self::Watch(_)
+            | Self::Open(_)
+            | Self::AwaitOpen(_) => None,
         }
+    }
+
+    /// Whether the step includes a restore, or may be queued behind one.
+    pub fn may_restore(&self) -> bool {
+        use RecoveryStep::{Install, Open, Prepare, Rehearse};
+        matches!(self, Rehearse(_) | Prepare(_) | Install(_) | Open(_))
     }
 }

@@ -12,6 +12,9 @@ use crate::files::{self, Readers};
 pub trait AnchorFile: Send + Sync {
     fn read(&self) -> Result<Anchor, Refusal>;
 
+    /// Refuses unless a certificate could be saved here. The one that is here stays.
+    fn check_replaceable(&self) -> Result<(), Refusal>;
+
     /// Replaces the certificate atomically and durably, but only if the file still holds one of
     /// `parents`. A file that already holds `successor` is left as it is.
     fn replace(&self, parents: &[Fingerprint], successor: &Anchor) -> Result<(), Refusal>;
@@ -21,6 +24,13 @@ pub trait AnchorFile: Send + Sync {
 pub struct AnchorPath(pub PathBuf);
 
 impl AnchorPath {
+    /// The file behind any links, and a lock on its folder, since the file itself is replaced.
+    fn locked(&self) -> io::Result<(PathBuf, File)> {
+        let path = fs::canonicalize(&self.0)?;
+        let folder = File::open(path.parent().unwrap_or(&path))?;
+        folder.lock().map(|()| (path, folder))
+    }
+
     fn failed(&self, doing: &str, error: &dyn std::fmt::Display) -> String {
         format!(
             "cannot {doing} the certificate {}: {error}",
@@ -38,12 +48,18 @@ impl AnchorFile for AnchorPath {
             .map_err(|error| Refusal::new(error.code(), self.failed("use", &error)))
     }
 
+    /// Replaces the file with its own content, since nothing less shows that it can be replaced.
+    fn check_replaceable(&self) -> Result<(), Refusal> {
+        let rewrite = || {
+            let (path, _lock) = self.locked()?;
+            files::replace(&path, &read_pem(File::open(&path)?)?, Readers::Anyone)
+        };
+        rewrite().map_err(|error| Refusal::new(Code::IoError, self.failed("replace", &error)))
+    }
+
     fn replace(&self, parents: &[Fingerprint], successor: &Anchor) -> Result<(), Refusal> {
         let failed = |error: io::Error| Refusal::new(Code::IoError, self.failed("replace", &error));
-        let path = fs::canonicalize(&self.0).map_err(failed)?;
-        // The folder is what is locked, since the file itself is replaced.
-        let folder = File::open(path.parent().unwrap_or(&path)).map_err(failed)?;
-        folder.lock().map_err(failed)?;
+        let (path, folder) = self.locked().map_err(failed)?;
         let found = self.read()?.fingerprint();
         if found == successor.fingerprint() {
             return folder.sync_all().map_err(failed);

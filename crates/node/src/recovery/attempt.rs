@@ -1,248 +1,227 @@
 //! One attempt to end one identity and open its successor.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use kedge_restore::Report;
+use futures::future::try_join;
+use kedge_books::Member;
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Code};
+use kedge_trust::Anchor;
+use tokio::time::{Instant, sleep};
 use tracing::info;
 
-use super::choose_log::{self, Choice, Surveys};
-use super::gather::gather;
-use super::new_replicas::NewReplicas;
-use super::roster::{Roster, id_of};
-use super::{AnchorFile, Milestone};
+use super::choose_log::{self, Reports};
+use super::fenced::Fenced;
+use super::look::{self, LONGEST_GRACE, Seen};
+use super::new_replicas::{self, NewReplicas};
+use super::outcome::{Outcome, Stopwatch};
+use super::roster::{Roster, Round, STALL_TIMEOUT, WATCH_INTERVAL};
+use super::{AnchorFile, Milestone, refusals};
 use crate::Refusal;
-use crate::protocol::steps::{Look, RaiseFence, Record, Rehearse};
-use crate::protocol::{CallRoll, DiskReport, Request, Successor};
-use crate::rules::disks;
-use crate::rules::fence::{self, Ballot};
+use crate::protocol::steps::RaiseFence;
+use crate::protocol::{DiskReport, Successor};
+
+/// Each new attempt doubles the stall timeout, so that a slow network cannot keep it from ending.
+const MOST_STALLS: u32 = 4;
 
 pub enum Conclusion {
-    Opened(Box<Report>),
+    Opened(Box<Outcome>),
     /// An earlier attempt's successor is now published, and must be recovered in turn.
     Adopted(Successor),
+    /// A replica fell silent, and a new attempt can do without it.
+    Stalled,
 }
 
-/// The old identity's disks, once they can take nothing more.
-struct Fenced {
-    ballot: Ballot,
-    surveys: Surveys,
-    choice: Choice,
+enum Setback {
+    Refused(Refusal),
+    Stalled,
 }
 
-pub async fn run(
-    mut roster: Roster<'_>,
-    published: &dyn AnchorFile,
-) -> Result<Conclusion, Refusal> {
-    let passed = &roster.plan.passed;
-    let ballot = look(&mut roster).await?;
-    let fenced = fence(&mut roster, ballot).await?;
-    passed(Milestone::Fence);
-    if let Some(successor) = adoptable(&mut roster, &fenced.surveys).await? {
-        info!("finishing an earlier recovery, which stopped after recording its identity");
-        conclude(&roster, &fenced, &successor, published).await?;
-        return Ok(Conclusion::Adopted(successor));
+impl From<Refusal> for Setback {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
     }
-    let new_replicas = NewReplicas::new(&roster, &fenced.choice);
-    let (minter, report) = new_replicas
-        .prepare(ballot, &fenced.surveys, &fenced.choice)
-        .await?;
-    passed(Milestone::Choose);
-    let (first, certificate) = new_replicas
-        .install(ballot, fenced.choice.completeness, minter)
-        .await?;
-    passed(Milestone::Mint);
-    let successor = Successor {
-        certificate,
-        replicas: new_replicas.members.clone(),
-    };
-    let anchor = conclude(&roster, &fenced, &successor, published).await?;
-    new_replicas.open(&anchor, first).await?;
-    Ok(Conclusion::Opened(Box::new(report)))
 }
 
-/// Refuses here whatever can be refused without stopping a service that may be healthy.
-async fn look(roster: &mut Roster<'_>) -> Result<Ballot, Refusal> {
-    let (plan, anchor) = (roster.plan, roster.anchor());
-    let seen = roster
-        .survey(|_| Look {
-            anchor: anchor.clone(),
-        })
-        .await;
-    let choice = choose_log::choose(plan, &seen.answers, &seen.refusals)?;
-    NewReplicas::new(roster, &choice)
-        .check_running(&seen.answers)
-        .await?;
-    if !plan.choices.receipts.is_empty() {
-        let step = Rehearse {
-            anchor,
-            choices: plan.choices.clone(),
-            last: choice.log.last,
-        };
-        // Any other failure may be this one disk's, which the others can make up for.
-        match roster.ask_long(choice.holder, step).await.1 {
-            Err(refusal)
-                if matches!(
-                    refusal.code,
-                    Code::ReceiptInvalid | Code::ReceiptNotInLedger
-                ) =>
-            {
-                return Err(refusal);
-            }
-            _ => {}
+pub struct Attempt<'a> {
+    roster: &'a Roster<'a>,
+    published: &'a dyn AnchorFile,
+    stopwatch: &'a mut Stopwatch,
+    /// How many attempts before this one have stalled.
+    stalls: u32,
+}
+
+impl<'a> Attempt<'a> {
+    pub fn new(
+        roster: &'a Roster<'a>,
+        published: &'a dyn AnchorFile,
+        stopwatch: &'a mut Stopwatch,
+        stalls: u32,
+    ) -> Self {
+        Self {
+            roster,
+            published,
+            stopwatch,
+            stalls,
         }
     }
-    let fences = seen
-        .answers
-        .values()
-        .filter_map(|survey| survey.fence.as_ref());
-    Ok(Ballot::above(
-        fences.map(|fence| fence.ballot),
-        plan.attempt,
-    ))
+
+    pub async fn run(mut self) -> Result<Conclusion, Refusal> {
+        match self.take_steps().await {
+            Ok(conclusion) => Ok(conclusion),
+            Err(Setback::Refused(refusal)) => Err(refusal),
+            Err(Setback::Stalled) => {
+                self.stopwatch.lap("stalled");
+                Ok(Conclusion::Stalled)
+            }
+        }
+    }
+
+    async fn take_steps(&mut self) -> Result<Conclusion, Setback> {
+        let roster = self.roster;
+        let seen = look::look(roster, false).await?;
+        self.published.check_replaceable()?;
+        self.stopwatch.lap("look");
+
+        let (early, mut fences) = fence(roster, &seen).await?;
+        self.pass(Milestone::Fence, "fence");
+        if let Some(successor) = early.choice.adopts.clone() {
+            info!("finishing an earlier recovery, which stopped after recording its identity");
+            let members = &successor.replicas;
+            fences.beside(self.confirm(&early, members)).await?;
+            fences.beside(self.conclude(&early, &successor)).await?;
+            return Ok(Conclusion::Adopted(successor));
+        }
+
+        let mut new = NewReplicas::new(roster, &early);
+        let guess = new.members.clone();
+        let lacks_log = |live: &BTreeSet<_>| {
+            let restoring = roster.restoring();
+            !live.contains(&early.choice.holder)
+                && !new_replicas::are_enough(&guess, |id| restoring.contains(id))
+        };
+        let restoring = self.unless_stalled(&early, &guess, lacks_log, new.prepare(&early));
+        let (minter, ()) =
+            (fences.beside(try_join(restoring, self.confirm(&early, &guess)))).await?;
+        self.pass(Milestone::Choose, "restore");
+
+        refusals::check_late(roster, &fences.got, &early.choice)?;
+        let (fenced, members) = (early.widened(&fences.got), new.members.clone());
+        let needed = [minter, fenced.choice.holder];
+        let lacks_minter = |live: &BTreeSet<_>| needed.iter().any(|id| !live.contains(id));
+        let installing = new.install(&fenced, minter);
+        let installing = self.unless_stalled(&fenced, &members, lacks_minter, installing);
+        let (minted, ()) =
+            (fences.beside(try_join(installing, self.confirm(&fenced, &members)))).await?;
+        self.pass(Milestone::Mint, "mint");
+
+        let successor = Successor {
+            certificate: minted.certificate.clone(),
+            replicas: members,
+        };
+        let concluding = new.beside(self.conclude(&fenced, &successor));
+        let anchor = fences.beside(concluding).await?;
+        let opened = fences.beside(new.open(&anchor, self.stopwatch)).await?;
+        let stopped = fences.got.ids();
+        let outcome = Outcome::new(roster, &fenced.choice, &minted, &new, minter, &stopped);
+        Ok(Conclusion::Opened(Box::new(
+            outcome.opened(opened, self.stopwatch),
+        )))
+    }
+
+    fn pass(&mut self, milestone: Milestone, step: &'static str) {
+        self.stopwatch.lap(step);
+        (self.roster.plan.passed)(milestone);
+    }
+
+    async fn confirm(&self, fenced: &Fenced, members: &[Member]) -> Result<(), Setback> {
+        let lacks_disks = |live: &BTreeSet<_>| !fenced.is_final(live);
+        let confirming = fenced.confirm(self.roster);
+        (self.unless_stalled(fenced, members, lacks_disks, confirming)).await
+    }
+
+    /// Records the successor until it is final, and only then publishes it.
+    async fn conclude(
+        &mut self,
+        fenced: &Fenced,
+        successor: &Successor,
+    ) -> Result<Anchor, Setback> {
+        let (roster, members) = (self.roster, &successor.replicas);
+        // A drill succeeds nothing, so a real recovery that meets its machines must find no record.
+        if !roster.plan.drill {
+            let lacks_disks = |live: &BTreeSet<_>| !fenced.is_final(live);
+            let recording = fenced.record(roster, successor);
+            (self.unless_stalled(fenced, members, lacks_disks, recording)).await?;
+        }
+        self.pass(Milestone::Record, "record");
+        let anchor = Anchor::from_pem(successor.certificate.as_bytes()).map_err(Refusal::from)?;
+        (self.published).replace(&[roster.plan.anchor.fingerprint()], &anchor)?;
+        info!("recorded and published identity {}", anchor.fingerprint());
+        self.pass(Milestone::Publish, "publish");
+        Ok(anchor)
+    }
+
+    /// Does `work`, unless it `is_stuck` with the replicas that are live while a new attempt with
+    /// those would not be.
+    async fn unless_stalled<T>(
+        &self,
+        fenced: &Fenced,
+        members: &[Member],
+        is_stuck: impl Fn(&BTreeSet<ReplicaId>) -> bool,
+        work: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Setback> {
+        let (patience, began) = (STALL_TIMEOUT * (1 << self.stalls), Instant::now());
+        let has_stalled = || {
+            let live = self.roster.live(patience);
+            self.stalls < MOST_STALLS
+                && is_stuck(&live)
+                && fenced.could_do_with(&live)
+                && new_replicas::are_enough(members, |id| live.contains(id))
+        };
+        let stall = async {
+            while began.elapsed() < patience || !has_stalled() {
+                sleep(WATCH_INTERVAL / 4).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = work => result.map_err(|why| if has_stalled() { Setback::Stalled } else { why.into() }),
+            () = stall => Err(Setback::Stalled),
+        }
+    }
 }
 
-async fn fence(roster: &mut Roster<'_>, ballot: Ballot) -> Result<Fenced, Refusal> {
-    let anchor = roster.anchor();
-    let fenced = roster
-        .survey(|everyone| RaiseFence {
-            anchor: anchor.clone(),
-            ballot,
-            everyone,
-        })
-        .await;
-    if fenced.refusals.contains(&Refusal::superseded()) {
-        return Err(Refusal::superseded());
-    }
-    let choice = choose_log::choose(roster.plan, &fenced.answers, &fenced.refusals)?;
-    confirm_fences(roster, &fenced.answers, &choice).await?;
+/// Fences every listed replica, and chooses as soon as enough have answered. Also gives the round,
+/// in which the others may yet answer.
+async fn fence<'a>(
+    roster: &'a Roster<'a>,
+    seen: &Seen,
+) -> Result<(Fenced, Round<'a, DiskReport>), Refusal> {
+    let ballot = seen.ballot(roster.plan.attempt);
+    let step = RaiseFence {
+        anchor: roster.anchor(),
+        ballot,
+        everyone: roster.listed().values().cloned().collect(),
+    };
+    let mut fences = roster.round(roster.listed().keys().copied(), step);
+    // A replica that was silent a moment ago is not waited for a second time.
+    let is_complete = |got: &Reports| seen.reports.answers.keys().all(|id| got.has(id));
+    let is_ample = |got: &Reports| choose_log::ample(&got.answers).is_some();
+    let has_lost_none = |got: &Reports| got.answers.len() >= seen.reports.answers.len();
+    (fences.until(|got| is_ample(got) || (is_complete(got) && has_lost_none(got)))).await;
+    fences.linger(LONGEST_GRACE, is_complete).await;
+
+    let reports = fences.got.clone();
+    let choice = fences.beside(choose_log::choose(roster, &reports)).await?;
     info!(
         "fenced {} replicas; {} has the best log, up to seqno {}",
-        fenced.answers.len(),
-        roster.member(choice.holder).name,
+        reports.answers.len(),
+        roster.name(&choice.holder),
         choice.log.seqno
     );
-    Ok(Fenced {
+    let fenced = Fenced {
         ballot,
-        surveys: fenced.answers,
+        reports: reports.answers,
         choice,
-    })
-}
-
-/// Asks the fenced replicas once more, to learn that their fences all stood at the same time.
-async fn confirm_fences(
-    roster: &Roster<'_>,
-    fenced: &Surveys,
-    choice: &Choice,
-) -> Result<(), Refusal> {
-    let (log_summaries, call) = (
-        choose_log::log_summaries(fenced),
-        CallRoll.under(roster.plan.anchor.fingerprint()),
-    );
-    let confirm = async |(&id, survey): (&ReplicaId, &DiskReport)| {
-        let answer = roster.call(id, &call).await.1.and_then(|roll| {
-            let restarted = || {
-                Refusal::new(
-                    Code::NoReply,
-                    format!("{} has restarted", roster.member(id).name),
-                )
-            };
-            (roll.start == survey.start)
-                .then_some(())
-                .ok_or_else(restarted)
-        });
-        (id, answer)
     };
-    let stand =
-        |confirmed: BTreeSet<_>| disks::fences_stand(&log_summaries, &choice.log, &confirmed);
-    let confirmed = gather(
-        fenced.iter().map(confirm),
-        |done| stand(done.keys().copied().collect()),
-        Duration::ZERO,
-    )
-    .await;
-    stand(confirmed.ids())
-        .then_some(())
-        .ok_or_else(|| confirmed.shortfall("confirm their fences"))
-}
-
-/// The successor that an earlier attempt recorded, unless the operator has written off every disk
-/// that holds it.
-async fn adoptable(
-    roster: &mut Roster<'_>,
-    fenced: &Surveys,
-) -> Result<Option<Successor>, Refusal> {
-    let fences = fenced.values().filter_map(|survey| survey.fence.as_ref());
-    let Some(successor) = fence::adopted(fences) else {
-        return Ok(None);
-    };
-    roster.learn(&successor.replicas);
-    let identity = Anchor::from_pem(successor.certificate.as_bytes())?.fingerprint();
-    let look = Look {
-        anchor: successor.certificate.clone(),
-    }
-    .under(identity);
-    let asked = successor
-        .replicas
-        .iter()
-        .map(|member| roster.call(id_of(member), &look));
-    let surveys = gather(asked, choose_log::is_ample, Duration::ZERO)
-        .await
-        .answers;
-    let log_summaries = choose_log::log_summaries(&surveys);
-    let has_opened = log_summaries
-        .values()
-        .filter_map(|held| held.last)
-        .any(|last| last.term.0 > 0);
-    if has_opened
-        || surveys
-            .values()
-            .any(|survey| survey.has_trouble(Code::StaleIdentity))
-    {
-        let message = format!(
-            "identity {} was succeeded by {identity}, which has opened; recover with the newest certificate",
-            roster.plan.anchor.fingerprint()
-        );
-        return Err(Refusal::new(Code::StaleIdentity, message));
-    }
-    let written_off =
-        log_summaries.is_empty() && roster.plan.attestation.accept_loss_after.is_some();
-    Ok((!written_off).then(|| successor.clone()))
-}
-
-/// Records the successor until it is final, and only then publishes it.
-async fn conclude(
-    roster: &Roster<'_>,
-    fenced: &Fenced,
-    successor: &Successor,
-    published: &dyn AnchorFile,
-) -> Result<Anchor, Refusal> {
-    let log_summaries = choose_log::log_summaries(&fenced.surveys);
-    let is_final =
-        |recorded: BTreeSet<_>| disks::is_final(&log_summaries, &fenced.choice.log, &recorded);
-    let asked = fenced.surveys.iter().map(|(id, survey)| {
-        let step = Record {
-            ballot: fenced.ballot,
-            start: survey.start,
-            successor: successor.clone(),
-        };
-        roster.ask(*id, step)
-    });
-    let recorded = gather(
-        asked,
-        |done| is_final(done.keys().copied().collect()),
-        Duration::ZERO,
-    )
-    .await;
-    if !is_final(recorded.ids()) {
-        return Err(recorded.shortfall("record the new identity"));
-    }
-    (roster.plan.passed)(Milestone::Record);
-    let anchor = Anchor::from_pem(successor.certificate.as_bytes())?;
-    published.replace(&[roster.plan.anchor.fingerprint()], &anchor)?;
-    info!("recorded and published identity {}", anchor.fingerprint());
-    (roster.plan.passed)(Milestone::Publish);
-    Ok(anchor)
+    Ok((fenced, fences))
 }

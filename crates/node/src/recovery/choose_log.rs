@@ -1,186 +1,182 @@
-//! From the replicas' surveys to the log that is recovered, or to the reason that none may be.
+//! From the replicas' reports to the log that is recovered, and the grounds for going ahead.
+//!
+//! The decisions are those of [`crate::rules::choice`]. The archive is searched only when the
+//! disks do not suffice, so one that hangs costs a recovery that has its disks nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_books::Member;
+use kedge_restore::Warning;
 use kedge_store::ReplicaId;
 use kedge_trust::{Code, Completeness};
 
-use super::Plan;
+use super::gather::Gathered;
+use super::refusals;
+use super::roster::Roster;
+use super::successor::{self, Fate};
 use crate::Refusal;
-use crate::protocol::DiskReport;
-use crate::rules::disks::{self, Attestation, LogSummaries, LogSummary, TooFew};
+use crate::protocol::steps::{Found, LogEnd, Search};
+use crate::protocol::{DiskReport, Successor};
+use crate::rules::choice;
+use crate::rules::disks::{self, LogSummaries, LogSummary};
 
-pub type Surveys = BTreeMap<ReplicaId, DiskReport>;
+pub type Reports = Gathered<DiskReport>;
 
 /// The log to recover.
+#[derive(Clone)]
 pub struct Choice {
     pub holder: ReplicaId,
+    /// Every replica that has this very log, the holder included.
+    pub holders: BTreeSet<ReplicaId>,
     pub log: LogSummary,
-    /// The voters of its newest membership; mid-change, of the one being changed to.
+    pub end: LogEnd,
+    /// The replicas that its directory seems to list. Only a restore can tell for sure.
     pub replicas: Vec<Member>,
     pub completeness: Completeness,
+    /// An earlier attempt's successor, which must be finished instead of minting another.
+    pub adopts: Option<Successor>,
+    pub warnings: Vec<Warning>,
 }
 
-pub fn log_summaries(surveys: &Surveys) -> LogSummaries {
-    surveys
-        .iter()
-        .filter_map(|(id, survey)| Some((*id, survey.log_summary.clone()?)))
-        .collect()
-}
-
-/// Whether more answers could not improve the grounds for going ahead.
-pub fn is_ample(surveys: &Surveys) -> bool {
-    let log_summaries = log_summaries(surveys);
-    let grounds = |(_, best)| disks::completeness(&log_summaries, best, Attestation::default());
-    matches!(
-        disks::best(&log_summaries).map(grounds),
-        Some(Ok(Completeness::Quorum { .. }))
-    )
-}
-
-/// Chooses the log. `silence` says why the other replicas gave no survey.
-pub fn choose(plan: &Plan, surveys: &Surveys, silence: &[Refusal]) -> Result<Choice, Refusal> {
-    let trouble = |code| {
-        let troubles = surveys
-            .values()
-            .filter_map(|survey| survey.trouble.as_ref());
-        troubles
-            .chain(silence)
-            .find(|trouble| trouble.is(code))
-            .cloned()
-    };
-    if let Some(stale) = trouble(Code::StaleIdentity) {
-        return Err(stale);
+impl Choice {
+    /// Whether it rests on the operator's word, and not on a count of disks.
+    pub fn is_lossy(&self) -> bool {
+        use Completeness::{Drill, LossAccepted};
+        matches!(self.completeness, LossAccepted { .. } | Drill { .. })
     }
-    let log_summaries = log_summaries(surveys);
-    let Some((holder, log)) = disks::best(&log_summaries) else {
-        // Empty disks know no identity, so any other trouble says more.
-        let causes = [
-            Code::LedgerDamaged,
-            Code::StorageFailed,
-            Code::NotAdmitted,
-            Code::UnknownIdentity,
-        ];
-        let explained = causes.into_iter().find_map(trouble);
-        return Err(explained.unwrap_or_else(|| no_ledger(plan, surveys, silence)));
+}
+
+/// A log that may be chosen, before any grounds are known.
+struct Candidate {
+    holder: ReplicaId,
+    holders: BTreeSet<ReplicaId>,
+    found: Found,
+}
+
+impl Candidate {
+    fn on_disk(reports: &Reports, (holder, log): (ReplicaId, &LogSummary)) -> Self {
+        let logs = log_summaries(&reports.answers);
+        let same = logs.iter().filter(|(_, other)| other.last == log.last);
+        let report = &reports.answers[&holder];
+        Self {
+            holder,
+            holders: same.map(|(id, _)| *id).collect(),
+            found: Found {
+                log: log.clone(),
+                end: LogEnd::Entry(log.last, log.seqno),
+                members: report.members.clone(),
+                replicas: report.replicas.clone(),
+                warnings: Vec::new(),
+            },
+        }
+    }
+}
+
+/// The replicas' logs. One that cannot be true does not count.
+pub fn log_summaries(reports: &BTreeMap<ReplicaId, DiskReport>) -> LogSummaries {
+    let voted = reports.values().map(|report| report.voted).max();
+    let describe = |(id, report): (&ReplicaId, &DiskReport)| {
+        let mut log = report.log_summary.clone()?;
+        log.counts &= choice::is_plausible(&log, voted?);
+        Some((*id, log))
     };
-    let completeness = match plan.import {
-        Some(_) => match &surveys[&holder].trouble {
-            Some(trouble) => return Err(trouble.clone()),
-            None => Completeness::Quorum { disks: 1, of: 1 },
-        },
-        None => disks::completeness(&log_summaries, log, plan.attestation).map_err(|found| {
-            let short = too_few(plan, found, surveys, &surveys[&holder].members);
-            // A replica that turned the key away still has its disk, which is no loss to accept.
-            match trouble(Code::NotAdmitted) {
-                Some(refusal) => Refusal {
-                    message: format!("{refusal}. Until then, {short}"),
-                    ..refusal
-                },
-                None => short,
-            }
-        })?,
+    reports.iter().filter_map(describe).collect()
+}
+
+/// The report with the best log, once more answers could not improve the grounds for going ahead.
+pub fn ample(reports: &BTreeMap<ReplicaId, DiskReport>) -> Option<&DiskReport> {
+    let logs = log_summaries(reports);
+    let (holder, log) = choice::counted(&logs)?;
+    let grounds = choice::without_loss(&logs, log, false);
+    matches!(grounds, Ok(Completeness::Quorum { .. })).then(|| &reports[&holder])
+}
+
+/// Chooses the log, or says why none may be recovered. Changes nothing.
+pub async fn choose(roster: &Roster<'_>, reports: &Reports) -> Result<Choice, Refusal> {
+    refusals::check_current(roster, reports)?;
+    let (plan, logs) = (roster.plan, log_summaries(&reports.answers));
+    let fate = successor::fate(roster, reports).await?;
+    let lossless = choice::counted(&logs).and_then(|(holder, log)| {
+        let grounds = choice::without_loss(&logs, log, plan.attestation.disks_intact).ok()?;
+        Some((Candidate::on_disk(reports, (holder, log)), grounds))
+    });
+    let (candidate, grounds) = match lossless {
+        _ if plan.import.is_some() => {
+            let whole = Completeness::Quorum { disks: 1, of: 1 };
+            (imported(roster, reports, &logs)?, Some(whole))
+        }
+        Some((candidate, grounds)) => (candidate, Some(grounds)),
+        None => (search(roster, reports).await?, None),
     };
-    let votes = |member: &&Member| {
-        log.quorum
-            .after_change()
-            .contains(&ReplicaId::of(&member.key))
+    let (found, accepted) = (candidate.found, plan.attestation.accept_loss_after);
+    let completeness = match (grounds, &fate) {
+        _ if plan.drill => {
+            let ((disks, of), after) = (choice::tally(&logs, &found.log), found.log.seqno);
+            Completeness::Drill { disks, of, after }
+        }
+        (_, Fate::Lost(successor)) => choice::with_loss(&logs, &found.log, accepted)
+            .ok_or_else(|| refusals::successor_lost(plan, successor, found.log.seqno))?,
+        (Some(_), _) if accepted > Some(found.log.seqno) => {
+            return Err(refusals::ends_sooner(plan, found.log.seqno));
+        }
+        (Some(grounds), _) => grounds,
+        (None, _) => {
+            successor::check_unlisted(roster, &found.members).await?;
+            choice::with_loss(&logs, &found.log, accepted)
+                .ok_or_else(|| refusals::too_few(roster, reports, &found))?
+        }
     };
-    let replicas = surveys[&holder]
-        .members
-        .iter()
-        .filter(votes)
-        .cloned()
-        .collect();
+    let mut warnings = refusals::warnings(roster, reports, &found.replicas);
+    warnings.extend(found.warnings);
     Ok(Choice {
-        holder,
-        log: log.clone(),
-        replicas,
+        holder: candidate.holder,
+        holders: candidate.holders,
+        log: found.log,
+        end: found.end,
+        replicas: found.replicas,
         completeness,
+        adopts: fate.into_unopened(),
+        warnings,
     })
 }
 
-fn no_ledger(plan: &Plan, surveys: &Surveys, silence: &[Refusal]) -> Refusal {
-    let reasons: String = silence
-        .iter()
-        .map(|refusal| format!(" {refusal}."))
-        .collect();
-    let message = format!(
-        "{} replicas answered, and none holds a ledger of identity {}.{reasons} Start the replicas \
-         that have their disks, or copy a backup into a data directory, and run this command again",
-        surveys.len(),
-        plan.anchor.fingerprint()
-    );
-    Refusal::new(Code::TooFewLedgers, message)
+/// An imported history has one member, which is no machine, and every replica offers the same.
+fn imported(
+    roster: &Roster<'_>,
+    reports: &Reports,
+    logs: &LogSummaries,
+) -> Result<Candidate, Refusal> {
+    let best = disks::best(logs).ok_or_else(|| refusals::no_ledger(roster, reports, &[]))?;
+    match &reports.answers[&best.0].trouble {
+        Some(trouble) => Err(trouble.clone()),
+        None => Ok(Candidate::on_disk(reports, best)),
+    }
 }
 
-fn too_few(plan: &Plan, found: TooFew, surveys: &Surveys, members: &[Member]) -> Refusal {
-    let TooFew {
-        disks,
-        of,
-        bare_majority,
-        last_seqno,
-        lost_through,
-    } = found;
-    if let Some(through) = lost_through {
-        let message = format!(
-            "a disk holds transactions that were committed up to seqno {through}, and the service \
-             went on from seqno {last_seqno} without them. Copy every data directory first; then \
-             --accept-loss-after {last_seqno} reopens from the newest log, and tells the banks"
-        );
-        return Refusal::new(Code::TooFewLedgers, message);
-    }
-    let way_on = if bare_majority {
-        "That is a bare majority, which is enough only if none of these disks was restored from a \
-         backup or damaged. Bring another replica back, or attest to that with --disks-intact"
-            .to_owned()
-    } else {
-        format!(
-            "Later payments may have been acknowledged. Bring more replicas back; or, if the others \
-             will never start again with their data, accept the loss with --accept-loss-after \
-             {last_seqno}"
-        )
+/// The furthest history that the anchor signed, on any disk or in the archive.
+async fn search(roster: &Roster<'_>, reports: &Reports) -> Result<Candidate, Refusal> {
+    refusals::check_nothing_is_withheld(roster, reports)?;
+    let step = Search {
+        anchor: roster.anchor(),
     };
-    let mismatch = plan
-        .attestation
-        .accept_loss_after
-        .map(|given| format!(", not {given}"));
-    let message = format!(
-        "only {disks} of the {of} replicas' disks count ({}). The last seqno found is \
-         {last_seqno}{}. {way_on}",
-        absences(surveys, members),
-        mismatch.unwrap_or_default()
-    );
-    let all_damaged = disks == 0
-        && surveys
-            .values()
-            .any(|survey| survey.has_trouble(Code::LedgerDamaged));
-    Refusal::new(
-        if all_damaged {
-            Code::LedgerDamaged
-        } else {
-            Code::TooFewLedgers
-        },
-        message,
-    )
-}
-
-/// Why the disks of `members` do not count, with each reason given once.
-fn absences(surveys: &Surveys, members: &[Member]) -> String {
-    let mut names = BTreeMap::<&str, BTreeSet<&str>>::new();
-    for member in members {
-        let reason = match surveys.get(&ReplicaId::of(&member.key)) {
-            None => "no answer",
-            Some(survey) if survey.log_summary.as_ref().is_some_and(|held| held.counts) => continue,
-            Some(survey) => {
-                (survey.trouble.as_ref()).map_or("not caught up", |trouble| &trouble.message)
-            }
-        };
-        names.entry(reason).or_default().insert(&member.name);
+    let mut searches = roster.round(reports.ids(), step);
+    searches.until(|_| false).await;
+    let Gathered { answers, refusals } = searches.got;
+    let failures = Vec::from_iter(refusals.into_values());
+    if let Some(stale) = failures.iter().find(|why| why.is(Code::StaleIdentity)) {
+        return Err(stale.clone());
     }
-    let groups = names
-        .into_iter()
-        .map(|(reason, names)| format!("{}: {reason}", Vec::from_iter(names).join(", ")));
-    Vec::from_iter(groups).join("; ")
+    let furthest = answers
+        .iter()
+        .max_by_key(|(_, found)| (found.end, found.log.last));
+    let (&holder, found) =
+        furthest.ok_or_else(|| refusals::no_ledger(roster, reports, &failures))?;
+    let same = answers.iter().filter(|(_, other)| other.end == found.end);
+    let mut found = found.clone();
+    found.warnings = refusals::of_searches(roster, &answers, failures);
+    Ok(Candidate {
+        holder,
+        holders: same.map(|(id, _)| *id).collect(),
+        found,
+    })
 }

@@ -5,36 +5,45 @@
 //! The order of the steps is the safety argument:
 //!
 //! 1. Look, and refuse where possible, before anything changes.
-//! 2. Fence, so that the old service can commit nothing more. Only then count and read the disks,
-//!    and confirm that they have not restarted since.
+//! 2. Fence, so that the old service can commit nothing more. Only then count and read the disks.
 //! 3. Restore the best log, mint a key, and install its epoch on the new replicas, still closed.
+//!    Meanwhile confirm that the fenced replicas have not restarted.
 //! 4. Record the new certificate on the fenced disks. It is final once as many hold it as were
 //!    needed to go ahead.
 //! 5. Publish it to the operator's file.
 //! 6. Open.
+//!
+//! No step waits for more replicas than it needs. If one that it does need falls silent while
+//! others could stand in, the command begins a new attempt, exactly as a second run would.
 
 mod anchor_file;
 mod attempt;
 mod choose_log;
+mod fenced;
 mod gather;
+mod look;
 mod new_replicas;
+mod outcome;
+mod refusals;
 mod roster;
+mod successor;
 
 use std::sync::Arc;
 
 use kedge_books::{Change, Member};
-use kedge_restore::Report;
 use kedge_trust::Anchor;
 
 pub use anchor_file::{AnchorFile, AnchorPath};
 pub(crate) use gather::gather;
+pub use outcome::{Outcome, Preview, ReplicaWork, StepTime};
 
 pub use crate::protocol::Choices;
 pub use crate::rules::disks::Attestation;
 
 use crate::Refusal;
 use crate::peer::Network;
-use attempt::Conclusion;
+use attempt::{Attempt, Conclusion};
+use outcome::Stopwatch;
 use roster::Roster;
 
 /// What the operator asks for.
@@ -42,12 +51,14 @@ use roster::Roster;
 pub struct Plan {
     /// The identity to recover from: the newest certificate.
     pub anchor: Anchor,
-    /// Where to look for disks. Other members that their logs name are asked too.
+    /// The replicas in the operator's file. No other node is ever stopped or changed.
     pub contacts: Vec<Member>,
-    /// The new epoch's replicas. `None` keeps the last membership.
+    /// The new epoch's replicas. `None` takes those of the recovered ledger.
     pub replicas: Option<Vec<Member>>,
     pub choices: Choices,
     pub attestation: Attestation,
+    /// Make a practice copy on `replicas`, and call no other node.
+    pub drill: bool,
     /// Recover the one-member history that the replicas were given with `--from`. Its operator and
     /// bank keys are revoked, and these changes take their place.
     pub import: Option<Vec<Change>>,
@@ -76,14 +87,27 @@ pub async fn recover(
     mut plan: Plan,
     network: Arc<dyn Network>,
     published: &dyn AnchorFile,
-) -> Result<Report, Refusal> {
+) -> Result<Outcome, Refusal> {
+    let (mut stopwatch, mut stalls) = (Stopwatch::start(), 0);
     loop {
-        match attempt::run(Roster::new(&plan, network.clone()), published).await? {
-            Conclusion::Opened(report) => return Ok(*report),
+        let roster = Roster::new(&plan, network.clone());
+        let attempt = Attempt::new(&roster, published, &mut stopwatch, stalls);
+        match roster.watching(attempt.run()).await? {
+            Conclusion::Opened(outcome) => return Ok(*outcome),
             Conclusion::Adopted(successor) => {
                 plan.anchor = Anchor::from_pem(successor.certificate.as_bytes())?;
-                plan.contacts.extend(successor.replicas);
+            }
+            Conclusion::Stalled => {
+                tracing::info!("a replica has fallen silent; going on without it");
+                stalls += 1;
             }
         }
     }
+}
+
+/// Says what [`recover`] would do, or refuses as it would before its first change.
+pub async fn dry_run(plan: &Plan, network: Arc<dyn Network>) -> Result<Preview, Refusal> {
+    let roster = Roster::new(plan, network);
+    let seen = roster.watching(look::look(&roster, true)).await?;
+    Ok(Preview::of(&roster, &seen))
 }

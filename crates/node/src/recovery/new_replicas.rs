@@ -1,205 +1,209 @@
 //! The steps that the new epoch's replicas take: restore, install the new identity, and open.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::FutureExt;
 use kedge_books::Member;
-use kedge_restore::Report;
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Code, Completeness};
-use tokio::time::{Instant, sleep};
+use kedge_trust::Anchor;
 
-use super::choose_log::{Choice, Surveys};
-use super::gather::gather;
-use super::roster::{Roster, id_of};
+use super::fenced::Fenced;
+use super::gather::{Asking, Gathered};
+use super::outcome::Stopwatch;
+use super::roster::{Roster, Round, STALL_TIMEOUT, WATCH_INTERVAL, id_of};
 use crate::Refusal;
-use crate::protocol::steps::{Install, Look, Mint, Open};
-use crate::protocol::{CallRoll, Prepare, Request};
-use crate::rules::fence::Ballot;
+use crate::protocol::steps::{AwaitOpen, Install, Mint, Open, Opened, Prepared};
+use crate::protocol::{Minted, Prepare, Request};
+use crate::rules::admission;
 use crate::rules::quorum::Quorum;
 
-/// How long a replica that has its new anchor may take to open.
-const OPENING: Duration = Duration::from_secs(60);
-/// Once the service is open, how long the command waits for the other replicas to be open too.
-const GRACE: Duration = Duration::from_secs(1);
+/// Once the service is open, the other replicas that are at work get an eighth of the time so far
+/// to open too, within these bounds.
+const OPEN_GRACE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(1));
+
+/// The new identity's replicas, if the directory lists `recovered`.
+pub fn members(roster: &Roster<'_>, recovered: &[Member]) -> Vec<Member> {
+    let members = admission::replicas_after(roster.plan.replicas.as_deref(), recovered);
+    members.iter().map(|one| roster.corrected(one)).collect()
+}
+
+/// Whether those that `have` done a step are enough for the new epoch to be recovered in turn.
+pub fn are_enough(members: &[Member], have: impl Fn(&ReplicaId) -> bool) -> bool {
+    Quorum::new([members.iter().map(id_of).collect()]).outlasts_a_rollback(have)
+}
 
 pub struct NewReplicas<'a> {
     roster: &'a Roster<'a>,
+    /// A guess, until they have restored the directory.
     pub members: Vec<Member>,
+    restores: Round<'a, Prepared>,
+    installs: Round<'a, ()>,
 }
 
 impl<'a> NewReplicas<'a> {
-    /// Those that the operator named, or else the voters of the chosen log.
-    pub fn new(roster: &'a Roster<'a>, choice: &Choice) -> Self {
-        let kept = choice
-            .replicas
-            .iter()
-            .map(|member| roster.member(id_of(member)).clone());
-        let members = roster
-            .plan
-            .replicas
-            .clone()
-            .unwrap_or_else(|| kept.collect());
-        Self { roster, members }
-    }
-
-    fn ids(&self) -> impl Iterator<Item = ReplicaId> {
-        self.members.iter().map(id_of)
-    }
-
-    /// Whether those that `have` done a step are enough for the new epoch to be recovered in turn.
-    fn are_enough(&self, have: impl Fn(&ReplicaId) -> bool) -> bool {
-        Quorum::new([self.ids().collect()]).outlasts_a_rollback(have)
-    }
-
-    /// Refuses unless enough are running. Those that were too slow to be `seen` are asked again.
-    pub async fn check_running(&self, seen: &Surveys) -> Result<(), Refusal> {
-        let enough =
-            |late: &Surveys| self.are_enough(|id| seen.contains_key(id) || late.contains_key(id));
-        if enough(&Surveys::new()) {
-            return Ok(());
+    pub fn new(roster: &'a Roster<'a>, fenced: &Fenced) -> Self {
+        Self {
+            roster,
+            members: members(roster, &fenced.choice.replicas),
+            restores: Asking::new([]),
+            installs: Asking::new([]),
         }
-        let look = Look {
-            anchor: self.roster.anchor(),
+    }
+
+    /// What each replica that has finished its restore says of it.
+    pub fn restored(&self) -> &BTreeMap<ReplicaId, Prepared> {
+        &self.restores.got.answers
+    }
+
+    /// Lets the slower replicas finish their steps for as long as `work` takes.
+    pub async fn beside<T>(&mut self, work: impl Future<Output = T>) -> T {
+        self.restores.beside(self.installs.beside(work)).await
+    }
+
+    /// Restores the chosen log until enough agree on the state, and returns one of those.
+    pub async fn prepare(&mut self, fenced: &Fenced) -> Result<ReplicaId, Refusal> {
+        let (roster, step) = (self.roster, prepare_step(self.roster, fenced));
+        let listed = |members: &[Member]| -> BTreeSet<_> {
+            let ids = members.iter().map(id_of);
+            ids.filter(|id| roster.listed().contains_key(id)).collect()
         };
-        let absent = self.ids().filter(|id| !seen.contains_key(id));
-        let late = gather(
-            absent.map(|id| self.roster.ask(id, look.clone())),
-            enough,
-            Duration::ZERO,
-        )
-        .await;
-        if enough(&late.answers) {
-            return Ok(());
+        let named = |got: &Gathered<Prepared>| -> BTreeSet<_> {
+            let lists = got
+                .answers
+                .values()
+                .map(|one| members(roster, &one.replicas));
+            lists.flat_map(|members| listed(&members)).collect()
+        };
+        let agreed = |got: &Gathered<Prepared>| {
+            let digest = |id: &ReplicaId| got.answers.get(id).map(|one| one.report.state_digest);
+            let is_agreed = |(this, one): &(&ReplicaId, &Prepared)| {
+                let members = members(roster, &one.replicas);
+                listed(&members).contains(this)
+                    && are_enough(&members, |id| digest(id) == digest(this))
+            };
+            let live = roster.live(Duration::MAX);
+            let candidates = got.answers.iter().filter(is_agreed).map(|(id, _)| *id);
+            candidates.max_by_key(|id| (live.contains(id), *id == fenced.choice.holder))
+        };
+        let (mut asked, mut fresh) = (BTreeSet::new(), listed(&self.members));
+        while !fresh.is_empty() {
+            (self.restores).add(fresh.iter().map(|id| roster.ask(*id, step.clone())));
+            asked.extend(fresh);
+            let has_news = |got: &_| agreed(got).is_some() || !named(got).is_subset(&asked);
+            self.restores.until(has_news).await;
+            fresh = &named(&self.restores.got) - &asked;
         }
-        let reasons: Vec<_> = late
-            .refusals
-            .iter()
-            .map(|refusal| refusal.message.as_str())
-            .collect();
-        let message = format!(
-            "the new identity needs one more than a majority of its {} replicas running ({}); start \
-             them, on empty disks if need be, or name other replicas",
-            self.members.len(),
-            reasons.join("; ")
-        );
-        Err(Refusal::new(Code::TooFewReplicas, message))
+        let got = &self.restores.got;
+        let id = agreed(got).ok_or_else(|| got.shortfall("restore the same state"))?;
+        self.members = members(roster, &got.answers[&id].replicas);
+        Ok(id)
     }
 
-    /// Restores the chosen log until enough agree on the state. Returns one of them, with its report.
-    pub async fn prepare(
-        &self,
-        ballot: Ballot,
-        fenced: &Surveys,
-        choice: &Choice,
-    ) -> Result<(ReplicaId, Report), Refusal> {
-        let others = fenced.iter().filter(|(id, _)| **id != choice.holder);
-        let step = Prepare {
-            anchor: self.roster.anchor(),
-            ballot,
-            holder: self.roster.member(choice.holder).clone(),
-            last: choice.log.last,
-            shared: others
-                .filter_map(|(_, survey)| survey.log_summary.as_ref()?.last)
-                .max(),
-            sources: fenced
-                .keys()
-                .map(|id| self.roster.member(*id).clone())
-                .collect(),
-            choices: self.roster.plan.choices.clone(),
-        };
-        let agreed = |reports: &BTreeMap<ReplicaId, Report>| {
-            let digest = |id: &ReplicaId| reports.get(id).map(|report| report.state_digest);
-            let mut holder_first = [choice.holder]
-                .into_iter()
-                .chain(self.ids())
-                .filter(|id| reports.contains_key(id));
-            holder_first.find(|this| self.are_enough(|id| digest(id) == digest(this)))
-        };
-        let asked = self.ids().map(|id| self.roster.ask_long(id, step.clone()));
-        let prepared = gather(asked, |reports| agreed(reports).is_some(), Duration::ZERO).await;
-        let id = agreed(&prepared.answers)
-            .ok_or_else(|| prepared.shortfall("restore the same state"))?;
-        Ok((id, prepared.answers[&id].clone()))
-    }
-
-    /// Has `minter` make the new identity, and enough store it. Returns one of those, and the certificate.
-    pub async fn install(
-        &self,
-        ballot: Ballot,
-        completeness: Completeness,
-        minter: ReplicaId,
-    ) -> Result<(ReplicaId, String), Refusal> {
-        let import = &self.roster.plan.import;
+    /// Has `minter` make the new identity, and enough store it.
+    pub async fn install(&mut self, fenced: &Fenced, minter: ReplicaId) -> Result<Minted, Refusal> {
+        let (roster, ballot) = (self.roster, fenced.ballot);
         let mint = Mint {
             ballot,
-            completeness,
+            completeness: fenced.choice.completeness,
             replicas: self.members.clone(),
-            changes: import.clone().unwrap_or_default(),
-            replace_keys: import.is_some(),
+            changes: roster.plan.import.clone().unwrap_or_default(),
+            replace_keys: roster.plan.import.is_some(),
         };
-        let minted = self.roster.ask(minter, mint).await.1?;
+        let minted = self.restores.beside(roster.ask(minter, mint)).await.1?;
         tracing::info!("restored the state, and minted a new identity");
-        let certificate = minted.certificate.clone();
         let step = Install {
             ballot,
-            minted,
-            minter: self.roster.member(minter).clone(),
+            minted: minted.clone(),
+            minter: roster.listed()[&minter].clone(),
         };
-        let asked = self.ids().map(|id| self.roster.ask_long(id, step.clone()));
-        let enough = |done: &BTreeMap<ReplicaId, ()>| self.are_enough(|id| done.contains_key(id));
-        let installed = gather(asked, enough, Duration::ZERO).await;
-        match installed.answers.keys().next() {
-            Some(first) if enough(&installed.answers) => Ok((*first, certificate)),
-            _ => Err(installed.shortfall("store the new identity")),
+        self.installs = roster.round(self.members.iter().map(id_of), step);
+        let members = &self.members;
+        let enough = |got: &Gathered<()>| are_enough(members, |id| got.answers.contains_key(id));
+        self.restores.beside(self.installs.until(enough)).await;
+        if !enough(&self.installs.got) {
+            return Err(self.installs.got.shortfall("store the new identity"));
+        }
+        self.until_all_have_the_log().await;
+        Ok(minted)
+    }
+
+    /// A slower replica may have to stand in at the opening for one that fails. It can finish by
+    /// itself once it has the log, which until then it may be reading from that very replica.
+    async fn until_all_have_the_log(&mut self) {
+        let (roster, members) = (self.roster, &self.members);
+        let all_have = |got: &Gathered<Prepared>| {
+            let lacking = &roster.live(STALL_TIMEOUT) - &roster.restoring();
+            (members.iter().map(id_of)).all(|id| got.has(&id) || !lacking.contains(&id))
+        };
+        while !all_have(&self.restores.got) {
+            let waiting = self.restores.linger(WATCH_INTERVAL / 4, all_have);
+            self.installs.beside(waiting).await;
         }
     }
 
     /// Hands them their new anchor, and waits until the service has committed under it.
-    pub async fn open(&self, anchor: &Anchor, first: ReplicaId) -> Result<(), Refusal> {
-        let asked = self
-            .ids()
-            .map(async |id| (id, self.open_one(anchor, id, id == first).await));
+    pub async fn open(
+        &mut self,
+        anchor: &Anchor,
+        stopwatch: &mut Stopwatch,
+    ) -> Result<Opened, Refusal> {
+        let (roster, installed) = (self.roster, self.installs.got.ids());
+        let first = installed.first().copied();
+        let open_one = |id: ReplicaId| {
+            let step = Open {
+                certificate: anchor.pem().into(),
+                first: Some(id) == first,
+            };
+            async move {
+                let opening = async {
+                    roster.ask(id, step).await.1?;
+                    roster
+                        .call(id, &AwaitOpen.under(anchor.fingerprint()))
+                        .await
+                };
+                (id, opening.await)
+            }
+            .boxed()
+        };
+        let ids = self.members.iter().map(id_of);
+        let mut opens = Asking::new(
+            ids.filter(|id| roster.listed().contains_key(id))
+                .map(open_one),
+        );
         // One replica that has applied an entry of the new epoch shows that a majority committed it.
         // One that a rival has fenced ends the wait too, since the others may then never open.
-        let opened = gather(asked, |ended| !ended.is_empty(), GRACE).await;
-        match opened.answers.values().max() {
-            Some(OpenOutcome::Done) => Ok(()),
-            Some(OpenOutcome::Fenced) => Err(Refusal::superseded()),
-            None => Err(opened.shortfall("open")),
-        }
-    }
+        let is_outbid = |got: &Gathered<_>| got.refusals.values().any(Refusal::is_superseded);
+        (self.beside(opens.until(|got| !got.answers.is_empty() || is_outbid(got)))).await;
+        stopwatch.lap("open");
 
-    async fn open_one(
-        &self,
-        anchor: &Anchor,
-        id: ReplicaId,
-        first: bool,
-    ) -> Result<OpenOutcome, Refusal> {
-        let step = Open {
-            certificate: anchor.pem().into(),
-            first,
-        };
-        self.roster.ask_long(id, step).await.1?;
-        let (roll, began) = (CallRoll.under(anchor.fingerprint()), Instant::now());
-        while began.elapsed() < OPENING {
-            match self.roster.call(id, &roll).await.1 {
-                Ok(answer) if answer.presence.fenced => return Ok(OpenOutcome::Fenced),
-                Ok(answer) if answer.is_cleared() => return Ok(OpenOutcome::Done),
-                Err(refusal) if !refusal.is(Code::CatchingUp) => return Err(refusal),
-                _ => sleep(Duration::from_millis(5) + began.elapsed() / 20).await,
-            }
+        let grace = (stopwatch.total() / 8).clamp(OPEN_GRACE.0, OPEN_GRACE.1);
+        let live = roster.live(grace + OPEN_GRACE.1);
+        let members = Vec::from_iter(self.members.iter().map(id_of));
+        let all_in = |got: &Gathered<_>| members.iter().all(|id| got.has(id) || !live.contains(id));
+        self.beside(opens.linger(grace, all_in)).await;
+        match opens.got.answers.values().max() {
+            Some(opened) => Ok(*opened),
+            None if is_outbid(&opens.got) => Err(Refusal::superseded()),
+            None => Err(opens.got.shortfall("open")),
         }
-        Err(Refusal::new(
-            Code::NoReply,
-            format!("{} did not open", self.roster.member(id).name),
-        ))
     }
 }
 
-/// How one replica's wait to open has ended, the better last.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum OpenOutcome {
-    Fenced,
-    Done,
+fn prepare_step(roster: &Roster<'_>, fenced: &Fenced) -> Prepare {
+    let Fenced {
+        choice, reports, ..
+    } = fenced;
+    let others = reports.iter().filter(|(id, _)| **id != choice.holder);
+    let mut sources = Vec::from_iter(reports.keys());
+    sources.sort_by_key(|id| (**id != choice.holder, !choice.holders.contains(id)));
+    Prepare {
+        anchor: roster.anchor(),
+        ballot: fenced.ballot,
+        holder: roster.listed()[&choice.holder].clone(),
+        log: choice.end,
+        shared: (others.filter_map(|(_, report)| report.log_summary.as_ref()?.last)).max(),
+        sources: (sources.iter().map(|id| roster.listed()[id].clone())).collect(),
+        choices: roster.plan.choices.clone(),
+    }
 }

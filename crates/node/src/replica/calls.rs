@@ -10,9 +10,9 @@ use kedge_trust::Fingerprint;
 use super::{Replica, Running, files, loss, planned_stop};
 use crate::Refusal;
 use crate::protocol::{
-    Append, Call, CallRoll, Compare, Confirm, FetchKey, FileCall, LeaveToken, ListFiles,
-    OwnEvidence, Permit, PreVote, Promise, Reach, ReadFile, Redeem, ReplicaCall, Reply, ReportLoss,
-    Request, Roll, ServiceCall, Submit, TakeOver, VoteAsked, Vouch,
+    Append, AskOperators, Call, CallRoll, Compare, Confirm, FetchKey, FileCall, LeaveToken,
+    ListFiles, OwnEvidence, Permit, PreVote, Promise, Reach, ReadFile, Redeem, ReplicaCall, Reply,
+    ReportLoss, Request, Roll, ServiceCall, Submit, TakeOver, VoteAsked, Vouch,
 };
 use crate::rules::clearance::Clearance;
 use crate::rules::planned_stop::Deposit;
@@ -45,7 +45,7 @@ impl Replica {
                 None => None,
             },
             Call::Replica(identity, ReplicaCall::Roll(_)) => {
-                let may_ask = self.peer(caller).is_some() || self.is_operator(&caller);
+                let may_ask = self.peer(caller).is_some() || self.may_recover(&caller);
                 may_ask.then(|| done(CallRoll::reply(self.presence(&identity))))
             }
             Call::Replica(identity, ReplicaCall::Key(_)) => self
@@ -54,11 +54,16 @@ impl Replica {
             Call::Replica(identity, ReplicaCall::Loss(report)) => self
                 .peer(caller)
                 .map(|peer| self.hear_of_loss(peer, identity, report)),
+            Call::Replica(identity, ReplicaCall::Operators(_)) => self.peer(caller).map(|_| {
+                let replica = self.clone();
+                async move { AskOperators::reply(Ok(replica.tell_operators(&identity).await)) }
+                    .boxed()
+            }),
             Call::Files(call) => self
                 .file_reader(caller)
                 .map(|reader| self.send_file(reader, call)),
             Call::Recovery(identity, step) => self
-                .is_operator(&caller)
+                .may_recover(&caller)
                 .then(|| self.accept_step(caller, identity, *step)),
         };
         work.unwrap_or_else(|| done(Err(self.stranger(&caller))))

@@ -111,7 +111,9 @@ impl Clearing<'_> {
         self.replica.host.peers.lock().recovery_is_over();
         let (core, identity) = (self.engine.core.clone(), self.identity);
         offload(move || {
-            let links = core.chain.links().iter();
+            // A drill retires nothing: the identity that it copied serves on.
+            let links =
+                (core.chain.links().iter()).filter(|link| !link.claims().completeness.is_drill());
             let ancestors = links.map(|link| link.claims().previous.fingerprint());
             core.host.durable_state.update(|durable_state| {
                 durable_state.open(identity, ancestors);

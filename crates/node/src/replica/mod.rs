@@ -5,9 +5,11 @@
 //! starts engines and runs steps, one thing at a time, so they never share the disk.
 
 mod access;
+mod attempt;
 mod calls;
 mod campaign;
 mod clearing;
+mod disk_report;
 mod files;
 mod front;
 mod job;
@@ -22,7 +24,6 @@ mod seeding;
 mod steps;
 mod succession;
 mod supervisor;
-mod survey;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -68,8 +69,10 @@ pub struct Replica {
     directory: ArcSwapOption<kedge_books::Directory>,
     /// The history to import, until a recovery has opened from it.
     import: Mutex<Option<Arc<dyn FileSource>>>,
-    /// The identity that this replica last minted, with the key of each of its replicas.
+    /// The identity that this replica last minted or installed, with the key of each of its replicas.
     new_replicas: Mutex<Vec<(Fingerprint, Fingerprint)>>,
+    /// Who may recover this replica.
+    admission: operators::Admission,
     outlook: Mutex<Lasting>,
     orders: mpsc::Sender<Order>,
     /// What the supervisor is doing.
@@ -95,6 +98,7 @@ impl Replica {
             directory: ArcSwapOption::empty(),
             import: Mutex::new(host.setup.import.clone()),
             new_replicas: Mutex::default(),
+            admission: Default::default(),
             outlook: Mutex::default(),
             orders,
             job: Mutex::default(),

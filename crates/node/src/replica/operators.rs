@@ -1,18 +1,63 @@
-//! Who the operator is: by the ledger while the replica is open, and otherwise by the host's note.
+//! Who the operators are: by the ledger while the replica is open, and otherwise by the host's note,
+//! the rest of its log, and its peers. The decisions are those of [`crate::rules::admission`].
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::Principal;
-use kedge_trust::Fingerprint;
+use kedge_books::{Change, Detail, Directory, Member, Principal, Transaction};
+use kedge_restore::{Finished, verify_blocks};
+use kedge_store::{Entry, ReplicaId, Tail};
+use kedge_trust::leaf::{self, Kind};
+use kedge_trust::{Anchor, Code, Fingerprint, Seqno};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::Replica;
+use crate::Refusal;
 use crate::engine::Engine;
+use crate::protocol::{AskOperators, Request};
+use crate::recovery::gather;
+use crate::rules::admission::{self, OperatorsAt, OperatorsView};
 use crate::rules::clearance::Clearance;
 use crate::tasks::offload;
 
 const INTERVAL: Duration = Duration::from_millis(50);
+const CONSULT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What the replica has found out about one identity's operators.
+#[derive(Default)]
+pub struct Admission {
+    /// As of the end of its last engine, or of the log on its disk. Nothing else changes that log.
+    own: Mutex<Option<(Fingerprint, OperatorsView)>>,
+    peers: Mutex<Option<(Fingerprint, BTreeMap<ReplicaId, OperatorsView>)>>,
+    /// When the peers were last asked. Held meanwhile, so that strangers cause one round at a time.
+    consulted: tokio::sync::Mutex<Option<Instant>>,
+}
+
+/// The changes to the directory in `entries`, each with its seqno.
+pub fn changes_in<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<(Seqno, Change)> {
+    let is_change = |leaf: &[u8]| leaf::kind(leaf) == Some(Kind::Change);
+    let blocks = entries.into_iter().filter_map(Entry::block);
+    // Whole leaves cost a hash each, so they are made only for the few blocks with a change.
+    let blocks = blocks.filter(|block| block.records().any(is_change));
+    let leaves = blocks
+        .flat_map(|block| block.leaves())
+        .filter(|leaf| is_change(leaf));
+    let change = |found: Transaction| match found.detail {
+        Detail::Change { change } => Some((found.seqno, change)),
+        _ => None,
+    };
+    (leaves.filter_map(|leaf| change(Transaction::decode(&leaf).ok()?))).collect()
+}
+
+fn operators_at(seqno: Seqno, directory: &Directory) -> OperatorsAt {
+    let keys = directory.keys_of(&Principal::Operator).collect();
+    OperatorsAt { seqno, keys }
+}
 
 impl Replica {
+    /// Whether `key` is known to be an operator's by something committed.
     pub(super) fn is_operator(&self, key: &Fingerprint) -> bool {
         let Ok(running) = self.open() else {
             return self.host.operators.admits(key);
@@ -25,26 +70,176 @@ impl Replica {
         core.directory.load().principal(key) == Some(Principal::Operator)
     }
 
-    /// Keeps the note up to date, for as long as it is polled.
+    /// Whether to take a recovery's steps from `key`, by what the replica knows already.
+    pub(super) fn may_recover(&self, key: &Fingerprint) -> bool {
+        let identity = self.anchor.load().fingerprint();
+        let own = match self.engine(&identity) {
+            _ if self.host.operators.is_overruled() && self.open().is_err() => None,
+            Some(engine) => Some(self.view_of(&engine)),
+            None => self.admission.own.lock().clone().map(|(_, view)| view),
+        };
+        own.map_or(self.host.operators.admits(key), |own| {
+            admission::may_recover(key, &own, &self.views_of_peers(&identity))
+        })
+    }
+
+    /// The same for a new connection, once the replica has read its log and, if need be, asked its
+    /// peers.
+    pub(super) async fn admits_to_recover(self: &Arc<Self>, key: &Fingerprint) -> bool {
+        let anchor = self.anchor.load_full();
+        let (identity, arrived) = (anchor.fingerprint(), Instant::now());
+        let own = self.own_view(anchor).await;
+        if self.may_recover(key) {
+            return true;
+        }
+        let mut consulted = self.admission.consulted.lock().await;
+        if consulted.is_none_or(|began| began < arrived) && !self.may_recover(key) {
+            *consulted = Some(Instant::now());
+            let call = &AskOperators.under(identity);
+            let ask = async |peer: Member| {
+                let connection = self.host.connection(&peer);
+                (connection.id(), connection.ask(call, CONSULT_TIMEOUT).await)
+            };
+            let admit = |views: &BTreeMap<_, Option<OperatorsView>>| {
+                admission::may_recover(key, &own, views.values().flatten())
+            };
+            let asked = Vec::from_iter(self.contacts().into_iter().map(ask));
+            let views = gather(asked, admit, Duration::ZERO).await.answers;
+            let views = views.into_iter().filter_map(|(id, view)| Some((id, view?)));
+            *self.admission.peers.lock() = Some((identity, views.collect()));
+        }
+        self.may_recover(key)
+    }
+
+    /// This replica's view for a peer. A key that only its own administrator named is not passed on.
+    pub(super) async fn tell_operators(
+        self: &Arc<Self>,
+        identity: &Fingerprint,
+    ) -> Option<OperatorsView> {
+        let anchor = self.anchor.load_full();
+        self.host
+            .operators
+            .noted()
+            .filter(|_| anchor.fingerprint() == *identity)?;
+        Some(self.own_view(anchor).await)
+    }
+
+    /// The operators of the identity that `caller` opens on `finished`.
+    pub(super) fn operators_after(
+        &self,
+        caller: Fingerprint,
+        finished: &Finished,
+    ) -> Result<BTreeSet<Fingerprint>, Refusal> {
+        let (directory, chain) = (finished.executor.committed().directory(), &finished.chain);
+        let recovered = operators_at(finished.report.seqno, &directory);
+        let noted = self.host.operators.noted();
+        let is_named_by_root = noted.is_none() && self.host.setup.operator == caller;
+        // An ancestor's seqnos may have been lost and used again, so its note is never the later.
+        let is_ancestor = |identity: &Fingerprint| {
+            (chain.links().iter()).any(|link| link.claims().previous.fingerprint() == *identity)
+        };
+        let own = noted
+            .filter(|(under, _)| !is_ancestor(under))
+            .map(|(_, note)| note);
+        let peers = self.views_of_peers(&chain.anchor().fingerprint());
+        let notes = own.iter().chain(peers.iter().map(|peer| &peer.committed));
+        admission::operators_after(caller, &recovered, notes, is_named_by_root).ok_or_else(|| {
+            let message = format!(
+                "the recovered ledger does not list key {caller} as an operator's at its end, seqno \
+                 {}; run the same command with the operator's other key",
+                recovered.seqno
+            );
+            Refusal::new(Code::NotAdmitted, message)
+        })
+    }
+
+    fn views_of_peers(&self, identity: &Fingerprint) -> Vec<OperatorsView> {
+        let peers = self.admission.peers.lock();
+        let current = peers.iter().filter(|(under, _)| under == identity);
+        current
+            .flat_map(|(_, views)| views.values().cloned())
+            .collect()
+    }
+
+    async fn own_view(self: &Arc<Self>, anchor: Arc<Anchor>) -> OperatorsView {
+        let identity = anchor.fingerprint();
+        if let Some(engine) = self.engine(&identity) {
+            return self.view_of(&engine);
+        }
+        let known = self.admission.own.lock().clone();
+        if let Some((_, view)) = known.filter(|(under, _)| *under == identity) {
+            return view;
+        }
+        let replica = self.clone();
+        let view = offload(move || replica.view_of_disk(&anchor)).await;
+        let mut own = self.admission.own.lock();
+        own.take_if(|(under, _)| *under != identity);
+        own.get_or_insert((identity, view)).1.clone()
+    }
+
+    /// What the note says of `identity`. One that an earlier identity left holds from its start.
+    fn noted_under(&self, identity: &Fingerprint) -> OperatorsAt {
+        let (seqno, keys) = match self.host.operators.noted() {
+            Some((under, note)) if under == *identity => return note,
+            Some((_, note)) => (Seqno(0), note.keys),
+            None => (Seqno(0), [self.host.setup.operator].into()),
+        };
+        OperatorsAt { seqno, keys }
+    }
+
+    fn view_of(&self, engine: &Engine) -> OperatorsView {
+        let (applied, log) = (*engine.core.applied.borrow(), engine.log_summary());
+        let listed = operators_at(applied.seqno, &engine.core.directory.load());
+        let noted = self.noted_under(&engine.core.identity);
+        // With no note, the configured key stands until the replica has been open.
+        let is_unnoted = self.host.operators.noted().is_none() && !log.cleared;
+        let is_later = noted.seqno > listed.seqno || listed.keys.is_empty();
+        let committed = if is_unnoted || is_later {
+            noted
+        } else {
+            listed
+        };
+        let changes = changes_in(&engine.entries_after(applied.entry));
+        OperatorsView::new(committed, &changes, (log.last, log.seqno))
+    }
+
+    /// Blocks.
+    fn view_of_disk(&self, anchor: &Anchor) -> OperatorsView {
+        let identity = anchor.fingerprint();
+        let tail = Tail::read(&*self.host.setup.disk, &identity).ok().flatten();
+        let changes = |tail: &Tail| changes_in(tail.entries());
+        // A planted file must not name an operator, so a log with any change is verified.
+        let tail =
+            tail.filter(|tail| changes(tail).is_empty() || verify_blocks(anchor, tail).is_ok());
+        let end =
+            (tail.as_ref()).map_or((None, Seqno(0)), |tail| (tail.last_id(), tail.last_seqno()));
+        let changes = tail.as_ref().map(changes).unwrap_or_default();
+        OperatorsView::new(self.noted_under(&identity), &changes, end)
+    }
+
+    /// Keeps the note up to date, for as long as it is polled. It catches up with what a restore
+    /// skipped; a change that the engine applies is noted at once.
     pub(super) async fn follow_operators(&self, engine: &Engine) {
         loop {
             tokio::time::sleep(INTERVAL).await;
-            self.note_operators(engine).await;
+            self.note_cleared(engine).await;
         }
     }
 
+    /// Keeps what an engine that is ending knew.
     pub(super) async fn note_operators(&self, engine: &Engine) {
-        let (core, host) = (&engine.core, self.host.clone());
-        if core.clearance() != Clearance::Cleared
-            || host.operators.agrees_with(&core.directory.load())
+        self.note_cleared(engine).await;
+        *self.admission.own.lock() = Some((engine.core.identity, self.view_of(engine)));
+    }
+
+    async fn note_cleared(&self, engine: &Engine) {
+        let (core, operators) = (&engine.core, &self.host.operators);
+        if core.clearance() == Clearance::Cleared && !operators.agrees_with(&core.directory.load())
         {
-            return;
-        }
-        let identity = core.identity;
-        let (seqno, directory) = engine.view(|view| (view.seqno(), view.directory())).await;
-        if let Err(cause) = offload(move || host.operators.note(identity, seqno, &directory)).await
-        {
-            self.host.fail(cause);
+            let (seqno, directory) = engine.view(|view| (view.seqno(), view.directory())).await;
+            (self.host)
+                .note_operators(core.identity, seqno, directory)
+                .await;
         }
     }
 }

@@ -4,27 +4,30 @@
 //! is known to have been replaced.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use kedge_restore::{Finished, Options, Report};
-use kedge_store::{FileSource, Tail};
 use kedge_trust::{Anchor, Code, Fingerprint};
 use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
 
 use super::Replica;
 use super::calls::done;
-use super::job::{Handover, Order, SupervisorJob};
-use super::load::{Chosen, Supply};
-use super::succession::{install, mint, opening_changes};
+use super::job::Order;
 use crate::Refusal;
-use crate::engine::Loaded;
 use crate::host::Host;
 use crate::host::durable_state::DurableState;
-use crate::protocol::steps::{Install, Look, Mint, Open, RaiseFence, Record, Rehearse, Watch};
-use crate::protocol::{Prepare, RecoveryStep, Reply, Request, Start, Successor};
+use crate::protocol::steps::{
+    AwaitOpen, Look, Open, Opened, Record, Rehearse, Search, Vitals, Watch,
+};
+use crate::protocol::{RecoveryStep, Reply, Request, Start, Successor};
+use crate::rules::clearance::Clearance;
 use crate::rules::fence::{Ballot, Fence, Outbid};
 use crate::tasks::offload;
+
+/// How long a replica that has its new anchor, and is not restoring, may take to open.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl From<Outbid> for Refusal {
     fn from(_: Outbid) -> Self {
@@ -32,7 +35,7 @@ impl From<Outbid> for Refusal {
     }
 }
 
-fn interrupted(host: &Host) -> Refusal {
+pub fn interrupted(host: &Host) -> Refusal {
     let message = format!(
         "{} restarted during the recovery; run the same command again",
         host.setup.name
@@ -40,7 +43,7 @@ fn interrupted(host: &Host) -> Refusal {
     Refusal::new(Code::NoReply, message)
 }
 
-fn admit(
+pub fn admit(
     durable_state: &DurableState,
     identity: &Fingerprint,
     ballot: Ballot,
@@ -53,7 +56,7 @@ fn admit(
 }
 
 /// Changes the fence on `identity` durably. Blocks.
-fn change_fence(
+pub fn change_fence(
     host: &Host,
     identity: Fingerprint,
     change: impl FnOnce(&mut Fence<Successor>) -> Result<(), Outbid>,
@@ -76,22 +79,21 @@ impl Replica {
         let parse = |pem: String| Anchor::from_pem(pem.as_bytes());
         match step {
             RecoveryStep::Look(Look { anchor }) => {
-                offload(move || Look::reply(Ok(replica.survey(&parse(anchor)?).0))).boxed()
+                offload(move || Look::reply(Ok(replica.look(&parse(anchor)?)))).boxed()
             }
-            RecoveryStep::Watch(_) => done(Watch::reply(Ok(self.restore_progress()))),
-            RecoveryStep::Rehearse(Rehearse {
-                anchor,
-                choices,
-                last,
-            }) => async move {
-                // The look reported entries that a running engine may not have written yet.
-                if let Some(engine) = replica.engine(&identity) {
-                    engine.flush().await?;
-                }
-                offload(move || Rehearse::reply(replica.rehearse(&parse(anchor)?, choices, last)))
-                    .await
+            RecoveryStep::Search(Search { anchor }) => replica.read_flushed(identity, |replica| {
+                Search::reply(replica.search(&Anchor::from_pem(&anchor.into_bytes())?))
+            }),
+            RecoveryStep::Rehearse(step) => {
+                replica.read_flushed(identity, |replica| Rehearse::reply(replica.rehearse(step)))
             }
-            .boxed(),
+            RecoveryStep::Watch(_) => done(Watch::reply(Ok(Vitals {
+                start: self.host.start,
+                progress: self.restore_progress(),
+            }))),
+            RecoveryStep::AwaitOpen(_) => {
+                async move { AwaitOpen::reply(replica.until_open(identity).await) }.boxed()
+            }
             RecoveryStep::Record(Record {
                 ballot,
                 start,
@@ -104,6 +106,44 @@ impl Replica {
                 .queue(operator, identity, step)
                 .unwrap_or_else(|refusal| done(Err(refusal))),
         }
+    }
+
+    /// Runs `read` once a running engine has written all the entries that it reported.
+    fn read_flushed(
+        self: Arc<Self>,
+        identity: Fingerprint,
+        read: impl FnOnce(&Self) -> Reply + Send + 'static,
+    ) -> BoxFuture<'static, Reply> {
+        async move {
+            if let Some(engine) = self.engine(&identity) {
+                engine.flush().await?;
+            }
+            offload(move || read(&self)).await
+        }
+        .boxed()
+    }
+
+    async fn until_open(&self, identity: Fingerprint) -> Result<Opened, Refusal> {
+        let mut since = Instant::now();
+        while self.host.clearance(&identity) != Clearance::Cleared {
+            if self.host.durable_state.get().is_fenced(&identity) {
+                return Err(Refusal::superseded());
+            }
+            if self.restore_progress().is_some() {
+                since = Instant::now();
+            }
+            if since.elapsed() > OPEN_TIMEOUT {
+                let why = self.open().err().map(|why| why.message).unwrap_or_default();
+                let message = format!("{} did not open: {why}", self.host.setup.name);
+                return Err(Refusal::new(Code::NoReply, message));
+            }
+            sleep(Duration::from_millis(1) + since.elapsed() / 50).await;
+        }
+        let is_drill = (self.engine(&identity)).is_some_and(|engine| engine.core.chain.is_drill());
+        Ok(match self.host.setup.archive.is_some() && !is_drill {
+            true => Opened::AwaitingArchive,
+            false => Opened::Done,
+        })
     }
 
     fn queue(
@@ -154,206 +194,5 @@ impl Replica {
         change_fence(&self.host, identity, |fence| {
             fence.record(ballot, successor)
         })
-    }
-}
-
-/// What one attempt has built in this replica's memory so far.
-#[derive(Default)]
-pub struct Attempt {
-    /// The anchor that the replica had when it was fenced.
-    anchor_then: Option<Fingerprint>,
-    /// The log as it was read behind the fence, after which nothing appends to it.
-    fenced_log: Option<Tail>,
-    restored: Option<(Ballot, Finished)>,
-    installed: Option<Loaded>,
-}
-
-impl Attempt {
-    /// Runs one queued step. No engine is running.
-    pub async fn step(
-        &mut self,
-        replica: &Arc<Replica>,
-        operator: Fingerprint,
-        identity: Fingerprint,
-        step: RecoveryStep,
-        job: &SupervisorJob,
-        handover: &mut Handover,
-    ) -> Reply {
-        if let Some(ballot) = step.ballot() {
-            admit(&replica.host.durable_state.get(), &identity, ballot)?;
-        }
-        match step {
-            RecoveryStep::Fence(RaiseFence {
-                anchor,
-                ballot,
-                everyone,
-            }) => {
-                *self = Self {
-                    anchor_then: Some(replica.anchor.load().fingerprint()),
-                    ..Self::default()
-                };
-                replica.host.introduce(everyone);
-                let replica = replica.clone();
-                let (survey, log) = offload(move || {
-                    change_fence(&replica.host, identity, |fence| fence.raise(ballot))?;
-                    replica.release();
-                    Ok::<_, Refusal>(replica.survey(&Anchor::from_pem(anchor.as_bytes())?))
-                })
-                .await?;
-                self.fenced_log = log;
-                RaiseFence::reply(Ok(survey))
-            }
-            RecoveryStep::Prepare(prepare) => {
-                Prepare::reply(self.prepare(replica, prepare, job).await)
-            }
-            RecoveryStep::Mint(Mint {
-                ballot,
-                completeness,
-                replicas,
-                changes,
-                replace_keys,
-            }) => {
-                let finished = self.take_restored(&replica.host, ballot)?;
-                let changes = opening_changes(
-                    &finished.executor.committed().directory(),
-                    &replicas,
-                    operator,
-                    changes,
-                    replace_keys,
-                );
-                let (host, new_replicas) = (replica.host.clone(), replicas.clone());
-                let (finished, minted) =
-                    offload(move || mint(&host, finished, completeness, replicas, changes)).await?;
-                let successor = minted.opening.head.key.fingerprint();
-                *replica.new_replicas.lock() = new_replicas
-                    .iter()
-                    .map(|new_replica| (successor, new_replica.key))
-                    .collect();
-                self.restored = Some((ballot, finished));
-                Mint::reply(Ok(minted))
-            }
-            RecoveryStep::Install(Install {
-                ballot,
-                minted,
-                minter,
-            }) => {
-                // By the time that a slow replica asks, the minter may have restarted.
-                let holders: Vec<_> = [minter].into_iter().chain(replica.contacts()).collect();
-                let finished = self.take_restored(&replica.host, ballot)?;
-                replica
-                    .service_key(&minted.opening.head.key.fingerprint(), &holders, job)
-                    .await?;
-                let host = replica.host.clone();
-                self.installed = Some(offload(move || install(&host, finished, minted)).await?);
-                Install::reply(Ok(()))
-            }
-            RecoveryStep::Open(Open { certificate, first }) => {
-                let successor = Anchor::from_pem(certificate.as_bytes())?;
-                let Self {
-                    anchor_then,
-                    installed,
-                    ..
-                } = std::mem::take(self);
-                let (file, new) = (replica.host.setup.anchor.clone(), successor.clone());
-                let parents: Vec<_> = anchor_then.into_iter().chain([identity]).collect();
-                offload(move || file.replace(&parents, &new)).await?;
-                let loaded = installed.filter(|loaded| loaded.tail.head().key == successor.key());
-                *handover = Handover { loaded, first };
-                replica.release();
-                replica.import.lock().take();
-                replica.set_anchor(successor);
-                Open::reply(Ok(()))
-            }
-            RecoveryStep::Look(_)
-            | RecoveryStep::Watch(_)
-            | RecoveryStep::Rehearse(_)
-            | RecoveryStep::Record(_) => {
-                unreachable!("never queued")
-            }
-        }
-    }
-
-    fn take_restored(&mut self, host: &Host, ballot: Ballot) -> Result<Finished, Refusal> {
-        let restored = self.restored.take_if(|(under, _)| *under == ballot);
-        restored
-            .map(|(_, finished)| finished)
-            .ok_or_else(|| interrupted(host))
-    }
-
-    async fn prepare(
-        &mut self,
-        replica: &Arc<Replica>,
-        prepare: Prepare,
-        job: &SupervisorJob,
-    ) -> Result<Report, Refusal> {
-        let Prepare {
-            anchor,
-            ballot,
-            holder,
-            last,
-            shared,
-            mut sources,
-            choices,
-        } = prepare;
-        let anchor = Anchor::from_pem(anchor.as_bytes())?;
-        replica.wait_because(Refusal::recovering("a recovery is restoring the state"));
-        sources.retain(|source| source.key != replica.host.setup.key);
-        sources.sort_by_key(|source| source.key != holder.key);
-        let peers: Vec<_> = sources
-            .iter()
-            .map(|source| replica.source_of(source, &job.cancelled))
-            .collect();
-        let mut near = replica.host.own_sources();
-        near.extend(replica.import.lock().clone());
-        let options = Options {
-            progress: job.progress.clone(),
-            ..choices.into_options()
-        };
-        let (host, own) = (replica.host.clone(), replica.offered());
-        let fenced_log = self.fenced_log.take();
-        let finished = offload(move || {
-            // Two logs that end in the same entry are the same log.
-            let is_chosen = |tail: &Tail| tail.head().key == anchor.key() && tail.last_id() == last;
-            let chosen = |file_source: &Arc<dyn FileSource>| {
-                Tail::read(&**file_source, &anchor.fingerprint())
-                    .ok()?
-                    .filter(is_chosen)
-            };
-            // A replica that has restarted since its fence must read its log again.
-            let own = fenced_log.map_or_else(|| chosen(&own), |log| Some(log).filter(is_chosen));
-            let needs_peer = own.is_none();
-            let tail = own
-                .or_else(|| peers.iter().find_map(chosen))
-                .ok_or_else(|| {
-                    Refusal::new(
-                        Code::NoReply,
-                        format!("{} cannot read the log of {}", host.setup.name, holder.name),
-                    )
-                })?;
-            let tail = Tail {
-                damage: None,
-                ..tail
-            };
-            let supply = Supply {
-                near,
-                peers,
-                needs_peer,
-                keep_on: host.setup.disk.clone(),
-            };
-            supply.finish(
-                &host,
-                &anchor,
-                Chosen {
-                    tail,
-                    holder,
-                    shared,
-                },
-                &options,
-            )
-        });
-        let finished = finished.await?;
-        let report = finished.report.clone();
-        self.restored = Some((ballot, finished));
-        Ok(report)
     }
 }

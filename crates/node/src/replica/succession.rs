@@ -1,32 +1,28 @@
 //! Minting and installing a new identity on a restored state.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kedge_books::{Change, Directory, Member, Principal, Signer};
-use kedge_restore::Finished;
+use kedge_restore::{Finished, FirstSegment, Installed};
 use kedge_store::Membership;
-use kedge_trust::{Anchor, Completeness, Epoch, Fingerprint};
+use kedge_trust::{Anchor, Chain, Completeness, Epoch, Fingerprint};
 
 use crate::Refusal;
 use crate::engine::Loaded;
 use crate::host::Host;
 use crate::protocol::Minted;
+use crate::protocol::steps::Mint;
 
-/// The changes that make the directory name exactly `replicas`, around the operator's own.
-///
-/// A ledger that does not list the `operator` who recovers it has lost the change of that key, or
-/// its operator has lost theirs. Either way, the keys that it does list must not come back.
-pub fn opening_changes(
-    old: &Directory,
-    replicas: &[Member],
-    operator: Fingerprint,
-    mut own: Vec<Change>,
-    replace_keys: bool,
-) -> Vec<Change> {
-    let is_new_operator = old.principal(&operator).is_none();
-    let admission = Change::AddOperator { key: operator };
-    if is_new_operator && !own.contains(&admission) {
-        own.push(admission);
+/// The changes that make the directory name exactly these replicas and `operators`, around the
+/// operator's own.
+fn opening_changes(old: &Directory, step: &Mint, operators: &BTreeSet<Fingerprint>) -> Vec<Change> {
+    let (replicas, mut own) = (&step.replicas, step.changes.clone());
+    for &key in operators {
+        let admission = Change::AddOperator { key };
+        if old.principal(&key) != Some(Principal::Operator) && !own.contains(&admission) {
+            own.push(admission);
+        }
     }
     let is_kept = |member: &Member| {
         replicas
@@ -45,69 +41,80 @@ pub fn opening_changes(
     let is_renewed = |key: &Fingerprint| {
         own.iter().any(|change| matches!(change, Change::AddBank { key: new, .. } | Change::AddOperator { key: new } if new == key))
     };
-    let gives_way = |role: &Principal| match role {
-        Principal::Operator => replace_keys || is_new_operator,
-        Principal::Bank(_) => replace_keys,
+    let gives_way = |key: &Fingerprint, role: &Principal| match role {
+        Principal::Operator => !operators.contains(key),
         Principal::Replica(_) | Principal::Mirror(_) => false,
+        _ => step.replace_keys,
     };
     let revoked = old
         .keys()
-        .filter(|(key, role)| gives_way(role) && !is_renewed(key));
-    let revoked: Vec<_> = revoked
-        .map(|(key, _)| Change::RevokeKey { key: *key })
-        .collect();
-    removed.chain(added).chain(own).chain(revoked).collect()
+        .filter(|(key, role)| gives_way(key, role) && !is_renewed(key));
+    let revoked = Vec::from_iter(revoked.map(|(key, _)| Change::RevokeKey { key: *key }));
+    // A drill must not hand the real service's mirrors to anyone who reads its directory.
+    let mirrors = old.mirrors().filter(|_| step.completeness.is_drill());
+    let dismissed = mirrors.map(|mirror| Change::RemoveMirror {
+        name: mirror.name.clone(),
+    });
+    (removed
+        .chain(dismissed)
+        .chain(added)
+        .chain(own)
+        .chain(revoked))
+    .collect()
 }
 
 /// Makes a key and its epoch's opening. Blocks.
 pub fn mint(
     host: &Host,
-    mut finished: Finished,
-    completeness: Completeness,
-    replicas: Vec<Member>,
-    changes: Vec<Change>,
-) -> Result<(Finished, Minted), Refusal> {
+    finished: &mut Finished,
+    mut step: Mint,
+    operators: &BTreeSet<Fingerprint>,
+) -> Result<Minted, Refusal> {
+    if finished.chain.is_drill() {
+        let ((disks, of), after) = (step.completeness.disks(), finished.report.seqno);
+        step.completeness = Completeness::Drill { disks, of, after };
+    }
     let (ledger, epoch) = (finished.head().ledger, Epoch(finished.head().epoch.0 + 1));
     let signer = Signer {
         key: Arc::new(host.setup.vault.generate()),
         ledger,
         epoch,
     };
-    let opening = finished.succeed(&signer, completeness, Membership::of(replicas), changes)?;
+    let changes = opening_changes(&finished.executor.committed().directory(), &step, operators);
+    let membership = Membership::of(step.replicas);
+    let opening = finished.succeed(&signer, step.completeness, membership, changes)?;
     host.setup.vault.put(&signer.key)?;
-    let certificate = signer.key.certificate(signer.ledger, signer.epoch);
-    Ok((
-        finished,
-        Minted {
-            certificate,
-            opening,
-        },
-    ))
+    Ok(Minted {
+        certificate: signer.key.certificate(ledger, epoch),
+        opening,
+    })
 }
 
-/// Verifies the opening and stores it; from then on this disk counts in the new epoch. Blocks.
-pub fn install(host: &Host, finished: Finished, minted: Minted) -> Result<Loaded, Refusal> {
-    let Minted {
-        certificate,
-        opening,
-    } = minted;
-    let successor = Anchor::from_pem(certificate.as_bytes())?;
-    let installed = finished.install(&*host.setup.disk, &successor, &opening)?;
+/// Verifies the opening and stores it; from then on this disk counts in the new epoch. Gives the
+/// new identity's chain. Blocks.
+pub fn install(host: &Host, finished: &mut Finished, minted: &Minted) -> Result<Chain, Refusal> {
+    let successor = Anchor::from_pem(minted.certificate.as_bytes())?;
+    let chain = finished.store(&*host.setup.disk, &successor, &minted.opening)?;
     host.durable_state
         .update(|durable_state| durable_state.counts_for.insert(successor.fingerprint()))?;
-    let kedge_restore::Installed {
+    Ok(chain)
+}
+
+/// What the new identity's first engine starts from.
+pub fn enter(finished: Finished, chain: Chain, opening: &FirstSegment) -> Loaded {
+    let Installed {
         executor,
         sealer,
         chain,
         first_cut,
         ..
-    } = installed;
-    Ok(Loaded {
+    } = finished.enter(chain, opening);
+    Loaded {
         executor,
         sealer,
         chain,
         cut: first_cut,
         snapshot: None,
         tail: opening.tail(),
-    })
+    }
 }

@@ -7,9 +7,9 @@ use kedge_trust::{Anchor, Code, Fingerprint, ServiceKey};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
+use super::attempt::Attempt;
 use super::job::{Handover, Order, SupervisorJob};
 use super::maintenance::MaintenanceHandle;
-use super::steps::Attempt;
 use super::{Phase, Replica, Running, clearing, loss, planned_stop};
 use crate::Refusal;
 use crate::engine::{Ending, Engine};

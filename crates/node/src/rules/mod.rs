@@ -2,6 +2,8 @@
 //!
 //! Replicas, the recovery command and the model check call these same functions.
 
+pub mod admission;
+pub mod choice;
 pub mod clearance;
 pub mod discard;
 pub mod disks;

@@ -12,6 +12,7 @@ mod healing;
 mod log;
 mod model;
 mod recovery;
+mod rotation;
 mod safeguard;
 mod world;
 

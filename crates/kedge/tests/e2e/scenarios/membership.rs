@@ -82,3 +82,27 @@ fn a_disaster_at_any_moment_of_a_change_loses_nothing_and_the_change_can_be_fini
     );
     witness.check();
 }
+
+#[test]
+fn a_replica_whose_removal_was_acknowledged_stays_out_although_it_still_voted() {
+    let (cluster, witness) = busy_cluster(5);
+    let nodes = cluster.replicas();
+    // With these two down the voters cannot follow the directory: no majority of them would work.
+    nodes[..2].iter().for_each(crate::harness::Node::kill);
+    let removal = json!({"changes": [{"remove_replica": {"name": nodes[4].name}}]});
+    witness.operate("/v1/directory", &removal);
+    // The change is sealed, so that only a restore can find it.
+    witness.pay(200);
+    cluster.crash();
+
+    let report = cluster.command("recover").ok();
+    assert_eq!(
+        voters(&cluster),
+        ["replica1", "replica2", "replica3", "replica4"]
+    );
+    witness.move_to(urls(&cluster));
+    witness.check();
+    let key = format!("service-{}.key", report["fingerprint"].as_str().unwrap());
+    assert!(nodes[0].data.with_file_name(&key).exists());
+    assert!(!nodes[4].data.with_file_name(&key).exists());
+}

@@ -8,6 +8,7 @@ mod history;
 mod identity;
 mod lagging;
 mod membership;
+mod one_bad_replica;
 mod operators;
 mod snapshots;
 

@@ -88,25 +88,49 @@ fn a_revoked_key_recovers_nothing_even_from_emptied_and_rolled_back_disks() {
 }
 
 #[test]
-fn a_replica_that_missed_the_change_obeys_once_it_is_given_the_certificate() {
+fn a_replica_that_missed_the_change_learns_of_it_from_the_others() {
     let (cluster, witness) = busy_cluster(3);
     let nodes = cluster.replicas();
     nodes[0].kill();
     rotate(&cluster, &nodes[1..]);
     cluster.crash();
-    // With one disk gone the others cannot reopen, and so cannot tell the first of the change.
+    // With one disk gone the others cannot reopen, and so the first cannot catch up.
     nodes[1].empty_disk();
     cluster.start(&nodes);
 
-    for settings in ["old.toml", "operator.toml"] {
-        assert_eq!(recover(&cluster, settings).refused().code, "not_admitted");
-    }
-    cluster.node(&nodes[0].name).kill();
-    give_certificate(&cluster, &nodes[0]);
-    cluster.start(&nodes[..1]);
+    let refusal = recover(&cluster, "old.toml")
+        .arg("--disks-intact")
+        .refused();
+    assert_eq!(refusal.code, "not_admitted");
     recover(&cluster, "operator.toml")
         .arg("--disks-intact")
         .ok();
+    assert_only_the_new_key_serves(&cluster, &witness);
+}
+
+#[test]
+fn a_rotation_holds_although_every_replica_died_before_noting_it() {
+    let cluster = Cluster::up("--replicas 5 --banks 1");
+    let (witness, nodes) = (Witness::of(&cluster), cluster.replicas());
+    witness.pay(5);
+    let path = |node: &Node| node.data.with_file_name("operators");
+    let note = |node| eventually("a first note", || fs::read(path(node)).ok());
+    let notes: Vec<_> = nodes.iter().map(note).collect();
+    nodes[3..].iter().for_each(Node::kill);
+    rotate(&cluster, &nodes[..3]);
+    cluster.crash();
+    for (node, note) in nodes.iter().zip(notes) {
+        fs::write(path(node), note).unwrap();
+    }
+
+    let use_settings = |from: &str, to: &str| {
+        fs::copy(cluster.dir().join(from), cluster.dir().join(to)).unwrap();
+    };
+    use_settings("operator.toml", "new.toml");
+    use_settings("old.toml", "operator.toml");
+    assert_eq!(cluster.command("recover").refused().code, "not_admitted");
+    use_settings("new.toml", "operator.toml");
+    cluster.command("recover").ok();
     assert_only_the_new_key_serves(&cluster, &witness);
 }
 

@@ -6,8 +6,10 @@ mod corruption;
 mod every_write;
 mod forgetful_disks;
 mod latecomers;
+mod pauses;
 mod power;
 mod rivals;
+mod rotation;
 
 use kedge_node::service::{Role, Status};
 

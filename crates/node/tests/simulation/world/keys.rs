@@ -25,6 +25,11 @@ impl MemoryVault {
             operators: Mutex::default(),
         }
     }
+
+    /// How many service keys it holds.
+    pub fn keys(&self) -> usize {
+        self.keys.lock().len()
+    }
 }
 
 impl Vault for MemoryVault {
@@ -76,6 +81,10 @@ impl Certificate {
 impl AnchorFile for Certificate {
     fn read(&self) -> Result<Anchor, Refusal> {
         Ok(self.get())
+    }
+
+    fn check_replaceable(&self) -> Result<(), Refusal> {
+        Ok(())
     }
 
     fn replace(&self, parents: &[Fingerprint], successor: &Anchor) -> Result<(), Refusal> {

@@ -32,6 +32,7 @@ pub struct Machine {
     pub is_tampered: bool,
     /// By how many milliseconds its time of day is wrong.
     clock_error: Arc<AtomicI64>,
+    holds: bool,
     surroundings: Surroundings,
     random: StdRng,
     running: Option<Running>,
@@ -68,6 +69,7 @@ impl Machine {
             clock_rate: TICK,
             is_tampered: false,
             clock_error: Arc::default(),
+            holds: false,
             surroundings,
             random,
             running: None,
@@ -104,6 +106,13 @@ impl Machine {
         });
     }
 
+    /// Starts the replica so that it does nothing until a recovery fences it.
+    pub fn start_on_hold(&mut self) {
+        self.holds = true;
+        self.start();
+        self.holds = false;
+    }
+
     fn setup(&mut self) -> Setup {
         let Surroundings {
             net,
@@ -133,7 +142,7 @@ impl Machine {
             archive,
             disk_budget,
             import: None,
-            hold: false,
+            hold: self.holds,
             anchor: self.certificate.clone(),
             vault: self.vault.clone(),
             network: net.port(self.member.key),

@@ -25,7 +25,7 @@ use rand::{Rng, SeedableRng};
 
 pub use machine::Machine;
 pub use network::Net;
-pub use operator::Operator;
+pub use operator::{Operator, Run};
 pub use process::{Outcome, Task};
 
 use crate::banks::{self, Banks};

@@ -6,7 +6,7 @@ use kedge_books::Member;
 use kedge_node::Refusal;
 use kedge_node::recovery::{self, Attestation, Choices, Milestone, Plan};
 use kedge_restore::Report;
-use kedge_trust::{Anchor, Code};
+use kedge_trust::{Anchor, Code, Fingerprint};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -18,6 +18,8 @@ use super::{OPERATOR, TICK};
 
 pub struct Operator {
     pub certificate: Arc<Certificate>,
+    /// The key that the commands present.
+    pub key: Fingerprint,
     contacts: Vec<Member>,
     net: Net,
     random: StdRng,
@@ -43,6 +45,7 @@ impl Operator {
     pub fn new(anchor: Anchor, contacts: Vec<Member>, net: Net, seed: u64) -> Self {
         Self {
             certificate: Arc::new(Certificate::new(anchor)),
+            key: OPERATOR,
             contacts,
             net,
             random: StdRng::seed_from_u64(seed),
@@ -59,6 +62,7 @@ impl Operator {
             replicas: None,
             choices: Choices::default(),
             attestation: Attestation::default(),
+            drill: false,
             import: None,
             attempt: self.random.random(),
             passed: Arc::new(drop),
@@ -70,10 +74,13 @@ impl Operator {
         let passed = Arc::new(Mutex::new(Vec::new()));
         let log = passed.clone();
         plan.passed = Arc::new(move |milestone| log.lock().push(milestone));
-        let (network, certificate) = (self.net.port(OPERATOR), self.certificate.clone());
+        let (network, certificate) = (self.net.port(self.key), self.certificate.clone());
         let process = Process::new(self.random.random());
-        let task =
-            process.spawn(async move { recovery::recover(plan, network, &*certificate).await });
+        let task = process.spawn(async move {
+            Ok(recovery::recover(plan, network, &*certificate)
+                .await?
+                .report)
+        });
         let has_rival = self.is_busy();
         for rival in self
             .commands

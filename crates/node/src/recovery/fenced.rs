@@ -1,0 +1,101 @@
+//! The old identity's disks once they can take nothing more, and what is asked of them after that.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kedge_store::ReplicaId;
+use kedge_trust::{Code, Completeness};
+
+use super::choose_log::{self, Choice, Reports};
+use super::gather::gather;
+use super::roster::Roster;
+use crate::Refusal;
+use crate::protocol::steps::Record;
+use crate::protocol::{CallRoll, DiskReport, Request, Successor};
+use crate::rules::disks;
+use crate::rules::fence::Ballot;
+
+#[derive(Clone)]
+pub struct Fenced {
+    pub ballot: Ballot,
+    pub reports: BTreeMap<ReplicaId, DiskReport>,
+    pub choice: Choice,
+}
+
+impl Fenced {
+    /// Also takes in those of the `late` reports that would have left the choice as it is. They can
+    /// then stand in for a replica that fails before it has recorded the successor.
+    pub fn widened(&self, late: &Reports) -> Self {
+        let changes_nothing = |report: &DiskReport| {
+            let is_covered = |log: &disks::LogSummary| log.last <= self.choice.log.last;
+            let is_unrecorded = (report.fence.as_ref()).is_none_or(|fence| fence.record.is_none());
+            is_unrecorded && report.log_summary.as_ref().is_some_and(is_covered)
+        };
+        let mut all = self.clone();
+        if matches!(self.choice.completeness, Completeness::Quorum { .. }) {
+            let fitting = late.answers.iter().filter(|(_, one)| changes_nothing(one));
+            (all.reports).extend(fitting.map(|(id, report)| (*id, report.clone())));
+        }
+        all
+    }
+
+    /// Whether a step that these replicas have taken binds every later recovery.
+    pub fn is_final(&self, done: &BTreeSet<ReplicaId>) -> bool {
+        let logs = choose_log::log_summaries(&self.reports);
+        // Where the history came from the archive, the empty disks are all that there is to bind.
+        let binds_all = !self.choice.is_lossy() || self.reports.keys().all(|id| done.contains(id));
+        binds_all && disks::is_final(&logs, &self.choice.log, done)
+    }
+
+    /// Whether a new attempt could reach the same history with only the replicas that are `live`.
+    pub fn could_do_with(&self, live: &BTreeSet<ReplicaId>) -> bool {
+        if self.choice.is_lossy() {
+            return !self.choice.holders.is_disjoint(live);
+        }
+        (self.choice.log.quorum).outlasts_a_rollback(|id| live.contains(id))
+    }
+
+    /// Asks the replicas once more, to learn that their fences all stood at the same time.
+    pub async fn confirm(&self, roster: &Roster<'_>) -> Result<(), Refusal> {
+        let call = &CallRoll.under(roster.plan.anchor.fingerprint());
+        let confirm = async |id: ReplicaId| {
+            let answer = match roster.call(id, call).await {
+                Ok(roll) if roll.start == self.reports[&id].start => Ok(()),
+                Ok(_) => {
+                    let message = format!("{} has restarted", roster.name(&id));
+                    Err(Refusal::new(Code::NoReply, message))
+                }
+                Err(refusal) => Err(refusal),
+            };
+            (id, answer)
+        };
+        let asked = Vec::from_iter(self.reports.keys().copied().map(confirm));
+        self.until_final(asked, "confirm their fences").await
+    }
+
+    /// Records the successor until it is final. The fences must have been confirmed.
+    pub async fn record(&self, roster: &Roster<'_>, successor: &Successor) -> Result<(), Refusal> {
+        let asked = Vec::from_iter(self.reports.iter().map(|(id, report)| {
+            let step = Record {
+                ballot: self.ballot,
+                start: report.start,
+                successor: successor.clone(),
+            };
+            roster.ask(*id, step)
+        }));
+        self.until_final(asked, "record the new identity").await
+    }
+
+    async fn until_final(
+        &self,
+        asked: Vec<impl Future<Output = (ReplicaId, Result<(), Refusal>)>>,
+        step: &str,
+    ) -> Result<(), Refusal> {
+        let is_final = |done: &BTreeMap<_, ()>| self.is_final(&done.keys().copied().collect());
+        let done = gather(asked, is_final, Duration::ZERO).await;
+        match is_final(&done.answers) {
+            true => Ok(()),
+            false => Err(done.shortfall(step)),
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The first step: whatever can be refused without stopping a service that may be healthy.
+
+use std::time::Duration;
+
+use kedge_trust::Code;
+use tokio::time::Instant;
+
+use super::choose_log::{self, Choice, Reports};
+use super::gather::Gathered;
+use super::roster::Roster;
+use super::{new_replicas, refusals};
+use crate::Refusal;
+use crate::protocol::steps::{Look, Rehearse, Watch};
+use crate::rules::fence::Ballot;
+
+/// Once enough replicas have reported, the others that are alive get this long.
+pub const LONGEST_GRACE: Duration = Duration::from_millis(250);
+
+pub struct Seen {
+    pub reports: Reports,
+    pub choice: Choice,
+}
+
+impl Seen {
+    /// A ballot above every one that was seen.
+    pub fn ballot(&self, attempt: u64) -> Ballot {
+        let fences = (self.reports.answers.values()).filter_map(|report| report.fence.as_ref());
+        Ballot::above(fences.map(|fence| fence.ballot), attempt)
+    }
+}
+
+/// Changes nothing. Unless it is to hear `everyone`, it waits only for the replicas that it needs.
+pub async fn look(roster: &Roster<'_>, everyone: bool) -> Result<Seen, Refusal> {
+    let (plan, began) = (roster.plan, Instant::now());
+    let step = Look {
+        anchor: roster.anchor(),
+    };
+    let mut looks = roster.round(roster.listed().keys().copied(), step);
+    let is_enough = |got: &Reports| {
+        let replicas = choose_log::ample(&got.answers).map(|report| &report.replicas);
+        let can_open = |guess: &Vec<_>| {
+            let members = new_replicas::members(roster, guess);
+            new_replicas::are_enough(&members, |id| got.answers.contains_key(id))
+        };
+        !everyone && replicas.is_some_and(can_open)
+    };
+    let mut alive = roster.round(roster.listed().keys().copied(), Watch);
+    alive.beside(looks.until(is_enough)).await;
+    // One that has not even shown that it is alive by half as long again is probably dark.
+    let grace = LONGEST_GRACE.min(began.elapsed() / 2);
+    let all_answer = |got: &Gathered<_>| roster.listed().keys().all(|id| got.has(id));
+    looks.beside(alive.linger(grace, all_answer)).await;
+    let all_report = |got: &Reports| alive.got.answers.keys().all(|id| got.has(id));
+    looks.linger(LONGEST_GRACE, all_report).await;
+
+    // A replica that turns the key away says so only to the first call on the connection.
+    alive
+        .linger(LONGEST_GRACE, |got| {
+            looks.got.refusals.keys().all(|id| got.has(id))
+        })
+        .await;
+    let mut reports = looks.got;
+    let turned_away = (alive.got.refusals.into_iter()).filter(|(_, why)| why.is(Code::NotAdmitted));
+    reports.refusals.extend(turned_away);
+    if plan.drill {
+        refusals::check_spares(roster, &reports)?;
+    }
+    let choice = choose_log::choose(roster, &reports).await?;
+    refusals::check_running(roster, &reports, &choice.replicas)?;
+    check_receipts(roster, &choice).await?;
+    Ok(Seen { reports, choice })
+}
+
+async fn check_receipts(roster: &Roster<'_>, choice: &Choice) -> Result<(), Refusal> {
+    let choices = &roster.plan.choices;
+    if choices.receipts.is_empty() {
+        return Ok(());
+    }
+    let step = Rehearse {
+        anchor: roster.anchor(),
+        choices: choices.clone(),
+        log: choice.end,
+    };
+    match roster.ask(choice.holder, step).await.1 {
+        Err(refusal)
+            if [Code::ReceiptInvalid, Code::ReceiptNotInLedger].contains(&refusal.code) =>
+        {
+            Err(refusal)
+        }
+        // Any other failure may be this one disk's, which the others can make up for.
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,315 @@
+//! The steps of a recovery that need the replica to itself. The supervisor runs them one at a time,
+//! with no engine running.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use backon::{ExponentialBuilder, Retryable};
+use futures::FutureExt;
+use futures::future::select_ok;
+use kedge_books::Member;
+use kedge_restore::{Finished, FirstSegment, Options, Sources, furthest, verify_blocks};
+use kedge_store::{FileSource, Tail};
+use kedge_trust::{Anchor, Chain, Code, Fingerprint};
+use tokio::time::sleep;
+
+use super::Replica;
+use super::job::{Handover, SupervisorJob};
+use super::load::{Chosen, Supply};
+use super::steps::{admit, change_fence, interrupted};
+use super::succession;
+use crate::Refusal;
+use crate::host::Host;
+use crate::protocol::steps::{Install, LogEnd, Mint, Open, Prepared, RaiseFence};
+use crate::protocol::{DiskReport, Minted, Prepare, RecoveryStep, Reply, Request};
+use crate::rules::fence::Ballot;
+use crate::tasks::offload;
+
+const KEY_RETRY: Duration = Duration::from_millis(100);
+
+/// What one run of the recover command has built in this replica's memory so far.
+#[derive(Default)]
+pub struct Attempt {
+    /// The anchor that the replica had when it was fenced.
+    anchor_then: Option<Fingerprint>,
+    /// The log as it was verified behind the fence, after which nothing appends to it.
+    fenced_log: Option<Tail>,
+    restored: Option<RestoredLog>,
+    /// The opening that is durable on this disk, and its identity's chain.
+    installed: Option<(FirstSegment, Chain)>,
+}
+
+struct RestoredLog {
+    ballot: Ballot,
+    log: (Fingerprint, LogEnd),
+    finished: Finished,
+}
+
+impl Attempt {
+    pub async fn step(
+        &mut self,
+        replica: &Arc<Replica>,
+        operator: Fingerprint,
+        identity: Fingerprint,
+        step: RecoveryStep,
+        job: &SupervisorJob,
+        handover: &mut Handover,
+    ) -> Reply {
+        if let Some(ballot) = step.ballot() {
+            admit(&replica.host.durable_state.get(), &identity, ballot)?;
+        }
+        match step {
+            RecoveryStep::Fence(step) => {
+                RaiseFence::reply(self.fence(replica, identity, step).await)
+            }
+            RecoveryStep::Prepare(step) => Prepare::reply(self.prepare(replica, step, job).await),
+            RecoveryStep::Mint(step) => Mint::reply(self.mint(replica, operator, step).await),
+            RecoveryStep::Install(step) => Install::reply(self.install(replica, step, job).await),
+            RecoveryStep::Open(step) => {
+                *handover = self.open(replica, identity, step).await?;
+                Open::reply(Ok(()))
+            }
+            _ => unreachable!("never queued"),
+        }
+    }
+
+    async fn fence(
+        &mut self,
+        replica: &Arc<Replica>,
+        identity: Fingerprint,
+        step: RaiseFence,
+    ) -> Result<DiskReport, Refusal> {
+        let (anchor, ballot) = (Anchor::from_pem(step.anchor.as_bytes())?, step.ballot);
+        *self = Self {
+            anchor_then: Some(replica.anchor.load().fingerprint()),
+            // A command that begins again without a silent replica need not restore twice.
+            restored: (self.restored).take_if(|earlier| earlier.ballot.attempt == ballot.attempt),
+            ..Self::default()
+        };
+        replica.host.introduce(step.everyone);
+        let replica = replica.clone();
+        let fencing = offload(move || {
+            change_fence(&replica.host, identity, |fence| fence.raise(ballot))?;
+            replica.release();
+            Ok::<_, Refusal>(replica.disk_report(&anchor))
+        });
+        let report;
+        (report, self.fenced_log) = fencing.await?;
+        Ok(report)
+    }
+
+    async fn prepare(
+        &mut self,
+        replica: &Arc<Replica>,
+        step: Prepare,
+        job: &SupervisorJob,
+    ) -> Result<Prepared, Refusal> {
+        let anchor = Anchor::from_pem(step.anchor.as_bytes())?;
+        let (ballot, log) = (step.ballot, (anchor.fingerprint(), step.log));
+        replica.wait_because(Refusal::recovering("a recovery is restoring the state"));
+        let finished = match self.restored.take().filter(|earlier| earlier.log == log) {
+            Some(earlier) => earlier.finished,
+            None => restore(replica, anchor, self.fenced_log.take(), step, job).await?,
+        };
+        let prepared = Prepared {
+            report: finished.report.clone(),
+            replicas: (finished
+                .executor
+                .committed()
+                .directory()
+                .replicas()
+                .cloned())
+            .collect(),
+        };
+        self.restored = Some(RestoredLog {
+            ballot,
+            log,
+            finished,
+        });
+        Ok(prepared)
+    }
+
+    async fn mint(
+        &mut self,
+        replica: &Arc<Replica>,
+        operator: Fingerprint,
+        step: Mint,
+    ) -> Result<Minted, Refusal> {
+        let this = replica.clone();
+        let minting = self.with_restored(&replica.host, step.ballot, move |finished| {
+            let operators = this.operators_after(operator, finished)?;
+            succession::mint(&this.host, finished, step, &operators)
+        });
+        minting
+            .await
+            .inspect(|minted| grant_key(replica, &minted.opening))
+    }
+
+    async fn install(
+        &mut self,
+        replica: &Arc<Replica>,
+        step: Install,
+        job: &SupervisorJob,
+    ) -> Result<(), Refusal> {
+        let (host, minted) = (replica.host.clone(), step.minted);
+        self.restored.as_ref().ok_or_else(|| interrupted(&host))?;
+        let successor = minted.opening.head.key.fingerprint();
+        fetch_key(replica, &successor, step.minter, job).await?;
+        let installing = self.with_restored(&replica.host, step.ballot, move |finished| {
+            let chain = succession::install(&host, finished, &minted)?;
+            Ok((minted.opening, chain))
+        });
+        let installed = installing.await?;
+        grant_key(replica, &installed.0);
+        self.installed = Some(installed);
+        Ok(())
+    }
+
+    async fn open(
+        &mut self,
+        replica: &Replica,
+        identity: Fingerprint,
+        step: Open,
+    ) -> Result<Handover, Refusal> {
+        let successor = Anchor::from_pem(step.certificate.as_bytes())?;
+        let ended = std::mem::take(self);
+        let (file, new) = (replica.host.setup.anchor.clone(), successor.clone());
+        let parents = Vec::from_iter(ended.anchor_then.into_iter().chain([identity]));
+        offload(move || file.replace(&parents, &new)).await?;
+        let installed =
+            (ended.installed).filter(|(opening, _)| opening.head.key == successor.key());
+        let enter = |((opening, chain), restored): (_, RestoredLog)| {
+            succession::enter(restored.finished, chain, &opening)
+        };
+        replica.release();
+        replica.import.lock().take();
+        replica.set_anchor(successor);
+        Ok(Handover {
+            loaded: installed.zip(ended.restored).map(enter),
+            first: step.first,
+        })
+    }
+
+    /// Lends the state that was restored under `ballot` to some blocking work.
+    async fn with_restored<T: Send + 'static>(
+        &mut self,
+        host: &Host,
+        ballot: Ballot,
+        work: impl FnOnce(&mut Finished) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let restored = self.restored.take_if(|restored| restored.ballot == ballot);
+        let mut restored = restored.ok_or_else(|| interrupted(host))?;
+        let (result, restored) = offload(move || (work(&mut restored.finished), restored)).await;
+        self.restored = Some(restored);
+        result
+    }
+}
+
+/// Gets the key from its minter or, if that is slow or gone, from a replica that has installed it.
+async fn fetch_key(
+    replica: &Replica,
+    identity: &Fingerprint,
+    minter: Member,
+    job: &SupervisorJob,
+) -> Result<(), Refusal> {
+    let mut others = replica.contacts();
+    others.retain(|other| other.key != minter.key);
+    let minter = [minter];
+    let from_others = async {
+        sleep(KEY_RETRY).await;
+        let fetch = || replica.service_key(identity, &others, job);
+        let fetching = fetch.retry(ExponentialBuilder::new().with_min_delay(KEY_RETRY));
+        (fetching
+            .sleep(sleep)
+            .when(|_| !job.cancelled.is_cancelled()))
+        .await
+    };
+    let from_minter = replica.service_key(identity, &minter, job);
+    let fetched = select_ok([from_minter.boxed(), from_others.boxed()]).await;
+    // The command takes this for silence, and begins again with another minter.
+    (fetched.map(drop)).map_err(|why| Refusal::new(Code::NoReply, why.message))
+}
+
+/// Lets the replicas of `opening`, and nobody else, fetch its key from this one.
+fn grant_key(replica: &Replica, opening: &FirstSegment) {
+    let (successor, membership) = (opening.head.key.fingerprint(), opening.tail().membership());
+    let members = (membership.into_iter()).flat_map(|(_, all)| all.members.into_values());
+    *replica.new_replicas.lock() = members.map(|member| (successor, member.key)).collect();
+}
+
+/// Restores the chosen log from whoever has it.
+async fn restore(
+    replica: &Replica,
+    anchor: Anchor,
+    fenced_log: Option<Tail>,
+    step: Prepare,
+    job: &SupervisorJob,
+) -> Result<Finished, Refusal> {
+    let host = replica.host.clone();
+    let is_peer = |source: &&Member| source.key != host.setup.key;
+    let peers = step.sources.iter().filter(is_peer);
+    let mut supply = Supply {
+        near: (host
+            .own_sources()
+            .into_iter()
+            .chain(replica.import.lock().clone()))
+        .collect(),
+        peers: (peers.map(|peer| replica.source_of(peer, &job.cancelled))).collect(),
+        needs_peer: false,
+        keep_on: host.setup.disk.clone(),
+    };
+    let options = Options {
+        progress: job.progress.clone(),
+        ..step.choices.into_options()
+    };
+    let (own, log) = (replica.offered(), step.log);
+    offload(move || {
+        let at_hand = match log {
+            // A replica that has restarted since its fence must read its log again.
+            LogEnd::Entry(..) => match fenced_log {
+                Some(tail) => Some(tail).filter(|tail| ends_in(tail, &anchor, log)),
+                None => read_log(&*own, &anchor, log),
+            },
+            LogEnd::Signed(..) => find_history(supply.near.clone(), &anchor, log),
+        };
+        supply.needs_peer = at_hand.is_none();
+        let from_peer = |peer: &Arc<dyn FileSource>| match log {
+            LogEnd::Entry(..) => read_log(&**peer, &anchor, log),
+            LogEnd::Signed(..) => {
+                let sources = supply.near.iter().chain([peer]).cloned().collect();
+                find_history(sources, &anchor, log)
+            }
+        };
+        let tail = at_hand.or_else(|| supply.peers.iter().find_map(from_peer));
+        let tail = tail.ok_or_else(|| {
+            let (name, holder) = (&host.setup.name, &step.holder.name);
+            Refusal::new(
+                Code::NoReply,
+                format!("{name} cannot read the log of {holder}"),
+            )
+        })?;
+        let chosen = Chosen {
+            tail,
+            holder: step.holder,
+            shared: step.shared,
+        };
+        supply.finish(&host, &anchor, chosen, &options)
+    })
+    .await
+}
+
+fn ends_in(tail: &Tail, anchor: &Anchor, log: LogEnd) -> bool {
+    tail.head().key == anchor.key() && LogEnd::Entry(tail.last_id(), tail.last_seqno()) == log
+}
+
+/// A source's copy of the chosen log, unless it has another or a false one.
+fn read_log(source: &dyn FileSource, anchor: &Anchor, log: LogEnd) -> Option<Tail> {
+    let mut tail = Tail::read(source, &anchor.fingerprint()).ok()??;
+    tail.damage = None;
+    (ends_in(&tail, anchor, log) && verify_blocks(anchor, &tail).is_ok()).then_some(tail)
+}
+
+fn find_history(sources: Vec<Arc<dyn FileSource>>, anchor: &Anchor, log: LogEnd) -> Option<Tail> {
+    let found = furthest(&Sources { sources }, anchor).ok()?;
+    (LogEnd::Signed(found.end.0, found.end.1) == log).then_some(found.tail)
+}

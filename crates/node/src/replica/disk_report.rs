@@ -1,0 +1,193 @@
+//! What a replica tells a recovery about its disk. Nothing here changes anything.
+
+use std::sync::Arc;
+
+use kedge_books::{Change, Member};
+use kedge_restore::{
+    Options, Report, Sources, furthest, intact_log, own_log, restore, verify_blocks,
+};
+use kedge_store::{Entry, FileSource, Membership, Tail};
+use kedge_trust::{Anchor, Code, Fingerprint, Term};
+
+use super::Replica;
+use super::operators::changes_in;
+use crate::Refusal;
+use crate::engine::Engine;
+use crate::protocol::steps::{Found, LogEnd, Rehearse};
+use crate::protocol::{Choices, DiskReport};
+use crate::rules::discard;
+use crate::rules::disks::LogSummary;
+use crate::rules::quorum::Quorum;
+
+impl Choices {
+    pub(super) fn into_options(self) -> Options {
+        let Self {
+            snapshot,
+            full_replay,
+            receipts,
+        } = self;
+        Options {
+            snapshot,
+            full_replay,
+            receipts,
+            ..Options::default()
+        }
+    }
+}
+
+impl Replica {
+    /// The report before a fence, which also finds out whether the disk could take one. Blocks.
+    pub(super) fn look(&self, anchor: &Anchor) -> DiskReport {
+        let (report, _) = self.disk_report(anchor);
+        match kedge_store::check_writable(&*self.host.setup.disk) {
+            Err(error) if !report.saw_replaced => {
+                let place = self.host.setup.disk.label();
+                let message = format!("{place} cannot be written: {error}");
+                DiskReport {
+                    log_summary: None,
+                    trouble: Some(Refusal::new(Code::StorageFailed, message)),
+                    ..report
+                }
+            }
+            _ => report,
+        }
+    }
+
+    /// Also gives the log, if it was read from the disk and verified. Blocks.
+    pub(super) fn disk_report(&self, anchor: &Anchor) -> (DiskReport, Option<Tail>) {
+        let (identity, durable_state) = (anchor.fingerprint(), self.host.durable_state.get());
+        let vote = durable_state.vote.filter(|(under, _)| *under == identity);
+        let trouble = durable_state.check_current(&identity).err();
+        let mut report = DiskReport {
+            start: self.host.start,
+            log_summary: None,
+            members: Vec::new(),
+            replicas: Vec::new(),
+            voted: vote.map_or(Term(0), |(_, vote)| vote.term),
+            fence: durable_state.fences.get(&identity).cloned(),
+            saw_replaced: trouble.is_some(),
+            trouble,
+        };
+        if report.saw_replaced {
+            return (report, None);
+        }
+        if let Some(engine) = self.engine(&identity) {
+            describe_running(&engine, &mut report);
+            return (report, None);
+        }
+        match self.read_log(anchor) {
+            Ok(tail) => {
+                let found = self.describe(&identity, &tail);
+                report.log_summary = Some(found.log);
+                (report.members, report.replicas) = (found.members, found.replicas);
+                (report, Some(tail))
+            }
+            Err(trouble) => {
+                report.trouble = Some(trouble);
+                (report, None)
+            }
+        }
+    }
+
+    /// The disk's log, if it is whole and the anchor signed all of it.
+    fn read_log(&self, anchor: &Anchor) -> Result<Tail, Refusal> {
+        let (source, identity) = (self.offered(), anchor.fingerprint());
+        // A replica that still serves under the anchor knows better than a file that says otherwise.
+        let is_current = **self.anchor.load() == *anchor
+            && self.host.durable_state.get().counts_for.contains(&identity);
+        let tail = match is_current {
+            true => intact_log(&*source, anchor)?,
+            false => own_log(&*source, anchor)?,
+        };
+        verify_blocks(anchor, &tail)?;
+        Ok(tail)
+    }
+
+    fn describe(&self, identity: &Fingerprint, tail: &Tail) -> Found {
+        let membership = tail
+            .membership()
+            .map(|(_, known)| known)
+            .unwrap_or_default();
+        let (last, seqno) = (tail.last_id(), tail.last_seqno());
+        let committed = discard::signed_commit(tail.entries(), &tail.head().key);
+        let members = members_of(&membership);
+        Found {
+            log: (self.host).log_summary(
+                identity,
+                last,
+                (seqno, committed),
+                Quorum::of(&membership),
+            ),
+            end: LogEnd::Entry(last, seqno),
+            replicas: replicas_after(members.clone(), tail.entries()),
+            members,
+            warnings: Vec::new(),
+        }
+    }
+
+    /// The furthest history on this disk and in the archive. Blocks.
+    pub(super) fn search(&self, anchor: &Anchor) -> Result<Found, Refusal> {
+        let found = furthest(&self.near(), anchor)?;
+        let described = self.describe(&anchor.fingerprint(), &found.tail);
+        Ok(Found {
+            log: LogSummary {
+                counts: false,
+                ..described.log
+            },
+            end: LogEnd::Signed(found.end.0, found.end.1),
+            warnings: found.warnings,
+            ..described
+        })
+    }
+
+    /// Restores this replica's own log as a recovery would. Blocks.
+    pub(super) fn rehearse(&self, step: Rehearse) -> Result<Report, Refusal> {
+        let (anchor, sources) = (Anchor::from_pem(step.anchor.as_bytes())?, self.near());
+        let tail = match step.log {
+            LogEnd::Signed(..) => furthest(&sources, &anchor)?.tail,
+            LogEnd::Entry(last, _) => Some(self.read_log(&anchor)?)
+                // A receipt that this log lacks would then say nothing about the ledger.
+                .filter(|tail| tail.last_id() >= last)
+                .ok_or_else(|| Refusal::catching_up("this disk holds less than was looked at"))?,
+        };
+        let restored = restore(&sources, &anchor, &tail, &step.choices.into_options())?;
+        Ok(restored.finish(&tail)?.report)
+    }
+
+    fn near(&self) -> Sources {
+        let own: [Arc<dyn FileSource>; 1] = [self.offered()];
+        let sources = own.into_iter().chain(self.host.archive_source()).collect();
+        Sources { sources }
+    }
+}
+
+fn describe_running(engine: &Engine, report: &mut DiskReport) {
+    let applied = engine.core.applied.borrow().entry;
+    let listed = engine.core.directory.load().replicas().cloned().collect();
+    report.log_summary = Some(engine.log_summary());
+    report.members = members_of(&engine.membership());
+    report.replicas = replicas_after(listed, &engine.entries_after(applied));
+}
+
+fn members_of(membership: &Membership) -> Vec<Member> {
+    membership.members.values().cloned().collect()
+}
+
+/// `replicas`, once the changes in `entries` are made.
+fn replicas_after<'a>(
+    mut replicas: Vec<Member>,
+    entries: impl IntoIterator<Item = &'a Entry>,
+) -> Vec<Member> {
+    for (_, change) in changes_in(entries) {
+        match change {
+            Change::RemoveReplica { name } => replicas.retain(|known| known.name != name),
+            Change::AddReplica(member) => {
+                replicas.retain(|known| known.name != member.name);
+                replicas.push(member);
+            }
+            _ => {}
+        }
+    }
+    replicas.sort();
+    replicas
+}

@@ -1,0 +1,103 @@
+//! Who may recover a service, and who its operators and replicas are afterwards.
+//!
+//! The recovered ledger decides. A replica's note of the operators only stands in for it until it
+//! is restored, and outranks it only by being from later in the same history.
+
+use std::collections::BTreeSet;
+
+use kedge_books::{Change, Member};
+use kedge_store::EntryId;
+use kedge_trust::{Fingerprint, Seqno};
+use serde::{Deserialize, Serialize};
+
+/// The operators' keys as of a committed seqno.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OperatorsAt {
+    pub seqno: Seqno,
+    pub keys: BTreeSet<Fingerprint>,
+}
+
+/// All that one replica knows of one identity's operators.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OperatorsView {
+    /// What it knows to be committed. That outlasts its disk, and so may be beyond its log.
+    pub committed: OperatorsAt,
+    /// The keys once the rest of its log is applied too.
+    pub keys: BTreeSet<Fingerprint>,
+    /// Where its log ends.
+    pub end: (Option<EntryId>, Seqno),
+}
+
+impl OperatorsView {
+    /// Follows `committed` with the `changes` in a log that ends at `end`.
+    ///
+    /// A rotation is acknowledged, and the power fails before the followers hear that it is
+    /// committed. Their notes name the revoked key alone. Only their logs know better.
+    pub fn new<'a>(
+        committed: OperatorsAt,
+        changes: impl IntoIterator<Item = &'a (Seqno, Change)>,
+        end: (Option<EntryId>, Seqno),
+    ) -> Self {
+        let mut keys = committed.keys.clone();
+        for (seqno, change) in changes {
+            match change {
+                _ if *seqno <= committed.seqno => {}
+                Change::AddOperator { key } => _ = keys.insert(*key),
+                Change::RevokeKey { key } => _ = keys.remove(key),
+                _ => {}
+            }
+        }
+        Self {
+            committed,
+            keys,
+            end,
+        }
+    }
+
+    fn is_ahead_of(&self, other: &Self) -> bool {
+        let has_more_log = self.end.0 > other.end.0 && self.end.1 >= other.committed.seqno;
+        has_more_log || self.committed.seqno > other.end.1.max(other.committed.seqno)
+    }
+}
+
+/// Whether a replica takes a recovery's steps from `key`. It is only a first gate: a log may end
+/// in changes that no recovery will choose, so [`operators_after`] has the last word.
+///
+/// Three of seven replicas missed a rotation. If they refused the new key, four disks would be left
+/// to recover from. So a replica also believes one that is further on, and never one that is not.
+pub fn may_recover<'a>(
+    key: &Fingerprint,
+    own: &OperatorsView,
+    peers: impl IntoIterator<Item = &'a OperatorsView>,
+) -> bool {
+    let vouches = |peer: &OperatorsView| peer.keys.contains(key) && peer.is_ahead_of(own);
+    own.keys.contains(key) || peers.into_iter().any(vouches)
+}
+
+/// The operators of the identity that `caller` opens, or `None` if it may open none.
+///
+/// `recovered` is what the restored ledger says at its end. A note from later than that knows of a
+/// change that the ledger has lost. A key that neither lists needs the word of the machine's
+/// administrator, and then replaces the others, which were lost or stolen.
+pub fn operators_after<'a>(
+    caller: Fingerprint,
+    recovered: &'a OperatorsAt,
+    notes: impl IntoIterator<Item = &'a OperatorsAt>,
+    is_named_by_root: bool,
+) -> Option<BTreeSet<Fingerprint>> {
+    let later = (notes.into_iter()).filter(|note| note.seqno > recovered.seqno);
+    let newest = later.max_by_key(|note| note.seqno).unwrap_or(recovered);
+    if newest.keys.contains(&caller) {
+        return Some(newest.keys.clone());
+    }
+    is_named_by_root.then(|| [caller].into())
+}
+
+/// The replicas of the new identity: those that the operator `named`, or else those that the
+/// `recovered` directory lists.
+///
+/// A replica's removal is acknowledged, and Raft's membership follows a moment later. A recovery in
+/// between that went by the voters would admit it again, and hand it the new key.
+pub fn replicas_after<'a>(named: Option<&'a [Member]>, recovered: &'a [Member]) -> &'a [Member] {
+    named.unwrap_or(recovered)
+}

@@ -1,0 +1,70 @@
+//! Which log a recovery takes, and when it must say that something was lost.
+//!
+//! Blank and membership entries are unsigned, so only disks that count compete by entry id. When
+//! too few do, histories compete by what the anchor signed, and the result is a recorded loss.
+
+use kedge_store::ReplicaId;
+use kedge_trust::{Completeness, Seqno, Term};
+
+use super::disks::{self, Attestation, LogSummaries, LogSummary, TooFew};
+
+/// The best log among the disks that count.
+///
+/// A planted file is a true log cut short, then padded with blank entries. Its last id is the
+/// highest, and payments are missing. Within one term, the log with more signed payments wins.
+pub fn counted(logs: &LogSummaries) -> Option<(ReplicaId, &LogSummary)> {
+    let reach = |log: &LogSummary| (log.last.map(|last| last.term), log.seqno);
+    let counting = || logs.iter().filter(|(_, log)| log.counts);
+    let furthest = counting().map(|(_, log)| reach(log)).max()?;
+    disks::best(counting().filter(|(_, log)| reach(log) == furthest))
+}
+
+/// Whether `log` can be true, when `voted` is the highest term that any disk has voted in. A
+/// majority voted for whoever wrote its last entry.
+pub fn is_plausible(log: &LogSummary, voted: Term) -> bool {
+    log.last.is_none_or(|last| last.term <= voted)
+}
+
+/// The grounds on which `chosen` holds everything that was acknowledged.
+pub fn without_loss(
+    logs: &LogSummaries,
+    chosen: &LogSummary,
+    disks_intact: bool,
+) -> Result<Completeness, TooFew> {
+    let attested = Attestation {
+        disks_intact,
+        accept_loss_after: None,
+    };
+    disks::completeness(logs, chosen, attested)
+}
+
+/// The record of a loss after `chosen`, if that is where the operator `accepted` one.
+///
+/// A service moves to new machines and takes payments. They are destroyed, and all seven old disks
+/// still count. Passing over the recorded successor loses those payments, whatever the count.
+pub fn with_loss(
+    logs: &LogSummaries,
+    chosen: &LogSummary,
+    accepted: Option<Seqno>,
+) -> Option<Completeness> {
+    let ((disks, of), after) = (tally(logs, chosen), last_kept(logs, chosen));
+    (accepted == Some(after)).then_some(Completeness::LossAccepted { disks, of, after })
+}
+
+/// The seqno after which a loss would have to be accepted.
+pub fn last_kept(logs: &LogSummaries, chosen: &LogSummary) -> Seqno {
+    without_loss(logs, chosen, false).map_or_else(|short| short.last_seqno, |_| chosen.seqno)
+}
+
+/// A commit point that some replica knows of, and `chosen` may lack.
+pub fn lost_through(logs: &LogSummaries, chosen: &LogSummary) -> Option<Seqno> {
+    without_loss(logs, chosen, false).err()?.lost_through
+}
+
+/// How many of `chosen`'s voters have a disk that counts, and how many voters there are.
+pub fn tally(logs: &LogSummaries, chosen: &LogSummary) -> (u32, u32) {
+    let voters = chosen.quorum.voters();
+    let counts = |id: &&ReplicaId| logs.get(id).is_some_and(|log| log.counts);
+    let disks = voters.iter().filter(counts).count();
+    (disks as u32, voters.len() as u32)
+}

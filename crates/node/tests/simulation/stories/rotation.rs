@@ -1,0 +1,81 @@
+//! The power fails everywhere in the instant that a change of keys or replicas is acknowledged.
+
+use kedge_books::{Change, Reply, Request};
+use kedge_node::service::Service;
+use kedge_trust::{Code, Fingerprint};
+
+use super::{SEEDS, busy};
+use crate::runner::for_seeds;
+use crate::world::{OPERATOR, Outcome, World};
+
+const NEXT: Fingerprint = Fingerprint([0xAB; 32]);
+
+impl World {
+    /// Has the leader acknowledge `changes`, and cuts the power in that very tick.
+    fn change_and_cut_power(&mut self, changes: Vec<Change>) {
+        let leader = self.by_rank()[0];
+        let submit = async |replica: std::sync::Arc<kedge_node::replica::Replica>| {
+            replica.submit(OPERATOR, Request::Changes(changes)).await
+        };
+        let mut task = self.machines[leader].request(submit).unwrap();
+        while !task.is_finished() {
+            self.step();
+        }
+        self.cut_all_power();
+        assert!(matches!(
+            task.outcome(),
+            Outcome::Done(Ok(Reply::Changes(Ok(_))))
+        ));
+    }
+
+    /// Starts every replica so that it waits for a recovery, and learns nothing meanwhile.
+    fn start_on_hold(&mut self) {
+        self.machines
+            .iter_mut()
+            .for_each(|machine| machine.start_on_hold());
+    }
+}
+
+#[test]
+fn a_new_operator_key_recovers_and_the_revoked_one_does_not() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = busy(seed, 7);
+        let ranks = world.by_rank();
+        ranks[4..]
+            .iter()
+            .for_each(|place| world.machines[*place].kill());
+        world.change_and_cut_power(vec![
+            Change::AddOperator { key: NEXT },
+            Change::RevokeKey { key: OPERATOR },
+        ]);
+        world.start_on_hold();
+
+        assert_eq!(world.recover(|_| {}).unwrap_err().code, Code::NotAdmitted);
+        world.operator.key = NEXT;
+        world.recover(|_| {}).unwrap();
+        world.until_open(0..7);
+        let knows = async |replica: std::sync::Arc<kedge_node::replica::Replica>| {
+            Ok([OPERATOR, NEXT].map(|key| replica.principal(&key).unwrap().is_some()))
+        };
+        assert_eq!(world.insist(0..7, knows), [false, true]);
+        world.until_acknowledged(20);
+    });
+}
+
+#[test]
+fn a_removed_replica_is_not_admitted_again_or_given_the_new_key() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = busy(seed, 5);
+        let removed = world.by_rank()[4];
+        let name = world.machines[removed].member.name.clone();
+        world.change_and_cut_power(vec![Change::RemoveReplica { name: name.clone() }]);
+        world.start_on_hold();
+
+        world.recover(|_| {}).unwrap();
+        world.until_acknowledged(20);
+        let leader = world.by_rank()[0];
+        assert!(!world.status(leader).voters.contains(&name));
+        let (vault, identity) = (&world.machines[removed].vault, world.anchor().fingerprint());
+        assert!(kedge_node::host::Vault::get(&**vault, &identity).is_none());
+    });
+}
