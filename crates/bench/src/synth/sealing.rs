@@ -15,7 +15,8 @@ use super::target::Target;
 const QUEUED_ENTRIES: usize = 32;
 /// Small segments are written many at once, since each waits for a sync or a round trip.
 const SEGMENTS_IN_FLIGHT: usize = 64;
-const BYTES_IN_FLIGHT: u64 = 512 << 20;
+/// One upload to S3 moves only some 20 MB a second.
+const BYTES_IN_FLIGHT: u64 = 2 << 30;
 
 /// What the service tells the sealer.
 pub enum Feed {
@@ -165,7 +166,7 @@ impl Worker<'_, '_> {
         }));
         self.await_writers(SEGMENTS_IN_FLIGHT - 1)?;
         let (target, size) = (self.target, cut.length());
-        let writer = self.scope.spawn(move || target.write_sealed(&cut));
+        let writer = self.scope.spawn(move || target.write_sealed(cut));
         self.writers.push_back((writer, size));
         Ok(())
     }

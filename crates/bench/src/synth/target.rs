@@ -66,7 +66,7 @@ impl Target {
         fs::create_dir_all(&folder)
             .with_context(|| format!("cannot create {}", folder.display()))?;
         Ok(Self {
-            disk: Arc::new(LocalDisk::new(dir.join(DATA))),
+            disk: Arc::new(LocalDisk::owned(dir.join(DATA))),
             dir,
             archive,
             keep_keys: settings.keep_keys,
@@ -78,8 +78,9 @@ impl Target {
     }
 
     /// Writes a sealed segment, and returns its size.
-    pub fn write_sealed(&self, cut: &Cut) -> anyhow::Result<u64> {
+    pub fn write_sealed(&self, cut: Cut) -> anyhow::Result<u64> {
         let (name, bytes) = (cut.name().to_string(), cut.bytes());
+        drop(cut);
         let size = bytes.len() as u64;
         match &self.archive {
             Some(archive) => archive
@@ -148,6 +149,8 @@ impl Target {
                 .map(|archive| archive as Arc<dyn FileSource>),
         );
         let tail = own_log(self.disk(), anchor)?;
+        // This saves the note of the tail, which reading the log has made.
+        self.disk.sync_folder(LEDGER)?;
         let sidecars = write_sidecars(
             self.disk.clone(),
             &sources,
