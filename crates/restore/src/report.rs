@@ -24,8 +24,8 @@ pub struct Report {
     pub seqno: Seqno,
     pub epoch: Epoch,
     pub state_digest: Hash,
-    /// The size of the ledger that the state stands for. Format 1 segments that were not read
-    /// are estimated.
+    /// The size of the ledger that the state stands for. Format 1 segments that were not
+    /// read are estimated, unless the first source lists a ledger of nothing else.
     pub ledger_bytes: u64,
     pub bytes_read: u64,
     /// Requests to disks, peers and the archive. Each page of a listing is one.

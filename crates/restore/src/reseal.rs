@@ -5,6 +5,7 @@
 use kedge_books::Executor;
 use kedge_ledger::{ProvenSegment, SegmentCopy};
 use kedge_store::{Entry, Head, Index, Manifest, Sealer};
+use kedge_trust::{Evidence, Seqno};
 
 use crate::Error;
 use crate::anchored::{AnchoredLedger, Recorded, confirms};
@@ -24,7 +25,8 @@ pub(crate) fn reseal(
         let (executor, manifest) = (&mut replayed.executor, &replayed.manifest);
         let follows = |copy: &SegmentCopy, entries: &[Entry]| {
             let head = head_for(ledger, sealer.as_ref(), &segment, copy)?;
-            let sound = head.format == executor.state().format() && are_in_order(&head, entries);
+            let is_due = head.format == executor.state().format() || executor.tip() == Seqno(0);
+            let sound = is_due && are_in_order(&head, entries);
             let problem = "its head and its entries do not follow each other";
             sound
                 .then_some(())
@@ -87,7 +89,7 @@ fn seal(
     sealer: &mut Option<Sealer>,
     (head, manifest): (Head, &Option<Manifest>),
     entries: &[Entry],
-) -> Result<kedge_trust::Evidence, Error> {
+) -> Result<Evidence, Error> {
     let sealer = match sealer {
         Some(sealer) => {
             sealer.begin_epoch(head);

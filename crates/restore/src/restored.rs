@@ -1,11 +1,12 @@
 //! A verified state at the start of the tail: where a restart goes on, and a recovery finishes.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use kedge_books::Executor;
 use kedge_ledger::Meter;
 use kedge_store::snapshot::SnapshotFile;
-use kedge_store::{Cut, Entry, Sealer, SegmentName, Tail};
+use kedge_store::{Cut, Entry, FileSource, Sealer, SegmentFile, SegmentName, Tail};
 use kedge_trust::{Anchor, Chain, Seqno};
 
 use crate::anchored::AnchoredLedger;
@@ -95,7 +96,7 @@ impl StateOrigin {
             .filter(|own| !own.is_object_store());
         let open = own.and_then(|own| SegmentName::list_open(&**own).ok());
         let dangling_ignored = ledger.dangling(&open.unwrap_or_default());
-        let sealed_bytes = sealed_bytes(ledger, &replayed);
+        let sealed_bytes = sealed_bytes(ledger, own, &replayed);
         let mut warnings = Warning::of_faults(&ledger.reader.take_faults());
         warnings.extend(self.jump.unread.as_ref().map(Warning::of_unread));
         let report = Report {
@@ -210,18 +211,35 @@ pub(crate) fn commit(
     Ok(sealer.feed(entry, Some(&executor.commit())))
 }
 
-/// The length of the sealed ledger. A manifest knows that of format 2. That of format 1 is known as
-/// far as it was crossed, and is otherwise estimated by its transactions.
-fn sealed_bytes(ledger: &AnchoredLedger, replayed: &Replayed) -> u64 {
+/// The length of the sealed ledger. A manifest knows that of format 2, and the format 1 before it is
+/// estimated by its transactions. A ledger that is all format 1 has to be listed anyway.
+fn sealed_bytes(
+    ledger: &AnchoredLedger,
+    own: Option<&Arc<dyn FileSource>>,
+    replayed: &Replayed,
+) -> u64 {
     let (mut known, top) = (replayed.crossed, ledger.top.seqno().0);
-    if let Some(manifest) = replayed
-        .manifest
-        .as_ref()
-        .filter(|_| known.transactions < top)
+    if known.transactions == top {
+        return known.bytes;
+    } else if let Some(manifest) = &replayed.manifest {
+        let stored = (top - manifest.began().0, manifest.ledger_bytes());
+        (known.transactions, known.bytes) = stored.max((known.transactions, known.bytes));
+    } else {
+        let files = own.and_then(|own| SegmentFile::list(&**own).ok());
+        for file in files.iter().flatten().rev() {
+            if let SegmentName::Sealed { first, last, .. } = file.name
+                && last.0 == top - known.transactions
+                && (Seqno(1)..=last).contains(&first)
+            {
+                known.bytes = known.bytes.saturating_add(file.length);
+                known.transactions += last.0 - first.0 + 1;
+            }
+        }
+    }
+    if known.transactions == 0
+        && let Ok(last) = ledger.reader.last_segment(&ledger.top)
     {
-        (known.bytes, known.transactions) = (manifest.ledger_bytes(), top - manifest.began().0);
-    } else if known.transactions == 0 && top > 0 {
-        (ledger.reader.last_segment(&ledger.top).iter()).for_each(|last| known.add(last));
+        known.add(&last);
     }
     let rate = known.bytes as f64 / known.transactions.max(1) as f64;
     let estimate = rate * (top - known.transactions) as f64;

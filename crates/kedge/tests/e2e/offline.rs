@@ -3,6 +3,7 @@
 mod archive_alone;
 mod audit;
 mod backup;
+mod copies;
 mod damage;
 mod fallback;
 mod forger;
@@ -11,5 +12,6 @@ mod identity;
 mod paths;
 mod receipts;
 mod retired_keys;
+mod slices;
 mod succession;
 mod untidy;

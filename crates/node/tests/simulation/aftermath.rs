@@ -10,7 +10,7 @@ use kedge_node::recovery::Plan;
 use kedge_node::service::Service;
 use kedge_restore::{Options, Progress, Report, Sources, own_log, restore, write_sidecars};
 use kedge_store::snapshot::{self, SnapshotFile};
-use kedge_store::{FileSource, MemoryDisk};
+use kedge_store::{Disk, FileSource, MemoryDisk};
 use kedge_trust::{Receipt, Seqno, Sidecar};
 use kedge_wire::{Listing, Page};
 use rand::Rng;
@@ -204,6 +204,12 @@ impl World {
                 tampering::spoil_snapshots(&disk, &mut self.random);
             }
             assert_eq!(digest(false), replayed, "P2 or P3: after tampering");
+            let later = snapshot::list(&disk).unwrap().into_iter().skip(1);
+            later.for_each(|snapshot| disk.remove(&snapshot.name).unwrap());
+            for _ in 0..3 {
+                tampering::spoil_slices(&disk, &mut self.random);
+                assert_eq!(digest(false), replayed, "P2: with slices spoilt");
+            }
         }
     }
 

@@ -1,7 +1,9 @@
 //! Damage to the files on a disk.
 
 use kedge_store::snapshot::{self, sidecar_name};
-use kedge_store::{Disk, FileSource, LEDGER, MemoryDisk, PIECES, SNAPSHOTS, SegmentName};
+use kedge_store::{
+    Disk, FileSource, LEDGER, MemoryDisk, Offsets, PIECES, SNAPSHOTS, Sealed, SegmentName,
+};
 use kedge_trust::{Link, ServiceKey, Sidecar};
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -22,6 +24,49 @@ pub fn spoil_snapshots(disk: &MemoryDisk, random: &mut StdRng) {
             later.for_each(|snapshot| drop(disk.remove(&snapshot.name)));
         }
     }
+}
+
+/// Damages, forges or cuts off what was derived in one of the newest sealed segments: its index,
+/// terms, slice, delta, manifest or summary. Its transactions stay.
+pub fn spoil_slices(disk: &MemoryDisk, random: &mut StdRng) {
+    let mut names = files(disk, LEDGER);
+    names.retain(|name| matches!(SegmentName::parse(name), Some(SegmentName::Sealed { .. })));
+    let open = |name: &String| Sealed::open_end(disk, name).ok();
+    let newest = names[names.len().saturating_sub(8)..].choose(random);
+    let Some((victim, other)) = newest
+        .and_then(open)
+        .zip(names.choose(random).and_then(open))
+    else {
+        return;
+    };
+    let (own, others) = (victim.summary().offsets, other.summary().offsets);
+    let false_slice = disk
+        .read(other.name(), others.terms..others.summary)
+        .unwrap();
+    let (way, at) = (
+        random.random_range(0..3),
+        random.random_range(own.index..victim.length()),
+    );
+    let spoil = |bytes: &mut Vec<u8>| match way {
+        0 => bytes[at as usize] ^= 1,
+        1 => bytes.truncate(at as usize),
+        // Another segment's sections, with every checksum right.
+        _ => {
+            bytes.truncate(own.terms as usize);
+            bytes.extend_from_slice(&false_slice);
+            let moved = |offset: u64| offset - others.terms + own.terms;
+            let mut summary = victim.summary().clone();
+            summary.offsets = Offsets {
+                slice: moved(others.slice),
+                delta: moved(others.delta),
+                manifest: moved(others.manifest),
+                summary: moved(others.summary),
+                ..own
+            };
+            summary.encode(bytes);
+        }
+    };
+    disk.tamper(victim.name(), spoil).unwrap();
 }
 
 /// Removes or damages one sealed segment.

@@ -141,7 +141,7 @@ fn a_forged_sidecar_is_thrown_away_when_early_history_is_missing_or_damaged() {
 
 #[test]
 fn a_forged_sidecar_is_thrown_away_when_the_older_snapshots_lie_before_a_gap() {
-    let history = History::small();
+    let history = History::small_in_format_1();
     let (snapshots, segments) = (history.snapshots(), history.segments());
     snapshots[4..].iter().for_each(remove);
     edit_sidecar(&snapshots[3], forge);

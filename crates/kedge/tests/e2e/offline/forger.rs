@@ -168,10 +168,10 @@ fn append(
 pub struct SegmentParts {
     pub entries: Vec<u8>,
     index: Vec<u8>,
-    terms: Vec<u8>,
-    slice: Vec<u8>,
+    pub terms: Vec<u8>,
+    pub slice: Vec<u8>,
     pub delta: Vec<u8>,
-    manifest: Vec<u8>,
+    pub manifest: Vec<u8>,
     pub summary: Summary,
 }
 
@@ -201,7 +201,11 @@ impl SegmentParts {
 
     /// Writes the parts in place of `segment`.
     pub fn replace(&self, history: &History, segment: &Sealed) {
-        let mut file = self.summary.head.encode();
+        self.replace_with_head(history, segment, self.summary.head.encode());
+    }
+
+    /// The same, with a first frame that may differ from the summary's head.
+    pub fn replace_with_head(&self, history: &History, segment: &Sealed, mut file: Vec<u8>) {
         let mut put = |part: &[u8]| {
             let start = file.len() as u64;
             file.extend_from_slice(part);

@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use crate::harness::{Kedge, Refusal, kedge, scratch};
 
 /// A few dozen segments over seven epochs.
-const SMALL: &str = "--size 3MB --accounts 500 --snapshot-every 400 --recoveries 6 --crashed 3";
+pub const SMALL: &str = "--size 3MB --accounts 500 --snapshot-every 400 --recoveries 6 --crashed 3";
 
 pub struct History {
     pub dir: TempDir,
@@ -25,6 +25,11 @@ pub struct History {
 impl History {
     pub fn small() -> Self {
         Self::synth(SMALL)
+    }
+
+    /// One without slices, in which a restore from an old snapshot crosses every later segment.
+    pub fn small_in_format_1() -> Self {
+        Self::synth(&format!("{SMALL} --format-1 1GB"))
     }
 
     pub fn synth(flags: &str) -> Self {

@@ -108,7 +108,7 @@ fn a_drill_and_an_audit_change_no_file() {
 
 #[test]
 fn a_bad_delta_costs_executing_its_segment_and_nothing_else() {
-    let history = History::small();
+    let history = History::small_in_format_1();
     history.keep_only_snapshot(0);
     let applied = history.rehearse()["deltas_applied"].as_u64().unwrap();
     let segments = history.segments();

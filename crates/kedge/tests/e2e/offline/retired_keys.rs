@@ -98,7 +98,7 @@ fn a_false_receipt_neither_verifies_nor_is_found_in_the_ledger() {
 
 #[test]
 fn a_false_segment_is_ignored_beside_the_true_one_and_refused_in_its_place() {
-    let history = History::small();
+    let history = History::small_in_format_1();
     let forgery = Forgery::of(&history);
     history.keep_only_snapshot(0);
     forgery.cut.write_copy(&history.disk()).unwrap();
@@ -126,8 +126,20 @@ fn a_false_segment_is_ignored_beside_the_true_one_and_refused_in_its_place() {
 }
 
 #[test]
-fn a_false_delta_is_not_applied_even_with_false_evidence_for_it() {
+fn a_false_segment_that_slices_lead_past_changes_nothing_and_fails_the_audit() {
     let history = History::small();
+    let forgery = Forgery::of(&history);
+    history.keep_only_snapshot(0);
+    forgery.segment().replace(&history, &forgery.truth);
+    assert!(!warned(&history.rehearse(), "history_unread").is_empty());
+    for command in ["rehearse --full-replay", "audit"] {
+        assert_eq!(history.run(command).refused().code, "ledger_damaged");
+    }
+}
+
+#[test]
+fn a_false_delta_is_not_applied_even_with_false_evidence_for_it() {
+    let history = History::small_in_format_1();
     let forgery = Forgery::of(&history);
     history.keep_only_snapshot(0);
     let mut parts = SegmentParts::read(&history, &forgery.truth);
@@ -155,7 +167,7 @@ fn a_false_delta_is_not_applied_even_with_false_evidence_for_it() {
 
 #[test]
 fn a_false_link_in_the_ledger_is_never_collected() {
-    let history = History::small();
+    let history = History::small_in_format_1();
     let oldest = history.keep_only_snapshot(0);
     let key = history.signer(Epoch(3)).key;
     for segment in history

@@ -50,6 +50,31 @@ fn empty_short_and_renamed_snapshots_are_each_rejected_with_a_reason() {
 }
 
 #[test]
+fn a_bad_piece_on_every_disk_is_fetched_from_a_peer_whose_bad_one_is_another() {
+    let (cluster, witness) = busy_cluster(3);
+    let replayed = stop_and_replay(&cluster);
+    for (place, node) in cluster.replicas().iter().enumerate() {
+        for piece in files_under(&node.data.join("snapshots/pieces")) {
+            let name = piece.file_name().unwrap().as_encoded_bytes();
+            // Half of the pieces on the first disk, and the other half on the rest.
+            if (name[0] % 2 == 0) == (place == 0) {
+                alter(&piece, |bytes| bytes.push(0));
+            }
+        }
+    }
+    let report = cluster.command("recover").ok();
+    assert_eq!(
+        (state_in(&report), &report["path"]),
+        (replayed, &"snapshot".into())
+    );
+    assert!(
+        report["warnings"].to_string().contains("copy_damaged"),
+        "{report}"
+    );
+    witness.check();
+}
+
+#[test]
 fn with_no_good_snapshot_a_full_replay_reaches_the_same_state() {
     let (cluster, witness) = busy_cluster(3);
     let replayed = stop_and_replay(&cluster);

@@ -1,0 +1,98 @@
+//! One bad copy, however well made, never defeats a good one, and the report names it.
+
+use std::fs;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use kedge_books::Block;
+use kedge_store::{Entry, Payload};
+
+use super::forger::SegmentParts;
+use super::history::*;
+use crate::harness::files_under;
+
+/// Copies the data directory to `archive/`.
+fn archive(history: &History) -> PathBuf {
+    let (data, archive) = (history.path("data"), history.path("archive"));
+    for file in files_under(&data) {
+        let copy = archive.join(file.strip_prefix(&data).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        fs::copy(file, copy).unwrap();
+    }
+    archive
+}
+
+/// Gives each transaction a block of its own, which tears requests apart and changes no hash.
+fn split_blocks(parts: &mut SegmentParts) {
+    let entries = Entry::decode_all(std::mem::take(&mut parts.entries).into()).unwrap();
+    for entry in entries {
+        let Some(block) = entry.block() else { continue };
+        for (seqno, record) in (block.first.0..).zip(block.records()) {
+            let framed = [&(record.len() as u16).to_le_bytes(), record].concat();
+            let payload = Payload::Block(Block {
+                first: kedge_trust::Seqno(seqno),
+                count: 1,
+                records: Bytes::from(framed),
+                closes: None,
+                ..block.clone()
+            });
+            Entry { payload, ..entry }.encode(&mut parts.entries);
+        }
+    }
+}
+
+#[test]
+fn a_copy_with_the_right_transactions_in_false_blocks_gives_way_to_the_next() {
+    let history = History::small_in_format_1();
+    let (archive, segments) = (archive(&history), history.segments());
+    for segment in [&segments[7], &segments[11]] {
+        let mut parts = SegmentParts::read(&history, segment);
+        split_blocks(&mut parts);
+        parts.replace(&history, segment);
+    }
+    let replay = || history.run("rehearse --full-replay");
+    assert_eq!(replay().refused().code, "ledger_damaged");
+    let report = history.same_state(replay().with("--archive", &archive));
+    for segment in [&segments[7], &segments[11]] {
+        assert!(
+            warned(&report, "copy_damaged").contains(segment.name()),
+            "{report}"
+        );
+    }
+}
+
+#[test]
+fn a_bad_piece_comes_from_the_next_source_and_the_report_says_so() {
+    let history = History::synth(&format!("{SMALL} --snapshots ends"));
+    let (archive, newest) = (archive(&history), history.snapshots().pop().unwrap());
+    let pieces = files_under(&history.path("data/snapshots/pieces"));
+    pieces.iter().for_each(|piece| flip(piece, 0));
+    let report = history.same_state(history.run("rehearse").with("--archive", &archive));
+    assert_used(
+        &report,
+        &newest,
+        report["snapshot"]["chain_from"].as_str().unwrap(),
+    );
+    assert!(
+        warned(&report, "copy_damaged").contains("data/snapshots/pieces/"),
+        "{report}"
+    );
+    assert!(rejections(&report).is_empty());
+}
+
+#[test]
+fn a_file_far_longer_than_its_name_allows_is_not_read() {
+    let history = History::small();
+    let (archive, first) = (archive(&history), history.segments().remove(0));
+    let file = fs::File::create(history.file_of(&first)).unwrap();
+    file.set_len(1 << 40).unwrap();
+    let report = history
+        .run("rehearse --full-replay")
+        .with("--archive", &archive);
+    let report = history.same_state(report);
+    assert!(
+        report["bytes_read"].as_u64().unwrap() < 20 << 20,
+        "{report}"
+    );
+    assert!(warned(&report, "copy_damaged").contains(first.name()));
+}
