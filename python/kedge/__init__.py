@@ -1,17 +1,27 @@
 """A bank's client for Kedge. It needs only the standard library."""
 
 from kedge.client import Channel, Client
-from kedge.errors import KedgeError, OutcomeUnknown, Refused, SequenceConflict, Unavailable
-from kedge.model import Account, NewAccount, Outcome, Payment
+from kedge.errors import (
+    HistoryLost,
+    KedgeError,
+    OutcomeUnknown,
+    Refused,
+    SequenceConflict,
+    Unavailable,
+)
+from kedge.model import Account, AccountChange, NewAccount, Outcome, Page, Payment
 
 __all__ = [
     "Account",
+    "AccountChange",
     "Channel",
     "Client",
+    "HistoryLost",
     "KedgeError",
     "NewAccount",
     "Outcome",
     "OutcomeUnknown",
+    "Page",
     "Payment",
     "Refused",
     "SequenceConflict",

@@ -12,14 +12,16 @@ from dataclasses import asdict, fields
 from os import PathLike
 from pathlib import Path
 from typing import Self
+from urllib.parse import urlencode
 
-from kedge.errors import OutcomeUnknown, Refused, SequenceConflict, Unavailable
-from kedge.model import Account, Json, NewAccount, Outcome, Payment
+from kedge.errors import HistoryLost, OutcomeUnknown, Refused, SequenceConflict, Unavailable
+from kedge.model import Account, AccountChange, Json, NewAccount, Outcome, Page, Payment
 from kedge.transport import Broken, Connection, Credentials, NotSent, Response, segment
 
 FIRST_PAUSE = 0.02
 LONGEST_PAUSE = 2.0
 PAGE = 10_000
+FEED_WAIT = 10
 
 
 class Client:
@@ -67,17 +69,58 @@ class Client:
         body = {"accounts": [asdict(account) for account in accounts]}
         return list(self.call("/v1/accounts", body).json()["results"])
 
+    def change_accounts(self, changes: Sequence[AccountChange]) -> list[Json]:
+        """Changes limits and freezes, as the operator. A lost attempt's come back `unchanged`."""
+        body = {"changes": [asdict(change) for change in changes]}
+        return list(self.call("/v1/account-changes", body).json()["results"])
+
     def account(self, account_id: str) -> Account:
-        found = self.call(f"/v1/accounts/{segment(account_id)}").json()
-        return Account(**{field.name: found[field.name] for field in fields(Account)})
+        return _account(self.call(f"/v1/accounts/{segment(account_id)}").json())
+
+    def accounts(self) -> Iterator[Account]:
+        """Every account that the caller may read, in order of id."""
+        after = ""
+        while after is not None:
+            listed = self.call(_path("/v1/accounts", after=after, limit=PAGE)).json()
+            yield from map(_account, listed["accounts"])
+            after = listed["next"]
+
+    def page(
+        self, start: int | None = None, *, cursor: str | None = None, wait: float = 0
+    ) -> Page:
+        """One page, from the seqno `start` or after `cursor`. An empty one takes `wait` seconds.
+
+        It raises `HistoryLost` if what was read before has been lost in a recovery.
+        """
+        place = {"from": start, "cursor": cursor, "limit": PAGE, "wait": wait or None}
+        page = self.call(_path("/v1/transactions", **place), hold=wait).json()
+        return Page(page["transactions"], page["cursor"], page["next"] is None)
 
     def transactions(self, start: int = 1) -> Iterator[Json]:
         """Every transaction that the caller may read, from the seqno `start`, in ledger order."""
-        following: int | None = start
-        while following is not None:
-            page = self.call(f"/v1/transactions?from={following}&limit={PAGE}").json()
-            yield from page["transactions"]
-            following = page["next"]
+        page = self.page(start)
+        yield from page.transactions
+        while not page.is_last:
+            page = self.page(cursor=page.cursor)
+            yield from page.transactions
+
+    def feed(self, start: int | None = None, *, cursor: str | None = None) -> Iterator[Page]:
+        """Pages for ever, each as soon as it has a transaction, or else after a few seconds."""
+        while True:
+            page = self.page(start, cursor=cursor, wait=FEED_WAIT)
+            yield page
+            start, cursor = None, page.cursor
+
+    def transaction(self, seqno: int) -> Json:
+        return self.call(f"/v1/transactions/{seqno}").json()
+
+    def recoveries(self) -> list[Json]:
+        """Every recovery of the service, oldest first."""
+        return list(self.call("/v1/recoveries").json()["recoveries"])
+
+    def acknowledge(self, epoch: int) -> None:
+        """Records that this bank has undone what it read of the loss that began `epoch`."""
+        self.call(f"/v1/recoveries/{epoch}/acknowledge", {})
 
     def receipt(self, seqno: int) -> bytes:
         return self.call(f"/v1/transactions/{seqno}/receipt").body
@@ -89,16 +132,19 @@ class Client:
     def status(self) -> Json:
         return self.call("/v1/status").json()
 
-    def call(self, path: str, body: Json | None = None) -> Response:
-        """Sends one request, unchanged, until a node answers it or patience runs out."""
-        deadline = time.monotonic() + self._patience
+    def call(self, path: str, body: Json | None = None, *, hold: float = 0) -> Response:
+        """Sends one request, unchanged, until a node answers it or patience runs out.
+
+        `hold` is how long a node has been asked to keep it before answering.
+        """
+        deadline = time.monotonic() + self._patience + hold
         pause = FIRST_PAUSE
         in_doubt = False
         while True:
             asked = 0.0
             for _ in self._nodes:
                 try:
-                    response = self._nodes[self._current].send(path, body)
+                    response = self._nodes[self._current].send(path, body, hold)
                 except (NotSent, Broken) as error:
                     in_doubt |= isinstance(error, Broken)
                     last = str(error)
@@ -161,11 +207,22 @@ class Channel:
         ]
 
 
+def _account(found: Json) -> Account:
+    return Account(**{field.name: found[field.name] for field in fields(Account)})
+
+
+def _path(path: str, **parameters: object) -> str:
+    given = {name: value for name, value in parameters.items() if value is not None}
+    return f"{path}?{urlencode(given)}"
+
+
 def _refusal(response: Response) -> Refused:
     try:
         error = response.json()["error"]
         if error["code"] == "sequence_conflict":
             return SequenceConflict(error["message"], error["expected"])
+        if error["code"] == "history_lost":
+            return HistoryLost(error["message"], error["after"], error["epoch"])
         return Refused(response.status, error["code"], error["message"])
     except (ValueError, KeyError, TypeError):
         return Refused(response.status, f"http_{response.status}", repr(response.body[:200]))

@@ -22,6 +22,15 @@ class SequenceConflict(Refused):
         self.expected = expected
 
 
+class HistoryLost(Refused):
+    """A recovery lost what this reader had read beyond the seqno `after`, and began `epoch`."""
+
+    def __init__(self, message: str, after: int, epoch: int) -> None:
+        super().__init__(409, "history_lost", message)
+        self.after = after
+        self.epoch = epoch
+
+
 class Unavailable(KedgeError):
     """No node took the request in time. It was not applied and never will be."""
 

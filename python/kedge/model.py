@@ -61,3 +61,22 @@ class Account:
     credit_limit: int
     balance: int
     as_of: int
+    frozen: bool = False
+
+
+@dataclass(frozen=True)
+class AccountChange:
+    """A change for the operator to make to an account. What is `None` stays as it is."""
+
+    id: str
+    credit_limit: int | None = None
+    frozen: bool | None = None
+
+
+@dataclass(frozen=True)
+class Page:
+    """Transactions in ledger order. Store `cursor` together with what you made of them."""
+
+    transactions: list[Json]
+    cursor: str
+    is_last: bool

@@ -60,11 +60,12 @@ class Connection:
         self._timeout = timeout
         self._open: http.client.HTTPSConnection | None = None
 
-    def send(self, path: str, body: Json | None = None) -> Response:
+    def send(self, path: str, body: Json | None = None, hold: float = 0) -> Response:
         """POSTs `body` to `path`, or GETs `path` if there is no body."""
         data = None if body is None else json.dumps(body, ensure_ascii=False).encode()
         connection = self._connect()
         try:
+            connection.sock.settimeout(self._timeout + hold)
             if data is None:
                 connection.request("GET", path)
             else:

@@ -33,6 +33,7 @@ pub struct Account {
     pub bank: String,
     pub currency: String,
     pub credit_limit: u64,
+    pub frozen: bool,
     pub balance: i64,
 }
 
@@ -64,4 +65,33 @@ impl AccountOutcome {
             Self::IdTaken => Some("id_taken"),
         }
     }
+}
+
+/// A change to an open account. A field that is left out stays as it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AccountChange {
+    pub id: String,
+    /// A lower limit moves no money: an account below it can only receive.
+    #[serde(default)]
+    pub credit_limit: Option<u64>,
+    /// A frozen account neither pays nor is paid.
+    #[serde(default)]
+    pub frozen: Option<bool>,
+}
+
+impl AccountChange {
+    pub fn check(&self) -> Result<(), Invalid> {
+        limits::check_name("id", &self.id)?;
+        limits::check_amount("credit_limit", self.credit_limit.unwrap_or(0), 0)
+    }
+}
+
+/// What became of an [`AccountChange`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccountChangeOutcome {
+    Changed,
+    /// The account was like that already, and nothing was recorded.
+    Unchanged,
+    UnknownAccount,
 }

@@ -3,13 +3,14 @@
 //! Invariants: a key has one role; a node's name is unique among replicas and mirrors; banks keep
 //! their numbers for ever; once there is an operator key, there is always one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kedge_trust::Fingerprint;
+use kedge_trust::{Epoch, Fingerprint, Format};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::limits::{self, MAX_BANKS, MAX_KEYS, MAX_URL_BYTES};
+use crate::wire::{self, Malformed};
 
 /// A replica or a mirror.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
@@ -29,12 +30,15 @@ pub enum Principal {
     Bank(String),
     Replica(String),
     Mirror(String),
+    /// Reads everything, and writes nothing.
+    Auditor,
 }
 
 impl std::fmt::Display for Principal {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::Operator => f.write_str("the operator"),
+            Self::Auditor => f.write_str("an auditor"),
             Self::Bank(name) => write!(f, "the bank {name:?}"),
             Self::Replica(name) => write!(f, "the replica {name:?}"),
             Self::Mirror(name) => write!(f, "the mirror {name:?}"),
@@ -53,7 +57,7 @@ pub enum Change {
         #[schema(value_type = String)]
         key: Fingerprint,
     },
-    /// Revokes a key of a bank or of the operator.
+    /// Revokes a key of a bank, an auditor or the operator.
     RevokeKey {
         #[schema(value_type = String)]
         key: Fingerprint,
@@ -74,6 +78,27 @@ pub enum Change {
     },
     /// How many transactions a segment holds before it closes.
     SnapshotEvery(u64),
+    AddAuditor {
+        #[schema(value_type = String)]
+        key: Fingerprint,
+    },
+    /// A bank's word that it knows of the loss accepted at the start of that epoch. Only the bank
+    /// itself can give it, with `POST /v1/recoveries/{epoch}/acknowledge`.
+    AcknowledgeLoss {
+        bank: String,
+        #[schema(value_type = u64)]
+        epoch: Epoch,
+    },
+}
+
+impl Change {
+    /// The first format that can record it.
+    pub(crate) fn format(&self) -> Format {
+        match self {
+            Self::AddAuditor { .. } | Self::AcknowledgeLoss { .. } => Format::V2,
+            _ => Format::V1,
+        }
+    }
 }
 
 /// A bank's place in the order in which banks were added.
@@ -88,6 +113,16 @@ pub struct Directory {
     mirrors: BTreeMap<String, Member>,
     keys: BTreeMap<Fingerprint, Principal>,
     snapshot_every: u64,
+    #[serde(skip)]
+    additions: Additions,
+}
+
+/// What format 2 adds. It is stored after the rest, and only if it holds anything, so a directory
+/// of format 1 keeps its bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Additions {
+    /// Each bank's name, with an epoch whose accepted loss it has acknowledged.
+    acknowledged: BTreeSet<(String, Epoch)>,
 }
 
 impl Default for Directory {
@@ -98,6 +133,7 @@ impl Default for Directory {
             mirrors: BTreeMap::new(),
             keys: BTreeMap::new(),
             snapshot_every: Self::DEFAULT_SNAPSHOT_EVERY,
+            additions: Additions::default(),
         }
     }
 }
@@ -151,12 +187,41 @@ impl Directory {
         self.snapshot_every
     }
 
+    pub fn has_acknowledged(&self, bank: &str, epoch: Epoch) -> bool {
+        self.additions.acknowledged.contains(&(bank.into(), epoch))
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let mut bytes = wire::pack(self);
+        if self.additions != Additions::default() {
+            bytes.extend(wire::pack(&self.additions));
+        }
+        bytes
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        const UNREADABLE: &str = "the directory is unreadable";
+        let (mut directory, rest): (Self, _) = wire::unpack_first(bytes, UNREADABLE)?;
+        if !rest.is_empty() {
+            directory.additions = wire::unpack(rest, UNREADABLE)?;
+            if directory.additions == Additions::default() {
+                return Err(Malformed(UNREADABLE));
+            }
+        }
+        Ok(directory)
+    }
+
     /// Makes one change, and says whether it made a difference. An error changes nothing.
     pub fn apply(&mut self, change: &Change) -> Result<bool, String> {
         match change {
             Change::AddBank { name, key } => self.add_bank(name, key),
             Change::RevokeKey { key } => self.revoke(key),
             Change::AddOperator { key } => self.grant(key, Principal::Operator),
+            Change::AddAuditor { key } => self.grant(key, Principal::Auditor),
+            Change::AcknowledgeLoss { bank, epoch } => match self.bank_number(bank.as_bytes()) {
+                Some(_) => Ok(self.additions.acknowledged.insert((bank.clone(), *epoch))),
+                None => Err(format!("there is no bank {bank:?}")),
+            },
             Change::AddReplica(member) => {
                 self.grant_node(member, Principal::Replica(member.name.clone()))?;
                 Ok(insert(&mut self.replicas, member))

@@ -14,6 +14,7 @@ use crate::limits::MAX_BANKS;
 use crate::state::State;
 use crate::state::accounts::AccountNumber;
 use crate::state::channels::Channel;
+use crate::state::limits::Limit;
 
 /// The changes that a block, or a run of blocks, made.
 #[derive(Clone, Debug)]
@@ -30,6 +31,7 @@ pub struct Effects {
     /// The encoded terms of each account opened, after its length in two bytes.
     pub(crate) opened: Vec<u8>,
     pub(crate) balances: Vec<BalanceChange>,
+    pub(crate) limits: Vec<LimitChange>,
     pub(crate) channels: Vec<ChannelChange>,
     /// The banks that sent a payment or received a settled one.
     pub(crate) parties: Bits<{ MAX_BANKS / 64 }>,
@@ -53,6 +55,14 @@ pub(crate) struct BalanceChange {
     pub account: AccountNumber,
     pub before: i64,
     pub after: i64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LimitChange {
+    pub account: AccountNumber,
+    /// `None` if no limit had been set since the account was opened.
+    pub before: Option<Limit>,
+    pub after: Limit,
 }
 
 #[derive(Clone, Debug)]
@@ -81,6 +91,7 @@ impl Effects {
             directory: None,
             opened: Vec::new(),
             balances: Vec::with_capacity(2 * payments),
+            limits: Vec::new(),
             channels: Vec::new(),
             parties: Bits::default(),
             has_records: false,
@@ -97,13 +108,19 @@ impl Effects {
 
     /// Whether a bank or the operator changed anything, as against the service's own records.
     pub(crate) fn has_business(&self) -> bool {
-        !self.channels.is_empty() || !self.opened.is_empty() || self.directory.is_some()
+        !self.channels.is_empty()
+            || !self.opened.is_empty()
+            || !self.limits.is_empty()
+            || self.directory.is_some()
     }
 
     /// Takes `state` back to where it was before these changes.
     pub(crate) fn undo(self, state: &mut State) {
         for change in self.balances.iter().rev() {
             state.accounts.set_balance(change.account, change.before);
+        }
+        for change in self.limits.iter().rev() {
+            state.accounts.set_limit(change.account, change.before);
         }
         state.accounts.truncate(self.before.accounts);
         for change in self.channels.into_iter().rev() {

@@ -27,18 +27,19 @@ mod state;
 mod transaction;
 mod wire;
 
-pub use account::{Account, AccountOutcome, NewAccount};
+pub use account::{Account, AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount};
 pub use batch::Batch;
 pub use block::{Block, Records, TILE};
 pub use directory::{Change, Directory, Member, Principal};
 pub use effects::Effects;
-pub use executor::{Committed, Divergence, Executor, Signer, View};
+pub use executor::{AccountIds, Committed, Divergence, Executor, Signer, View};
 pub use limits::Invalid;
 pub use payment::{Outcome, Payment, PaymentRef, Reason};
-pub use record::{Parties, parties};
-pub use request::{NewAccounts, Reply, Request};
+pub use record::{Mention, Parties, RecordedAccountChange, changes_bank, mention, parties};
+pub use request::{AccountChanges, NewAccounts, Reply, Request};
 pub use shadow::Shadow;
 pub use stamp::Stamp;
+pub use state::limits::Limit;
 pub use state::{
     Delta, FullTerms, Outline, Part, Piece, PieceEntry, PieceId, Slice, State, StateError,
     Unverified,

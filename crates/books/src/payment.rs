@@ -73,16 +73,19 @@ pub enum Reason {
     InsufficientFunds,
     /// The payee's balance would pass the greatest amount.
     Overflow,
+    /// Checked before the two reasons above. Its place here is its code in a leaf.
+    AccountFrozen,
 }
 
 impl Reason {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::UnknownAccount,
         Self::NotOwner,
         Self::SameAccount,
         Self::CurrencyMismatch,
         Self::InsufficientFunds,
         Self::Overflow,
+        Self::AccountFrozen,
     ];
 
     pub fn as_str(self) -> &'static str {
@@ -93,6 +96,7 @@ impl Reason {
             Self::CurrencyMismatch => "currency_mismatch",
             Self::InsufficientFunds => "insufficient_funds",
             Self::Overflow => "overflow",
+            Self::AccountFrozen => "account_frozen",
         }
     }
 }

@@ -5,10 +5,15 @@
 
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Hash, Time};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
+use crate::account::AccountChange;
 use crate::batch::{Order, RequestOrigin};
+use crate::directory::Change;
 use crate::limits::MAX_AMOUNT;
 use crate::payment::Outcome;
+use crate::state::limits::Limit;
 use crate::wire::{self, Malformed, Put, Reader};
 
 /// Splits a leaf into its kind and its body.
@@ -124,6 +129,112 @@ impl<'a> AccountRecord<'a> {
         out.put_short(self.bank.as_bytes());
         out.put_short(self.currency.as_bytes());
         out.extend_from_slice(&self.credit_limit.to_le_bytes());
+    }
+}
+
+/// The body of the leaf of a change to an account. With the limit that it replaced, an account's
+/// past follows from the leaves after it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecordedAccountChange {
+    pub id: String,
+    pub bank: String,
+    pub credit_limit: u64,
+    pub frozen: bool,
+    pub before: Limit,
+}
+
+impl RecordedAccountChange {
+    pub(crate) fn read(body: &[u8]) -> Result<Self, Malformed> {
+        const UNREADABLE: &str = "a change to an account is unreadable";
+        let record: Self = wire::unpack(body, UNREADABLE)?;
+        (record.credit_limit <= MAX_AMOUNT)
+            .then_some(record)
+            .ok_or(Malformed(UNREADABLE))
+    }
+
+    pub(crate) fn request(&self) -> AccountChange {
+        AccountChange {
+            id: self.id.clone(),
+            credit_limit: Some(self.credit_limit),
+            frozen: Some(self.frozen),
+        }
+    }
+}
+
+/// The body of the leaf of a change to the directory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct ChangeRecord {
+    pub change: Change,
+    /// In format 2, the bank whose key it revokes.
+    pub revoked_from: Option<String>,
+}
+
+impl ChangeRecord {
+    pub fn read(body: &[u8]) -> Result<Self, Malformed> {
+        let (change, rest) = wire::unpack_first(body, "a change is unreadable")?;
+        let revoked_from = (!rest.is_empty()).then(|| wire::text(rest)).transpose()?;
+        Ok(Self {
+            change,
+            revoked_from: revoked_from.map(String::from),
+        })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut body = wire::pack(&self.change);
+        body.extend(self.revoked_from.iter().flat_map(|bank| bank.bytes()));
+        body
+    }
+}
+
+/// Whether `leaf` records a change to one of `bank`'s own keys or accounts.
+pub fn changes_bank(leaf: &[u8], bank: &str) -> bool {
+    let concerns = |(kind, body)| match kind {
+        Kind::Account => Ok(AccountRecord::read_fields(&mut Reader::new(body))?.bank == bank),
+        Kind::AccountChange => Ok(RecordedAccountChange::read(body)?.bank == bank),
+        Kind::Change => ChangeRecord::read(body).map(|record| match record.change {
+            Change::AddBank { name, .. } | Change::AcknowledgeLoss { bank: name, .. } => {
+                name == bank
+            }
+            _ => record.revoked_from.is_some_and(|name| name == bank),
+        }),
+        _ => Ok(false),
+    };
+    open(leaf).and_then(concerns) == Ok(true)
+}
+
+/// What a leaf says about accounts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Mention<'a> {
+    /// `moved` is the amount, or 0 if the payment was rejected.
+    Payment {
+        from: &'a [u8],
+        to: &'a [u8],
+        moved: i64,
+    },
+    Opening(&'a [u8]),
+    Change(RecordedAccountChange),
+}
+
+/// `None` unless `leaf` is a payment, or opens or changes an account.
+#[inline]
+pub fn mention(leaf: &[u8]) -> Option<Mention<'_>> {
+    match open(leaf).ok()? {
+        (Kind::Payment, body) => {
+            let PaymentRecord { outcome, order, .. } =
+                PaymentRecord::read_fields(&mut Reader::new(body)).ok()?;
+            Some(Mention::Payment {
+                from: order.from,
+                to: order.to,
+                moved: if outcome == Outcome::Settled {
+                    order.amount
+                } else {
+                    0
+                },
+            })
+        }
+        (Kind::Account, body) => Reader::new(body).short().ok().map(Mention::Opening),
+        (Kind::AccountChange, body) => RecordedAccountChange::read(body).ok().map(Mention::Change),
+        _ => None,
     }
 }
 

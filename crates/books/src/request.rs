@@ -3,7 +3,7 @@
 use kedge_trust::{Evidence, LedgerId, Link, PublicKey, Seqno, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::account::{AccountOutcome, NewAccount};
+use crate::account::{AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount};
 use crate::batch::Batch;
 use crate::directory::Change;
 use crate::limits::{self, Invalid};
@@ -14,6 +14,7 @@ use crate::payment::Outcome;
 pub enum Request {
     Payments(Batch),
     Accounts(NewAccounts),
+    AccountChanges(AccountChanges),
     Changes(Vec<Change>),
     Evidence(Evidence),
     Genesis {
@@ -28,6 +29,11 @@ pub enum Request {
 }
 
 impl Request {
+    /// A request to change accounts, if the changes are all within the limits.
+    pub fn account_changes(changes: Vec<AccountChange>) -> Result<Self, Invalid> {
+        changes.try_into().map(Self::AccountChanges)
+    }
+
     /// A request to open accounts, if they are all within the limits.
     pub fn accounts(accounts: Vec<NewAccount>) -> Result<Self, Invalid> {
         accounts.try_into().map(Self::Accounts)
@@ -38,6 +44,7 @@ impl Request {
         match self {
             Self::Payments(batch) => batch.count(),
             Self::Accounts(accounts) => accounts.0.len(),
+            Self::AccountChanges(changes) => changes.0.len(),
             Self::Changes(changes) => changes.len(),
             Self::Evidence(_) | Self::Genesis { .. } | Self::Endorsement(_) | Self::Upgrade(_) => 1,
         }
@@ -78,6 +85,24 @@ impl TryFrom<Vec<NewAccount>> for NewAccounts {
     }
 }
 
+/// Changes to accounts, all within the limits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<AccountChange>")]
+pub struct AccountChanges(pub(crate) Vec<AccountChange>);
+
+impl TryFrom<Vec<AccountChange>> for AccountChanges {
+    type Error = Invalid;
+
+    fn try_from(changes: Vec<AccountChange>) -> Result<Self, Invalid> {
+        limits::check_items(changes.len())?;
+        for (index, change) in changes.iter().enumerate() {
+            let checked = change.check();
+            checked.map_err(|invalid| invalid.within("changes", index))?;
+        }
+        Ok(Self(changes))
+    }
+}
+
 /// The answer to a [`Request`].
 ///
 /// It may rest on blocks that are not committed yet, even if the request itself added nothing:
@@ -100,6 +125,7 @@ pub enum Reply {
     /// The batch names a bank that the directory does not have.
     UnknownBank,
     Accounts(Vec<AccountOutcome>),
+    AccountChanges(Vec<AccountChangeOutcome>),
     /// On an error, none of the changes was made.
     Changes(Result<(), String>),
     Recorded,

@@ -58,6 +58,9 @@ impl Shadow {
                 changed.note_balance(change.account);
             }
         }
+        for change in &effects.limits {
+            state.accounts.set_limit(change.account, Some(change.after));
+        }
         for change in &effects.channels {
             state.channels.set(change.bank, change.after.clone());
             changed.note_channel(change.bank, &change.after.name);

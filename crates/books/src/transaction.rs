@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 use crate::account::NewAccount;
 use crate::directory::Change;
 use crate::payment::{Outcome, Payment, Reason};
-use crate::record::{self, AccountRecord, PaymentRecord};
+use crate::record::{self, AccountRecord, ChangeRecord, PaymentRecord, RecordedAccountChange};
 use crate::wire::{self, Malformed};
 
 /// One decoded leaf of the ledger.
@@ -34,6 +34,7 @@ pub struct Transaction {
 pub enum Detail {
     Payment(RecordedPayment),
     Account(NewAccount),
+    AccountChange(RecordedAccountChange),
     Evidence {
         #[schema(value_type = Object)]
         evidence: Evidence,
@@ -169,6 +170,7 @@ impl Transaction {
                     credit_limit: record.credit_limit,
                 })
             }
+            Kind::AccountChange => Detail::AccountChange(RecordedAccountChange::read(body)?),
             Kind::Evidence => Detail::Evidence {
                 evidence: Evidence::decode(body)
                     .map_err(|_| Malformed("evidence is unreadable"))?,
@@ -183,7 +185,7 @@ impl Transaction {
                 }
             }
             Kind::Change => Detail::Change {
-                change: wire::unpack(body, "a change is unreadable")?,
+                change: ChangeRecord::read(body)?.change,
             },
             Kind::Upgrade => Detail::Upgrade {
                 format: body

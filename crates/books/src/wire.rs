@@ -159,10 +159,18 @@ pub(crate) fn unpack<T: DeserializeOwned>(
     bytes: &[u8],
     what: &'static str,
 ) -> Result<T, Malformed> {
-    match postcard::take_from_bytes(bytes) {
-        Ok((value, [])) => Ok(value),
+    match unpack_first(bytes, what)? {
+        (value, []) => Ok(value),
         _ => Err(Malformed(what)),
     }
+}
+
+/// The same for a value that other bytes may follow, which are returned.
+pub(crate) fn unpack_first<'a, T: DeserializeOwned>(
+    bytes: &'a [u8],
+    what: &'static str,
+) -> Result<(T, &'a [u8]), Malformed> {
+    postcard::take_from_bytes(bytes).map_err(|_| Malformed(what))
 }
 
 pub(crate) fn blake3(bytes: &[u8]) -> Hash {

@@ -1,18 +1,24 @@
 //! One method for each endpoint.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use kedge_books::limits::check_name;
-use kedge_books::{Change, NewAccount, Payment};
-use kedge_trust::Seqno;
+use kedge_books::{AccountChange, Change, NewAccount, Payment, Transaction};
+use kedge_trust::{Epoch, Seqno};
 use kedge_wire::{
-    Account, AccountResult, AccountsRequest, ChangesRequest, ChannelPosition, Channels, Listing,
-    NamedChannel, Page, PaymentResult, PaymentsRequest, Results, Status,
+    Account, AccountChangeResult, AccountChangesRequest, AccountResult, Accounts,
+    AccountsParameters, AccountsRequest, ChangesRequest, ChannelPosition, Channels, Listing,
+    MAX_WAIT_SECONDS, NamedChannel, Page, PageParameters, PaymentResult, PaymentsRequest,
+    Recoveries, Recovery, Results, Status,
 };
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::{Client, Error};
+
+const LONGEST_QUERY: usize = 2048;
 
 impl Client {
     /// Makes payments as request number `sequence` on one of the bank's channels. Making the
@@ -43,6 +49,21 @@ impl Client {
         Ok(self.post::<Results<_>>("/v1/accounts", body).await?.results)
     }
 
+    /// Changes accounts' limits, or freezes them, as the operator. If a first attempt's reply was
+    /// lost, what this call changed is reported as `Unchanged`.
+    pub async fn change_accounts(
+        &self,
+        changes: &[AccountChange],
+    ) -> Result<Vec<AccountChangeResult>, Error> {
+        let body = json(&AccountChangesRequest {
+            changes: changes.into(),
+        });
+        Ok(self
+            .post::<Results<_>>("/v1/account-changes", body)
+            .await?
+            .results)
+    }
+
     /// Changes the directory, as the operator: all of the changes, or none.
     pub async fn change(&self, changes: &[Change]) -> Result<(), Error> {
         let body = json(&ChangesRequest {
@@ -59,6 +80,11 @@ impl Client {
         self.get(&format!("/v1/accounts/{}", segment(id)?)).await
     }
 
+    /// Some of the caller's accounts, in order of id.
+    pub async fn accounts(&self, which: &AccountsParameters) -> Result<Accounts, Error> {
+        self.get(&with_query("/v1/accounts", which)?).await
+    }
+
     /// The number of the last request applied on a channel, or 0 for none.
     pub async fn sequence(&self, channel: &str) -> Result<u64, Error> {
         let path = format!("/v1/channels/{}", segment(channel)?);
@@ -71,8 +97,37 @@ impl Client {
 
     /// Up to `limit` of the transactions that the caller may see, from `from` on.
     pub async fn transactions(&self, from: Seqno, limit: usize) -> Result<Page, Error> {
-        self.get(&format!("/v1/transactions?from={from}&limit={limit}"))
-            .await
+        let which = PageParameters {
+            from: Some(from),
+            limit: Some(limit),
+            ..PageParameters::default()
+        };
+        self.page(&which).await
+    }
+
+    /// A page of the transactions that the caller may see.
+    pub async fn page(&self, which: &PageParameters) -> Result<Page, Error> {
+        let hold = which.wait.map(|seconds| seconds.min(MAX_WAIT_SECONDS));
+        let hold = Duration::try_from_secs_f64(hold.unwrap_or(0.0)).unwrap_or_default();
+        let path = with_query("/v1/transactions", which)?;
+        Ok(kedge_wire::from_json(
+            &self.call_held(&path, None, hold).await?,
+        )?)
+    }
+
+    pub async fn transaction(&self, seqno: Seqno) -> Result<Transaction, Error> {
+        self.get(&format!("/v1/transactions/{seqno}")).await
+    }
+
+    /// Every recovery of the service, oldest first.
+    pub async fn recoveries(&self) -> Result<Vec<Recovery>, Error> {
+        Ok(self.get::<Recoveries>("/v1/recoveries").await?.recoveries)
+    }
+
+    /// Records that this bank has undone what it read of the transactions lost before `epoch`.
+    pub async fn acknowledge(&self, epoch: Epoch) -> Result<(), Error> {
+        let path = format!("/v1/recoveries/{epoch}/acknowledge");
+        self.call(&path, Some(Bytes::new())).await.map(drop)
     }
 
     /// A transaction with its receipt, as `kedge verify` reads it.
@@ -116,6 +171,16 @@ fn segment(name: &str) -> Result<String, Error> {
     check_name("an id or a channel's name", name)
         .map_err(|why| Error::Settings(why.to_string()))?;
     Ok(utf8_percent_encode(name, NON_ALPHANUMERIC).to_string())
+}
+
+fn with_query(path: &str, parameters: &impl Serialize) -> Result<String, Error> {
+    let query = serde_urlencoded::to_string(parameters).expect("parameters are plain data");
+    match query.len() {
+        0..=LONGEST_QUERY => Ok(format!("{path}?{query}")),
+        _ => Err(Error::Settings(
+            "that is too long for an id or a cursor".into(),
+        )),
+    }
 }
 
 fn json(request: &impl Serialize) -> Bytes {

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use kedge_trust::Code;
+use kedge_trust::{Code, Seqno};
 use kedge_wire::Problem;
 
 #[derive(Debug, thiserror::Error)]
@@ -28,6 +28,14 @@ pub enum Error {
 }
 
 impl Error {
+    /// With `history_lost`: the last seqno that the ledger kept of what this reader had read.
+    pub fn lost_after(&self) -> Option<Seqno> {
+        match self {
+            Self::Refused { problem, .. } => problem.after,
+            _ => None,
+        }
+    }
+
     /// A stable name for scripts: the service's own code, if it gave one.
     pub fn code(&self) -> Code {
         match self {

@@ -25,6 +25,7 @@ mod calls;
 mod channel;
 mod coalesce;
 mod error;
+mod feed;
 mod retry;
 mod route;
 mod transport;
@@ -35,7 +36,8 @@ use std::time::Duration;
 
 pub use channel::Channel;
 pub use error::Error;
-pub use kedge_books::{Change, Member, NewAccount, Payment, Transaction};
+pub use feed::Feed;
+pub use kedge_books::{AccountChange, Change, Member, NewAccount, Payment, Transaction};
 pub use kedge_wire as wire;
 
 use crate::route::Route;

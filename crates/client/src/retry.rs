@@ -31,13 +31,26 @@ const PAUSE_SHARE: u32 = 4;
 impl Client {
     /// Sends one request, a write if it has a body, until it has a definite answer.
     pub(crate) async fn call(&self, path: &str, body: Option<Bytes>) -> Result<Bytes, Error> {
+        self.call_held(path, body, Duration::ZERO).await
+    }
+
+    /// The same for a request that a node may hold for `hold` before it answers.
+    pub(crate) async fn call_held(
+        &self,
+        path: &str,
+        body: Option<Bytes>,
+        hold: Duration,
+    ) -> Result<Bytes, Error> {
         let started = Instant::now();
         let mut in_doubt = false;
         let mut mirrors_met = 0;
         loop {
             let node = self.route.preferred();
             let time_left = self.patience.saturating_sub(started.elapsed());
-            let failure = match self.attempt(node, path, body.clone(), time_left).await {
+            let failure = match self
+                .attempt(node, path, body.clone(), hold, time_left)
+                .await
+            {
                 Ok(answer) => return Ok(answer),
                 Err(failure) => failure,
             };
@@ -69,7 +82,7 @@ impl Client {
                 self.route.failed(node);
             }
             let pause = pause(started.elapsed(), overloaded);
-            if started.elapsed() + pause >= self.patience {
+            if started.elapsed() + pause >= self.patience + hold {
                 return Err(match in_doubt {
                     true => Error::OutcomeUnknown { last },
                     false => Error::Unavailable { last },
@@ -104,11 +117,12 @@ impl Client {
         node: Node,
         path: &str,
         body: Option<Bytes>,
+        hold: Duration,
         time_left: Duration,
     ) -> Result<Bytes, Failure> {
         let answer = self.route.transport.send(self.route.url(node, path), body);
         let give_up = async {
-            sleep(SLOW).await;
+            sleep(hold + SLOW).await;
             let limit = time_left.clamp(SHORTEST_ATTEMPT, LONGEST_ATTEMPT);
             let _ = timeout(limit, self.route.moved_from(node)).await;
         };

@@ -79,8 +79,16 @@ impl Output {
         let Err(error) = result else {
             return Exit::Done;
         };
-        if !error.is::<Printed>() {
-            self.refuse(&refusal_of(&error));
+        let refusal = refusal_of(&error);
+        match error.downcast_ref() {
+            _ if error.is::<Printed>() => {}
+            // The service's own error may have further fields.
+            Some(kedge_client::Error::Refused { problem, .. }) if self.json => {
+                let mut problem = problem.clone();
+                problem.message = refusal.message;
+                let _ = write_line(io::stdout(), json!({ "error": problem }));
+            }
+            _ => self.refuse(&refusal),
         }
         Exit::Refused
     }

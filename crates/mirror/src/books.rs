@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_books::{Block, Directory, Executor, Member, State, View};
+use kedge_node::api::query::ReadState;
 use kedge_node::tasks::offload;
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Epoch, Format, Seqno};
@@ -34,12 +35,14 @@ pub(super) struct Applied {
     executor: Arc<RwLock<Executor>>,
 }
 
-impl Applied {
+impl ReadState for Applied {
     /// Reads the books, which may have gone further by now.
-    pub fn read<T>(&self, read: impl FnOnce(&View<'_>) -> T) -> T {
+    async fn read<T: Send>(&self, read: impl FnOnce(&View) -> T + Send) -> T {
         read(&self.executor.read().committed())
     }
+}
 
+impl Applied {
     /// The only nodes whose word on a commit point counts.
     pub fn replicas(&self) -> Vec<Member> {
         self.directory.replicas().cloned().collect()

@@ -202,7 +202,7 @@ impl Service for Mirror {
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
         let applied = self.barrier().await?;
         match query {
-            Query::State(query) => applied.read(|view| from_state(view, &caller, &query)),
+            Query::State(query) => from_state(&applied, &caller, query).await,
             history @ Query::History(_) => {
                 self.uplink
                     .query(&applied.replicas(), caller, history)
@@ -213,6 +213,10 @@ impl Service for Mirror {
 
     async fn refresh(&self) -> Result<(), Refusal> {
         self.barrier().await.map(drop)
+    }
+
+    async fn committed_beyond(&self, seqno: Seqno) {
+        self.books.reached(seqno.next()).await;
     }
 
     fn peer_standing(&self, key: &Fingerprint) -> PeerStanding {

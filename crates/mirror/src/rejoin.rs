@@ -15,6 +15,7 @@ use kedge_node::peer::Stream;
 use kedge_node::recovery::AnchorFile;
 use kedge_node::service::{PeerStanding, Service, Status};
 use kedge_trust::Fingerprint;
+use kedge_trust::Seqno;
 use tokio_util::sync::CancellationToken;
 
 use super::{Mirror, Setup};
@@ -89,6 +90,10 @@ impl Service for MirrorNode {
 
     async fn refresh(&self) -> Result<(), Refusal> {
         self.mirror.load_full().refresh().await
+    }
+
+    async fn committed_beyond(&self, seqno: Seqno) {
+        self.mirror.load_full().committed_beyond(seqno).await;
     }
 
     fn peer_standing(&self, key: &Fingerprint) -> PeerStanding {

@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use kedge_books::{Principal, Reply, Request};
-use kedge_trust::Fingerprint;
+use kedge_trust::{Fingerprint, Seqno};
 pub use kedge_wire::{Progress, Readiness, Role, Status};
 
 use crate::Refusal;
@@ -47,6 +47,9 @@ pub trait Service: Send + Sync + 'static {
     async fn confirm_commits(&self) -> Result<(), Refusal> {
         self.refresh().await
     }
+
+    /// Returns once this node has committed a transaction after `seqno`, or has closed.
+    async fn committed_beyond(&self, seqno: Seqno);
 
     fn peer_standing(&self, key: &Fingerprint) -> PeerStanding;
 

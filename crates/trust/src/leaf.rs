@@ -37,6 +37,8 @@ pub enum Kind {
     Change = 6,
     /// The turning on of a newer format.
     Upgrade = 7,
+    /// A change to an account's credit limit, or to whether it is frozen.
+    AccountChange = 8,
 }
 
 /// Appends a leaf's header to `out`. The body follows it.
@@ -76,6 +78,7 @@ pub fn kind(leaf: &[u8]) -> Option<Kind> {
         5 | 0x85 => Some(Kind::Genesis),
         6 | 0x86 => Some(Kind::Change),
         7 | 0x87 => Some(Kind::Upgrade),
+        8 | 0x88 => Some(Kind::AccountChange),
         _ => None,
     }
 }

@@ -104,6 +104,17 @@ impl Completeness {
 }
 
 impl Endorsement {
+    /// If transactions of the parent were lost: the last seqno up to which none was. A drill's copy
+    /// ends wherever its backup did, which to a reader is a loss like any other.
+    pub fn lost_after(&self) -> Option<Seqno> {
+        match self.completeness {
+            Completeness::LossAccepted { after, .. } | Completeness::Drill { after, .. } => {
+                Some(after.min(self.last))
+            }
+            _ => None,
+        }
+    }
+
     fn envelope(&self, signer: &PublicKey) -> CoseSign1 {
         let previous_link = self.previous_link.map(|hash| envelope::bytes(&hash.0));
         let fields = vec![

@@ -4,6 +4,7 @@
 //! Replies allow them, so that a client keeps working with a later node.
 
 mod gathered;
+mod parameters;
 mod replies;
 mod requests;
 mod status;
@@ -11,6 +12,7 @@ mod status;
 pub use gathered::Gathered;
 pub use kedge_books::limits::MAX_ITEMS;
 pub use kedge_trust::without_byte_order_mark;
+pub use parameters::*;
 pub use replies::*;
 pub use requests::*;
 pub use status::*;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use kedge_books::{AccountOutcome, Member, Outcome, Reason, Transaction};
-use kedge_trust::{Fingerprint, Seqno, Time};
+use kedge_books::{AccountChangeOutcome, AccountOutcome, Member, Outcome, Reason, Transaction};
+use kedge_trust::{Completeness, Epoch, Fingerprint, Seqno, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -22,6 +22,14 @@ pub struct Problem {
     /// With `sequence_conflict`: the number that the channel's next request must have.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expected: Option<u64>,
+    /// With `history_lost`: the last seqno kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub after: Option<Seqno>,
+    /// With `history_lost`: the epoch that began with the loss.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub epoch: Option<Epoch>,
 }
 
 /// One result for each item of a request, in the same order.
@@ -98,12 +106,45 @@ impl From<AccountOutcome> for AccountResult {
     }
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub enum AccountChangeResult {
+    Changed,
+    /// The account was like that already.
+    Unchanged,
+    Rejected {
+        reason: Reason,
+    },
+}
+
+impl From<AccountChangeOutcome> for AccountChangeResult {
+    fn from(outcome: AccountChangeOutcome) -> Self {
+        match outcome {
+            AccountChangeOutcome::Changed => Self::Changed,
+            AccountChangeOutcome::Unchanged => Self::Unchanged,
+            AccountChangeOutcome::UnknownAccount => Self::Rejected {
+                reason: Reason::UnknownAccount,
+            },
+        }
+    }
+}
+
+/// Accounts in order of id, all at one seqno.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Accounts {
+    pub accounts: Vec<Account>,
+    /// The `after` of the next list, or null if this is the last.
+    #[schema(required)]
+    pub next: Option<String>,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Account {
     pub id: String,
     pub bank: String,
     pub currency: String,
     pub credit_limit: u64,
+    pub frozen: bool,
     pub balance: i64,
     /// The committed seqno at which the account was read.
     #[schema(value_type = u64)]
@@ -133,8 +174,46 @@ pub struct Page {
     pub transactions: Vec<Transaction>,
     /// The `from` of the next page, or null at the end of the ledger. A page may be short, or
     /// even empty, without being the last.
-    #[schema(value_type = Option<u64>)]
+    #[schema(value_type = Option<u64>, required)]
     pub next: Option<Seqno>,
+    /// The place after this page, even at the end. Unlike `next`, it tells if what was read is lost.
+    pub cursor: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Recoveries {
+    /// Oldest first.
+    pub recoveries: Vec<Recovery>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Recovery {
+    /// The epoch that it began.
+    #[schema(value_type = u64)]
+    pub epoch: Epoch,
+    /// That epoch's identity.
+    #[schema(value_type = String)]
+    pub fingerprint: Fingerprint,
+    /// The last seqno that it kept.
+    #[schema(value_type = u64)]
+    pub last: Seqno,
+    /// One of `quorum`, `majority_running`, `majority_attested`, `loss_accepted` and `drill`, with
+    /// how many `disks` took part `of` how many.
+    #[schema(value_type = Object)]
+    pub completeness: Completeness,
+    /// The ledger's time there. Null in format 1, or while that part of the ledger is out of reach.
+    #[schema(value_type = Option<String>, format = DateTime, required)]
+    pub time: Option<Time>,
+    /// For a bank, and only at a loss: whether it has acknowledged it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub acknowledged: Option<bool>,
+}
+
+/// The answer to a bank that acknowledges a recovery.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Acknowledged {
+    #[schema(value_type = u64)]
+    pub acknowledged: Epoch,
 }
 
 /// Who may do what.
@@ -143,6 +222,9 @@ pub struct Listing {
     /// The fingerprints of the operator's keys.
     #[schema(value_type = Vec<String>)]
     pub operator: Vec<Fingerprint>,
+    /// The fingerprints of the auditors' keys.
+    #[schema(value_type = Vec<String>)]
+    pub auditors: Vec<Fingerprint>,
     /// The fingerprints of each bank's keys, by its name.
     #[schema(value_type = BTreeMap<String, Vec<String>>)]
     pub banks: BTreeMap<String, Vec<Fingerprint>>,

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::fmt;
 use std::marker::PhantomData;
 
-use kedge_books::{Change, NewAccount, Payment};
+use kedge_books::{AccountChange, Change, NewAccount, Payment};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
@@ -31,6 +31,15 @@ pub struct AccountsRequest<'a> {
     #[serde(deserialize_with = "items")]
     #[schema(value_type = Vec<NewAccount>, min_items = 1, max_items = 8192)]
     pub accounts: Cow<'a, [NewAccount]>,
+}
+
+/// Changes to accounts, applied in order.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AccountChangesRequest<'a> {
+    #[serde(deserialize_with = "items")]
+    #[schema(value_type = Vec<AccountChange>, min_items = 1, max_items = 8192)]
+    pub changes: Cow<'a, [AccountChange]>,
 }
 
 /// Changes to the directory, applied in order, all or none.

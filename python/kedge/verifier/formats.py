@@ -27,7 +27,7 @@ RECEIPT_HEADER = {1: -8, 3: "application/kedge.receipt.v1", 395: 1}
 PROOFS, INCLUSION, CLAIMS, LEAF = 396, -1, -70001, -70002
 COMPLETE_CASES = ("quorum", "majority_running", "majority_attested")
 KINDS = {1: "payment", 2: "account", 3: "evidence", 4: "endorsement", 5: "genesis", 6: "change"}
-KINDS[7] = "upgrade"
+KINDS |= {7: "upgrade", 8: "account_change"}
 # In format 2, any kind but a payment or an account is marked as having a trailer.
 MARK = 0x80
 KINDS |= {MARK + number: kind for number, kind in KINDS.items() if number > 2}

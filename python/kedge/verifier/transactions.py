@@ -13,6 +13,7 @@ REASONS = (
     "currency_mismatch",
     "insufficient_funds",
     "overflow",
+    "account_frozen",
 )
 TIME_BYTES, SALT_BYTES, DIGEST_BYTES = 6, 16, 32
 

@@ -6,7 +6,7 @@
 //! it are too, and so on to the last.
 //!
 //! Accounts are opened ahead of all payments, each of which sees only those before its own leaf.
-//! A block that changes the directory or the format is rare, and is executed in order.
+//! A block that changes the directory, a limit or the format is rare, and is executed in order.
 
 use std::sync::Arc;
 
@@ -55,7 +55,7 @@ pub(super) fn replay(books: &mut IndexedState, blocks: &[Block]) -> Result<(), D
 struct Scanned<'a> {
     block: &'a Block,
     opens: Vec<AccountRecord<'a>>,
-    /// False if it changes the directory, or needs a closer look to say what is wrong with it.
+    /// False if it changes the directory or a limit, or needs a closer look to say what is wrong with it.
     is_plain: bool,
 }
 
@@ -67,7 +67,7 @@ impl<'a> Scanned<'a> {
             Ok((Kind::Account, body)) => AccountRecord::read(body)
                 .map(|account| opens.push(account))
                 .is_ok(),
-            Ok((Kind::Change | Kind::Upgrade, _)) | Err(_) => false,
+            Ok((Kind::Change | Kind::AccountChange | Kind::Upgrade, _)) | Err(_) => false,
             Ok(_) => true,
         });
         Self {

@@ -7,7 +7,7 @@ use kedge_trust::{Format, Link, Seqno};
 
 use super::format;
 use super::rules::{IndexedState, Plan, Sent, Turn};
-use crate::account::{AccountOutcome, NewAccount};
+use crate::account::{AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount};
 use crate::batch::Batch;
 use crate::block::{Block, LeafWriter};
 use crate::directory::{BankNumber, Change};
@@ -56,6 +56,7 @@ pub(super) fn execute(
                     .map(|account| draft.open(account));
                 replies.push(Reply::Accounts(outcomes.collect()));
             }
+            Request::AccountChanges(changes) => replies.push(draft.change_accounts(&changes.0)),
             Request::Changes(changes) => replies.push(Reply::Changes(draft.change(changes))),
             Request::Evidence(evidence) => {
                 replies.push(draft.record(Kind::Evidence, &evidence.encode()))
@@ -93,7 +94,7 @@ struct Draft<'a> {
 }
 
 impl Draft<'_> {
-    /// Executes a run of batches. No account opens within it, so all are planned at once.
+    /// Executes a run of batches. No account opens or changes within it, so all are planned at once.
     fn pay_all(&mut self, run: &[Request], replies: &mut Vec<Reply>) {
         let mut batches = Vec::with_capacity(run.len());
         let mut payments = Vec::with_capacity(run.iter().map(Request::items).sum());
@@ -190,9 +191,25 @@ impl Draft<'_> {
         outcome
     }
 
+    fn change_accounts(&mut self, changes: &[AccountChange]) -> Reply {
+        if let Err(refusal) = self.books.require(Format::V2) {
+            return Reply::Changes(Err(refusal));
+        }
+        let change = |change| match self.books.change_account(change, self.effects) {
+            Ok(record) => {
+                let body = wire::pack(&record);
+                self.leaves
+                    .push(Kind::AccountChange, |out| out.extend(body));
+                AccountChangeOutcome::Changed
+            }
+            Err(outcome) => outcome,
+        };
+        Reply::AccountChanges(changes.iter().map(change).collect())
+    }
+
     fn change(&mut self, changes: &[Change]) -> Result<(), String> {
         for change in self.books.change(changes, self.effects)? {
-            self.record(Kind::Change, &wire::pack(change));
+            self.record(Kind::Change, &change.encode());
         }
         Ok(())
     }

@@ -6,6 +6,7 @@
 mod bulk;
 mod execute;
 mod format;
+mod ids;
 mod index;
 mod replay;
 mod rules;
@@ -20,6 +21,7 @@ use kedge_trust::leaf::{self, Kind};
 use kedge_trust::merkle::{CompactRange, Frontier};
 use kedge_trust::{BlockHeader, Epoch, Hash, LedgerId, Receipt, Seqno, ServiceKey, Term};
 
+pub use self::ids::AccountIds;
 pub use self::replay::Divergence;
 pub use self::view::View;
 

@@ -4,7 +4,7 @@
 //! The steps are then taken in order here, or for a whole segment at once in [`super::bulk`].
 
 use kedge_trust::leaf::Kind;
-use kedge_trust::{Hash, Seqno, Time};
+use kedge_trust::{Format, Hash, Seqno, Time};
 
 use super::format;
 use super::rules::{IndexedState, Plan, Sent, Turn};
@@ -12,14 +12,14 @@ use crate::account::AccountOutcome;
 use crate::batch::RequestOrigin;
 use crate::block::Block;
 use crate::cache::stream;
-use crate::directory::{BankNumber, Change};
+use crate::directory::BankNumber;
 use crate::effects::Effects;
 use crate::payment::{Outcome, Reason};
-use crate::record::{self, AccountRecord, PaymentRecord};
+use crate::record::{self, AccountRecord, ChangeRecord, PaymentRecord, RecordedAccountChange};
 use crate::stamp::Stamp;
 use crate::state::channels::Channel;
 use crate::transaction::Transaction;
-use crate::wire::{self, Malformed};
+use crate::wire::Malformed;
 
 /// A block that does not follow from the state that it was given to.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -68,7 +68,8 @@ pub(super) enum ReplayStep<'a> {
         count: usize,
     },
     Account(AccountRecord<'a>),
-    Changes(Vec<Change>),
+    AccountChange(RecordedAccountChange),
+    Changes(Vec<ChangeRecord>),
     /// One of the service's own records, which change nothing but the tree.
     Record,
 }
@@ -165,8 +166,12 @@ impl<'a> Prepared<'a> {
                     .push(ReplayStep::Account(AccountRecord::read(body)?));
                 self.open += 1;
             }
+            (Kind::AccountChange, body) => {
+                let record = RecordedAccountChange::read(body)?;
+                self.steps.push(ReplayStep::AccountChange(record));
+            }
             (Kind::Change, body) => {
-                let change = wire::unpack(body, "a change is unreadable")?;
+                let change = ChangeRecord::read(body)?;
                 match self.steps.last_mut() {
                     Some(ReplayStep::Changes(changes)) => changes.push(change),
                     _ => self.steps.push(ReplayStep::Changes(vec![change])),
@@ -264,16 +269,29 @@ impl<'a> Prepared<'a> {
                         ));
                     }
                 },
-                ReplayStep::Changes(changes) => match books.change(changes, effects) {
-                    Ok(made) if made.len() == changes.len() => made.len() as u64,
-                    Ok(_) => {
+                ReplayStep::AccountChange(record) => {
+                    let allowed = books.require(Format::V2);
+                    allowed.map_err(|refusal| Divergence::at(seqno, refusal))?;
+                    if books.change_account(&record.request(), effects).as_ref() != Ok(record) {
                         return Err(Divergence::at(
                             seqno,
-                            "a recorded change makes no difference",
+                            "the account is not as the change says",
                         ));
                     }
-                    Err(refusal) => return Err(Divergence::at(seqno, refusal)),
-                },
+                    1
+                }
+                ReplayStep::Changes(records) => {
+                    match books.change(records.iter().map(|record| &record.change), effects) {
+                        Ok(made) if made == *records => made.len() as u64,
+                        Ok(_) => {
+                            return Err(Divergence::at(
+                                seqno,
+                                "a recorded change makes no difference, or names the wrong bank",
+                            ));
+                        }
+                        Err(refusal) => return Err(Divergence::at(seqno, refusal)),
+                    }
+                }
                 ReplayStep::Record => {
                     effects.has_records = true;
                     1
@@ -294,9 +312,8 @@ impl<'a> Prepared<'a> {
     ) -> Result<Vec<Outcome>, Divergence> {
         let mut outcomes = Vec::with_capacity(payments.len());
         for (seqno, payment) in (first.0..).zip(payments) {
-            if matches!(self.plans[payment], Err(Reason::UnknownAccount))
-                && !effects.opened.is_empty()
-            {
+            let is_unknown = matches!(self.plans[payment], Err(Reason::UnknownAccount));
+            if (is_unknown && !effects.opened.is_empty()) || !effects.limits.is_empty() {
                 self.plans[payment] = books.plan(&Sent {
                     bank,
                     ..self.payments[payment]

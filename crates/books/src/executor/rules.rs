@@ -1,25 +1,27 @@
 //! The rules of the books: the only code that moves money or opens an account.
 //!
-//! A payment is judged in two steps. *Planning* checks all that depends on the accounts' terms,
-//! which never change, so it can run ahead and in parallel. *Settling* checks and moves the
-//! balances, one payment after another.
+//! A payment is judged in two steps. *Planning* checks all that depends on the accounts' terms and
+//! limits, which no payment changes, so it can run ahead and in parallel. *Settling* checks and
+//! moves the balances, one payment after another.
 
 use std::sync::Arc;
 
+use kedge_trust::Format;
 use rayon::prelude::*;
 
 use super::index::Index;
-use crate::account::AccountOutcome;
+use crate::account::{AccountChange, AccountChangeOutcome, AccountOutcome};
 use crate::batch::Order;
 use crate::cache::GROUP;
-use crate::directory::{BankNumber, Change};
-use crate::effects::{BalanceChange, ChannelChange, Effects};
+use crate::directory::{BankNumber, Change, Principal};
+use crate::effects::{BalanceChange, ChannelChange, Effects, LimitChange};
 use crate::limits::MAX_CHANNELS;
 use crate::payment::{Outcome, Reason};
-use crate::record::AccountRecord;
+use crate::record::{AccountRecord, ChangeRecord, RecordedAccountChange};
 use crate::state::State;
-use crate::state::accounts::{AccountNumber, Terms};
+use crate::state::accounts::{AccountNumber, Accounts, Terms};
 use crate::state::channels::Channel;
+use crate::state::limits::Limit;
 use crate::wire::Put;
 
 /// Payments that are worth waking another thread to plan.
@@ -38,7 +40,7 @@ pub(super) struct Transfer {
 
 /// What a payment comes to if the balances allow it.
 ///
-/// Only [`Reason::UnknownAccount`] can go stale, when an account is opened after planning.
+/// [`Reason::UnknownAccount`] goes stale when an account is opened, and any plan when one is changed.
 pub(super) type Plan = Result<Transfer, Reason>;
 
 /// A payment with the bank that sent it.
@@ -81,7 +83,12 @@ impl IndexedState {
     }
 
     pub fn plan(&self, sent: &Sent<'_>) -> Plan {
-        judge(sent, self.find(sent.order.from), self.find(sent.order.to))
+        judge(
+            &self.state.accounts,
+            sent,
+            self.find(sent.order.from),
+            self.find(sent.order.to),
+        )
     }
 
     /// [`IndexedState::plan`] for many payments; in parallel, if there are enough.
@@ -121,7 +128,12 @@ impl IndexedState {
             }
         });
         for (sent, plan) in payments.iter().zip(plans) {
-            *plan = judge(sent, found.next().flatten(), found.next().flatten());
+            *plan = judge(
+                &self.state.accounts,
+                sent,
+                found.next().flatten(),
+                found.next().flatten(),
+            );
         }
     }
 
@@ -239,17 +251,71 @@ impl IndexedState {
         AccountOutcome::Opened
     }
 
-    /// Makes all of the changes or none, and returns those that made a difference.
+    /// Gives what is to be recorded, or else why nothing is.
+    pub fn change_account(
+        &mut self,
+        change: &AccountChange,
+        effects: &mut Effects,
+    ) -> Result<RecordedAccountChange, AccountChangeOutcome> {
+        let found = self.find(change.id.as_bytes());
+        let (account, terms) = found.ok_or(AccountChangeOutcome::UnknownAccount)?;
+        let before = self.state.accounts.limit(account, &terms);
+        let after = Limit {
+            credit_limit: change.credit_limit.unwrap_or(before.credit_limit),
+            frozen: change.frozen.unwrap_or(before.frozen),
+        };
+        if after == before {
+            return Err(AccountChangeOutcome::Unchanged);
+        }
+        let bank = self.state.directory.bank_name(terms.bank).to_owned();
+        effects.limits.push(LimitChange {
+            account,
+            before: self.state.accounts.set_limit(account, Some(after)),
+            after,
+        });
+        Ok(RecordedAccountChange {
+            id: change.id.clone(),
+            bank,
+            credit_limit: after.credit_limit,
+            frozen: after.frozen,
+            before,
+        })
+    }
+
+    /// Refuses what the ledger's format cannot record.
+    pub fn require(&self, format: Format) -> Result<(), String> {
+        (self.state.format >= format).then_some(()).ok_or_else(|| {
+            format!(
+                "this needs format {format}, which begins once every replica runs a release that \
+                 writes it; `kedge status` shows their versions"
+            )
+        })
+    }
+
+    /// Makes all of the changes or none, and returns the records of those that made a difference.
     pub fn change<'a>(
         &mut self,
-        changes: &'a [Change],
+        changes: impl IntoIterator<Item = &'a Change>,
         effects: &mut Effects,
-    ) -> Result<Vec<&'a Change>, String> {
+    ) -> Result<Vec<ChangeRecord>, String> {
         let mut directory = (*self.state.directory).clone();
         let mut made = Vec::new();
         for change in changes {
+            self.require(change.format())?;
+            let revoked = match change {
+                Change::RevokeKey { key } if self.state.format >= Format::V2 => {
+                    directory.principal(key)
+                }
+                _ => None,
+            };
             if directory.apply(change)? {
-                made.push(change);
+                made.push(ChangeRecord {
+                    change: change.clone(),
+                    revoked_from: match revoked {
+                        Some(Principal::Bank(name)) => Some(name),
+                        _ => None,
+                    },
+                });
             }
         }
         if !made.is_empty() {
@@ -281,7 +347,7 @@ pub(super) fn credited(balance: i64, amount: i64) -> Option<i64> {
 type Found<'a> = Option<(AccountNumber, Terms<'a>)>;
 
 #[inline]
-fn judge(sent: &Sent<'_>, payer: Found<'_>, payee: Found<'_>) -> Plan {
+fn judge(accounts: &Accounts, sent: &Sent<'_>, payer: Found<'_>, payee: Found<'_>) -> Plan {
     let were_open = |((from, _), (to, _)): &((AccountNumber, _), (AccountNumber, _))| {
         from.max(to).get() < sent.open
     };
@@ -301,11 +367,15 @@ fn judge(sent: &Sent<'_>, payer: Found<'_>, payee: Found<'_>) -> Plan {
     {
         return Err(Reason::CurrencyMismatch);
     }
+    let limit = accounts.limit(from, &payer);
+    if limit.frozen || accounts.limit(to, &payee).frozen {
+        return Err(Reason::AccountFrozen);
+    }
     Ok(Transfer {
         from,
         to,
         payee_bank: payee.bank,
         amount: sent.order.amount,
-        floor: -payer.credit_limit.cast_signed(),
+        floor: -limit.credit_limit.cast_signed(),
     })
 }

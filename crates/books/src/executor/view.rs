@@ -9,8 +9,8 @@ use std::sync::Arc;
 use kedge_trust::merkle::Frontier;
 use kedge_trust::{Format, Seqno};
 
-use super::Committed;
 use super::rules::IndexedState;
+use super::{AccountIds, Committed};
 use crate::account::Account;
 use crate::directory::{BankNumber, Directory};
 use crate::effects::{Before, ChannelChange};
@@ -56,15 +56,33 @@ impl<'a> View<'a> {
             .iter()
             .flat_map(|block| &block.effects.balances);
         let oldest = changes.find(|change| change.account == account);
+        let mut limit_changes = self
+            .uncommitted
+            .iter()
+            .flat_map(|block| &block.effects.limits);
+        let limit = match limit_changes.find(|change| change.account == account) {
+            Some(oldest) => oldest.before.unwrap_or(terms.first_limit()),
+            None => self.books.state.accounts.limit(account, &terms),
+        };
         Some(Account {
             id: id.to_owned(),
             bank: self.borrow_directory().bank_name(terms.bank).to_owned(),
             currency: String::from_utf8_lossy(terms.currency).into_owned(),
-            credit_limit: terms.credit_limit,
+            credit_limit: limit.credit_limit,
+            frozen: limit.frozen,
             balance: oldest.map_or(self.books.state.accounts.balance(account), |change| {
                 change.before
             }),
         })
+    }
+
+    pub fn account_ids(&self) -> AccountIds {
+        let chunks = self.books.state.accounts.chunks.iter();
+        AccountIds {
+            columns: chunks.map(|chunk| chunk.terms.clone()).collect(),
+            directory: self.directory(),
+            count: self.account_count(),
+        }
     }
 
     /// The last sequence number applied on a channel; 0 for none.

@@ -3,13 +3,13 @@
 //! A chunk's two columns are held in memory in exactly the bytes of their pieces, so loading and
 //! hashing them converts nothing. Every chunk but the last is full, and none is empty.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::{Bytes, BytesMut};
 use kedge_trust::Hash;
 use rayon::prelude::*;
 
-use super::limits::LimitColumn;
+use super::limits::{Limit, LimitColumn};
 use crate::cache::fetch;
 use crate::directory::BankNumber;
 use crate::limits::MAX_AMOUNT;
@@ -63,6 +63,15 @@ impl<'a> Terms<'a> {
         })
     }
 
+    /// The account's limit until the operator sets another.
+    #[inline]
+    pub fn first_limit(&self) -> Limit {
+        Limit {
+            credit_limit: self.credit_limit,
+            frozen: false,
+        }
+    }
+
     pub fn put(&self, out: &mut Vec<u8>) {
         out.put_short(self.id);
         out.put_short(self.currency);
@@ -76,6 +85,8 @@ impl<'a> Terms<'a> {
 pub(crate) struct TermsColumn {
     bytes: Bytes,
     starts: Arc<Vec<u32>>,
+    /// The slots in order of bank and id, once somebody has asked.
+    sorted: Arc<OnceLock<Box<[u16]>>>,
     hash: Option<Hash>,
 }
 
@@ -86,6 +97,7 @@ impl TermsColumn {
         Ok(Self {
             bytes,
             starts,
+            sorted: Arc::default(),
             hash: Some(hash),
         })
     }
@@ -98,6 +110,17 @@ impl TermsColumn {
     pub fn get(&self, slot: usize) -> Terms<'_> {
         Terms::read(&mut Reader::new(&self.bytes[self.starts[slot] as usize..]))
             .expect("checked on the way in")
+    }
+
+    pub fn sorted(&self) -> &[u16] {
+        self.sorted.get_or_init(|| {
+            let mut slots = Box::from_iter(0..self.len() as u16);
+            slots.sort_by_cached_key(|&slot| {
+                let terms = self.get(slot.into());
+                (terms.bank, terms.id)
+            });
+            slots
+        })
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -127,7 +150,7 @@ impl TermsColumn {
         } else {
             bytes.freeze()
         };
-        self.hash = None;
+        self.forget_derived();
         Ok(())
     }
 
@@ -135,7 +158,15 @@ impl TermsColumn {
         self.bytes
             .truncate(self.bytes.len() - self.since(len).len());
         Arc::make_mut(&mut self.starts).truncate(len);
+        self.forget_derived();
+    }
+
+    fn forget_derived(&mut self) {
         self.hash = None;
+        match Arc::get_mut(&mut self.sorted) {
+            Some(sorted) => drop(sorted.take()),
+            None => self.sorted = Arc::default(),
+        }
     }
 }
 
@@ -316,6 +347,20 @@ impl Accounts {
     pub fn set_balance(&mut self, account: AccountNumber, balance: i64) {
         let (chunk, slot) = account.place();
         self.chunks[chunk].balances.set(slot, balance);
+    }
+
+    /// The limit in force for the account that has these terms.
+    #[inline]
+    pub fn limit(&self, account: AccountNumber, terms: &Terms<'_>) -> Limit {
+        let (chunk, slot) = account.place();
+        let set = self.chunks[chunk].limits.get(slot);
+        set.unwrap_or_else(|| terms.first_limit())
+    }
+
+    /// Returns what was set before.
+    pub fn set_limit(&mut self, account: AccountNumber, limit: Option<Limit>) -> Option<Limit> {
+        let (chunk, slot) = account.place();
+        self.chunks[chunk].limits.set(slot, limit)
     }
 
     /// Opens the one account whose terms are `encoded`.

@@ -17,7 +17,7 @@ use super::channels::{Channel, Channels};
 use super::limits::LimitColumn;
 use super::{State, links};
 use crate::bits::Bits;
-use crate::directory::BankNumber;
+use crate::directory::{BankNumber, Directory};
 use crate::wire::{self, Malformed, Put, Reader};
 
 /// The domain tag and format version with which a delta starts.
@@ -193,8 +193,7 @@ pub(super) fn apply_all(
     ages: &[Seqno],
 ) -> Result<(), Malformed> {
     if let Some(delta) = deltas.iter().rfind(|delta| !delta.directory.is_empty()) {
-        state.directory =
-            wire::unpack(delta.part(&delta.directory), "the directory is unreadable")?;
+        state.directory = Directory::decode(delta.part(&delta.directory))?.into();
     }
     if let Some(last) = deltas.last() {
         (state.format, state.time) = (last.format, last.time);
@@ -313,7 +312,7 @@ impl Changed {
         out.extend_from_slice(&self.after.0.to_le_bytes());
         out.extend_from_slice(&state.seqno().0.to_le_bytes());
         out.put_long(&if self.directory {
-            wire::pack(&state.directory)
+            state.directory.encode()
         } else {
             Vec::new()
         });

@@ -6,17 +6,21 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
 use super::accounts::CHUNK;
 use crate::limits::MAX_AMOUNT;
 use crate::wire::{Malformed, Put, Reader};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Limit {
-    credit_limit: u64,
-    frozen: bool,
+/// What the operator can change about an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Limit {
+    pub credit_limit: u64,
+    pub frozen: bool,
 }
 
-/// The limits set in one chunk, by slot. None is ever removed. Clones share them until one changes.
+/// The limits set in one chunk, by slot. None that is committed is ever removed. Clones share them until one changes.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct LimitColumn(Option<Arc<BTreeMap<u16, Limit>>>);
 
@@ -28,6 +32,22 @@ impl LimitColumn {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_none()
+    }
+
+    #[inline]
+    pub fn get(&self, slot: usize) -> Option<Limit> {
+        self.0.as_ref()?.get(&(slot as u16)).copied()
+    }
+
+    /// Returns what was set before. `None` takes back a slot's first limit.
+    pub fn set(&mut self, slot: usize, limit: Option<Limit>) -> Option<Limit> {
+        let limits = Arc::make_mut(self.0.get_or_insert_default());
+        let before = match limit {
+            Some(limit) => limits.insert(slot as u16, limit),
+            None => limits.remove(&(slot as u16)),
+        };
+        self.0.take_if(|limits| limits.is_empty());
+        before
     }
 
     /// Whether every slot with a limit is below `len`.

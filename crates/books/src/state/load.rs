@@ -43,9 +43,7 @@ impl Piece {
             .map_err(|_| Malformed("a piece is too large"))?;
         let hash = wire::blake3(&bytes);
         let content = match id {
-            PieceId::Directory => {
-                Content::Directory(wire::unpack(&bytes, "the directory is unreadable")?)
-            }
+            PieceId::Directory => Content::Directory(Directory::decode(&bytes)?.into()),
             PieceId::Channels(bank) => {
                 let bank = bank
                     .try_into()

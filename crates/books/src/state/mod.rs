@@ -6,7 +6,7 @@
 pub(crate) mod accounts;
 pub(crate) mod channels;
 pub(crate) mod delta;
-mod limits;
+pub(crate) mod limits;
 mod links;
 mod load;
 mod outline;
@@ -177,7 +177,7 @@ impl State {
     pub fn piece(&self, id: PieceId) -> Option<Bytes> {
         let chunk = |index: u32| self.accounts.chunks.get(index as usize);
         Some(match id {
-            PieceId::Directory => wire::pack(&self.directory).into(),
+            PieceId::Directory => self.directory.encode().into(),
             PieceId::Channels(bank) => self
                 .channels
                 .buckets

@@ -76,7 +76,7 @@ impl State {
         slice.put_varint(part.number());
         slice.put_long(&match part {
             Part::Links => links::encode(&self.links),
-            Part::Directory => wire::pack(&self.directory),
+            Part::Directory => self.directory.encode(),
             Part::Channels(bank) => self.channels.buckets[&BankNumber(bank)].encode(),
             Part::Chunk(index) => encode_chunk(&self.accounts.chunks[index as usize]),
         });
@@ -151,7 +151,7 @@ impl Slice {
             match part.ok_or(Malformed("a slice holds an unknown part"))? {
                 Part::Links => slice.links = Some(links::decode(body)?),
                 Part::Directory => {
-                    slice.directory = Some(wire::unpack(body, "the directory is unreadable")?);
+                    slice.directory = Some(Directory::decode(body)?.into());
                 }
                 Part::Channels(bank) => {
                     (slice.channels).push((BankNumber(bank), Bucket::from_piece(body)?));

@@ -27,6 +27,9 @@ impl Script {
         match self.rng.random_range(0..10) {
             0 => Action::AddBank(bank),
             1..=3 => Action::Open((0..items).map(|_| self.account()).collect()),
+            4 if books.time.is_some() => {
+                Action::Change((0..items).map(|_| self.change()).collect())
+            }
             _ => {
                 let channel = CHANNELS.choose(&mut self.rng).unwrap().to_string();
                 let last = books.channels.get(&(bank.clone(), channel.clone()));
@@ -66,6 +69,16 @@ impl Script {
             self.currency(),
             credit_limit,
         )
+    }
+
+    fn change(&mut self) -> AccountChange {
+        let limits = [None, Some(0), Some(500), Some(MAX_AMOUNT)];
+        let freezes = [None, Some(false), Some(false), Some(true)];
+        AccountChange {
+            id: self.id(),
+            credit_limit: *limits.choose(&mut self.rng).unwrap(),
+            frozen: *freezes.choose(&mut self.rng).unwrap(),
+        }
     }
 
     fn payment(&mut self) -> Payment {
@@ -200,6 +213,19 @@ impl Run {
             for id in (0..20).map(|_| script.id()) {
                 assert_eq!(view.account(&id), reference.account(&id), "seed {seed}");
             }
+            let (after, bank) = (
+                script.id(),
+                BANKS.get(script.rng.random_range(0..4)).copied(),
+            );
+            let listed = reference.accounts.iter().filter(|(id, (account, _))| {
+                **id > after && bank.is_none_or(|bank| bank == account.bank)
+            });
+            let listed = Vec::from_iter(listed.map(|(id, _)| id.clone()).take(9));
+            assert_eq!(
+                view.account_ids().after(bank, &after, 9),
+                listed,
+                "seed {seed}"
+            );
             for bank in BANKS {
                 let channels = reference.channels(bank);
                 assert_eq!(view.channels(bank), channels, "seed {seed}");
@@ -328,6 +354,7 @@ fn replay_in_order(executor: &mut Executor, blocks: &[Block]) -> Result<(), Dive
         };
         executor.replay(&Block {
             signature: header.sign(&key),
+            closes: block.closes.as_ref().map(|_| tree),
             ..block.clone()
         })?;
         executor.commit();
@@ -346,9 +373,8 @@ fn a_falsified_segment_gets_the_same_verdict_in_bulk_as_in_order() {
                 let mut blocks = segment.blocks.clone();
                 falsify(&mut blocks, &mut rng);
                 let (mut ordered, mut bulk) = (before.clone(), before.clone());
-                let due = replay_in_order(&mut ordered, &blocks)
-                    .ok()
-                    .map(|()| ordered.digest());
+                let verdict = replay_in_order(&mut ordered, &blocks);
+                let due = verdict.is_ok().then(|| ordered.digest());
                 let end = due
                     .map_or(&segment.end, |_| ordered.state().frontier())
                     .clone();
@@ -356,7 +382,7 @@ fn a_falsified_segment_gets_the_same_verdict_in_bulk_as_in_order() {
                     .replay_hashed(&blocks, end)
                     .ok()
                     .map(|()| bulk.digest());
-                assert_eq!(found, due, "seed {seed}");
+                assert_eq!(found, due, "seed {seed}: {verdict:?}");
                 verdicts[usize::from(due.is_some())] += 1;
             }
             before

@@ -9,6 +9,7 @@ use kedge_trust::Seqno;
 pub enum Action {
     AddBank(String),
     Open(Vec<NewAccount>),
+    Change(Vec<AccountChange>),
     Pay {
         bank: String,
         channel: String,
@@ -24,6 +25,7 @@ impl Action {
                 Request::Changes(vec![crate::harness::add_bank(name, name.as_bytes()[0])])
             }
             Self::Open(accounts) => crate::harness::open(accounts.clone()),
+            Self::Change(changes) => Request::account_changes(changes.clone()).unwrap(),
             Self::Pay {
                 bank,
                 channel,
@@ -41,6 +43,7 @@ pub struct Reference {
     pub time: Option<kedge_trust::Time>,
     pub banks: Vec<String>,
     pub accounts: BTreeMap<String, (NewAccount, i128)>,
+    pub limits: BTreeMap<String, Limit>,
     pub channels: BTreeMap<(String, String), (u64, Vec<Payment>, Reply)>,
 }
 
@@ -56,6 +59,9 @@ impl Reference {
             }
             Action::Open(accounts) => {
                 Reply::Accounts(accounts.iter().map(|account| self.open(account)).collect())
+            }
+            Action::Change(changes) => {
+                Reply::AccountChanges(changes.iter().map(|change| self.change(change)).collect())
             }
             Action::Pay { bank, .. } if !self.banks.contains(bank) => Reply::UnknownBank,
             Action::Pay {
@@ -100,10 +106,29 @@ impl Reference {
             None => {
                 self.accounts
                     .insert(account.id.clone(), (account.clone(), 0));
+                let limit = Limit {
+                    credit_limit: account.credit_limit,
+                    frozen: false,
+                };
+                self.limits.insert(account.id.clone(), limit);
                 self.seqno += 1;
                 AccountOutcome::Opened
             }
         }
+    }
+
+    fn change(&mut self, change: &AccountChange) -> AccountChangeOutcome {
+        let Some(limit) = self.limits.get_mut(&change.id) else {
+            return AccountChangeOutcome::UnknownAccount;
+        };
+        let before = *limit;
+        limit.credit_limit = change.credit_limit.unwrap_or(limit.credit_limit);
+        limit.frozen = change.frozen.unwrap_or(limit.frozen);
+        if *limit == before {
+            return AccountChangeOutcome::Unchanged;
+        }
+        self.seqno += 1;
+        AccountChangeOutcome::Changed
     }
 
     fn pay(&mut self, bank: &str, payment: &Payment) -> Outcome {
@@ -121,7 +146,12 @@ impl Reference {
             {
                 Reason::CurrencyMismatch
             }
-            (Some((from, balance)), _) if balance - amount < -i128::from(from.credit_limit) => {
+            _ if self.limits[&payment.from].frozen || self.limits[&payment.to].frozen => {
+                Reason::AccountFrozen
+            }
+            (Some((_, balance)), _)
+                if balance - amount < -i128::from(self.limits[&payment.from].credit_limit) =>
+            {
                 Reason::InsufficientFunds
             }
             (_, Some((_, balance))) if balance + amount > i128::from(i64::MAX) => Reason::Overflow,
@@ -137,18 +167,20 @@ impl Reference {
     pub fn account(&self, id: &str) -> Option<Account> {
         let (
             NewAccount {
-                id,
-                bank,
-                currency,
-                credit_limit,
+                id, bank, currency, ..
             },
             balance,
         ) = self.accounts.get(id)?.clone();
+        let Limit {
+            credit_limit,
+            frozen,
+        } = self.limits[&id];
         Some(Account {
             id,
             bank,
             currency,
             credit_limit,
+            frozen,
             balance: balance.try_into().unwrap(),
         })
     }

@@ -197,12 +197,14 @@ impl Service for Node {
     /// Like a node that learns, while it confirms the read, that every key was revoked.
     async fn query(&self, _: Principal, _: Query) -> Result<Answer, Refusal> {
         self.script.lock().keys.clear();
-        Ok(Answer(r#"{"sequence": 7}"#.into()))
+        Ok(Answer::Body(r#"{"sequence": 7}"#.into()))
     }
 
     async fn refresh(&self) -> Result<(), Refusal> {
         Ok(())
     }
+
+    async fn committed_beyond(&self, _: Seqno) {}
 
     fn peer_standing(&self, _: &Fingerprint) -> PeerStanding {
         PeerStanding::Trusted

@@ -28,7 +28,7 @@ pub enum Bank {
 pub enum Key {
     /// Make a private key and its certificate, as PATH.key and PATH.pem
     New { path: PathBuf },
-    /// Give a bank or the operator another key (operator)
+    /// Give a bank, an auditor or the operator another key (operator)
     Add {
         /// A certificate, or a key's fingerprint
         #[arg(value_name = "CERTIFICATE")]
@@ -36,17 +36,20 @@ pub enum Key {
         /// The bank that holds the key
         #[arg(
             long,
-            required_unless_present = "operator",
-            conflicts_with = "operator"
+            required_unless_present_any = ["operator", "auditor"],
+            conflicts_with_all = ["operator", "auditor"]
         )]
         bank: Option<String>,
         /// The operator holds the key
         #[arg(long)]
         operator: bool,
+        /// An auditor holds the key, and may read everything and write nothing
+        #[arg(long, conflicts_with = "operator")]
+        auditor: bool,
         #[command(flatten)]
         connection: Connection,
     },
-    /// Replace a bank's or the operator's key with another, in one step (operator)
+    /// Replace a key with another, in one step (operator)
     Rotate {
         /// The certificate or fingerprint of the key to revoke
         old: String,
@@ -55,7 +58,7 @@ pub enum Key {
         #[command(flatten)]
         connection: Connection,
     },
-    /// Revoke keys of banks or the operator, on open connections too (operator)
+    /// Revoke keys of banks, auditors or the operator, on open connections too (operator)
     Revoke {
         /// Certificates, or fingerprints
         #[arg(value_name = "CERTIFICATE", required = true)]
@@ -85,6 +88,7 @@ impl Key {
             Self::Add {
                 new,
                 bank,
+                auditor,
                 connection,
                 ..
             } => {
@@ -100,9 +104,14 @@ impl Key {
                     let message = format!("there is no bank {name}; `kedge bank add` adds one");
                     return Err(Refusal::new(Code::UnknownBank, message).into());
                 }
+                let holder = match bank {
+                    Some(name) => Holder::Bank(name),
+                    None if auditor => Holder::Auditor,
+                    None => Holder::Operator,
+                };
                 apply(
                     &connection,
-                    &[grant(bank, key)],
+                    &[grant(holder, key)],
                     &format!("Added the key {key}."),
                     out,
                 )
@@ -157,26 +166,34 @@ pub async fn apply(
     out.print(&json!({ "applied": changes }), done)
 }
 
-/// Gives a key to a bank, or else to the operator.
-fn grant(bank: Option<String>, key: Fingerprint) -> Change {
-    match bank {
-        Some(name) => Change::AddBank { name, key },
-        None => Change::AddOperator { key },
+enum Holder {
+    Bank(String),
+    Auditor,
+    Operator,
+}
+
+fn grant(holder: Holder, key: Fingerprint) -> Change {
+    match holder {
+        Holder::Bank(name) => Change::AddBank { name, key },
+        Holder::Auditor => Change::AddAuditor { key },
+        Holder::Operator => Change::AddOperator { key },
     }
 }
 
-/// The bank that holds a key, or `None` if the operator does.
-async fn holder(connection: &Connection, key: Fingerprint) -> anyhow::Result<Option<String>> {
+async fn holder(connection: &Connection, key: Fingerprint) -> anyhow::Result<Holder> {
     let listing = connection.client()?.directory().await?;
-    let bank = listing
+    let banks = listing
         .banks
         .into_iter()
-        .find(|(_, keys)| keys.contains(&key));
-    if bank.is_none() && !listing.operator.contains(&key) {
-        let message = format!("no bank or operator holds the key {key}; see `kedge directory`");
-        return Err(Refusal::new(Code::NotFound, message).into());
-    }
-    Ok(bank.map(|(name, _)| name))
+        .map(|(name, keys)| (Holder::Bank(name), keys));
+    let others = [
+        (Holder::Auditor, listing.auditors),
+        (Holder::Operator, listing.operator),
+    ];
+    let found = banks.chain(others).find(|(_, keys)| keys.contains(&key));
+    let message =
+        format!("no bank, auditor or operator holds the key {key}; see `kedge directory`");
+    Ok(found.ok_or(Refusal::new(Code::NotFound, message))?.0)
 }
 
 /// The key that an argument names, by its fingerprint or by a certificate file.

@@ -1,13 +1,15 @@
 //! Commands that call a running service, through the same client that banks use.
 
-mod banking;
+mod accounts;
 pub mod connection;
 mod keys;
 mod nodes;
 mod pay;
+mod recoveries;
 mod rows;
 mod status;
 pub mod table;
+mod transactions;
 mod verdict;
 
 use crate::output::Output;
@@ -17,15 +19,25 @@ pub enum Command {
     /// Say whether the service takes payments, and show how each node is
     Status(status::Status),
     /// Open accounts (operator)
-    OpenAccounts(banking::OpenAccounts),
+    OpenAccounts(accounts::OpenAccounts),
+    /// Change accounts' credit limits, or freeze them (operator)
+    ChangeAccounts(accounts::ChangeAccounts),
     /// Make a payment, or a file of them (bank)
     Pay(pay::Pay),
     /// Show an account and its balance
-    Balance(banking::Balance),
+    Balance(accounts::Balance),
+    /// List accounts in order of id
+    Accounts(accounts::Accounts),
     /// List transactions in ledger order
-    Transactions(banking::Transactions),
+    Transactions(transactions::Transactions),
+    /// Show one transaction
+    Transaction(transactions::Transaction),
     /// Save a transaction's receipt
-    Receipt(banking::Receipt),
+    Receipt(transactions::Receipt),
+    /// List the service's recoveries, and any loss that one accepted
+    Recoveries(recoveries::Recoveries),
+    /// Say that this bank has undone what it read of an accepted loss (bank)
+    Acknowledge(recoveries::Acknowledge),
     /// List the banks, keys and nodes that the service knows (operator)
     Directory(status::Directory),
     /// Add banks (operator)
@@ -50,6 +62,11 @@ impl Command {
             match self {
                 Self::Status(command) => command.run(out).await,
                 Self::OpenAccounts(command) => command.run(out).await,
+                Self::ChangeAccounts(command) => command.run(out).await,
+                Self::Accounts(command) => command.run(out).await,
+                Self::Transaction(command) => command.run(out).await,
+                Self::Recoveries(command) => command.run(out).await,
+                Self::Acknowledge(command) => command.run(out).await,
                 Self::Pay(command) => command.run(out).await,
                 Self::Balance(command) => command.run(out).await,
                 Self::Transactions(command) => command.run(out).await,

@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, anyhow, bail, ensure};
 use csv::StringRecord;
 use kedge_client::wire::{from_json, without_byte_order_mark};
-use kedge_client::{Member, NewAccount, Payment};
+use kedge_client::{AccountChange, Member, NewAccount, Payment};
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 
@@ -33,6 +33,7 @@ pub trait Row: DeserializeOwned {
 pub enum Cell {
     Text,
     Amount,
+    YesOrNo,
 }
 
 impl Row for Payment {
@@ -69,6 +70,18 @@ impl Row for NewAccount {
             quoted(id)
         );
         Ok(NewAccount::check(self)?)
+    }
+}
+
+impl Row for AccountChange {
+    const COLUMNS: &[(&str, Cell)] = &[
+        ("id", Cell::Text),
+        ("credit_limit", Cell::Amount),
+        ("frozen", Cell::YesOrNo),
+    ];
+
+    fn check(&self) -> anyhow::Result<()> {
+        Ok(AccountChange::check(self)?)
     }
 }
 
@@ -207,6 +220,11 @@ impl Cell {
         match self {
             Self::Text => Ok(text.into()),
             Self::Amount => minor_units(text).map(Value::from),
+            Self::YesOrNo => match &*text.to_lowercase() {
+                "true" | "yes" | "1" => Ok(true.into()),
+                "false" | "no" | "0" => Ok(false.into()),
+                _ => Err(format!("{} is neither true nor false", quoted(text))),
+            },
         }
     }
 }

@@ -28,6 +28,8 @@ pub struct Status {
 struct Report<'a> {
     #[serde(flatten)]
     verdict: &'a Verdict,
+    /// `None` if no node could list them.
+    recoveries: Option<&'a [wire::Recovery]>,
     nodes: &'a [Node],
 }
 
@@ -67,15 +69,21 @@ impl Status {
         });
         let mut members = prepared.unwrap_or_default();
         let mut nodes = ask(&client, &settings.urls, &members).await;
-        if let Some(working) = working(&nodes, &settings)?
-            && let Ok(listing) = working.directory().await
-        {
-            (members.replicas, members.mirrors) = (listing.replicas, listing.mirrors);
+        let mut recoveries = None;
+        if let Some(working) = working(&nodes, &settings)? {
+            let (listing, listed) = tokio::join!(working.directory(), working.recoveries());
+            if let Ok(listing) = listing {
+                (members.replicas, members.mirrors) = (listing.replicas, listing.mirrors);
+            }
+            recoveries = listed.ok();
         }
         let others = members.apart_from(&nodes);
         nodes.extend(ask(&client, &others, &members).await);
 
-        let verdict = Verdict::of(&Vec::from_iter(nodes.iter().map(Node::witness)));
+        let verdict = Verdict::of(
+            &Vec::from_iter(nodes.iter().map(Node::witness)),
+            recoveries.as_deref(),
+        );
         let header = [
             "node", "url", "role", "state", "epoch", "commit", "history", "notes",
         ];
@@ -83,6 +91,7 @@ impl Status {
         let text = format!("{}\n\n{table}", printable(&verdict.words));
         let report = Report {
             verdict: &verdict,
+            recoveries: recoveries.as_deref(),
             nodes: &nodes,
         };
         let error = match &nodes[0].answer {
@@ -257,6 +266,12 @@ impl Directory {
             .iter()
             .map(|key| row("operator", "", key, ""))
             .collect();
+        rows.extend(
+            listing
+                .auditors
+                .iter()
+                .map(|key| row("auditor", "", key, "")),
+        );
         for (name, keys) in &listing.banks {
             rows.extend(keys.iter().map(|key| row("bank", name, key, "")));
             if keys.is_empty() {

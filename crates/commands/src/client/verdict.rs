@@ -1,6 +1,7 @@
 //! What `kedge status` concludes about the whole service, from what its nodes confirmed just now.
 
-use kedge_client::wire::{Role, Status};
+use kedge_client::wire::{Recovery, Role, Status};
+use kedge_trust::Completeness;
 use serde::Serialize;
 
 /// A node that was asked.
@@ -20,7 +21,7 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    pub fn of(nodes: &[Witness]) -> Self {
+    pub fn of(nodes: &[Witness], recoveries: Option<&[Recovery]>) -> Self {
         let (mirrors, replicas): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| node.is_mirror);
         let can_commit = nodes.iter().any(|node| node.confirming().is_some());
         let (words, failures_survived) = match can_commit {
@@ -28,8 +29,11 @@ impl Verdict {
             false => (stopped(&replicas), None),
         };
         let sentences = [Some(words), of_mirrors(&mirrors), of_faults(nodes)];
+        let sentences = sentences
+            .into_iter()
+            .chain(recoveries.into_iter().flatten().map(of_loss));
         Self {
-            words: Vec::from_iter(sentences.into_iter().flatten()).join(" "),
+            words: Vec::from_iter(sentences.flatten()).join(" "),
             can_commit,
             failures_survived,
         }
@@ -104,6 +108,25 @@ fn of_faults(nodes: &[Witness]) -> Option<String> {
     let is_alarmed = |node: &&Witness| node.status.is_some_and(|status| !status.alarms.is_empty());
     let alarmed = names(nodes.iter().filter(is_alarmed).map(|node| node.name));
     (!alarmed.is_empty()).then(|| format!("There are alarms on {alarmed}."))
+}
+
+fn of_loss(
+    Recovery {
+        epoch,
+        last,
+        completeness,
+        ..
+    }: &Recovery,
+) -> Option<String> {
+    match completeness {
+        Completeness::LossAccepted { after, .. } => Some(format!(
+            "The recovery into epoch {epoch} accepted the loss of all after seqno {after}."
+        )),
+        Completeness::Drill { .. } => Some(format!(
+            "This is a drill, on a copy of the ledger up to seqno {last}."
+        )),
+        _ => None,
+    }
 }
 
 fn names<'a>(mut names: impl Iterator<Item = &'a str>) -> String {

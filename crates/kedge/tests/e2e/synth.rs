@@ -115,7 +115,7 @@ fn the_traffic_is_skewed_and_varied_and_accounts_open_over_time() {
     assert!(count(Outcome::Settled) > payments.len() * 9 / 10);
     for reason in Reason::ALL
         .into_iter()
-        .filter(|&reason| reason != Reason::Overflow)
+        .filter(|&reason| !matches!(reason, Reason::Overflow | Reason::AccountFrozen))
     {
         assert!(count(Outcome::Rejected(reason)) > 0, "{reason:?}");
     }

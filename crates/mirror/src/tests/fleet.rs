@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kedge_books::Member;
 use kedge_node::Refusal;
+use kedge_node::api::query::ReadState;
 use kedge_node::feed::Subscriber;
 use kedge_node::service::{Readiness, Service};
 use kedge_store::MemoryDisk;
@@ -162,7 +163,7 @@ impl Running {
     pub async fn balance(&self, id: &str) -> Result<i64, Refusal> {
         self.mirror.refresh().await?;
         let applied = self.mirror.books.applied().unwrap();
-        Ok(applied.read(|view| view.account(id).unwrap().balance))
+        Ok(applied.read(|view| view.account(id).unwrap().balance).await)
     }
 
     /// How much of its snapshot the mirror has, from 0 to 1.

@@ -52,6 +52,11 @@ impl FromRequestParts<Arc<Api>> for Caller {
 }
 
 impl Caller {
+    /// Gives back what was reserved.
+    pub(super) fn release(&mut self) {
+        self.room.empty();
+    }
+
     /// Makes room for a body, or a reply in the making, of this size.
     pub(super) fn reserve(&mut self, bytes: usize) -> Result<(), ApiError> {
         self.room

@@ -7,6 +7,7 @@ use axum::response::{IntoResponse, Response};
 use kedge_trust::Code;
 use kedge_wire::{Problem, ProblemBody};
 
+use super::query::Loss;
 use crate::Refusal;
 
 /// Parsers quote what they could not read, which can be most of a request.
@@ -42,7 +43,7 @@ impl ApiError {
             Code::NotFound => StatusCode::NOT_FOUND,
             Code::ReadOnly | Code::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Code::BodyTooSlow => StatusCode::REQUEST_TIMEOUT,
-            Code::SequenceConflict => StatusCode::CONFLICT,
+            Code::SequenceConflict | Code::HistoryLost => StatusCode::CONFLICT,
             Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Code::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
             // Whatever else a node refuses is its own trouble, which another may not share.
@@ -57,7 +58,23 @@ impl From<Refusal> for ApiError {
             code: code.to_string(),
             message,
             expected: None,
+            after: None,
+            epoch: None,
         })
+    }
+}
+
+impl From<Loss> for ApiError {
+    fn from(Loss { after, epoch }: Loss) -> Self {
+        let message = format!(
+            "a recovery lost the transactions after seqno {after}, and their seqnos have been \
+             used again. Undo what you recorded from beyond {after}, then read from {}. A bank \
+             that pages by `from` must also POST /v1/recoveries/{epoch}/acknowledge",
+            after.next()
+        );
+        let mut error = Self::new(Code::HistoryLost, message);
+        (error.0.after, error.0.epoch) = (Some(after), Some(epoch));
+        error
     }
 }
 

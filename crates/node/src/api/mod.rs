@@ -2,7 +2,7 @@
 //!
 //! A request passes, in order: [`listener`] (TLS, which proves a key), [`connection`] (room for it
 //! within its caller's share), [`caller`] (whose key it is, decided afresh each time so that
-//! revocation reaches open connections) and a handler in [`writes`] or [`reads`]. Every failure
+//! revocation reaches open connections) and a handler in [`writes`], [`reads`] or [`pages`]. Every failure
 //! leaves through [`error`], so every error body has one form.
 
 mod body;
@@ -12,6 +12,7 @@ mod error;
 mod http2;
 mod listener;
 mod metrics;
+mod pages;
 mod parameters;
 pub mod query;
 mod reads;

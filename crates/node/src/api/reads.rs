@@ -8,23 +8,29 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{self, Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use kedge_books::Transaction;
 use kedge_trust::Seqno;
-use kedge_wire::{Account, ChannelPosition, Channels, Listing, MAX_PAGE, Page, Status};
+use kedge_wire::{
+    Account, Accounts, AccountsParameters, ChannelPosition, Channels, Listing, MAX_PAGE,
+    Recoveries, Status,
+};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Api;
 use super::caller::{Caller, Observer};
 use super::error::ApiError;
-use super::query::{HistoryQuery, Query, StateQuery, only_bank};
+use super::query::{Answer, HistoryQuery, Query, StateQuery, only_bank};
 
 const DEFAULT_PAGE: usize = 1000;
 /// Room for a receipt or a sidecar, and for each transaction listed, until the size is known.
 const HISTORY_READ_BYTES: usize = 64 << 10;
 const TRANSACTION_BYTES: usize = 1 << 10;
 
-type Reply = Result<Response, ApiError>;
-type Parameters<T> = Result<extract::Query<T>, QueryRejection>;
+pub(super) const JSON: &str = "application/json";
+
+pub(super) type Reply = Result<Response, ApiError>;
+pub(super) type Parameters<T> = Result<extract::Query<T>, QueryRejection>;
 
 /// An account and its balance.
 #[utoipa::path(get, path = "/v1/accounts/{id}", tag = "bank",
@@ -60,39 +66,40 @@ pub(super) async fn directory(State(api): State<Arc<Api>>, caller: Caller) -> Re
     answer(&api, caller, Query::State(StateQuery::Directory)).await
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-pub(super) struct PageParameters {
-    /// The first seqno to consider. The default is 1.
-    from: Option<u64>,
-    /// The most transactions to return. The default is 1,000.
-    #[param(minimum = 1, maximum = 10000)]
-    limit: Option<usize>,
-}
-
-/// A page of the transactions that the caller may see, in ledger order.
-#[utoipa::path(get, path = "/v1/transactions", tag = "bank",
-    params(PageParameters), responses((status = 200, body = Page)))]
-pub(super) async fn transactions(
+/// The caller's accounts, in order of id.
+#[utoipa::path(get, path = "/v1/accounts", tag = "bank",
+    params(AccountsParameters), responses((status = 200, body = Accounts)))]
+pub(super) async fn accounts(
     State(api): State<Arc<Api>>,
     caller: Caller,
-    parameters: Parameters<PageParameters>,
+    parameters: Parameters<AccountsParameters>,
 ) -> Reply {
-    let PageParameters { from, limit } = parameters?.0;
-    let limit = limit.unwrap_or(DEFAULT_PAGE);
-    if !(1..=MAX_PAGE).contains(&limit) {
-        return Err(ApiError::malformed(format!(
-            "limit is {limit}, but must be 1 to {MAX_PAGE}"
-        )));
-    }
-    let from = Seqno(from.unwrap_or(1).max(1));
+    let AccountsParameters { after, limit } = parameters?.0;
+    let (after, limit) = (after.unwrap_or_default(), page_size(limit)?);
     answer(
         &api,
         caller,
-        Query::History(HistoryQuery::Page { from, limit }),
+        Query::State(StateQuery::Accounts { after, limit }),
     )
     .await
+}
+
+/// Every recovery of the service, and what each kept. For any listed key.
+#[utoipa::path(get, path = "/v1/recoveries", tag = "bank", responses((status = 200, body = Recoveries)))]
+pub(super) async fn recoveries(State(api): State<Arc<Api>>, caller: Caller) -> Reply {
+    answer(&api, caller, Query::History(HistoryQuery::Recoveries)).await
+}
+
+/// One transaction.
+#[utoipa::path(get, path = "/v1/transactions/{seqno}", tag = "bank", params(("seqno" = u64, Path)),
+    responses((status = 200, body = Transaction)))]
+pub(super) async fn transaction(
+    State(api): State<Arc<Api>>,
+    caller: Caller,
+    seqno: Result<Path<u64>, PathRejection>,
+) -> Reply {
+    let query = HistoryQuery::Transaction(Seqno(seqno?.0));
+    answer(&api, caller, Query::History(query)).await
 }
 
 /// A transaction with its receipt, for `kedge verify`.
@@ -113,7 +120,6 @@ pub(super) async fn receipt(
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
 pub(super) struct ChainParameters {
     /// The transaction that the saved receipt is for.
     seqno: u64,
@@ -141,26 +147,47 @@ pub(super) async fn status(State(api): State<Arc<Api>>, _: Observer) -> Json<Sta
     Json(api.status().await)
 }
 
+pub(super) fn page_size(limit: Option<usize>) -> Result<usize, ApiError> {
+    match limit.unwrap_or(DEFAULT_PAGE) {
+        limit @ 1..=MAX_PAGE => Ok(limit),
+        limit => Err(ApiError::malformed(format!(
+            "limit is {limit}, but must be 1 to {MAX_PAGE}"
+        ))),
+    }
+}
+
 async fn answer(api: &Api, mut caller: Caller, query: Query) -> Reply {
-    only_bank(&caller.principal)?;
-    let (content_type, working_bytes) = match query {
-        Query::State(_) => ("application/json", 0),
-        Query::History(HistoryQuery::Page { limit, .. }) => (
-            "application/json",
-            HISTORY_READ_BYTES + limit * TRANSACTION_BYTES,
-        ),
-        Query::History(HistoryQuery::Receipt(_)) => ("application/cose", HISTORY_READ_BYTES),
-        Query::History(HistoryQuery::Sidecar(_)) => {
-            ("application/octet-stream", HISTORY_READ_BYTES)
-        }
+    let content_type = match query {
+        Query::History(HistoryQuery::Receipt(_)) => "application/cose",
+        Query::History(HistoryQuery::Sidecar(_)) => "application/octet-stream",
+        _ => JSON,
     };
-    caller.reserve(working_bytes)?;
-    let _turn = match query {
-        Query::History(_) => Some(api.history_reads.wait(&caller.principal).await?),
+    reply(content_type, ask(api, &mut caller, query).await?)
+}
+
+pub(super) fn reply(content_type: &'static str, answer: Answer) -> Reply {
+    Ok(([(CONTENT_TYPE, content_type)], answer.into_body()?).into_response())
+}
+
+/// Asks the node, within the caller's share of memory and of its time.
+pub(super) async fn ask(api: &Api, caller: &mut Caller, query: Query) -> Result<Answer, ApiError> {
+    if query != Query::History(HistoryQuery::Recoveries) {
+        only_bank(&caller.principal)?;
+    }
+    let items = match &query {
+        Query::History(HistoryQuery::Page(page)) => Some(page.limit),
+        Query::State(StateQuery::Accounts { limit, .. }) => Some(*limit),
+        Query::History(_) => Some(0),
         Query::State(_) => None,
     };
+    let mut _turn = None;
+    if let Some(items) = items {
+        _turn = Some(api.history_reads.wait(&caller.principal).await?);
+        caller.reserve(HISTORY_READ_BYTES + items * TRANSACTION_BYTES)?;
+    }
     let answer = api.service.query(caller.principal.clone(), query).await;
+    caller.release();
     // Even a refusal says something about the books.
     caller.confirm(api)?;
-    Ok(([(CONTENT_TYPE, content_type)], answer?.0).into_response())
+    Ok(answer?)
 }

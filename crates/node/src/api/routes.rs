@@ -17,21 +17,31 @@ use utoipa::{Modify, OpenApi};
 
 use super::caller::Observer;
 use super::error::ApiError;
-use super::{Api, body, metrics, parameters, reads, writes};
+use super::{Api, body, metrics, pages, parameters, reads, writes};
 
 pub(super) fn router(api: Arc<Api>) -> Router {
     Router::new()
         .route("/v1/payments", post(writes::pay))
-        .route("/v1/accounts", post(writes::open_accounts))
+        .route(
+            "/v1/accounts",
+            get(reads::accounts).post(writes::open_accounts),
+        )
+        .route("/v1/account-changes", post(writes::change_accounts))
         .route("/v1/accounts/{id}", get(reads::account))
         .route("/v1/channels", get(reads::channels))
         .route("/v1/channels/{channel}", get(reads::channel))
-        .route("/v1/transactions", get(reads::transactions))
+        .route("/v1/transactions", get(pages::transactions))
+        .route("/v1/transactions/{seqno}", get(reads::transaction))
         .route("/v1/transactions/{seqno}/receipt", get(reads::receipt))
         .route("/v1/identity/chain", get(reads::chain))
         .route(
             "/v1/directory",
             get(reads::directory).post(writes::change_directory),
+        )
+        .route("/v1/recoveries", get(reads::recoveries))
+        .route(
+            "/v1/recoveries/{epoch}/acknowledge",
+            post(writes::acknowledge),
         )
         .route("/v1/status", get(reads::status))
         .route(
@@ -92,10 +102,15 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
         writes::pay,
         writes::open_accounts,
         writes::change_directory,
+        writes::change_accounts,
+        writes::acknowledge,
+        reads::accounts,
         reads::account,
         reads::channels,
         reads::channel,
-        reads::transactions,
+        pages::transactions,
+        reads::transaction,
+        reads::recoveries,
         reads::receipt,
         reads::chain,
         reads::directory,

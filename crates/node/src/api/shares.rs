@@ -88,10 +88,8 @@ impl Portion {
         self.amount += more;
         true
     }
-}
 
-impl Drop for Portion {
-    fn drop(&mut self) {
+    pub(super) fn empty(&mut self) {
         if self.amount == 0 {
             return;
         }
@@ -100,6 +98,13 @@ impl Drop for Portion {
         if let Some(held) = pool.held.get_mut(&self.holder) {
             *held -= self.amount;
         }
+        self.amount = 0;
+    }
+}
+
+impl Drop for Portion {
+    fn drop(&mut self) {
+        self.empty();
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::Refusal;
 
 const FOR_A_BANK: usize = 2;
-const FOR_THE_OPERATOR: usize = 8;
+const FOR_THE_WHOLE_LEDGER: usize = 8;
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -22,10 +22,9 @@ pub(super) struct Turns(Mutex<HashMap<Principal, Arc<Semaphore>>>);
 
 impl Turns {
     pub(super) async fn wait(&self, caller: &Principal) -> Result<OwnedSemaphorePermit, Refusal> {
-        let at_once = if *caller == Principal::Operator {
-            FOR_THE_OPERATOR
-        } else {
-            FOR_A_BANK
+        let at_once = match caller {
+            Principal::Operator | Principal::Auditor => FOR_THE_WHOLE_LEDGER,
+            _ => FOR_A_BANK,
         };
         let new = || Arc::new(Semaphore::new(at_once));
         let turns = self

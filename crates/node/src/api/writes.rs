@@ -7,20 +7,22 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::{self, FromRequestParts, State};
+use axum::extract::rejection::PathRejection;
+use axum::extract::{self, FromRequestParts, Path, State};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use kedge_books::limits::MAX_CHANNELS;
 use kedge_books::{Batch, Change, Principal, Reply, Request};
-use kedge_trust::{Code, Seqno};
+use kedge_trust::{Code, Epoch, Seqno};
 use kedge_wire::{
-    AccountResult, AccountsRequest, Applied, ChangesRequest, PaymentResult, PaymentsRequest,
-    Results, from_json,
+    AccountChangeResult, AccountChangesRequest, AccountResult, AccountsRequest, Acknowledged,
+    Applied, ChangesRequest, PaymentResult, PaymentsRequest, Recoveries, Results, from_json,
 };
 
 use super::caller::Caller;
 use super::error::ApiError;
-use super::query::forbidden;
+use super::query::{HistoryQuery, Query, forbidden};
+use super::reads::ask;
 use super::{Api, body};
 use crate::tasks::offload;
 use crate::tls::host_and_port;
@@ -74,6 +76,45 @@ pub(super) async fn open_accounts(
     .await
 }
 
+/// Changes accounts' credit limits, and freezes or unfreezes them.
+#[utoipa::path(post, path = "/v1/account-changes", tag = "operator", request_body = AccountChangesRequest,
+    responses((status = 200, body = Results<AccountChangeResult>)))]
+pub(super) async fn change_accounts(
+    State(api): State<Arc<Api>>,
+    http: extract::Request,
+) -> Result<Response, ApiError> {
+    write(&api, http, Writer::Operator, |_, json| {
+        let AccountChangesRequest { changes } = from_json(json).map_err(ApiError::malformed)?;
+        Request::account_changes(changes.into_owned()).map_err(ApiError::malformed)
+    })
+    .await
+}
+
+/// Records that the bank knows what a recovery lost, so that it may page by `from` beyond it.
+#[utoipa::path(post, path = "/v1/recoveries/{epoch}/acknowledge", tag = "bank", params(("epoch" = u64, Path)),
+    responses((status = 200, body = Acknowledged)))]
+pub(super) async fn acknowledge(
+    State(api): State<Arc<Api>>,
+    epoch: Result<Path<u64>, PathRejection>,
+    http: extract::Request,
+) -> Result<Json<Acknowledged>, ApiError> {
+    let (mut caller, _) = receive(&api, http, Writer::Bank).await?;
+    let epoch = Epoch(epoch?.0);
+    let listed = ask(&api, &mut caller, Query::History(HistoryQuery::Recoveries)).await?;
+    let Recoveries { recoveries } = from_json(&listed.into_body()?).expect("a replica made it");
+    let Some(recovery) = recoveries.iter().find(|recovery| recovery.epoch == epoch) else {
+        let message = format!("no recovery began epoch {epoch}; /v1/recoveries lists them");
+        return Err(ApiError::new(Code::NotFound, message));
+    };
+    if let (Some(false), Principal::Bank(bank)) = (recovery.acknowledged, caller.principal) {
+        let change = Request::Changes(vec![Change::AcknowledgeLoss { bank, epoch }]);
+        respond(&api, api.service.submit(caller.key, change).await?, 1)?;
+    }
+    Ok(Json(Acknowledged {
+        acknowledged: epoch,
+    }))
+}
+
 /// Adds and revokes keys and nodes: all of the changes, or none. Repeating a change is harmless.
 #[utoipa::path(post, path = "/v1/directory", tag = "operator", request_body = ChangesRequest,
     responses((status = 200, body = Applied)))]
@@ -81,11 +122,15 @@ pub(super) async fn change_directory(
     State(api): State<Arc<Api>>,
     http: extract::Request,
 ) -> Result<Response, ApiError> {
-    write(&api, http, Writer::Operator, |_, json| {
+    write(&api, http, Writer::Operator, |caller, json| {
         let ChangesRequest { changes } = from_json(json).map_err(ApiError::malformed)?;
         for change in changes.iter() {
-            if let Change::AddReplica(node) | Change::AddMirror(node) = change {
-                host_and_port(&node.url).map_err(ApiError::malformed)?;
+            match change {
+                Change::AddReplica(node) | Change::AddMirror(node) => {
+                    host_and_port(&node.url).map_err(ApiError::malformed)?;
+                }
+                Change::AcknowledgeLoss { .. } => return Err(forbidden(caller, "that bank").into()),
+                _ => {}
             }
         }
         Ok(Request::Changes(changes.into_owned()))
@@ -99,14 +144,7 @@ async fn write(
     writer: Writer,
     parse: Parser,
 ) -> Result<Response, ApiError> {
-    let (mut head, mut body) = http.into_parts();
-    let (caller, json) = match receive(api, &mut head, &mut body, writer).await {
-        Ok(received) => received,
-        Err(error) => {
-            body::discard(extract::Request::from_parts(head, body)).await;
-            return Err(error);
-        }
-    };
+    let (caller, json) = receive(api, http, writer).await?;
     let request = if json.len() <= INLINE_BYTES {
         parse(&caller.principal, &json)?
     } else {
@@ -118,7 +156,21 @@ async fn write(
     respond(api, reply, items)
 }
 
+/// The caller and the body, if this is a write that the caller may make.
 async fn receive(
+    api: &Arc<Api>,
+    http: extract::Request,
+    writer: Writer,
+) -> Result<(Caller, Vec<u8>), ApiError> {
+    let (mut head, mut body) = http.into_parts();
+    let received = admit_and_read(api, &mut head, &mut body, writer).await;
+    if received.is_err() {
+        body::discard(extract::Request::from_parts(head, body)).await;
+    }
+    received
+}
+
+async fn admit_and_read(
     api: &Arc<Api>,
     head: &mut Parts,
     body: &mut Body,
@@ -157,6 +209,13 @@ fn respond(api: &Api, reply: Reply, items: usize) -> Result<Response, ApiError> 
         }
         Reply::Accounts(outcomes) => {
             let results = outcomes.into_iter().map(AccountResult::from).collect();
+            Ok(Json(Results { results }).into_response())
+        }
+        Reply::AccountChanges(outcomes) => {
+            let results = outcomes
+                .into_iter()
+                .map(AccountChangeResult::from)
+                .collect();
             Ok(Json(Results { results }).into_response())
         }
         Reply::Changes(Ok(())) | Reply::Recorded => {

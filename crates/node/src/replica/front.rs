@@ -3,34 +3,40 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use kedge_books::{Directory, Principal, Reply, Request};
+use kedge_books::{Directory, Principal, Reply, Request, View};
 use kedge_restore::Phase;
-use kedge_trust::{Code, Fingerprint};
+use kedge_trust::{Code, Fingerprint, Seqno};
 
 use super::{Replica, Running};
 use crate::Refusal;
 use crate::api::query::{self, Answer, Query};
+use crate::engine::Engine;
 use crate::peer::{self, Stream};
 use crate::protocol;
 use crate::service::{PeerStanding, Progress, Readiness, Role, Service, Status};
 use crate::tasks::offload;
+
+impl query::ReadState for Engine {
+    async fn read<T: Send>(&self, read: impl FnOnce(&View) -> T + Send) -> T {
+        self.view(read).await
+    }
+}
 
 impl Running {
     /// Answers from state that reflects everything acknowledged before the call.
     pub(super) async fn answer(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
         let applied = self.engine.catch_up().await?;
         match query {
-            Query::State(query) => {
-                self.engine
-                    .view(|view| query::from_state(view, &caller, &query))
-                    .await
-            }
+            Query::State(query) => query::from_state(&*self.engine, &caller, query).await,
             Query::History(query) => {
-                let (history, signer) = (
-                    self.maintenance.history_to(applied.seqno).await?,
-                    self.engine.core.signer.clone(),
-                );
-                offload(move || query::from_history(&history, &signer, &caller, &query)).await
+                let core = &self.engine.core;
+                let ledger = query::Ledger {
+                    directory: self.engine.view(|view| view.directory()).await,
+                    history: self.maintenance.history_to(applied.seqno).await?,
+                    signer: core.signer.clone(),
+                    chain: core.chain.clone(),
+                };
+                offload(move || ledger.answer(&caller, query)).await
             }
         }
     }
@@ -163,6 +169,17 @@ impl Service for Replica {
         engine.catch_up().await?;
         let reached = applied.wait_for(|applied| applied.seqno >= logged).await;
         reached.map(drop).map_err(|_| Refusal::no_leader())
+    }
+
+    async fn committed_beyond(&self, seqno: Seqno) {
+        let Ok(engine) = self.open().map(|running| running.engine.clone()) else {
+            return;
+        };
+        let mut applied = engine.core.applied.subscribe();
+        tokio::select! {
+            _ = applied.wait_for(|applied| applied.seqno > seqno) => {}
+            _ = engine.ended() => {}
+        }
     }
 
     fn peer_standing(&self, key: &Fingerprint) -> PeerStanding {

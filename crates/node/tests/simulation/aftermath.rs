@@ -118,16 +118,13 @@ impl World {
             let query = query.clone();
             async move { replica.query(Principal::Operator, query).await }
         });
-        answer.0
+        answer.into_body().expect("the operator reads by seqno")
     }
 
     pub fn read_ledger(&mut self, place: usize) -> Vec<Transaction> {
         let (mut ledger, mut next) = (Vec::new(), Some(Seqno(1)));
         while let Some(from) = next {
-            let query = Query::History(HistoryQuery::Page {
-                from,
-                limit: 10_000,
-            });
+            let query = Query::page(from, 10_000);
             let page: Page = serde_json::from_slice(&self.ask(&[place], query)).unwrap();
             ledger.extend(page.transactions);
             next = page.next;

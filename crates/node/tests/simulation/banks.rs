@@ -285,7 +285,7 @@ impl Payer {
 impl Reader {
     fn send(&mut self, now: Duration, machine: &Machine, random: &mut StdRng, floor: Seqno) {
         let any = Seqno(random.random_range(1..=floor.0.max(1)));
-        let page = |from| Query::History(HistoryQuery::Page { from, limit: 20 });
+        let page = |from| Query::page(from, 20);
         let query = match random.random_range(0..20) {
             0 => Query::History(HistoryQuery::Receipt(any)),
             1 => page(any),

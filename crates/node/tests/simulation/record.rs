@@ -44,7 +44,8 @@ impl Record {
     }
 
     /// Takes the answer to a read that was sent when `floor` was known to be committed.
-    pub fn note_answer(&mut self, query: &Query, floor: Seqno, Answer(body): Answer) {
+    pub fn note_answer(&mut self, query: &Query, floor: Seqno, answer: Answer) {
+        let body = answer.into_body().expect("the operator reads by seqno");
         match query {
             Query::State(_) => {
                 let account: Account = serde_json::from_slice(&body).unwrap();
@@ -58,7 +59,9 @@ impl Record {
                     .push(account);
             }
             Query::History(HistoryQuery::Page { .. }) => {
-                let Page { transactions, next } = serde_json::from_slice(&body).unwrap();
+                let Page {
+                    transactions, next, ..
+                } = serde_json::from_slice(&body).unwrap();
                 let last = transactions.last().map_or(Seqno(0), |last| last.seqno);
                 assert!(
                     next.is_some() || last >= floor,

@@ -64,7 +64,7 @@ fn accounts_open_once_and_payments_apply_in_order_with_their_reasons() {
     let read = ok(service.get(&bank, "/v1/accounts/a1"));
     assert_eq!(
         read,
-        json!({"id": "a1", "bank": "bank01", "currency": "EUR", "credit_limit": 100, "balance": -100, "as_of": first + 7})
+        json!({"id": "a1", "bank": "bank01", "currency": "EUR", "credit_limit": 100, "frozen": false, "balance": -100, "as_of": first + 7})
     );
 }
 
@@ -131,7 +131,11 @@ fn pages_cover_the_ledger_in_order_across_segments() {
         assert_eq!(listed[239], last);
     }
     let beyond = ok(service.get(&bank, &format!("/v1/transactions?from={}", u64::MAX)));
-    assert_eq!(beyond, json!({"transactions": [], "next": null}));
+    let cursor = beyond["cursor"].as_str().unwrap();
+    assert_eq!(
+        beyond,
+        json!({"transactions": [], "next": null, "cursor": cursor})
+    );
 }
 
 #[test]
@@ -179,6 +183,7 @@ fn every_described_path_is_served_and_the_metrics_count_payments() {
         let path = path
             .replace("{id}", "a1")
             .replace("{channel}", "gw")
+            .replace("{epoch}", "x")
             .replace("{seqno}", &seqno);
         let path = path.replace("/chain", &format!("/chain?seqno={seqno}"));
         for (method, operation) in operations.as_object().unwrap() {

@@ -5,10 +5,12 @@ mod capped;
 mod certificates;
 mod commands;
 mod contract;
+mod day;
 mod files;
 mod greedy;
 mod input;
 mod load;
+mod losses;
 mod status;
 
 use std::process::Command;

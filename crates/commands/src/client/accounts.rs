@@ -1,0 +1,202 @@
+//! Opening, changing and reading accounts.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use kedge_client::wire::{
+    Account, AccountChangeResult, AccountResult, AccountsParameters, MAX_ITEMS, MAX_PAGE, Results,
+};
+use kedge_client::{AccountChange, Error, NewAccount};
+use serde::Serialize;
+
+use super::connection::Connection;
+use super::rows::{self, Row, minor_units};
+use super::table::{layout, word};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct OpenAccounts {
+    /// The ids of the accounts
+    #[arg(value_name = "ID", required_unless_present = "file", requires_all = ["bank", "currency"])]
+    ids: Vec<String>,
+    /// The bank that owns them
+    #[arg(long)]
+    bank: Option<String>,
+    #[arg(long)]
+    currency: Option<String>,
+    /// How far below zero a balance may go, in minor units
+    #[arg(long, default_value_t = 0, value_parser = minor_units)]
+    credit_limit: u64,
+    /// CSV with the header id,bank,currency,credit_limit, or a .json array of the same
+    #[arg(long, conflicts_with_all = ["ids", "bank", "currency", "credit_limit"])]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl OpenAccounts {
+    pub async fn run(self, out: Output) -> anyhow::Result<()> {
+        let account = |id| NewAccount {
+            id,
+            bank: self.bank.clone().unwrap_or_default(),
+            currency: self.currency.clone().unwrap_or_default(),
+            credit_limit: self.credit_limit,
+        };
+        let accounts: Vec<_> = match &self.file {
+            Some(file) => rows::read(file)?,
+            None => self.ids.into_iter().map(account).collect(),
+        };
+        let client = self.connection.client()?;
+        let results = in_requests(&accounts, async |part| client.open_accounts(part).await).await?;
+        let words = |result: &AccountResult| match result {
+            AccountResult::Opened => "opened".into(),
+            AccountResult::Exists => "exists".into(),
+            AccountResult::Rejected { reason } => format!("rejected: {}", word(reason)),
+        };
+        print_results(
+            accounts.into_iter().map(|account| account.id),
+            results,
+            words,
+            out,
+        )
+    }
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
+pub struct ChangeAccounts {
+    /// The ids of the accounts
+    #[arg(value_name = "ID", required_unless_present = "file")]
+    ids: Vec<String>,
+    /// How far below zero a balance may go from now on, in minor units
+    #[arg(long, group = "change", value_parser = minor_units)]
+    credit_limit: Option<u64>,
+    /// Reject every payment from or to them
+    #[arg(long, group = "change", conflicts_with = "unfreeze")]
+    freeze: bool,
+    /// Take payments from and to them again
+    #[arg(long, group = "change")]
+    unfreeze: bool,
+    /// CSV with the header id,credit_limit,frozen, or a .json array of the same. What is empty stays
+    #[arg(long, group = "change", conflicts_with_all = ["ids", "credit_limit", "freeze", "unfreeze"])]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl ChangeAccounts {
+    pub async fn run(self, out: Output) -> anyhow::Result<()> {
+        let change = |id| AccountChange {
+            id,
+            credit_limit: self.credit_limit,
+            frozen: (self.freeze || self.unfreeze).then_some(self.freeze),
+        };
+        let changes: Vec<_> = match &self.file {
+            Some(file) => rows::read(file)?,
+            None => self.ids.into_iter().map(change).collect(),
+        };
+        let client = self.connection.client()?;
+        let results =
+            in_requests(&changes, async |part| client.change_accounts(part).await).await?;
+        let words = |result: &AccountChangeResult| match result {
+            AccountChangeResult::Changed => "changed".into(),
+            AccountChangeResult::Unchanged => "unchanged".into(),
+            AccountChangeResult::Rejected { reason } => format!("rejected: {}", word(reason)),
+        };
+        print_results(
+            changes.into_iter().map(|change| change.id),
+            results,
+            words,
+            out,
+        )
+    }
+}
+
+/// Checks every row, then sends them in as many requests as they need.
+async fn in_requests<T: Row, R>(
+    rows: &[T],
+    send: impl AsyncFn(&[T]) -> Result<Vec<R>, Error>,
+) -> anyhow::Result<Vec<R>> {
+    rows.iter().try_for_each(Row::check)?;
+    let mut results = Vec::new();
+    for part in rows.chunks(MAX_ITEMS) {
+        let done = results.len();
+        let stopped = || format!("stopped after {done} accounts; it is safe to run this again");
+        results.extend(send(part).await.with_context(stopped)?);
+    }
+    Ok(results)
+}
+
+fn print_results<R: Serialize>(
+    ids: impl Iterator<Item = String>,
+    results: Vec<R>,
+    words: impl Fn(&R) -> String,
+    out: Output,
+) -> anyhow::Result<()> {
+    let rows = ids.zip(&results).map(|(id, result)| [id, words(result)]);
+    let text = layout(["account", "result"], rows);
+    out.print(&Results { results }, text)
+}
+
+#[derive(clap::Args)]
+pub struct Balance {
+    /// The account's id
+    id: String,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Balance {
+    pub async fn run(self, out: Output) -> anyhow::Result<()> {
+        let account = self.connection.client()?.account(&self.id).await?;
+        out.print(&account, table([&account]))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Accounts {
+    /// List only ids above this one
+    #[arg(long, value_name = "ID")]
+    after: Option<String>,
+    /// The most accounts to list
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(1..=MAX_PAGE as i64))]
+    limit: u16,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Accounts {
+    pub async fn run(self, out: Output) -> anyhow::Result<()> {
+        let parameters = AccountsParameters {
+            after: self.after,
+            limit: Some(self.limit.into()),
+        };
+        let list = self.connection.client()?.accounts(&parameters).await?;
+        let more = (list.next.as_ref()).map(|next| format!("\nGo on with --after {next:?}."));
+        out.print(&list, table(&list.accounts) + &more.unwrap_or_default())
+    }
+}
+
+fn table<'a>(accounts: impl IntoIterator<Item = &'a Account>) -> String {
+    let header = [
+        "account",
+        "bank",
+        "currency",
+        "balance",
+        "credit limit",
+        "as of",
+        "frozen",
+    ];
+    let row = |account: &Account| {
+        [
+            account.id.clone(),
+            account.bank.clone(),
+            account.currency.clone(),
+            word(account.balance),
+            word(account.credit_limit),
+            word(account.as_of),
+            if account.frozen { "yes" } else { "no" }.into(),
+        ]
+    };
+    layout(header, accounts.into_iter().map(row))
+}

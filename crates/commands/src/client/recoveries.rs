@@ -1,0 +1,70 @@
+//! `kedge recoveries` and `kedge acknowledge`: what a bank does about an accepted loss.
+
+use kedge_client::wire::{self, Recovery};
+use kedge_trust::{Completeness, Epoch};
+use serde_json::json;
+
+use super::connection::Connection;
+use super::table::{layout, word};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Recoveries {
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Recoveries {
+    pub async fn run(self, out: Output) -> anyhow::Result<()> {
+        let recoveries = self.connection.client()?.recoveries().await?;
+        let row = |recovery: &Recovery| {
+            let acknowledged = match recovery.acknowledged {
+                Some(true) => "; acknowledged",
+                Some(false) => "; not yet acknowledged by this bank",
+                None => "",
+            };
+            [
+                word(recovery.epoch),
+                word(recovery.time),
+                word(recovery.last),
+                word(recovery.fingerprint),
+                in_words(recovery) + acknowledged,
+            ]
+        };
+        let header = ["epoch", "time", "last kept", "identity", "completeness"];
+        let text = layout(header, recoveries.iter().map(row));
+        out.print(&wire::Recoveries { recoveries }, text)
+    }
+}
+
+fn in_words(recovery: &Recovery) -> String {
+    match recovery.completeness {
+        Completeness::Quorum { disks, of } | Completeness::MajorityRunning { disks, of } => {
+            format!("nothing lost, by {disks} of {of} disks")
+        }
+        Completeness::MajorityAttested { disks, of } => {
+            format!("nothing lost, by {disks} of {of} disks and the operator's word")
+        }
+        Completeness::LossAccepted { after, .. } => format!("LOSS ACCEPTED after {after}"),
+        Completeness::Drill { .. } => format!("a DRILL on a copy that ends at {}", recovery.last),
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Acknowledge {
+    /// The epoch that began with the loss, as `kedge recoveries` lists it
+    epoch: u64,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Acknowledge {
+    pub async fn run(self, out: Output) -> anyhow::Result<()> {
+        let epoch = Epoch(self.epoch);
+        self.connection.client()?.acknowledge(epoch).await?;
+        let text = format!(
+            "This bank's pages are no longer held back by the recovery into epoch {epoch}."
+        );
+        out.print(&json!({ "acknowledged": epoch }), text)
+    }
+}

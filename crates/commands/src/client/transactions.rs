@@ -1,0 +1,140 @@
+//! Reading transactions, and the proof of them.
+
+use std::path::PathBuf;
+
+use kedge_client::Client;
+use kedge_client::wire::{MAX_PAGE, PageParameters};
+use kedge_trust::{Anchor, Seqno};
+use serde_json::json;
+
+use super::connection::Connection;
+use super::table::{layout, word};
+use crate::admin::folder;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Transactions {
+    /// The first seqno to consider [default: 1]
+    #[arg(long)]
+    from: Option<u64>,
+    /// Go on from where an earlier list ended
+    #[arg(long, conflicts_with = "from")]
+    cursor: Option<String>,
+    /// The most transactions to list
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(1..=MAX_PAGE as i64))]
+    limit: u16,
+    /// If there is none yet, wait this long for one
+    #[arg(long, value_name = "SECONDS")]
+    wait: Option<f64>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Transactions {
+    pub async fn run(self, out: Output) -> anyhow::Result<()> {
+        let (client, limit) = (self.connection.client()?, usize::from(self.limit));
+        let mut which = PageParameters {
+            from: self.from.map(Seqno),
+            cursor: self.cursor,
+            limit: Some(limit),
+            wait: self.wait,
+        };
+        let mut page = client.page(&which).await?;
+        while page.next.is_some() && page.transactions.len() < limit {
+            which.go_on_from(page.cursor);
+            (which.limit, which.wait) = (Some(limit - page.transactions.len()), None);
+            let more = client.page(&which).await?;
+            page.transactions.extend(more.transactions);
+            (page.next, page.cursor) = (more.next, more.cursor);
+        }
+        let more = page
+            .next
+            .map(|_| format!("\nGo on with --cursor {}", page.cursor));
+        out.print(&page, table(&page.transactions) + &more.unwrap_or_default())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Transaction {
+    /// The transaction's seqno
+    seqno: u64,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Transaction {
+    pub async fn run(self, out: Output) -> anyhow::Result<()> {
+        let found = self
+            .connection
+            .client()?
+            .transaction(Seqno(self.seqno))
+            .await?;
+        let fields = json!(found);
+        let fields = fields.as_object().into_iter().flatten();
+        let rows = fields.map(|(name, value)| [name.clone(), word(value)]);
+        out.print(&found, layout(["field", "value"], rows))
+    }
+}
+
+fn table(transactions: &[kedge_client::Transaction]) -> String {
+    let header = [
+        "seqno",
+        "time",
+        "kind",
+        "from",
+        "to",
+        "amount",
+        "currency",
+        "status",
+        "reason",
+        "reference",
+    ];
+    let rows = transactions.iter().map(|transaction| {
+        let fields = json!(transaction);
+        header.map(|name| word(&fields[name]))
+    });
+    layout(header, rows)
+}
+
+#[derive(clap::Args)]
+pub struct Receipt {
+    /// The transaction's seqno
+    seqno: u64,
+    /// The file to write [default: SEQNO.receipt, or SEQNO.chain]
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Fetch instead the chain with which a receipt saved before a recovery verifies today
+    #[arg(long)]
+    chain: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Receipt {
+    pub async fn run(self, out: Output) -> anyhow::Result<()> {
+        let settings = self.connection.settings()?;
+        let client = Client::new(settings.clone())?;
+        let seqno = Seqno(self.seqno);
+        let (kind, bytes) = if self.chain {
+            ("chain", client.chain(seqno).await?)
+        } else {
+            let bytes = client.receipt(seqno).await?;
+            let anchor = Anchor::from_pem(&folder::read(&settings.anchor)?)?;
+            let receipt = kedge_trust::Receipt::from_bytes(&bytes)?;
+            receipt.verify(&anchor, None)?;
+            anyhow::ensure!(
+                receipt.seqno() == seqno,
+                "the node sent the receipt of {}",
+                receipt.seqno()
+            );
+            ("receipt", bytes)
+        };
+        let file = self.out.unwrap_or_else(|| format!("{seqno}.{kind}").into());
+        folder::replace(&file, &bytes)?;
+        let text = format!(
+            "Saved the {kind} of transaction {seqno} as {}.",
+            file.display()
+        );
+        out.print(&json!({ "seqno": seqno, "file": file }), text)
+    }
+}

@@ -1,0 +1,69 @@
+//! `GET /v1/transactions`: a page of the ledger, and the feed that waits for one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use kedge_trust::Seqno;
+use kedge_wire::{MAX_WAIT_SECONDS, Page, PageParameters};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::Api;
+use super::caller::Caller;
+use super::error::ApiError;
+use super::query::{Answer, HistoryQuery, PageQuery, Query, Start};
+use super::reads::{JSON, Parameters, Reply, ask, page_size, reply};
+
+/// The least time between two looks for one waiting caller. Without it, one whose payments are rare
+/// would cost a read for every block of everybody else's.
+const LOOK_GAP: Duration = Duration::from_millis(10);
+
+/// A page of the transactions that the caller may see, in ledger order.
+#[utoipa::path(get, path = "/v1/transactions", tag = "bank",
+    params(PageParameters), responses((status = 200, description = "The page", body = Page)))]
+pub(super) async fn transactions(
+    State(api): State<Arc<Api>>,
+    mut caller: Caller,
+    parameters: Parameters<PageParameters>,
+) -> Reply {
+    let parameters = parameters?.0;
+    let deadline = Instant::now() + wait(parameters.wait)?;
+    let mut page = page_query(parameters)?;
+    loop {
+        let looked = Instant::now();
+        let query = Query::History(HistoryQuery::Page(page.clone()));
+        let answer = ask(&api, &mut caller, query).await?;
+        let Answer::NothingYet(_, cursor) = answer else {
+            return reply(JSON, answer);
+        };
+        let more = async {
+            api.service.committed_beyond(cursor.position()).await;
+            sleep_until(looked + LOOK_GAP).await;
+        };
+        if Instant::now() >= deadline || timeout_at(deadline, more).await.is_err() {
+            return reply(JSON, answer);
+        }
+        page.start = Start::Cursor(cursor);
+    }
+}
+
+fn wait(seconds: Option<f64>) -> Result<Duration, ApiError> {
+    match seconds.unwrap_or(0.0) {
+        seconds @ 0.0..=MAX_WAIT_SECONDS => Ok(Duration::from_secs_f64(seconds.abs())),
+        seconds => Err(ApiError::malformed(format!(
+            "wait is {seconds}, but must be 0 to {MAX_WAIT_SECONDS} seconds"
+        ))),
+    }
+}
+
+fn page_query(parameters: PageParameters) -> Result<PageQuery, ApiError> {
+    let start = match (parameters.from, parameters.cursor) {
+        (Some(_), Some(_)) => return Err(ApiError::malformed("give from or cursor, not both")),
+        (None, Some(cursor)) => Start::Cursor(cursor.parse().map_err(ApiError::malformed)?),
+        (from, None) => Start::From(from.unwrap_or(Seqno(1)).max(Seqno(1))),
+    };
+    Ok(PageQuery {
+        start,
+        limit: page_size(parameters.limit)?,
+    })
+}

@@ -1,0 +1,179 @@
+//! A reader's place in the ledger, and whether what it has read is still there.
+//!
+//! After an accepted loss, seqnos are used again. A reader who went on from its old place would
+//! keep payments that no longer exist, and miss those that took their seqnos. So a cursor names
+//! the identity under which it was read, and that identity's successor says where it ended.
+
+use std::fmt;
+use std::str::FromStr;
+
+use kedge_trust::{Endorsement, Epoch, Fingerprint, Link, Seqno};
+use serde::{Deserialize, Serialize};
+
+/// Banks store cursors, so these fields and their order are a format.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    version: u8,
+    /// Where the next page starts.
+    pub(super) next: Seqno,
+    /// The last seqno that the reader has been told about.
+    seen: Seqno,
+    epoch: Epoch,
+    identity: [u8; 8],
+    /// The lowest seqno at which its history had been cut by a loss, or else `seen`.
+    uncut: Seqno,
+}
+
+const VERSION: u8 = 1;
+const CHECK_BYTES: usize = 4;
+
+/// What a reader has read that is gone.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The last seqno kept.
+    pub after: Seqno,
+    /// The epoch that began there.
+    pub epoch: Epoch,
+}
+
+/// The identities that a ledger has had.
+pub(super) struct Lineage<'a> {
+    pub epoch: Epoch,
+    pub identity: Fingerprint,
+    /// Oldest first. Any that are missing are the oldest.
+    pub links: &'a [Link],
+    /// The last committed seqno.
+    pub end: Seqno,
+}
+
+impl Lineage<'_> {
+    pub fn cursor(&self, next: Seqno) -> Cursor {
+        let seen = Seqno(next.0.saturating_sub(1)).min(self.end);
+        Cursor {
+            version: VERSION,
+            next,
+            seen,
+            epoch: self.epoch,
+            identity: short(self.identity),
+            uncut: self.losses().map(|loss| loss.after).fold(seen, Seqno::min),
+        }
+    }
+
+    /// Whether the links reach back far enough to judge a cursor of that epoch.
+    pub fn reaches(&self, epoch: Epoch) -> bool {
+        self.epoch.0.saturating_sub(self.links.len() as u64) <= epoch.0
+    }
+
+    pub fn check(&self, cursor: &Cursor) -> Result<(), Loss> {
+        let mut claims = self.links.iter().map(Link::claims);
+        let kept = match claims.find(|claims| claims.epoch.0 - 1 == cursor.epoch.0) {
+            Some(successor) if short(successor.previous.fingerprint()) == cursor.identity => {
+                Loss::at(successor)
+            }
+            // Its own identity is short of it only if every disk was rolled back.
+            _ if short(self.identity) == cursor.identity => Loss {
+                after: self.end,
+                epoch: self.epoch,
+            },
+            // A recovery went back behind the cursor's identity. The two histories part where one
+            // of them was cut.
+            _ => {
+                let earlier = self.losses().find(|loss| loss.epoch <= cursor.epoch);
+                let (after, epoch) =
+                    earlier.map_or((Seqno(0), self.epoch), |loss| (loss.after, loss.epoch));
+                Loss {
+                    after: after.min(cursor.uncut),
+                    epoch,
+                }
+            }
+        };
+        (cursor.seen <= kept.after).then_some(()).ok_or(kept)
+    }
+
+    /// Oldest first, and so lowest first.
+    pub fn losses(&self) -> impl Iterator<Item = Loss> {
+        let claims = self.links.iter().map(Link::claims);
+        claims
+            .filter(|claims| claims.lost_after().is_some())
+            .map(Loss::at)
+    }
+}
+
+impl Loss {
+    fn at(claims: &Endorsement) -> Self {
+        Self {
+            after: claims.lost_after().unwrap_or(claims.last),
+            epoch: claims.epoch,
+        }
+    }
+}
+
+impl Cursor {
+    /// The seqno after which the next page starts.
+    pub fn position(&self) -> Seqno {
+        Seqno(self.next.0.saturating_sub(1))
+    }
+
+    pub(super) fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+}
+
+fn short(identity: Fingerprint) -> [u8; 8] {
+    *identity.0.first_chunk().expect("a fingerprint is longer")
+}
+
+fn check_bytes(fields: &[u8]) -> [u8; CHECK_BYTES] {
+    *blake3::hash(fields)
+        .as_bytes()
+        .first_chunk()
+        .expect("a hash is longer")
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let fields = postcard::to_stdvec(self).expect("a cursor is plain data");
+        // The letter keeps a spreadsheet from taking it for a number.
+        write!(
+            formatter,
+            "c{}{}",
+            hex::encode(&fields),
+            hex::encode(check_bytes(&fields))
+        )
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let read = || {
+            let bytes = hex::decode(text.strip_prefix('c')?).ok()?;
+            let (fields, check) = bytes.split_last_chunk()?;
+            let cursor: Self = postcard::from_bytes(fields).ok()?;
+            (*check == check_bytes(fields) && cursor.version == VERSION).then_some(cursor)
+        };
+        read().ok_or("the cursor is not one that a page gave; pass it exactly as it came")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stored_cursor_reads_the_same_for_ever_and_a_changed_one_not_at_all() {
+        let lineage = Lineage {
+            epoch: Epoch(3),
+            identity: Fingerprint([7; 32]),
+            links: &[],
+            end: Seqno(500),
+        };
+        let cursor = lineage.cursor(Seqno(301));
+        let stored = cursor.to_string();
+        assert_eq!(stored[..33], *"c01ad02ac02030707070707070707ac02");
+        assert_eq!(stored.parse(), Ok(cursor));
+        assert!(stored.replace("ad02", "ad03").parse::<Cursor>().is_err());
+        assert!(stored[..stored.len() - 2].parse::<Cursor>().is_err());
+    }
+}
