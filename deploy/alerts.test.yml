@@ -82,3 +82,29 @@ tests:
             value: 1
           - labels: '{alertname="KedgeNodeNotOpen"}'
             value: 1
+
+  - name: the archive refuses, while the leader refills its history
+    interval: 1m
+    input_series:
+      - series: kedge_leader{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_open{job="kedge", role="replica", instance="r1"}
+        values: 0+0x60
+      - series: kedge_refilling{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_archive_failing{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_alarms{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_unarchived{job="kedge", role="replica", instance="r1"}
+        values: 0+1800000x60
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - labels: '{alertname="KedgeArchiveFails"}'
+            value: 1
+          - labels: '{alertname="KedgeArchiveLags"}'
+            value: 1
+          - labels: '{alertname="KedgeNodeNotOpen"}'
+            value: 1

@@ -3,7 +3,7 @@ groups:
   - name: kedge
     rules:
       - alert: KedgeServiceClosed
-        expr: absent(kedge_leader{job="kedge"} * kedge_open{job="kedge"} == 1)
+        expr: absent(kedge_leader{job="kedge"} * (kedge_open{job="kedge"} == 1 or kedge_refilling{job="kedge"} == 1) == 1)
         for: 30s
         labels:
           severity: page
@@ -14,8 +14,8 @@ groups:
       - alert: KedgeTooFewDisksToRecover
         # A restart or recovery without an operator's word needs one more than a majority, or all.
         expr: >
-          sum(kedge_open{job="kedge", role="replica"}) < floor(max(kedge_voters{job="kedge"}) / 2) + 2
-          and sum(kedge_open{job="kedge", role="replica"}) < max(kedge_voters{job="kedge"})
+          sum({__name__=~"kedge_(open|refilling)", job="kedge", role="replica"}) < floor(max(kedge_voters{job="kedge"}) / 2) + 2
+          and sum({__name__=~"kedge_(open|refilling)", job="kedge", role="replica"}) < max(kedge_voters{job="kedge"})
         for: 2m
         labels:
           severity: page
@@ -67,8 +67,28 @@ groups:
           summary: Only {{ $value }} replicas hold the whole ledger, on their disk or in the archive.
           action: Check the archive, and replace no disk until history is complete again.
 
+      - alert: KedgeArchiveFails
+        expr: kedge_archive_failing{job="kedge"} == 1
+        for: 2m
+        labels:
+          severity: page
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the archive, so new payments may be on the replicas only."
+          action: Read `alarms` in `kedge status --json`. Check the mount or the bucket, and the credentials.
+
+      - alert: KedgeArchiveLags
+        # A minute of payments at 30,000 a second. Normally they wait 8 s at most.
+        expr: min(kedge_unarchived{job="kedge", role="replica"}) > 1800000
+        for: 30m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "{{ $value }} transactions are not known to be in the archive."
+          action: Unless a new archive is being filled or verified, look for a slow link to it.
+
       - alert: KedgeReplicaFoundAFault
-        expr: kedge_alarms{job="kedge"} > 0
+        # A failing archive is an alarm too, and has its own alert.
+        expr: kedge_alarms{job="kedge"} > 0 unless kedge_alarms{job="kedge"} == kedge_archive_failing{job="kedge"}
         labels:
           severity: ticket
         annotations:

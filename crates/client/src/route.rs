@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use hyper::Uri;
 use hyper::http::uri::Authority;
 use kedge_trust::Epoch;
-use kedge_wire::{Readiness, Role, Status};
+use kedge_wire::{Role, Status};
 use parking_lot::Mutex;
 
 use crate::Error;
@@ -121,7 +121,8 @@ impl Route {
         let mut belief = self.belief.lock();
         belief.probing[node.0] = false;
         if let Some(status) = status
-            && (status.role, status.state) == (Role::Leader, Readiness::Open)
+            && status.role == Role::Leader
+            && status.serves()
             && (status.epoch, status.term) >= belief.newest_claim
         {
             belief.newest_claim = (status.epoch, status.term);

@@ -2,6 +2,7 @@
 //! method; [`output`] holds the conventions that they share.
 
 pub mod admin;
+pub mod archive;
 pub mod client;
 pub mod cluster;
 pub mod inspect;

@@ -5,10 +5,11 @@
 
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
-use kedge_history::{History, Maintenance, MaintenanceOutcome, Share, Vetted};
+use kedge_history::{History, Maintenance, Pace, Settings, Vetted};
 use kedge_restore::{Options, Sources, audit, inspect, own_log, restore};
-use kedge_store::{MemoryDisk, Sealed, SegmentName, write_atomic};
+use kedge_store::{MemoryDisk, ReplicaId, Sealed, SegmentName, write_atomic};
 use kedge_trust::{Format, Seqno};
 
 use crate::sample::SAMPLE;
@@ -143,8 +144,16 @@ fn serves_only_the_true_history(disk: Arc<MemoryDisk>) {
         }
         let _ = history.sidecar(seqno);
     }
-    let mut maintenance = Maintenance::new(None);
-    let _ = (0..40).find(|_| maintenance.step(&history, Share::ALL) == MaintenanceOutcome::Idle);
+    let settings = Settings {
+        id: ReplicaId(0),
+        disk_budget: None,
+        counts: true,
+    };
+    let (maintenance, now) = (Maintenance::new(&history, settings), Duration::ZERO);
+    maintenance.hear(&history, Vec::new(), None, now);
+    for mut worker in maintenance.workers(&history) {
+        let _ = (0..40).find(|_| worker.step(&history, now) == Pace::Idle);
+    }
     if let Some((before, after)) = before_the_scrub.zip(banks_page()) {
         assert_eq!(before, after);
     }

@@ -1,12 +1,15 @@
 //! Reads of old transactions ([`History`]), and the upkeep of their files ([`Maintenance`]).
 //!
-//! All calls block.
+//! Both read sealed segments through `kedge-ledger`, and so believe only what hashes to the
+//! committed root. All calls block.
 
-mod copy;
-mod error;
 mod maintenance;
+mod seqnos;
 mod view;
 
-pub use error::Error;
-pub use maintenance::{Maintenance, MaintenanceOutcome, MaintenanceStatus, Share};
+pub use kedge_ledger::Error;
+pub use maintenance::{
+    Arrival, Coverage, Holdings, Maintenance, MaintenanceStatus, Pace, Peer, Settings, Worker,
+};
+pub use seqnos::Seqnos;
 pub use view::{History, Page, Vetted};

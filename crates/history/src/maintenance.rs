@@ -1,292 +1,155 @@
-//! Looks after sealed history in the background, one segment at a time.
+//! Looks after history in the background, through three workers that never wait for each other:
 //!
-//! Maintenance first *surveys*: it follows summaries back from the committed root, so it knows
-//! which files are the ledger's and never touches another. Then, most urgent first, it fills in
-//! segments that neither the disk nor the archive holds, copies segments to the archive, drops
-//! local copies past the disk budget, and scrubs.
+//! | worker | job |
+//! | --- | --- |
+//! | [`disk`] | verifies, fetches, repairs and scrubs the disk's copies |
+//! | [`upload`] | keeps the archive level with the committed log |
+//! | [`archive`] | fills, verifies, repairs and scrubs the rest of the archive, and drops local copies |
 //!
 //! Invariants:
+//! - A copy counts only once it has been read and verified. A name in a listing is no copy.
 //! - Only bytes that were checked whole are written, to the disk or to the archive.
 //! - Only a disk budget lets a replica lean on the archive. Without one it fetches every segment,
 //!   or replacing disks one by one would leave the archive's as the only copy.
-//! - A local copy is dropped only under a budget, and only just after the archive's copy was read
-//!   back and found to be the same bytes. Those that the newest snapshot needs always stay.
-//! - No failure stops it. The job is put off, reported in [`MaintenanceStatus::problem`] and tried again.
+//! - A local copy is dropped only under a budget, and only just after the recognised archive gave
+//!   back the same bytes. Those that the newest snapshot needs always stay.
+//! - No failure stops a worker. The job is put off, reported and tried again.
+//! - Nothing is kept for each segment: every job is a set of seqnos.
 
+mod archive;
+mod backlog;
 mod check;
-mod jobs;
-mod survey;
+mod disk;
+mod inventory;
+mod recognise;
+mod released;
+mod scrub;
+mod snapshots;
+mod start;
+mod state;
+mod status;
+mod upload;
 
-use kedge_trust::Seqno;
+use std::sync::Arc;
+use std::time::Duration;
 
-use crate::Error;
-use crate::view::{History, SourceKind};
-use survey::{Segment, Survey};
+use kedge_store::{FileSource, ReplicaId};
+use kedge_trust::{Evidence, Seqno};
+use parking_lot::Mutex;
 
-/// The most ticks before a job that keeps failing is tried again. A scrub is in no hurry, and each
-/// attempt reads a whole segment.
-const LONGEST_WAIT: u64 = 8;
-const LONGEST_SCRUB_WAIT: u64 = 4096;
-/// Each replica waits this many ticks longer than the one before to archive a segment, so that
-/// normally only one uploads it.
-const TURN_TICKS: u64 = 10;
+pub use inventory::{Arrival, Holdings};
+pub use status::{Coverage, MaintenanceStatus};
 
-/// A replica's place among those that share an archive, by which they divide its upkeep.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Share {
-    /// From 0.
-    pub rank: usize,
-    pub of: usize,
+use crate::History;
+use released::Releasable;
+use state::State;
+
+/// What a replica brings to its maintenance.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub id: ReplicaId,
+    /// With none, the disk gets and keeps every segment.
+    pub disk_budget: Option<u64>,
+    /// Whether the disk counted for this identity when the engine started.
+    pub counts: bool,
 }
 
-impl Share {
-    /// The share of a replica that does it all.
-    pub const ALL: Share = Share { rank: 0, of: 1 };
+/// Another replica.
+#[derive(Clone)]
+pub struct Peer {
+    pub id: ReplicaId,
+    pub files: Arc<dyn FileSource>,
+    /// After a recovery onto new machines, only former members hold early history.
+    pub is_member: bool,
+    /// What it said when last asked, if it answered.
+    pub holdings: Option<Holdings>,
+}
 
-    /// How many replicas come before this one for a segment. The order turns with each scrub.
-    fn place_for(self, segment: &Segment, scrubs: u64) -> u64 {
-        let [a, b, ..] = segment.root.0;
-        (u64::from(u16::from_be_bytes([a, b])) + self.rank as u64 + scrubs) % self.of.max(1) as u64
+/// One of maintenance's workers. Its steps block, and one may hang with the archive.
+pub trait Worker: Send {
+    /// Does a bounded part of the most urgent job. `now` is the time since maintenance began.
+    fn step(&mut self, history: &History, now: Duration) -> Pace;
+
+    /// Whether something waits on its steps, so that they should not give way to other work.
+    fn is_urgent(&self) -> bool {
+        false
     }
 }
 
-/// What one step did.
+/// When a worker's next step is due.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum MaintenanceOutcome {
-    /// It moved about this many bytes, and there may be more to do.
-    Worked { bytes: u64 },
-    /// There is nothing to do for now. Step again in half a second or so.
+pub enum Pace {
+    /// At once: history is short of a copy.
+    Hurry,
+    /// There is more to check, when payments leave time for it.
+    Yield,
+    /// There is nothing to do for now.
     Idle,
 }
 
-/// How the history stands.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct MaintenanceStatus {
-    /// The disk and the archive hold every sealed segment, and none is known to be damaged.
-    pub history_complete: bool,
-    /// The sealed segments surveyed so far.
-    pub segments: u64,
-    /// Those that this scrub has dealt with.
-    pub scrubbed: u64,
-    pub scrubbing: bool,
-    /// Those that are not known to be in the archive, if there is one.
-    pub unarchived: u64,
-    /// Damaged copies replaced since the start.
-    pub repaired: u64,
-    /// Why some job is being put off.
-    pub problem: Option<String>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum MaintenanceJob {
-    Fill,
-    Upload,
-    Drop,
-    Scrub,
-}
-
-impl MaintenanceJob {
-    /// Which of a segment's setbacks holds this job up. The archive's failures hold up only its own.
-    fn lane(self) -> usize {
-        usize::from(matches!(
-            self,
-            MaintenanceJob::Upload | MaintenanceJob::Drop
-        ))
-    }
-}
-
-/// One replica's upkeep of its history, for as long as one identity lasts.
+/// One replica's upkeep of its history, for as long as one engine runs. Clones share it.
+#[derive(Clone)]
 pub struct Maintenance {
-    disk_budget: Option<u64>,
-    survey: Survey,
-    /// The only clock. It ticks at each step that has nothing more urgent to do than scrub.
-    now: u64,
-    /// After the archive fails for one segment, it is left alone until then for all.
-    archive_rests_until: u64,
-    scrubs: u64,
-    repaired: u64,
-    has_archive: bool,
+    state: Arc<Mutex<State>>,
+    disk: Arc<Releasable>,
 }
 
 impl Maintenance {
-    /// With no budget, the disk gets and keeps every segment.
-    pub fn new(disk_budget: Option<u64>) -> Self {
-        Maintenance {
-            disk_budget,
-            survey: Survey::default(),
-            now: 0,
-            archive_rests_until: 0,
-            scrubs: 0,
-            repaired: 0,
-            has_archive: false,
+    /// Reads and writes nothing yet.
+    pub fn new(history: &History, settings: Settings) -> Self {
+        Self {
+            state: Arc::new(Mutex::new(State::new(history, settings))),
+            disk: Arc::new(Releasable::new(history.disk().clone())),
         }
     }
 
-    /// Does the most urgent job, which reads or writes one segment at most a few times.
-    pub fn step(&mut self, history: &History, share: Share) -> MaintenanceOutcome {
-        self.has_archive = history.library().archive.is_some();
-        if let Some(bytes) = self.survey.step(history, self.now) {
-            return MaintenanceOutcome::Worked { bytes };
-        }
-        self.survey.doubt(&history.library().take_suspects());
-        let Some((job, last)) = self.choose(history, share) else {
-            self.now += 1;
-            return MaintenanceOutcome::Idle;
-        };
-        let (now, scrubs) = (self.now, self.scrubs);
-        let segment = self
-            .survey
-            .segments
-            .get_mut(&last)
-            .expect("it was chosen from these");
-        let in_share = share.place_for(segment, scrubs) == 0;
-        let mut work = jobs::Work {
-            history,
-            segment,
-            bytes: 0,
-            repaired: 0,
-        };
-        let outcome = match job {
-            MaintenanceJob::Fill => work.fill(),
-            MaintenanceJob::Upload => work.upload(),
-            MaintenanceJob::Drop => work.drop_local(),
-            MaintenanceJob::Scrub => work.scrub(in_share),
-        };
-        self.repaired += work.repaired;
-        let bytes = work.bytes;
-        let in_no_hurry =
-            job == MaintenanceJob::Scrub && segment.is_held() && !segment.local_damaged;
-        let longest = if in_no_hurry {
-            LONGEST_SCRUB_WAIT
-        } else {
-            LONGEST_WAIT
-        };
-        let setback = &mut segment.setbacks[job.lane()];
-        *setback = outcome
-            .err()
-            .map(|error| Setback::new(&error, now, setback.as_ref(), longest));
-        match (job, setback) {
-            (MaintenanceJob::Scrub, _) => self.now += 1,
-            (MaintenanceJob::Upload | MaintenanceJob::Drop, Some(setback)) => {
-                self.archive_rests_until = setback.retry_at
+    /// The workers, each of which must be stepped on its own.
+    pub fn workers(&self, history: &History) -> Vec<Box<dyn Worker>> {
+        let mut workers: Vec<Box<dyn Worker>> = vec![Box::new(disk::DiskWorker::new(self))];
+        if let Some(archive) = history.archive() {
+            let guarded = recognise::GuardedArchive::new(self, archive);
+            if !history.chain().is_drill() {
+                workers.push(Box::new(upload::Uploader::new(guarded.clone())));
             }
-            _ => {}
+            workers.push(Box::new(archive::ArchiveWorker::new(guarded)));
         }
-        MaintenanceOutcome::Worked { bytes }
+        workers
     }
 
-    /// History is filled in and scrubbed newest first, and leaves the disk oldest first.
-    fn choose(&self, history: &History, share: Share) -> Option<(MaintenanceJob, Seqno)> {
-        let due = |job: MaintenanceJob| {
-            let is_due =
-                move |segment: &&Segment| Setback::allows(&segment.setbacks[job.lane()], self.now);
-            self.survey
-                .segments
-                .values()
-                .filter(is_due)
-                .map(move |segment| (job, segment))
-        };
-        let archive_ready = self.has_archive && self.now >= self.archive_rests_until;
-        let to_upload = |segment: &Segment| {
-            let turn = segment.found_at + TURN_TICKS * share.place_for(segment, self.scrubs);
-            archive_ready && !segment.archived && segment.local && self.now >= turn
-        };
-        let to_drop = || {
-            let before =
-                (archive_ready && self.is_over_budget()).then(|| newest_snapshot(history))??;
-            due(MaintenanceJob::Drop)
-                .find(|(_, segment)| segment.local && segment.archived && segment.last < before)
-        };
-        due(MaintenanceJob::Fill)
-            .rfind(|(_, segment)| !segment.is_held())
-            .or_else(|| {
-                due(MaintenanceJob::Scrub)
-                    .rfind(|(_, segment)| segment.doubted || segment.local_damaged)
-            })
-            .or_else(|| due(MaintenanceJob::Upload).find(|(_, segment)| to_upload(segment)))
-            .or_else(to_drop)
-            .or_else(|| {
-                due(MaintenanceJob::Fill).rfind(|(_, segment)| self.is_wanted_here(segment))
-            })
-            .or_else(|| due(MaintenanceJob::Scrub).rfind(|(_, segment)| !segment.scrubbed))
-            .map(|(job, segment)| (job, segment.last))
+    /// Takes in the peers' latest answers. Reads of `history` may then ask those peers.
+    pub fn hear(
+        &self,
+        history: &History,
+        peers: Vec<Peer>,
+        leader: Option<ReplicaId>,
+        now: Duration,
+    ) {
+        history.set_peers(peers.iter().map(|peer| peer.files.clone()).collect());
+        self.state.lock().hear(peers, leader, now);
     }
 
-    fn is_wanted_here(&self, segment: &Segment) -> bool {
-        self.disk_budget.is_none() && !segment.local
+    /// Notes the newest snapshot that this replica has published or verified.
+    pub fn note_snapshot(&self, evidence: Evidence) {
+        self.state.lock().snapshot = Some(evidence);
     }
 
-    fn is_over_budget(&self) -> bool {
-        let local = self
-            .survey
-            .segments
-            .values()
-            .filter(|segment| segment.local);
-        self.disk_budget
-            .is_some_and(|budget| local.map(|segment| segment.length).sum::<u64>() > budget)
+    /// Notes that the replica has said that it is open, which it then need not earn again.
+    pub fn note_open(&self) {
+        self.state.lock().inventory.arrival = Arrival::Whole;
     }
 
-    /// Starts another scrub of everything.
-    pub fn scrub_again(&mut self, history: &History) {
-        self.scrubs += 1;
-        history.library().relist(SourceKind::Disk);
-        history.library().relist(SourceKind::Archive);
-        for segment in self.survey.segments.values_mut() {
-            (segment.scrubbed, segment.setbacks) = (false, [None, None]);
-            segment.look(history.library());
-        }
+    /// What to tell the peers; nothing until the note has been read.
+    pub fn holdings(&self) -> Option<Holdings> {
+        self.state.lock().holdings()
     }
 
-    pub fn status(&self) -> MaintenanceStatus {
-        let segments = || self.survey.segments.values();
-        let count =
-            |test: fn(&Segment) -> bool| segments().filter(|segment| test(segment)).count() as u64;
-        let setback = segments()
-            .find_map(|segment| segment.setbacks.iter().flatten().next())
-            .or(self.survey.setback.as_ref());
-        MaintenanceStatus {
-            history_complete: self.survey.is_complete() && segments().all(Segment::is_held),
-            segments: count(|_| true),
-            scrubbed: count(|segment| segment.scrubbed),
-            scrubbing: !self.survey.is_complete() || segments().any(|segment| !segment.scrubbed),
-            unarchived: if self.has_archive {
-                count(|segment| !segment.archived)
-            } else {
-                0
-            },
-            repaired: self.repaired,
-            problem: setback.map(|setback| setback.message.clone()),
-        }
-    }
-}
-
-/// The cut of the newest snapshot on the disk.
-fn newest_snapshot(history: &History) -> Option<Seqno> {
-    let snapshots = kedge_store::snapshot::list(&*history.library().disk).ok()?;
-    snapshots.last().map(|newest| newest.seqno)
-}
-
-/// Why a job failed, and when to try again.
-struct Setback {
-    message: String,
-    wait: u64,
-    retry_at: u64,
-}
-
-impl Setback {
-    /// Waits twice as long as the time before, up to `longest`.
-    fn new(error: &Error, now: u64, before: Option<&Setback>, longest: u64) -> Self {
-        let wait = before.map_or(2, |before| longest.min(before.wait * 2));
-        Setback {
-            message: error.to_string(),
-            wait,
-            retry_at: now + wait,
-        }
+    pub fn status(&self, committed: Seqno, now: Duration) -> MaintenanceStatus {
+        self.state.lock().status(committed, now)
     }
 
-    fn allows(setback: &Option<Setback>, now: u64) -> bool {
-        setback
-            .as_ref()
-            .is_none_or(|setback| now >= setback.retry_at)
+    /// Returns once no worker can change the disk any more. It never waits for the archive or a
+    /// peer, so a step in flight may simply be abandoned.
+    pub fn release_disk(&self) {
+        self.disk.release();
     }
 }

@@ -7,25 +7,20 @@
 //! - A read costs what it returns, plus a few summaries for each doubling of the ledger.
 
 mod blocks;
-mod excerpt;
-mod library;
-mod locate;
 mod page;
-mod rack;
-mod recent;
 mod vetted;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_books::Signer;
+use kedge_ledger::{Reader, Tree};
 use kedge_store::{Archive, Disk, FileSource, OpenPart};
 use kedge_trust::merkle::{self, Frontier, Nodes};
-use kedge_trust::{Chain, Endorsement, Hash, Link, Receipt, Seqno, Sidecar};
+use kedge_trust::{Chain, Hash, Link, Receipt, Seqno, Sidecar};
+use parking_lot::RwLock;
 
-pub(crate) use library::Library;
 pub use page::Page;
-pub(crate) use rack::{SourceKind, Stocked};
 pub use vetted::Vetted;
 
 use crate::Error;
@@ -33,10 +28,19 @@ use crate::Error;
 /// The committed ledger up to one seqno. Cheap to clone; its reads block.
 #[derive(Clone)]
 pub struct History {
-    library: Arc<Library>,
-    chain: Arc<Chain>,
+    files: Arc<Files>,
     /// All before it is in sealed segments.
     open: Arc<OpenPart>,
+}
+
+/// What all views share.
+struct Files {
+    disk: Arc<dyn Disk>,
+    archive: Option<Arc<Archive>>,
+    /// Over the disk, then any archive, then the peers.
+    reader: RwLock<Reader>,
+    chain: Chain,
+    vetted: Vetted,
 }
 
 /// A transaction with its RFC 9162 inclusion proof.
@@ -57,29 +61,33 @@ impl History {
         open: OpenPart,
         vetted: Vetted,
     ) -> Self {
-        History {
-            library: Arc::new(Library::new(disk, archive, vetted)),
-            chain: Arc::new(chain),
+        let files = Files {
+            reader: RwLock::new(Reader::new(Vec::new())),
+            disk,
+            archive,
+            chain,
+            vetted,
+        };
+        let history = History {
+            files: Arc::new(files),
             open: Arc::new(open),
-        }
+        };
+        history.set_peers(Vec::new());
+        history
     }
 
     /// Replaces the peers and backups that all views read when the disk and the archive fail them.
     pub fn set_peers(&self, peers: Vec<Arc<dyn FileSource>>) {
-        self.library.set_peers(peers);
-    }
-
-    /// Returns once no custodian can change the disk any more. It waits for a write that is under
-    /// way, but never for the archive or a peer, so a step in flight may simply be abandoned.
-    pub fn release_disk(&self) {
-        self.library.release_disk();
+        let disk: Arc<dyn FileSource> = self.disk().clone();
+        let archive = self.archive().map(|archive| archive.clone() as _);
+        let mut reader = self.files.reader.write();
+        *reader = reader.over([disk].into_iter().chain(archive).chain(peers).collect());
     }
 
     /// A later view, up to the end of `open`.
     pub fn at(&self, open: OpenPart) -> Self {
         History {
-            library: self.library.clone(),
-            chain: self.chain.clone(),
+            files: self.files.clone(),
             open: Arc::new(open),
         }
     }
@@ -97,10 +105,7 @@ impl History {
         if let Some(part) = self.open_at(seqno) {
             return Ok(Some(leaf_in(part, seqno)));
         }
-        let found = self
-            .library
-            .with_segment(self.sealed_top(), seqno, |segment| segment.leaf(seqno))?;
-        Ok(Some(found.0))
+        Ok(Some(self.reader().leaf(&self.sealed_top(), seqno)?.0))
     }
 
     /// The transaction at `seqno` with its proof under this view's root.
@@ -110,9 +115,7 @@ impl History {
         }
         let (leaf, mut nodes) = match self.open_at(seqno) {
             Some(part) => (leaf_in(part, seqno), part.nodes_for(seqno)),
-            None => self
-                .library
-                .with_segment(self.sealed_top(), seqno, |segment| segment.leaf(seqno))?,
+            None => self.reader().leaf(&self.sealed_top(), seqno)?,
         };
         nodes.add_range(&self.open.range());
         Ok(Some(prove(leaf, nodes, seqno, &self.open.frontier())))
@@ -130,81 +133,52 @@ impl History {
         if !self.holds(seqno) {
             return Ok(None);
         }
-        let links = self.links_since(seqno)?;
-        let (leaf, path) = match links.first() {
-            Some(oldest) => {
-                let Inclusion { leaf, path, .. } =
-                    self.endorsed_inclusion(seqno, oldest.claims())?;
-                (Some(leaf), path)
-            }
-            None => (self.leaf(seqno)?, Vec::new()),
+        let Some(part) = self.open_at(seqno) else {
+            return self
+                .reader()
+                .sidecar(&self.sealed_top(), self.chain(), seqno)
+                .map(Some);
         };
-        Ok(leaf.map(|leaf| Sidecar {
+        Ok(Some(Sidecar {
             seqno,
-            leaf_hash: merkle::leaf_hash(&leaf),
-            links,
-            path,
+            leaf_hash: merkle::leaf_hash(&leaf_in(part, seqno)),
+            links: Vec::new(),
+            path: Vec::new(),
         }))
     }
 
-    fn endorsed_inclusion(&self, seqno: Seqno, epoch: &Endorsement) -> Result<Inclusion, Error> {
-        let end = self
-            .library
-            .descend(self.sealed_top(), epoch.last, &mut Nodes::new())?;
-        if end.root() != epoch.root {
-            return Err(Error::damaged(
-                "ledger/",
-                epoch.last,
-                "its epoch does not end at the root that was endorsed",
-            ));
-        }
-        let (leaf, nodes) = self
-            .library
-            .with_segment(&end, seqno, |segment| segment.leaf(seqno))?;
-        Ok(prove(leaf, nodes, seqno, &end))
+    /// Every link back to genesis, oldest first.
+    pub fn links(&self) -> Result<Vec<Link>, Error> {
+        self.reader().links_since(self.chain(), Seqno(1))
     }
 
-    /// The chain that the node started with ends early if old segments were out of reach then. The
-    /// links before it are found by the hashes that it fixes.
-    fn links_since(&self, seqno: Seqno) -> Result<Vec<Link>, Error> {
-        let mut links: Vec<Link> = self
-            .chain
-            .links_since(seqno)
-            .iter()
-            .rev()
-            .cloned()
-            .collect();
-        while let Some(child) = links
-            .last()
-            .map(Link::claims)
-            .filter(|claims| claims.first > seqno)
-        {
-            let parent = self.library.first_good(child.last, |holding| {
-                let link = self.library.summary(holding)?.head().link.clone();
-                link.filter(|link| Some(link.hash()) == child.previous_link)
-                    .ok_or_else(|| {
-                        holding
-                            .copy
-                            .damaged(child.last, "it lacks its epoch's endorsement")
-                    })
-            })?;
-            links.push(parent);
-        }
-        links.reverse();
-        Ok(links)
+    pub(crate) fn reader(&self) -> Reader {
+        self.files.reader.read().clone()
     }
 
-    pub(crate) fn library(&self) -> &Library {
-        &self.library
+    pub(crate) fn disk(&self) -> &Arc<dyn Disk> {
+        &self.files.disk
+    }
+
+    pub(crate) fn archive(&self) -> Option<&Arc<Archive>> {
+        self.files.archive.as_ref()
     }
 
     pub(crate) fn chain(&self) -> &Chain {
-        &self.chain
+        &self.files.chain
+    }
+
+    pub(crate) fn vetted(&self) -> &Vetted {
+        &self.files.vetted
+    }
+
+    pub(crate) fn open(&self) -> &OpenPart {
+        &self.open
     }
 
     /// The tree where the sealed segments end.
-    pub(crate) fn sealed_top(&self) -> &Frontier {
-        &self.open.head().start
+    pub(crate) fn sealed_top(&self) -> Tree {
+        Tree::committed(self.open.head())
     }
 
     fn holds(&self, seqno: Seqno) -> bool {

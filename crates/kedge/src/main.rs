@@ -10,7 +10,7 @@ use clap_complete::Shell;
 #[cfg(feature = "bench")]
 use kedge_bench::{bench, demo, synth};
 use kedge_commands::output::{self, Output};
-use kedge_commands::{admin, block_on, client, cluster, inspect, offline};
+use kedge_commands::{admin, archive, block_on, client, cluster, inspect, offline};
 use serde_json::json;
 
 #[global_allocator]
@@ -41,6 +41,9 @@ enum Command {
     Cluster(cluster::Command),
     #[command(flatten)]
     Admin(admin::Command),
+    /// Look after an archive
+    #[command(subcommand)]
+    Archive(archive::Command),
     #[command(flatten)]
     Offline(offline::Command),
     #[command(flatten)]
@@ -91,6 +94,7 @@ impl Command {
             Self::Demo(arguments) => block_on(arguments.run(out)),
             Self::Cluster(command) => block_on(command.run(out)),
             Self::Admin(command) => command.run(out),
+            Self::Archive(command) => command.run(out),
             Self::Offline(command) => command.run(out),
             Self::Inspect(command) => command.run(out),
             Self::Client(command) => command.run(out),

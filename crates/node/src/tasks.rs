@@ -36,6 +36,27 @@ pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stati
     }
 }
 
+/// Like [`offload`], on a thread of its own that, with any that it starts, gives way to all other
+/// work. It shares no queue, so work that hangs and is abandoned holds up nothing.
+pub async fn in_background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let runtime = Handle::current();
+    if runtime.runtime_flavor() == RuntimeFlavor::CurrentThread {
+        return offload(work).await;
+    }
+    let (done, result) = oneshot::channel();
+    let thread = std::thread::Builder::new().name("background".into());
+    let spawned = thread.spawn(move || {
+        // Only on Linux does this affect one thread rather than the process.
+        if cfg!(target_os = "linux") {
+            let _ = rustix::process::nice(10);
+        }
+        let _context = runtime.enter();
+        drop(done.send(work()));
+    });
+    spawned.expect("the system can start a thread");
+    result.await.expect("background work does not panic")
+}
+
 /// Lets a simulation say how long blocking work takes, so that other tasks get to run meanwhile.
 #[cfg(feature = "faults")]
 pub mod delays {

@@ -93,6 +93,12 @@ pub fn check_writable(disk: &dyn Disk) -> io::Result<()> {
     })
 }
 
+/// [`write_atomic`] for several files of one folder, which wait for the disk together.
+pub fn write_all_atomic(disk: &dyn Disk, files: &[(String, impl AsRef<[u8]>)]) -> Result<()> {
+    place(disk, files)?;
+    (files.iter().take(1)).try_for_each(|(name, _)| sync_folder(disk, source::split(name).0))
+}
+
 /// [`write_atomic`] for several files, without the sync of their folder.
 pub(crate) fn place(disk: &dyn Disk, files: &[(String, impl AsRef<[u8]>)]) -> Result<()> {
     let partials: Vec<_> = files.iter().map(|(name, _)| partial_name(name)).collect();

@@ -36,7 +36,7 @@ pub use cut::Cut;
 pub use disk::MemoryDisk;
 pub use disk::{
     Disk, DiskFile, InterruptibleDisk, LocalDisk, ThrottledDisk, check_writable,
-    remove_partial_files, write_atomic,
+    remove_partial_files, write_all_atomic, write_atomic,
 };
 pub use entry::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
 pub use error::{Error, InFile, Result};

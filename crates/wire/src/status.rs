@@ -59,8 +59,24 @@ pub struct Status {
     pub leader: Option<String>,
     /// The replicas that vote. One that was added appears here once it has caught up.
     pub voters: Vec<String>,
-    /// Whether this node's disk and the archive hold the whole ledger.
+    /// Whether this node has verified a copy of every sealed segment: on its disk or, under a disk
+    /// budget, in the archive.
     pub history_complete: bool,
+    /// Whether the node votes and serves, and only its history keeps it from being `open`.
+    #[serde(default)]
+    pub refilling: bool,
+    /// The fewest verified copies of any sealed segment that this node knows of.
+    #[serde(default)]
+    pub history_copies: u64,
+    /// Committed transactions that are not known to be in the archive; 0 if there is no archive.
+    #[serde(default)]
+    pub unarchived: u64,
+    /// Whether the archive has this identity's opening and the end of the history before it.
+    #[serde(default)]
+    pub opening_archived: bool,
+    /// Whether the archive fails, refuses, or is not the known one. `alarms` says which.
+    #[serde(default)]
+    pub archive_failing: bool,
     /// The newest snapshot that this node has published or verified.
     #[schema(value_type = Option<u64>)]
     pub snapshot_seqno: Option<Seqno>,
@@ -79,6 +95,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// Whether the node takes requests, which it does before its history is complete.
+    pub fn serves(&self) -> bool {
+        self.state == Readiness::Open || self.refilling
+    }
+
     /// The status of a node that has verified nothing yet.
     pub fn starting(name: &str, role: Role, fingerprint: Fingerprint) -> Self {
         Self {
@@ -97,6 +118,11 @@ impl Status {
             leader: None,
             voters: Vec::new(),
             history_complete: false,
+            refilling: false,
+            history_copies: 0,
+            unarchived: 0,
+            opening_archived: false,
+            archive_failing: false,
             snapshot_seqno: None,
             snapshot_digest: None,
             snapshot_bytes: 0,

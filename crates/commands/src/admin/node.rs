@@ -15,7 +15,7 @@ use kedge_node::config::{NodeConfig, NodeRole};
 use kedge_node::host::{self, KeyFolder};
 use kedge_node::recovery::AnchorPath;
 use kedge_node::replica::Replica;
-use kedge_node::service::{Readiness, Service};
+use kedge_node::service::Service;
 use kedge_node::tasks::cores;
 use kedge_node::tls::{NodeKey, TlsNetwork, host_and_port};
 use kedge_store::{Archive, LocalDisk};
@@ -206,7 +206,7 @@ impl Node {
 /// which an open node's callers would wait for; so it keeps those that it has, and takes no more.
 async fn huge_pages_while_closed(service: Arc<dyn Service>) {
     loop {
-        super::allow_huge_pages(service.status().state != Readiness::Open);
+        super::allow_huge_pages(!service.status().serves());
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
 }

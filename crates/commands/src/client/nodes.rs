@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::join_all;
-use kedge_client::wire::{Readiness, Role};
+use kedge_client::wire::Role;
 use kedge_client::{Change, Client, Member};
 use kedge_trust::Code;
 use serde_json::json;
@@ -127,7 +127,7 @@ async fn wait_for_voters(
         let replicas = client.directory().await?.replicas;
         let statuses = join_all(replicas.iter().map(|replica| client.status(&replica.url))).await;
         let leader = (statuses.into_iter().flatten())
-            .filter(|status| (status.role, status.state) == (Role::Leader, Readiness::Open))
+            .filter(|status| status.role == Role::Leader && status.serves())
             .max_by_key(|status| (status.epoch, status.term));
         match leader {
             Some(leader) if wanted(&leader.voters) => return Ok(leader.voters),

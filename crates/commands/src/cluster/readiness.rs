@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use futures::future::{join_all, select_ok};
 use kedge_client::Client;
-use kedge_client::wire::{Readiness, Role, Status};
+use kedge_client::wire::{Role, Status};
 use kedge_node::config::NodeRole;
 use kedge_trust::Code;
 use tokio::time::{sleep, timeout};
@@ -30,10 +30,7 @@ impl Cluster {
         let agree = async {
             loop {
                 let statuses = join_all(urls.iter().map(|url| operator.status(url))).await;
-                let open = statuses
-                    .iter()
-                    .flatten()
-                    .filter(|status| status.state == Readiness::Open);
+                let open = statuses.iter().flatten().filter(|status| status.serves());
                 let commits: Vec<_> = open.map(|status| status.commit).collect();
                 if commits.len() == urls.len() && commits.iter().all(|commit| *commit == commits[0])
                 {
@@ -50,8 +47,7 @@ impl Cluster {
     /// Returns once a leader takes writes, and the other nodes have opened or had `grace` to.
     pub(super) async fn until_open(&self, grace: Duration) -> anyhow::Result<()> {
         let (listing, operator) = (self.listing()?, self.operator()?);
-        let leads =
-            |status: &Status| status.state == Readiness::Open && status.role == Role::Leader;
+        let leads = |status: &Status| status.serves() && status.role == Role::Leader;
         let watches = listing
             .with_role(NodeRole::Replica)
             .map(|node| Box::pin(self.watch(&operator, node, leads)));
@@ -64,7 +60,7 @@ impl Cluster {
         };
         let takes_part =
             |node: &&Node| node.role == NodeRole::Mirror || leader.voters.contains(&node.name);
-        let is_open = |status: &Status| status.state == Readiness::Open;
+        let is_open = |status: &Status| status.serves();
         let others = listing
             .nodes
             .iter()

@@ -3,41 +3,79 @@
 //! It executes nothing: the transactions were executed when they committed, and their hashes show
 //! that they are the same ones. It hashes on the calling thread, to stay in the background.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use kedge_books::{Delta, parties};
-use kedge_store::{Entry, Index, Parts, Sealed, SegmentIndex, Stripe, Stripes, TILE};
-use kedge_trust::merkle::{self, CompactRange, Frontier};
-use kedge_trust::{BlockHeader, Chain, PublicKey, Seqno};
+use kedge_ledger::{SegmentCopy, WholeFile};
+use kedge_store::{Entry, FileSource, Index, Manifest, Parts, Sealed, Stripe, Stripes, TILE};
+use kedge_trust::merkle::{CompactRange, Frontier};
+use kedge_trust::{BlockHeader, Chain, Evidence, Hash, PublicKey, Seqno};
 
-use super::survey::Segment;
-use crate::Error;
-use crate::view::{SourceKind, Stocked};
+use super::backlog::Wanted;
+use crate::{Error, History};
 
 /// Where a copy goes wrong, and how.
 type Fault = (Seqno, String);
 
-/// Returns the copy's index, which is then known to be true.
-pub(super) fn check_whole(
-    holding: &Stocked,
-    file: &Bytes,
-    segment: &Segment,
-    chain: &Chain,
-) -> Result<SegmentIndex, Error> {
-    let copy = &holding.copy;
-    let sealed =
-        Sealed::parse(&segment.name.to_string(), file).map_err(|error| copy.failed(error))?;
-    let parts = sealed.split(file).map_err(|error| copy.failed(error))?;
+/// What reading a whole copy found.
+pub(super) enum Found {
+    Good(Bytes),
+    Damaged,
+    Absent,
+}
+
+/// Reads and checks the copy on `source`. An error is a failure to read.
+pub(super) fn examine(
+    history: &History,
+    wanted: &Wanted,
+    source: Arc<dyn FileSource>,
+) -> Result<Found, Error> {
+    let name = wanted.segment.name();
+    match read_checked(history, wanted, &SegmentCopy { source, name }) {
+        Ok(bytes) => Ok(Found::Good(bytes)),
+        Err(error) if error.is_absent() => Ok(Found::Absent),
+        Err(error @ Error::Storage { .. }) => Err(error),
+        Err(error) => {
+            tracing::warn!("{error}");
+            Ok(Found::Damaged)
+        }
+    }
+}
+
+/// The first good copy on `sources`.
+pub(super) fn fetch(
+    history: &History,
+    wanted: &Wanted,
+    sources: Vec<Arc<dyn FileSource>>,
+) -> Result<Bytes, Error> {
+    let reader = history.reader().over(sources);
+    reader.first_good(wanted.segment.name(), |copy| {
+        read_checked(history, wanted, copy)
+    })
+}
+
+fn read_checked(history: &History, wanted: &Wanted, copy: &SegmentCopy) -> Result<Bytes, Error> {
+    let WholeFile {
+        bytes,
+        sealed,
+        parts,
+    } = wanted.segment.read_unhashed(copy)?;
     // The node's own disk may rot, which the checksums catch, but it does not forge signatures.
+    let (chain, is_own) = (
+        history.chain(),
+        std::ptr::addr_eq(&*copy.source, &**history.disk()),
+    );
     let signer = chain
         .epoch_of(sealed.first())
         .and_then(|epoch| chain.key_of(epoch));
-    let signer = signer.filter(|_| holding.origin != SourceKind::Disk);
-    check_summary(&sealed, segment, chain)
-        .and_then(|()| check_blocks(&sealed, &parts, signer))
+    check_head(&sealed, chain)
+        .and_then(|()| check_blocks(&sealed, &parts, signer.filter(|_| !is_own)))
         .and_then(|()| check_stripes(&sealed, &parts))
-        .and_then(|()| check_delta(&parts, segment))
+        .and_then(|()| check_derived(&sealed, &parts, wanted.evidence.as_ref()))
         .map_err(|(seqno, problem)| copy.damaged(seqno, problem))?;
-    Ok(parts.index)
+    history.vetted().add(copy.name, &parts.index.stripes);
+    Ok(bytes)
 }
 
 fn require(holds: bool, seqno: Seqno, problem: &str) -> Result<(), Fault> {
@@ -46,12 +84,7 @@ fn require(holds: bool, seqno: Seqno, problem: &str) -> Result<(), Fault> {
         .ok_or_else(|| (seqno, problem.to_owned()))
 }
 
-fn check_summary(sealed: &Sealed, segment: &Segment, chain: &Chain) -> Result<(), Fault> {
-    require(
-        sealed.root() == segment.root,
-        segment.last,
-        "it does not end at the committed root",
-    )?;
+fn check_head(sealed: &Sealed, chain: &Chain) -> Result<(), Fault> {
     let Some(epoch) = chain.epoch_of(sealed.first()) else {
         return Ok(());
     };
@@ -77,7 +110,10 @@ fn check_blocks(sealed: &Sealed, parts: &Parts, signer: Option<PublicKey>) -> Re
         )?;
         let Some(block) = entry.block() else { continue };
         require(block.first == next, next, "its blocks are out of order")?;
-        block.leaves().for_each(|leaf| tiling.push(&leaf));
+        block
+            .leaf_hashes()
+            .into_iter()
+            .for_each(|hash| tiling.push(hash));
         if let Some(key) = signer {
             let header = BlockHeader::verify(&block.signature, &key)
                 .map_err(|error| (next, error.to_string()))?;
@@ -120,8 +156,8 @@ impl Tiling {
         }
     }
 
-    fn push(&mut self, leaf: &[u8]) {
-        self.open.push(merkle::leaf_hash(leaf));
+    fn push(&mut self, leaf: Hash) {
+        self.open.push(leaf);
         if self.open.end().is_multiple_of(TILE) {
             self.tiled = self.tree();
             self.full.push(std::mem::replace(
@@ -198,11 +234,21 @@ fn names_its_banks(stripes: &Stripes, stripe: &Stripe, entries: &[Entry]) -> boo
     names.all(|bank| stripes.from_seqno(stripe.seqnos.start, Some(bank)).next() == Some(stripe))
 }
 
-fn check_delta(parts: &Parts, segment: &Segment) -> Result<(), Fault> {
-    let matches = |hash| Delta::decode(parts.delta.clone()).is_ok_and(|delta| delta.hash() == hash);
+fn check_derived(sealed: &Sealed, parts: &Parts, evidence: Option<&Evidence>) -> Result<(), Fault> {
+    let Some(evidence) = evidence else {
+        return Ok(());
+    };
+    // The manifest fixes the head and the slice.
+    let manifest = parts.manifest.as_ref().map(Manifest::hash);
     require(
-        segment.delta.is_none_or(matches),
-        segment.last,
+        manifest == evidence.manifest,
+        sealed.last(),
+        "its manifest does not match its evidence",
+    )?;
+    let delta = Delta::decode(parts.delta.clone());
+    require(
+        delta.is_ok_and(|delta| delta.hash() == evidence.delta),
+        sealed.last(),
         "its delta does not match its evidence",
     )
 }

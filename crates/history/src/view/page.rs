@@ -12,7 +12,6 @@ use kedge_store::{Entry, OpenPart, Stripes};
 use kedge_trust::Seqno;
 
 use super::History;
-use super::locate::Located;
 use crate::Error;
 
 /// A page stops once it has examined this many bytes of the ledger.
@@ -43,11 +42,7 @@ impl History {
         while scan.next <= self.seqno() && !scan.is_done() {
             match self.open_at(scan.next) {
                 Some(part) => scan.read_open(part),
-                None => self
-                    .library
-                    .with_segment(self.sealed_top(), scan.next, |segment| {
-                        scan.read_sealed(&segment)
-                    })?,
+                None => scan.read_sealed(self)?,
             }
         }
         Ok(Page {
@@ -57,8 +52,7 @@ impl History {
     }
 }
 
-/// A page being filled. Everything before `next` has been examined, so a copy that fails halfway
-/// is taken up by the next where it stopped.
+/// A page being filled. Everything before `next` has been examined.
 struct Scan<'a> {
     next: Seqno,
     leaves: Vec<Bytes>,
@@ -102,16 +96,14 @@ impl Scan<'_> {
         self.next = part.seqno().next();
     }
 
-    fn read_sealed(&mut self, segment: &Located<'_>) -> Result<(), Error> {
+    fn read_sealed(&mut self, history: &History) -> Result<(), Error> {
         self.work += SEGMENT_BYTES;
-        let index = segment.index()?;
-        let vetted = self.bank.filter(|_| {
-            segment
-                .library
-                .vetted
-                .has(segment.holding.copy.file.name, &index.stripes)
-        });
-        let last = segment.sealed.last();
+        let reader = history.reader();
+        let segment = reader.segment(&history.sealed_top(), self.next)?;
+        let (index, last) = (reader.index(&segment)?, segment.last());
+        let vetted = self
+            .bank
+            .filter(|_| history.vetted().has(segment.name(), &index.stripes));
         while self.next <= last && !self.is_done() {
             let run = match vetted {
                 Some(bank) => self.banks_run(&index.stripes, bank),
@@ -121,7 +113,7 @@ impl Scan<'_> {
                 self.next = last.next();
                 break;
             };
-            let excerpt = segment.excerpt(&index, &run)?;
+            let excerpt = reader.excerpt(&segment, &run)?;
             (run.start().0..)
                 .zip(excerpt.leaves(&run))
                 .for_each(|(seqno, leaf)| self.offer(Seqno(seqno), leaf));

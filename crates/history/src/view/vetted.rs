@@ -1,46 +1,61 @@
-//! The segments whose index is known to tell the truth about which banks they concern.
+//! What a replica has lately learned of single segments. All of it may be forgotten.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::VecDeque;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use kedge_store::{SegmentName, Stripes};
 use kedge_trust::Hash;
+use lru::LruCache;
 use parking_lot::Mutex;
 
-/// Segments that were checked whole, or that this replica sealed itself. Clones share the record.
-#[derive(Clone, Default)]
+/// A few megabytes.
+const INDEXES_KEPT: NonZeroUsize = NonZeroUsize::new(32 << 10).unwrap();
+const NAMES_KEPT: usize = 1024;
+
+/// Segments that were checked whole, sealed here, or failed a read. Clones share the record.
+#[derive(Clone)]
 pub struct Vetted(Arc<Mutex<Record>>);
 
-#[derive(Default)]
 struct Record {
-    /// The hash of each segment's true stripes.
-    stripes: HashMap<SegmentName, Hash>,
-    /// Those sealed here that no scrub has come to yet.
-    fresh: HashSet<SegmentName>,
-    /// Those of which a copy failed a read.
-    doubted: HashSet<SegmentName>,
+    /// The hash of each segment's true stripes, which say which banks they concern.
+    stripes: LruCache<SegmentName, Hash>,
+    /// Those sealed here that maintenance has not come to yet, oldest first.
+    fresh: VecDeque<SegmentName>,
+    doubted: Vec<SegmentName>,
+}
+
+impl Default for Vetted {
+    fn default() -> Self {
+        let mut stripes = LruCache::unbounded();
+        // Unlike `new`, this reserves no memory.
+        stripes.resize(INDEXES_KEPT);
+        Self(Arc::new(Mutex::new(Record {
+            stripes,
+            fresh: VecDeque::new(),
+            doubted: Vec::new(),
+        })))
+    }
 }
 
 impl Vetted {
-    /// Records a segment that this replica has just sealed from entries that it executed. Reading it
-    /// back now would only hash the page cache again, so the disk's copy waits for the next scrub.
+    /// Records a segment that this replica has just sealed from entries that it executed. Hashing
+    /// those again would show nothing new, so maintenance reads back only the checksums.
     pub fn add_own(&self, name: SegmentName, stripes: &Stripes) {
         self.add(name, stripes);
-        self.0.lock().fresh.insert(name);
+        let fresh = &mut self.0.lock().fresh;
+        fresh.extend(Some(name).filter(|_| fresh.len() < NAMES_KEPT));
     }
 
-    /// Has maintenance check a segment soon, since a copy of it failed a read.
+    /// Has maintenance check the disk's copy of a segment soon, since it failed a read.
     pub fn doubt(&self, name: SegmentName) {
-        self.0.lock().doubted.insert(name);
-    }
-
-    pub(crate) fn take_doubted(&self) -> HashSet<SegmentName> {
-        std::mem::take(&mut self.0.lock().doubted)
+        let doubted = &mut self.0.lock().doubted;
+        doubted.extend(Some(name).filter(|_| doubted.len() < NAMES_KEPT));
     }
 
     pub(crate) fn add(&self, name: SegmentName, stripes: &Stripes) {
         let hash = hash_of(stripes);
-        self.0.lock().stripes.insert(name, hash);
+        self.0.lock().stripes.put(name, hash);
     }
 
     pub(crate) fn has(&self, name: SegmentName, stripes: &Stripes) -> bool {
@@ -48,9 +63,13 @@ impl Vetted {
         vetted.is_some_and(|hash| hash == hash_of(stripes))
     }
 
-    /// True once for a segment given to [`Self::add_own`].
-    pub(crate) fn take_fresh(&self, name: SegmentName) -> bool {
-        self.0.lock().fresh.remove(&name)
+    /// The oldest segment given to [`Self::add_own`], once, if it is `wanted`.
+    pub(crate) fn take_fresh(&self, wanted: impl Fn(&SegmentName) -> bool) -> Option<SegmentName> {
+        self.0.lock().fresh.pop_front_if(|name| wanted(name))
+    }
+
+    pub(crate) fn take_doubted(&self) -> Vec<SegmentName> {
+        std::mem::take(&mut self.0.lock().doubted)
     }
 }
 

@@ -1,5 +1,7 @@
 //! Reading history, and looking after it, when copies are missing, damaged or false.
 
+mod archive;
 mod fixture;
 mod maintenance;
 mod reads;
+mod rig;

@@ -174,7 +174,7 @@ fn an_archive_that_is_down_fails_only_the_reads_that_need_it() {
     );
     let refusal = history.leaf(Seqno(1)).unwrap_err().to_string();
     assert!(
-        refusal.contains("seqno 1 ") && refusal.contains("it is down"),
+        refusal.contains("holds seqno") && refusal.contains("it is down"),
         "{refusal}"
     );
 }

@@ -90,7 +90,7 @@ fn status_registry(status: &Status, request_bytes: usize) -> Registry {
         ),
         (
             "open",
-            "1 if the node serves requests",
+            "1 if the node is open",
             (status.state == Readiness::Open).into(),
         ),
         (
@@ -117,8 +117,28 @@ fn status_registry(status: &Status, request_bytes: usize) -> Registry {
         ),
         (
             "history_complete",
-            "1 if this disk and the archive hold the whole ledger",
+            "1 if this node has verified a copy of every sealed segment",
             status.history_complete.into(),
+        ),
+        (
+            "refilling",
+            "1 if the node votes and serves, and only its history keeps it from being open",
+            status.refilling.into(),
+        ),
+        (
+            "history_copies",
+            "The fewest verified copies of any sealed segment",
+            status.history_copies,
+        ),
+        (
+            "unarchived",
+            "Committed transactions that are not known to be in the archive",
+            status.unarchived,
+        ),
+        (
+            "archive_failing",
+            "1 if the archive fails, refuses, or is not the known one",
+            status.archive_failing.into(),
         ),
         (
             "snapshot_seqno",

@@ -25,7 +25,7 @@ mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_wire::{Readiness, Role, Status};
+use kedge_wire::{Role, Status};
 use tokio::time::timeout;
 
 pub use listener::serve;
@@ -68,7 +68,7 @@ impl Api {
     /// The node's status, with `can_commit` found out afresh.
     async fn status(&self) -> Status {
         let status = self.service.status();
-        if status.state != Readiness::Open {
+        if !status.serves() {
             return status;
         }
         let confirmed = timeout(COMMIT_CHECK_TIMEOUT, self.service.confirm_commits()).await;

@@ -70,11 +70,16 @@ requests! {
         Key(FetchKey) -> String,
         Operators(AskOperators) -> Option<OperatorsView>,
         Loss(ReportLoss) -> (),
+        Holdings(AskHoldings) -> kedge_history::Holdings,
     }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CallRoll;
+
+/// Asks which sealed history the replica has verified, on its disk and in the archive.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskHoldings;
 
 /// Asks for the identity's private key, in PEM. For its replicas only.
 #[derive(Debug, Serialize, Deserialize)]

@@ -10,9 +10,9 @@ use kedge_trust::Fingerprint;
 use super::{Replica, Running, files, loss, planned_stop};
 use crate::Refusal;
 use crate::protocol::{
-    Append, AskOperators, Call, CallRoll, Compare, Confirm, FetchKey, FileCall, LeaveToken,
-    ListFiles, OwnEvidence, Permit, PreVote, Promise, Reach, ReadFile, Redeem, ReplicaCall, Reply,
-    ReportLoss, Request, Roll, ServiceCall, Submit, TakeOver, VoteAsked, Vouch,
+    Append, AskHoldings, AskOperators, Call, CallRoll, Compare, Confirm, FetchKey, FileCall,
+    LeaveToken, ListFiles, OwnEvidence, Permit, PreVote, Promise, Reach, ReadFile, Redeem,
+    ReplicaCall, Reply, ReportLoss, Request, Roll, ServiceCall, Submit, TakeOver, VoteAsked, Vouch,
 };
 use crate::rules::clearance::Clearance;
 use crate::rules::planned_stop::Deposit;
@@ -59,6 +59,9 @@ impl Replica {
                 async move { AskOperators::reply(Ok(replica.tell_operators(&identity).await)) }
                     .boxed()
             }),
+            Call::Replica(identity, ReplicaCall::Holdings(_)) => self
+                .peer(caller)
+                .map(|peer| self.send_holdings(peer, &identity)),
             Call::Files(call) => self
                 .file_reader(caller)
                 .map(|reader| self.send_file(reader, call)),
@@ -80,6 +83,16 @@ impl Replica {
         let key = self.host.setup.vault.get(identity).map(|key| key.to_pem());
         done(FetchKey::reply(
             key.ok_or_else(|| Refusal::catching_up("no such key is here")),
+        ))
+    }
+
+    fn send_holdings(&self, _: Peer, identity: &Fingerprint) -> Work {
+        let running = self
+            .running()
+            .filter(|running| running.engine.core.identity == *identity);
+        let holdings = running.and_then(|running| running.maintenance.holdings());
+        done(AskHoldings::reply(
+            holdings.ok_or_else(|| self.not_serving()),
         ))
     }
 

@@ -119,11 +119,7 @@ impl Clearing<'_> {
                 durable_state.open(identity, ancestors);
                 durable_state.peers = peers.or(durable_state.peers.take());
             })?;
-            let setup = &core.host.setup;
-            if let Some(archive) = &setup.archive {
-                archive.note_in(&*setup.disk)?;
-            }
-            Ok(setup.vault.keep_only(&identity)?)
+            Ok(core.host.setup.vault.keep_only(&identity)?)
         })
         .await
     }

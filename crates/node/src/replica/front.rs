@@ -42,7 +42,7 @@ impl Running {
     }
 
     fn describe(&self, status: &mut Status) {
-        let (engine, maintenance) = (&self.engine, self.maintenance.status());
+        let engine = &self.engine;
         let (membership, served) = (engine.membership(), engine.core.subscriber.served());
         let voters = membership
             .members
@@ -60,7 +60,6 @@ impl Running {
         status.format = Some(engine.core.applied.borrow().format);
         status.term = engine.term().0;
         status.leader = engine.leader().map(|leader| leader.name);
-        status.history_complete = maintenance.history_complete;
         status.snapshot_bytes_served += served.snapshot_bytes;
         status.bytes_served += served.bytes;
         if let Some((evidence, bytes)) = engine.seal_progress.borrow().snapshot {
@@ -68,12 +67,6 @@ impl Running {
                 (Some(evidence.seqno), Some(evidence.state));
             status.snapshot_bytes = bytes;
         }
-        status.scrub = maintenance.scrubbing.then(|| Progress {
-            phase: "scrubbing".into(),
-            done: maintenance.scrubbed,
-            total: maintenance.segments,
-            seconds_left: None,
-        });
     }
 }
 
@@ -130,6 +123,9 @@ impl Service for Replica {
             }
             Err(reason) => (Readiness::CatchingUp, Some(reason.message)),
         };
+        if let Some(running) = self.running() {
+            running.maintenance.describe(&mut status);
+        }
         status
     }
 

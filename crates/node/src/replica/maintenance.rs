@@ -1,13 +1,16 @@
 //! The history behind a running engine: read for callers, and tended in the background.
 
-use std::collections::BTreeMap;
+mod peers;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::Member;
-use kedge_history::{History, Maintenance, MaintenanceOutcome, MaintenanceStatus, Share};
+use futures::future::join_all;
+use kedge_history::{
+    Coverage, History, Holdings, Maintenance, MaintenanceStatus, Pace, Settings, Worker,
+};
 use kedge_restore::{Sources, own_log, write_sidecars};
-use kedge_store::{ReplicaId, ThrottledDisk};
+use kedge_store::ReplicaId;
 use kedge_trust::{Chain, Seqno};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -17,55 +20,73 @@ use tokio_util::task::TaskTracker;
 use super::Replica;
 use crate::Refusal;
 use crate::engine::{Engine, SealProgress};
-use crate::tasks::offload;
+use crate::rules::history::may_say_open;
+use crate::service::{Progress, Readiness, Status};
+use crate::tasks::{in_background, offload};
+use peers::Peers;
 
-const IDLE: Duration = Duration::from_millis(500);
-const SCRUB_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
-/// MaintenanceTask yields to payments: it moves at most this many bytes a second, half of the time.
-const BYTES_A_SECOND: f64 = 200e6;
+/// How long an idle worker rests, and how often the peers' answers are taken in.
+const IDLE: Duration = Duration::from_millis(250);
+/// While payments flow, a scrub rests this many times as long as it has worked.
+const BUSY_REST: u32 = 3;
+const LONGEST_REST: Duration = Duration::from_secs(2);
+/// Sidecars only save time at the next recovery, so they wait until payments have got going.
+const SIDECARS_DELAY: Duration = Duration::from_millis(500);
 
 pub struct MaintenanceHandle {
-    history: History,
-    seal_progress: watch::Receiver<SealProgress>,
-    status: watch::Receiver<MaintenanceStatus>,
+    upkeep: Arc<Upkeep>,
     stopping: CancellationToken,
     task: TaskTracker,
 }
 
+/// What the handle shares with its task.
+struct Upkeep {
+    history: History,
+    maintenance: Maintenance,
+    seal_progress: watch::Receiver<SealProgress>,
+    status: watch::Sender<MaintenanceStatus>,
+    began: Instant,
+}
+
 impl MaintenanceHandle {
     pub fn start(replica: &Arc<Replica>, engine: &Arc<Engine>) -> Self {
-        let (setup, seal_progress) = (&replica.host.setup, engine.seal_progress.clone());
-        let (chain, open) = (
-            Chain::clone(&engine.core.chain),
-            seal_progress.borrow().open.clone(),
-        );
+        let (host, seal_progress) = (&replica.host, engine.seal_progress.clone());
+        let SealProgress { open, vetted, .. } = seal_progress.borrow().clone();
+        let (setup, chain) = (&host.setup, Chain::clone(&engine.core.chain));
         let history = History::new(
-            Arc::new(ThrottledDisk(setup.disk.clone())),
+            setup.disk.clone(),
             setup.archive.clone(),
             chain,
             open,
-            seal_progress.borrow().vetted.clone(),
+            vetted,
         );
-        let (report, status) = watch::channel(Default::default());
+        let settings = Settings {
+            id: host.id,
+            disk_budget: setup.disk_budget,
+            counts: engine.log_summary().counts,
+        };
+        let upkeep = Arc::new(Upkeep {
+            maintenance: Maintenance::new(&history, settings),
+            history,
+            seal_progress,
+            status: watch::Sender::default(),
+            began: Instant::now(),
+        });
         let (stopping, task) = (CancellationToken::new(), TaskTracker::new());
         let maintenance = MaintenanceTask {
             replica: replica.clone(),
             engine: engine.clone(),
-            former_peers: replica.contacts(),
-            history: history.at(seal_progress.borrow().open.clone()),
-            report,
-            stopping: stopping.clone(),
+            upkeep: upkeep.clone(),
         };
+        let peers = Peers::new(replica, engine.core.identity, &stopping);
         task.spawn(
             stopping
                 .clone()
-                .run_until_cancelled_owned(maintenance.run()),
+                .run_until_cancelled_owned(maintenance.run(peers)),
         );
         task.close();
         Self {
-            history,
-            seal_progress,
-            status,
+            upkeep,
             stopping,
             task,
         }
@@ -73,12 +94,12 @@ impl MaintenanceHandle {
 
     /// The committed history, as far as the sealer task has come.
     pub fn history(&self) -> History {
-        self.history.at(self.seal_progress.borrow().open.clone())
+        self.upkeep.history()
     }
 
     /// The committed history, once it reaches `seqno`.
     pub async fn history_to(&self, seqno: Seqno) -> Result<History, Refusal> {
-        let mut seal_progress = self.seal_progress.clone();
+        let mut seal_progress = self.upkeep.seal_progress.clone();
         seal_progress.borrow().hurry_to(seqno);
         let reached = seal_progress
             .wait_for(|seal_progress| seal_progress.seqno >= seqno)
@@ -89,7 +110,59 @@ impl MaintenanceHandle {
     }
 
     pub fn status(&self) -> MaintenanceStatus {
-        self.status.borrow().clone()
+        self.upkeep.status.borrow().clone()
+    }
+
+    pub fn holdings(&self) -> Option<Holdings> {
+        self.upkeep.maintenance.holdings()
+    }
+
+    /// Adds how the history stands to an otherwise finished `status`, which may then not say `open`.
+    pub fn describe(&self, status: &mut Status) {
+        let own = self.status();
+        // Until it has caught up, a replica does not know how much history there is.
+        status.history_complete =
+            own.coverage == Coverage::Complete && status.state == Readiness::Open;
+        (status.history_copies, status.unarchived) = (own.copies, own.unarchived);
+        status.opening_archived = own.opening_archived;
+        status.archive_failing = own.archive_alarm.is_some();
+        status
+            .alarms
+            .extend(own.damage_alarm.into_iter().chain(own.archive_alarm));
+        let progress = |phase: &str, done, total| Progress {
+            phase: phase.into(),
+            done,
+            total,
+            seconds_left: None,
+        };
+        status.scrub = own
+            .scrub
+            .map(|(done, total)| progress("scrubbing", done, total));
+        if status.state != Readiness::Open
+            || own
+                .arrival
+                .is_some_and(|arrival| may_say_open(arrival, own.coverage))
+        {
+            return;
+        }
+        (status.state, status.refilling) = (Readiness::CatchingUp, own.arrival.is_some());
+        status.progress = Some(progress(
+            "refilling",
+            own.sealed - own.missing.count(),
+            own.sealed,
+        ));
+        let mut message =
+            "this replica votes and serves, but has yet to fetch or verify part of its history"
+                .to_owned();
+        if !own.missing.is_empty() {
+            message += &format!(" (seqnos {})", own.missing);
+        }
+        message += "; replace no other disk until it is open";
+        message.extend(
+            own.problem
+                .map(|problem| format!(". It is held up: {problem}")),
+        );
+        status.message = Some(message);
     }
 
     /// Returns once upkeep no longer touches the ledger's files. A step in flight is abandoned, so
@@ -97,102 +170,137 @@ impl MaintenanceHandle {
     pub async fn stop(&self) {
         self.stopping.cancel();
         self.task.wait().await;
-        let history = self.history.clone();
-        offload(move || history.release_disk()).await;
+        let maintenance = self.upkeep.maintenance.clone();
+        offload(move || maintenance.release_disk()).await;
+    }
+}
+
+impl Upkeep {
+    fn history(&self) -> History {
+        self.history.at(self.seal_progress.borrow().open.clone())
     }
 }
 
 struct MaintenanceTask {
     replica: Arc<Replica>,
     engine: Arc<Engine>,
-    /// After a recovery onto new machines, only replicas that no longer vote hold early history.
-    former_peers: Vec<Member>,
-    history: History,
-    report: watch::Sender<MaintenanceStatus>,
-    stopping: CancellationToken,
+    upkeep: Arc<Upkeep>,
 }
 
 impl MaintenanceTask {
-    async fn run(self) {
-        let mut maintenance = Maintenance::new(self.replica.host.setup.disk_budget);
-        let (mut company, mut share) = (Default::default(), Share::ALL);
-        let (mut pause, mut scrub_began) = (Duration::ZERO, Instant::now());
-        let mut has_sidecars = false;
+    async fn run(self, peers: Peers) {
+        let workers = self.upkeep.maintenance.workers(&self.upkeep.history);
+        let working = join_all(workers.into_iter().map(|worker| self.work(worker)));
+        tokio::join!(biased; self.listen(peers), working, self.refresh_sidecars());
+    }
+
+    async fn work(&self, mut worker: Box<dyn Worker>) {
+        let mut seqno = self.upkeep.history.seqno();
         loop {
-            sleep(pause).await;
-            let now = (
-                self.engine.membership().members,
-                self.report.borrow().history_complete,
+            let (history, began, is_urgent) =
+                (self.upkeep.history(), Instant::now(), worker.is_urgent());
+            let (before, now) = (
+                std::mem::replace(&mut seqno, history.seqno()),
+                self.upkeep.began.elapsed(),
             );
-            if now != company {
-                share = self.set_peers(&now.0, now.1);
-                company = now;
-            }
-            let (history, began) = (
-                self.history
-                    .at(self.engine.seal_progress.borrow().open.clone()),
-                Instant::now(),
-            );
-            let scrub_due = began >= scrub_began + SCRUB_EVERY && !self.report.borrow().scrubbing;
-            if scrub_due {
-                scrub_began = began;
-            }
-            let step;
-            (maintenance, step) = offload(move || {
-                if scrub_due {
-                    maintenance.scrub_again(&history);
-                }
-                let step = maintenance.step(&history, share);
-                (maintenance, step)
-            })
-            .await;
-            self.note(maintenance.status());
-            if !has_sidecars
-                && self.engine.core.signer.epoch.0 > 0
-                && step == MaintenanceOutcome::Idle
-                && self.replica.open().is_ok()
-            {
-                has_sidecars = true;
-                self.refresh_sidecars().await;
-            }
-            pause = match step {
-                MaintenanceOutcome::Idle => IDLE,
-                MaintenanceOutcome::Worked { bytes } => {
-                    Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND)
-                        .max(began.elapsed().min(IDLE))
-                }
+            let step = move || {
+                let pace = worker.step(&history, now);
+                (worker, pace)
             };
+            let pace;
+            (worker, pace) = match is_urgent {
+                true => offload(step).await,
+                false => in_background(step).await,
+            };
+            self.publish();
+            let is_busy = before < self.upkeep.seal_progress.borrow().seqno;
+            match pace {
+                Pace::Idle => sleep(IDLE.min(self.upkeep.began.elapsed() / 4 + IDLE / 10)).await,
+                Pace::Yield if is_busy => {
+                    sleep(LONGEST_REST.min(began.elapsed() * BUSY_REST)).await
+                }
+                Pace::Yield | Pace::Hurry => sleep(Duration::from_millis(1)).await,
+            }
         }
     }
 
-    /// Tells the history whom to ask for what it lacks, and gives this replica's share of upkeep.
-    fn set_peers(&self, members: &BTreeMap<ReplicaId, Member>, is_complete: bool) -> Share {
-        let own = self.replica.host.id;
-        let peers = members
-            .iter()
-            .filter(|(id, _)| **id != own)
-            .map(|(_, peer)| peer);
-        let is_former = |known: &&Member| !members.contains_key(&ReplicaId::of(&known.key));
-        let former = self
-            .former_peers
-            .iter()
-            .filter(|_| !is_complete)
-            .filter(is_former);
-        let file_sources = peers
-            .chain(former)
-            .map(|peer| self.replica.source_of(peer, &self.stopping));
-        self.history.set_peers(file_sources.collect());
-        Share {
-            rank: members.range(..own).count(),
-            of: members.len(),
+    /// Tells maintenance who the peers are and what they hold.
+    async fn listen(&self, mut peers: Peers) {
+        // After a recovery onto new machines, only replicas that no longer vote hold early history.
+        let mut former = self.replica.contacts();
+        former.retain(|_| !self.engine.core.chain.is_drill());
+        let Upkeep {
+            history,
+            maintenance,
+            status,
+            seal_progress,
+            began,
+        } = &*self.upkeep;
+        loop {
+            let is_complete = status.borrow().coverage == Coverage::Complete;
+            let heard = peers.update(
+                self.engine.membership().members,
+                if is_complete { &[] } else { &former },
+            );
+            let leader = self
+                .engine
+                .leader()
+                .map(|leader| ReplicaId::of(&leader.key));
+            maintenance.hear(history, heard, leader, began.elapsed());
+            if let Some((evidence, _)) = seal_progress.borrow().snapshot {
+                maintenance.note_snapshot(evidence);
+            }
+            self.publish();
+            sleep(IDLE.min(began.elapsed() / 4 + IDLE / 10)).await;
+        }
+    }
+
+    fn publish(&self) {
+        let Upkeep {
+            maintenance,
+            status,
+            seal_progress,
+            began,
+            ..
+        } = &*self.upkeep;
+        let now = maintenance.status(seal_progress.borrow().seqno, began.elapsed());
+        if now
+            .arrival
+            .is_some_and(|arrival| may_say_open(arrival, now.coverage))
+        {
+            maintenance.note_open();
+        }
+        let before = status.send_replace(now.clone());
+        if now.repaired > before.repaired {
+            self.replica
+                .host
+                .alarm("a sealed segment was damaged, and has been repaired".into());
+        }
+        for (now, before) in [
+            (now.archive_alarm, before.archive_alarm),
+            (now.damage_alarm, before.damage_alarm),
+        ] {
+            if let (Some(alarm), None) = (now, before) {
+                tracing::error!("alarm: {alarm}");
+            }
+        }
+        if let (Some(problem), None) = (now.problem, before.problem) {
+            tracing::warn!("{problem}");
         }
     }
 
     /// Lets the snapshots of earlier identities verify on their own under this one.
     async fn refresh_sidecars(&self) {
+        if self.engine.core.signer.epoch.0 == 0 {
+            return;
+        }
+        while self.replica.open().is_err() {
+            sleep(IDLE).await;
+        }
+        sleep(SIDECARS_DELAY).await;
         let (host, anchor) = (self.replica.host.clone(), self.replica.anchor.load_full());
         let progress = self.replica.job.lock().progress.clone();
-        let written = offload(move || {
+        let written = in_background(move || {
             let (disk, sources) = (
                 host.setup.disk.clone(),
                 Sources {
@@ -209,21 +317,6 @@ impl MaintenanceTask {
         });
         if let Err(error) = written.await {
             tracing::debug!("the sidecars are not refreshed: {error}");
-        }
-    }
-
-    fn note(&self, status: MaintenanceStatus) {
-        let before = self.report.send_replace(status.clone());
-        if status.repaired > before.repaired {
-            self.replica
-                .host
-                .alarm("a sealed segment was damaged, and has been repaired".into());
-        }
-        if let Some(problem) = status
-            .problem
-            .filter(|now| Some(now) != before.problem.as_ref())
-        {
-            tracing::warn!("{problem}");
         }
     }
 }

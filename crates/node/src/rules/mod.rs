@@ -8,6 +8,7 @@ pub mod clearance;
 pub mod discard;
 pub mod disks;
 pub mod fence;
+pub mod history;
 pub mod planned_stop;
 pub mod quorum;
 pub mod rights;

@@ -14,6 +14,7 @@ mod model;
 mod recovery;
 mod rotation;
 mod safeguard;
+mod waves;
 mod world;
 
 use stateright::{Checker, HasDiscoveries, Model};

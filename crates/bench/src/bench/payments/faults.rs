@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures::future::join_all;
 use kedge_client::Client;
-use kedge_client::wire::{Readiness, Role};
+use kedge_client::wire::Role;
 use kedge_commands::admin::recover::Flags;
 use kedge_commands::cluster::{Cluster, Launch, Node};
 use kedge_node::config::NodeRole;
@@ -144,7 +144,7 @@ async fn empty(
         if operator
             .status(&node.url)
             .await
-            .is_ok_and(|status| status.state == Readiness::Open)
+            .is_ok_and(|status| status.serves())
         {
             return Ok(format!(
                 "emptied {}, which was open again after {:.1?}",

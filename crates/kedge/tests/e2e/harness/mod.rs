@@ -1,5 +1,6 @@
 //! Runs the real program, and real clusters that always stop when their test ends.
 
+mod bucket;
 mod caller;
 mod cluster;
 mod command;
@@ -8,6 +9,7 @@ mod witness;
 
 use std::time::{Duration, Instant};
 
+pub use bucket::Bucket;
 pub use caller::{Caller, Reply};
 pub use cluster::{Cluster, Node};
 pub use command::{Kedge, Refusal, kedge};

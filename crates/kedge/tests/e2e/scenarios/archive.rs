@@ -9,7 +9,7 @@ use super::{SNAPSHOT_EVERY, pay_past_a_snapshot, save_receipt};
 use crate::harness::{Cluster, Witness, alter, eventually, files_under, kedge, scratch};
 
 /// A cluster whose first three segments are in its archive.
-fn archiving_cluster(flags: &str) -> (Cluster, Witness, TempDir) {
+pub(super) fn archiving_cluster(flags: &str) -> (Cluster, Witness, TempDir) {
     let (cluster, archive) = (Cluster::empty(), scratch());
     let flags = format!("up --replicas 3 --banks 1 --snapshot-every {SNAPSHOT_EVERY} {flags}");
     cluster
@@ -26,7 +26,7 @@ fn archiving_cluster(flags: &str) -> (Cluster, Witness, TempDir) {
     (cluster, witness, archive)
 }
 
-fn sealed(folder: &Path) -> Vec<PathBuf> {
+pub(super) fn sealed(folder: &Path) -> Vec<PathBuf> {
     let mut files = files_under(&folder.join("ledger"));
     files.retain(|path| {
         path.extension().unwrap() == "segment" && !path.to_str().unwrap().contains("-open-")
@@ -35,7 +35,7 @@ fn sealed(folder: &Path) -> Vec<PathBuf> {
 }
 
 /// The segment that starts at genesis, if it is there.
-fn oldest(folder: &Path) -> Option<PathBuf> {
+pub(super) fn oldest(folder: &Path) -> Option<PathBuf> {
     let from_genesis = |path: &PathBuf| {
         path.file_name()
             .unwrap()

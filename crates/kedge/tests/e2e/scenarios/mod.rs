@@ -1,6 +1,7 @@
 //! Disasters that have happened to other ledgers, replayed on real clusters.
 
 mod archive;
+mod copies;
 mod counting;
 mod disks;
 mod fences;
@@ -10,6 +11,7 @@ mod lagging;
 mod membership;
 mod one_bad_replica;
 mod operators;
+mod s3;
 mod snapshots;
 
 use std::path::PathBuf;

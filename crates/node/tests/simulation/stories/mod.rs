@@ -10,6 +10,7 @@ mod pauses;
 mod power;
 mod rivals;
 mod rotation;
+mod waves;
 
 use kedge_node::service::{Role, Status};
 

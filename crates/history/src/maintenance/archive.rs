@@ -1,0 +1,280 @@
+//! The worker that keeps the archive's older files, and drops local copies past the disk budget.
+
+use std::time::Duration;
+
+use kedge_ledger::{Reader, Window, prefetch};
+use kedge_store::{Disk, InFile, LEDGER, snapshot};
+use kedge_trust::Seqno;
+
+use super::backlog::{Backlog, Batch, Wanted};
+use super::check::{Found, examine};
+use super::recognise::GuardedArchive;
+use super::scrub::{self, Scrub};
+use super::snapshots::Snapshots;
+use super::state::{Recognition, State};
+use super::{Pace, Worker};
+use crate::seqnos::Seqnos;
+use crate::{Error, History};
+
+const BATCH: Batch = Batch {
+    segments: 64,
+    bytes: 128 << 20,
+};
+const WINDOW: Window = Window::new(8, 128 << 20);
+/// After the archive itself has failed, it is left alone for this long.
+const REST: Duration = Duration::from_secs(2);
+
+/// Most urgent first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Job {
+    /// Copies that failed a read.
+    Doubted,
+    /// Under a budget: the copies that must stand in for the disk's.
+    Lean,
+    Drop,
+    /// What no replica has verified there.
+    Fill,
+    Scrub,
+}
+
+const JOBS: [Job; 5] = [Job::Doubted, Job::Drop, Job::Lean, Job::Fill, Job::Scrub];
+
+pub(super) struct ArchiveWorker {
+    archive: GuardedArchive,
+    backlogs: [Backlog; JOBS.len()],
+    scrub: Scrub,
+    snapshots: Snapshots,
+    /// The archive's last failure, while it rests or keeps failing.
+    failure: Option<(String, Duration)>,
+}
+
+impl Worker for ArchiveWorker {
+    fn step(&mut self, history: &History, now: Duration) -> Pace {
+        let is_ready = {
+            let mut state = self.archive.state();
+            let is_ready = state.has_started
+                && state.peers.is_some()
+                && state.archive().recognition == Recognition::Recognised;
+            state.archive().work.is_scrubbing &= is_ready;
+            is_ready
+        };
+        if !is_ready
+            || self
+                .failure
+                .as_ref()
+                .is_some_and(|(_, at)| now < *at + REST)
+        {
+            return Pace::Idle;
+        }
+        let is_drill = history.chain().is_drill();
+        if !is_drill {
+            self.snapshots.tend(&self.archive, history, now);
+        }
+        self.failure = None;
+        let mut jobs = JOBS
+            .into_iter()
+            .filter(|job| !is_drill || *job == Job::Lean);
+        let pace = jobs.find_map(|job| self.work_at(job, history, now));
+        let problem = self
+            .backlogs
+            .iter()
+            .find_map(|backlog| backlog.problem.clone());
+        let mut state = self.archive.state();
+        state.archive().work.failed = self.backlogs[Job::Lean as usize].failed.clone();
+        state.archive().work.problem = problem;
+        if self.failure.is_some() || state.archive().work.problem.is_none() {
+            state.archive().fill_failure = self.failure.clone().map(|(why, _)| why);
+        }
+        pace.unwrap_or(Pace::Idle)
+    }
+}
+
+impl ArchiveWorker {
+    pub fn new(archive: GuardedArchive) -> Self {
+        Self {
+            archive,
+            backlogs: Default::default(),
+            scrub: Scrub::new(),
+            snapshots: Snapshots::default(),
+            failure: None,
+        }
+    }
+
+    fn work_at(&mut self, job: Job, history: &History, now: Duration) -> Option<Pace> {
+        let (wanted, reader) = (self.wanted(job, history, now), history.reader());
+        let (share, batch) = match job {
+            Job::Fill => (self.archive.state().turn(), BATCH),
+            Job::Scrub => ((0, 1), scrub::BATCH),
+            _ => ((0, 1), BATCH),
+        };
+        let backlog = &mut self.backlogs[job as usize];
+        let batch = backlog.next((history, &reader), &wanted, share, batch, now)?;
+        let unproved = backlog.failed.clone();
+        if matches!(job, Job::Doubted | Job::Scrub) {
+            self.archive.state().disown_archived(&unproved);
+        }
+        let archive = self.archive.clone();
+        let weight = |wanted: &Wanted| wanted.segment.length();
+        let examine = |wanted: &Wanted| archive.examine(history, wanted);
+        let mut done = Vec::new();
+        prefetch(&batch, WINDOW, weight, examine, |results| {
+            for (wanted, found) in batch.iter().zip(results) {
+                match found.and_then(|found| self.work_on(job, history, &reader, wanted, found)) {
+                    Ok(()) => done.push(wanted),
+                    Err(error) => self.put_off(job, wanted, &error, now),
+                }
+                if self.failure.is_some() || archive.maintenance.disk.is_released() {
+                    break;
+                }
+            }
+        });
+        // What was read counts only if it was the known archive that served it.
+        if let (Job::Lean | Job::Drop, Some(first)) = (job, done.first())
+            && let Err(error) = self.lean_on(job, history, &done)
+        {
+            self.put_off(job, first, &error, now);
+        }
+        let is_owed = self.archive.state().inventory.arrival != super::Arrival::Whole;
+        Some(match job {
+            Job::Doubted | Job::Drop => Pace::Hurry,
+            Job::Lean if is_owed => Pace::Hurry,
+            _ => Pace::Yield,
+        })
+    }
+
+    fn put_off(&mut self, job: Job, wanted: &Wanted, error: &Error, now: Duration) {
+        self.backlogs[job as usize].put_off(wanted.seqnos(), error);
+        if let Error::Storage { .. } = error {
+            self.failure = Some((super::recognise::cause(error), now));
+        }
+    }
+
+    fn wanted(&mut self, job: Job, history: &History, now: Duration) -> Seqnos {
+        let mut guard = self.archive.state();
+        let state: &mut State = &mut guard;
+        let (own, sealed) = (&state.inventory.archive, state.sealed());
+        match job {
+            Job::Doubted => state.archive().work.doubted.clone(),
+            Job::Lean if state.may_lean() => state.disk.absent.clone() - &own.leaned_on,
+            Job::Lean => Seqnos::default(),
+            Job::Drop if state.is_over_budget() => {
+                let local = state.inventory.disk.verified.clone() & &own.archived;
+                drop(guard);
+                // The segment that ends at the newest snapshot's cut stays, with all after it.
+                let snapshots = snapshot::list(&**history.disk()).unwrap_or_default();
+                let newest = snapshots.last().map_or(0, |newest| newest.seqno.0);
+                let reader = history.reader().over(vec![history.disk().clone()]);
+                let kept = reader.segment(&history.sealed_top(), Seqno(newest));
+                kept.map_or(Seqnos::default(), |kept| {
+                    local & &Seqnos::up_to(kept.start().seqno())
+                })
+            }
+            Job::Drop => Seqnos::default(),
+            Job::Fill => {
+                // The newest are the other worker's.
+                let older = Seqnos::up_to(state.reach().map_or(Seqno(0), |reach| reach.sealed));
+                (sealed & &older) - &own.archived
+            }
+            Job::Scrub => {
+                let (rank, of) = state.turn();
+                let share = own
+                    .archived
+                    .share((rank + own.scrub.passes as usize) % of, of);
+                let State {
+                    inventory, archive, ..
+                } = state;
+                let (place, work) = (
+                    &mut inventory.archive.scrub,
+                    &mut archive.as_mut().expect("there is an archive").work,
+                );
+                place.left = std::mem::take(&mut place.left) & &inventory.archive.archived;
+                let (due, has_ended) = self.scrub.due(place, work, &share, now);
+                self.snapshots.is_doubted |= has_ended;
+                due
+            }
+        }
+    }
+
+    fn work_on(
+        &mut self,
+        job: Job,
+        history: &History,
+        reader: &Reader,
+        wanted: &Wanted,
+        mut found: Found,
+    ) -> Result<(), Error> {
+        let name = wanted.segment.name();
+        if job == Job::Drop {
+            // No signature covers entries' ids, so only the very same bytes stand in for the disk's.
+            match (examine(history, wanted, history.disk().clone())?, &found) {
+                (Found::Good(own), Found::Good(theirs)) if own != theirs => found = Found::Damaged,
+                (Found::Good(_) | Found::Absent, _) => {}
+                (Found::Damaged, _) => {
+                    history.vetted().doubt(name);
+                    return Err(wanted
+                        .segment
+                        .damaged("it is to be repaired before it is dropped"));
+                }
+            }
+        }
+        let mended = self.archive.mend(history, reader, wanted, found);
+        let mut state = self.archive.state();
+        if !matches!(mended, Err(Error::Storage { .. })) {
+            state.archive().work.doubted.remove(wanted.seqnos());
+        }
+        if job == Job::Scrub {
+            let was_good = matches!(mended, Ok(true));
+            self.scrub.note(
+                &mut state.inventory.archive.scrub,
+                &wanted.segment,
+                was_good,
+            );
+        }
+        mended.map(drop)
+    }
+
+    /// Lets the archive's copies of `segments`, which were just verified, stand in for the disk's.
+    fn lean_on(&self, job: Job, history: &History, segments: &[&Wanted]) -> Result<(), Error> {
+        if !history.chain().is_drill() {
+            self.archive.confirm()?;
+        }
+        let disk = &*self.archive.maintenance.disk;
+        for wanted in segments {
+            if job == Job::Drop {
+                if !self.archive.state().is_over_budget() {
+                    break;
+                }
+                let name = wanted.segment.name().to_string();
+                match disk.remove(&name).in_file(&name) {
+                    Err(error) if !error.is_not_found() => return Err(Error::storage(disk, error)),
+                    _ => {}
+                }
+            }
+            let mut state = self.archive.state();
+            if job == Job::Drop {
+                state.remove_local(wanted.seqnos(), wanted.segment.length());
+                state.disk.absent.insert(wanted.seqnos());
+            }
+            state.inventory.archive.leaned_on.insert(wanted.seqnos());
+        }
+        match job {
+            Job::Drop => disk
+                .sync_folder(LEDGER)
+                .in_file(LEDGER)
+                .map_err(|error| Error::storage(disk, error)),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl State {
+    /// Copies that cannot even be proved count no more.
+    fn disown_archived(&mut self, unproved: &Seqnos) {
+        for run in unproved.runs() {
+            self.inventory.archive.archived.remove(run.clone());
+            self.inventory.archive.leaned_on.remove(run.clone());
+            self.archive().work.doubted.remove(run.clone());
+            self.archive().lost.insert(run);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Turns a set of seqnos that need work into batches of proved segments, and puts off what fails.
+//!
+//! One walk serves a whole run of seqnos, so a job over `n` segments reads about `n` summaries.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use kedge_ledger::{ProvenSegment, Reader, Walk};
+use kedge_store::{Entry, Index};
+use kedge_trust::{Evidence, Seqno, leaf};
+
+use crate::seqnos::Seqnos;
+use crate::{Error, History};
+
+/// Evidence lies in one of this many segments after its own.
+const EVIDENCE_LAG: usize = 16;
+const FIRST_WAIT: Duration = Duration::from_millis(500);
+const LONGEST_WAIT: Duration = Duration::from_secs(8);
+
+/// A segment to work on.
+pub(super) struct Wanted {
+    pub segment: ProvenSegment,
+    /// What the ledger says of its cut, unless that is not recorded yet, or out of reach.
+    pub evidence: Option<Evidence>,
+}
+
+impl Wanted {
+    pub fn seqnos(&self) -> RangeInclusive<Seqno> {
+        self.segment.first()..=self.segment.last()
+    }
+}
+
+/// The most that one step takes on. It takes one segment however large.
+#[derive(Clone, Copy)]
+pub(super) struct Batch {
+    pub segments: usize,
+    pub bytes: u64,
+}
+
+/// One job's place in its seqnos.
+#[derive(Default)]
+pub(super) struct Backlog {
+    walk: Option<Walk>,
+    /// The next few of the walk.
+    ahead: VecDeque<ProvenSegment>,
+    /// What has failed and is still wanted, and the part of that which is not to be tried just now.
+    pub failed: Seqnos,
+    put_off: Seqnos,
+    pub problem: Option<String>,
+    wait: Duration,
+    retry_at: Option<Duration>,
+}
+
+impl Backlog {
+    /// The next segments that hold any of `wanted`, or `None` if there is nothing to do for now.
+    /// A new run begins at the start of part `place` of `parts`, so that replicas which share a job
+    /// keep out of each other's way.
+    pub fn next(
+        &mut self,
+        (history, reader): (&History, &Reader),
+        wanted: &Seqnos,
+        (place, parts): (usize, usize),
+        batch: Batch,
+        now: Duration,
+    ) -> Option<Vec<Wanted>> {
+        let wanted = self.due(wanted, now)?;
+        let is_wanted = |next: &ProvenSegment| wanted.meets(next.first()..=next.last());
+        if !self.ahead.front().is_some_and(is_wanted) {
+            let run = wanted.share(place, parts).runs().next();
+            let run = run.or_else(|| wanted.runs().next())?;
+            self.begin(history, reader, run);
+        }
+        self.read_ahead(batch.segments + EVIDENCE_LAG);
+        let (mut taken, mut bytes) = (Vec::new(), 0);
+        while taken.len() < batch.segments
+            && bytes < batch.bytes
+            && let Some(segment) = self.ahead.pop_front_if(|next| is_wanted(next))
+        {
+            bytes += segment.length();
+            taken.push(segment);
+        }
+        Some(with_evidence(history, reader, taken, &self.ahead))
+    }
+
+    /// What is left of `wanted` without the failures that are still resting.
+    fn due(&mut self, wanted: &Seqnos, now: Duration) -> Option<Seqnos> {
+        self.failed = std::mem::take(&mut self.failed) & wanted;
+        if self.failed.is_empty() {
+            (self.problem, self.wait, self.retry_at) = (None, Duration::ZERO, None);
+            self.put_off = Seqnos::default();
+        }
+        let due = wanted.clone() - &self.put_off;
+        if !due.is_empty() {
+            return Some(due);
+        }
+        (self.walk, self.ahead) = (None, VecDeque::new());
+        if wanted.is_empty() || now < *self.retry_at.get_or_insert(now + self.wait.max(FIRST_WAIT))
+        {
+            return None;
+        }
+        self.wait = (self.wait * 2).clamp(FIRST_WAIT, LONGEST_WAIT);
+        (self.retry_at, self.put_off) = (None, Seqnos::default());
+        Some(wanted.clone())
+    }
+
+    fn begin(&mut self, history: &History, reader: &Reader, run: RangeInclusive<Seqno>) {
+        let top = history.sealed_top();
+        // If the way to the run's end is blocked, the walk finds what lies around the gap.
+        let tree = reader.tree_at(&top, *run.end()).unwrap_or(top);
+        self.walk = Some(reader.walk(&tree, Seqno(run.start().0 - 1)));
+        self.ahead.clear();
+    }
+
+    fn read_ahead(&mut self, count: usize) {
+        while self.ahead.len() < count
+            && let Some(next) = self.walk.as_mut().and_then(Walk::next)
+        {
+            match next {
+                Ok(segment) => self.ahead.push_back(segment),
+                Err(gap) => self.put_off(gap.first..=gap.last, &gap.error),
+            }
+        }
+    }
+
+    /// Leaves `seqnos` until all else is done, and then for longer each time.
+    pub fn put_off(&mut self, seqnos: RangeInclusive<Seqno>, error: &Error) {
+        self.put_off.insert(seqnos.clone());
+        self.failed.insert(seqnos);
+        self.problem = Some(error.to_string());
+    }
+}
+
+/// Finds the evidence for `segments`, which are in order: in them, in `later` ones, or after those.
+pub(super) fn with_evidence<'a>(
+    history: &History,
+    reader: &Reader,
+    segments: Vec<ProvenSegment>,
+    later: impl IntoIterator<Item = &'a ProvenSegment>,
+) -> Vec<Wanted> {
+    let Some(last) = segments.last().map(ProvenSegment::last) else {
+        return Vec::new();
+    };
+    let by_cut = |evidence: Evidence| (evidence.seqno, evidence);
+    let own = segments.iter().flat_map(ProvenSegment::evidence);
+    let mut found: BTreeMap<_, _> = own.map(by_cut).collect();
+    let (top, mut later, mut reached) = (history.sealed_top(), later.into_iter(), last);
+    for _ in 0..EVIDENCE_LAG {
+        if found.contains_key(&last) {
+            break;
+        }
+        if reached >= top.seqno() {
+            found.extend(unsealed_evidence(history, last).map(by_cut));
+            break;
+        }
+        let next = later.next().cloned();
+        let Some(next) = next.or_else(|| reader.segment(&top, reached.next()).ok()) else {
+            break;
+        };
+        found.extend(next.evidence().into_iter().map(by_cut));
+        reached = next.last();
+    }
+    let wanted = |segment: ProvenSegment| Wanted {
+        evidence: found.remove(&segment.last()),
+        segment,
+    };
+    segments.into_iter().map(wanted).collect()
+}
+
+/// The evidence records in the open segment, as far as the one for the cut at `last`.
+fn unsealed_evidence(history: &History, last: Seqno) -> impl Iterator<Item = Evidence> {
+    let blocks = history
+        .open()
+        .entries_from(Index(0))
+        .filter_map(Entry::block);
+    let mut is_found = false;
+    (blocks.flat_map(|block| block.records()))
+        .filter(|record| leaf::kind(record) == Some(leaf::Kind::Evidence))
+        .filter_map(|record| Evidence::decode(leaf::body(record)).ok())
+        .take_while(move |evidence| !std::mem::replace(&mut is_found, evidence.seqno == last))
+}

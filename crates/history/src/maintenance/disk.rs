@@ -1,0 +1,380 @@
+//! The worker that keeps the disk's copies. Most urgent first, it reads back what was just sealed,
+//! checks copies that failed a read, verifies or fetches what is missing, and scrubs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kedge_ledger::{Reader, SegmentCopy, Window, prefetch};
+use kedge_store::{
+    Disk, FileSource, Sealed, SegmentFile, SegmentName, ThrottledDisk, write_all_atomic, write_note,
+};
+use kedge_trust::Seqno;
+
+use super::backlog::{Backlog, Batch, Wanted};
+use super::check::{Found, examine, fetch};
+use super::inventory::{Arrival, Inventory, NOTE};
+use super::scrub::{self, Scrub};
+use super::state::{Recognition, State, seqnos_of};
+use super::{Maintenance, Pace, Worker};
+use crate::seqnos::Seqnos;
+use crate::{Error, History};
+
+/// Long enough to keep the peers' links full while the disk writes.
+const REFILL: Batch = Batch {
+    segments: 256,
+    bytes: 1 << 30,
+};
+const REFILL_WINDOW: Window = Window::new(8, 256 << 20);
+/// Segments are written together, with one wait for the disk, up to this size.
+const SMALL_WRITE: usize = 512 << 10;
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct DiskWorker {
+    maintenance: Maintenance,
+    doubted: Backlog,
+    missing: Backlog,
+    scrubbed: Backlog,
+    scrub: Scrub,
+    /// Whether the last batch of missing segments was on the disk, and needed only verifying.
+    was_here: bool,
+    has_listed: bool,
+    saved: Option<(Inventory, Duration)>,
+}
+
+/// How a missing segment was come by.
+enum Obtained {
+    Here(Bytes),
+    Fetched(Bytes),
+    /// It is not here, and the archive may stand in.
+    Absent,
+}
+
+impl Worker for DiskWorker {
+    fn step(&mut self, history: &History, now: Duration) -> Pace {
+        if !self.maintenance.state.lock().has_started {
+            self.maintenance.start(history);
+            // A disk that owes its history is about to count, and only the note will then show it.
+            if self.maintenance.state.lock().inventory.arrival != Arrival::Whole {
+                self.save(now);
+            }
+            return Pace::Hurry;
+        }
+        self.read_back(history);
+        self.maintenance.state.lock().take_doubts(history);
+        let reader = self.reader(history, now);
+        let pace = (self.check_doubted(history, &reader, now))
+            .or_else(|| self.obtain(history, &reader, now))
+            .or_else(|| self.scrub(history, &reader, now));
+        self.save(now);
+        let work = &mut self.maintenance.state.lock().disk.work;
+        (work.failed, work.problem) = (self.missing.failed.clone(), self.missing.problem.clone());
+        pace.unwrap_or(Pace::Idle)
+    }
+
+    /// The replica cannot say that it is open until the note has been read.
+    fn is_urgent(&self) -> bool {
+        !self.maintenance.state.lock().has_started
+    }
+}
+
+impl DiskWorker {
+    pub fn new(maintenance: &Maintenance) -> Self {
+        Self {
+            maintenance: maintenance.clone(),
+            doubted: Backlog::default(),
+            missing: Backlog::default(),
+            scrubbed: Backlog::default(),
+            scrub: Scrub::new(),
+            was_here: true,
+            has_listed: false,
+            saved: None,
+        }
+    }
+
+    /// The disk, then the peers. The archive comes last, and only while it answers.
+    fn reader(&self, history: &History, now: Duration) -> Reader {
+        let state = self.maintenance.state.lock();
+        let disk: Arc<dyn FileSource> = history.disk().clone();
+        let sources = [disk]
+            .into_iter()
+            .chain(state.donors(history, Seqno(1), 0, now));
+        history.reader().over(sources.collect())
+    }
+
+    /// Moves the inventory on to the sealed end of `history`, counting what this replica sealed.
+    fn read_back(&mut self, history: &History) {
+        let (top, mut sealed) = (history.sealed_top(), Vec::new());
+        while let Some(name) = history
+            .vetted()
+            .take_fresh(|name| name.first() <= top.seqno())
+        {
+            let copy = SegmentCopy {
+                source: history.disk().clone(),
+                name,
+            };
+            let checksums = copy.open().and_then(|sealed: Sealed| {
+                let parts = sealed.split(&copy.read(0..sealed.length())?);
+                parts
+                    .map(|_| sealed.length())
+                    .map_err(|error| copy.failed(error))
+            });
+            sealed.extend(checksums.ok().map(|length| (name, length)));
+        }
+        let mut state = self.maintenance.state.lock();
+        state.inventory.tree = (top.seqno(), top.frontier().root());
+        for (name, length) in sealed {
+            state.add_local(name, length);
+        }
+    }
+
+    fn check_doubted(&mut self, history: &History, reader: &Reader, now: Duration) -> Option<Pace> {
+        let doubted = self.maintenance.state.lock().disk.work.doubted.clone();
+        let batch = self
+            .doubted
+            .next((history, reader), &doubted, (0, 1), scrub::BATCH, now)?;
+        batch
+            .iter()
+            .for_each(|wanted| _ = self.check(history, wanted));
+        self.disown(&self.doubted.failed);
+        Some(Pace::Hurry)
+    }
+
+    fn scrub(&mut self, history: &History, reader: &Reader, now: Duration) -> Option<Pace> {
+        let due = {
+            let State {
+                inventory, disk, ..
+            } = &mut *self.maintenance.state.lock();
+            let (place, copies) = (&mut inventory.disk.scrub, &inventory.disk.verified);
+            place.left = std::mem::take(&mut place.left) & copies;
+            self.scrub.due(place, &mut disk.work, copies, now).0
+        };
+        for wanted in self
+            .scrubbed
+            .next((history, reader), &due, (0, 1), scrub::BATCH, now)?
+        {
+            let is_good = self.check(history, &wanted);
+            history.disk().uncache(&wanted.segment.name().to_string());
+            let place = &mut self.maintenance.state.lock().inventory.disk.scrub;
+            self.scrub.note(place, &wanted.segment, is_good);
+        }
+        self.disown(&self.scrubbed.failed);
+        Some(if self.scrub.is_sampling() {
+            Pace::Hurry
+        } else {
+            Pace::Yield
+        })
+    }
+
+    /// Reads a copy that counts. If it is bad or gone it counts no more, and is fetched again.
+    fn check(&self, history: &History, wanted: &Wanted) -> bool {
+        let found = examine(history, wanted, history.disk().clone());
+        let is_good = matches!(found, Ok(Found::Good(_)));
+        let mut state = self.maintenance.state.lock();
+        state.disk.work.doubted.remove(wanted.seqnos());
+        if !is_good {
+            state.remove_local(wanted.seqnos(), wanted.segment.length());
+            state.disk.damaged.insert(wanted.seqnos());
+        }
+        is_good
+    }
+
+    /// Copies that cannot even be proved count no more either.
+    fn disown(&self, unproved: &Seqnos) {
+        let mut state = self.maintenance.state.lock();
+        for run in (unproved.clone() & &state.inventory.disk.verified).runs() {
+            state.remove_local(run.clone(), 0);
+            state.disk.damaged.insert(run);
+        }
+    }
+
+    fn obtain(&mut self, history: &History, reader: &Reader, now: Duration) -> Option<Pace> {
+        self.list_once(history);
+        let (wanted, must_fetch) = self.maintenance.state.lock().wanted_on_disk(now)?;
+        let batch = if self.was_here { scrub::BATCH } else { REFILL };
+        let batch = self
+            .missing
+            .next((history, reader), &wanted, (0, 1), batch, now)?;
+        let (maintenance, batch) = (
+            self.maintenance.clone(),
+            Vec::from_iter(batch.iter().enumerate()),
+        );
+        let obtain = |(turn, wanted): &(usize, &Wanted)| {
+            let found = examine(history, wanted, history.disk().clone());
+            let is_repair = match found {
+                Ok(Found::Good(bytes)) => return Ok(Obtained::Here(bytes)),
+                Ok(Found::Absent) if !must_fetch.contains(wanted.segment.last()) => {
+                    return Ok(Obtained::Absent);
+                }
+                Ok(Found::Absent) => false,
+                // An unreadable sector is damage too.
+                Ok(Found::Damaged) | Err(_) => true,
+            };
+            let donors = {
+                let mut state = maintenance.state.lock();
+                if is_repair {
+                    state.disk.damaged.insert(wanted.seqnos());
+                }
+                state.donors(history, wanted.segment.last(), *turn, now)
+            };
+            fetch(history, wanted, donors).map(Obtained::Fetched)
+        };
+        self.was_here = true;
+        let weight = |(_, wanted): &(usize, &Wanted)| wanted.segment.length();
+        prefetch(&batch, REFILL_WINDOW, weight, obtain, |results| {
+            self.keep(
+                history,
+                batch.iter().map(|(_, wanted)| *wanted).zip(results),
+            )
+        });
+        let is_owed = self.maintenance.state.lock().inventory.arrival != Arrival::Whole;
+        Some(if self.was_here && !is_owed {
+            Pace::Yield
+        } else {
+            Pace::Hurry
+        })
+    }
+
+    fn keep<'a>(
+        &mut self,
+        history: &History,
+        results: impl Iterator<Item = (&'a Wanted, Result<Obtained, Error>)>,
+    ) {
+        let (mut unwritten, mut size) = (Vec::new(), 0);
+        for (wanted, obtained) in results {
+            match obtained {
+                Ok(Obtained::Here(bytes)) => {
+                    history.disk().uncache(&wanted.segment.name().to_string());
+                    self.maintenance
+                        .state
+                        .lock()
+                        .add_local(wanted.segment.name(), bytes.len() as u64);
+                }
+                Ok(Obtained::Absent) => self
+                    .maintenance
+                    .state
+                    .lock()
+                    .disk
+                    .absent
+                    .insert(wanted.seqnos()),
+                Ok(Obtained::Fetched(bytes)) => {
+                    (size, self.was_here) = (size + bytes.len(), false);
+                    unwritten.push((wanted, bytes));
+                }
+                Err(error) => self.missing.put_off(wanted.seqnos(), &error),
+            }
+            if size >= SMALL_WRITE {
+                self.write(history, std::mem::take(&mut unwritten));
+                size = 0;
+            }
+            if self.maintenance.disk.is_released() {
+                return;
+            }
+        }
+        self.write(history, unwritten);
+    }
+
+    fn write(&mut self, history: &History, segments: Vec<(&Wanted, Bytes)>) {
+        let named =
+            |(wanted, bytes): &(&Wanted, Bytes)| (wanted.segment.name().to_string(), bytes.clone());
+        let files: Vec<_> = segments.iter().map(named).collect();
+        let plain: Arc<dyn Disk> = self.maintenance.disk.clone();
+        let disk = match files.iter().any(|(_, bytes)| bytes.len() > SMALL_WRITE) {
+            true => Arc::new(ThrottledDisk(plain)),
+            false => plain,
+        };
+        let written =
+            write_all_atomic(&*disk, &files).map_err(|error| Error::storage(&*disk, error));
+        for (wanted, bytes) in segments {
+            let name = wanted.segment.name();
+            if let Err(error) = &written {
+                self.missing.put_off(wanted.seqnos(), error);
+                continue;
+            }
+            history.reader().forget(name);
+            history.disk().uncache(&name.to_string());
+            let mut state = self.maintenance.state.lock();
+            if state.disk.damaged.contains(wanted.segment.last()) {
+                tracing::info!(%name, "repaired a segment on this disk");
+                state.repaired += 1;
+            }
+            state.add_local(name, bytes.len() as u64);
+        }
+    }
+
+    /// Under a budget, a disk with no note learns from one listing which segments it lacks, rather
+    /// than from each one's summary in the archive.
+    fn list_once(&mut self, history: &History) {
+        let unnoted = {
+            let state = self.maintenance.state.lock();
+            let unnoted = state.sealed()
+                - &state.inventory.disk.verified
+                - &state.inventory.archive.leaned_on;
+            let is_new = unnoted.contains(Seqno(1)) || state.inventory.arrival != Arrival::Whole;
+            Some(unnoted).filter(|_| state.may_lean() && is_new)
+        };
+        if let Some(mut absent) = unnoted.filter(|_| !self.has_listed) {
+            for file in SegmentFile::list(&**history.disk()).unwrap_or_default() {
+                absent.remove(seqnos_of(file.name));
+            }
+            self.maintenance.state.lock().disk.absent = absent;
+        }
+        self.has_listed = true;
+    }
+
+    fn save(&mut self, now: Duration) {
+        let inventory = self.maintenance.state.lock().inventory.clone();
+        let is_due = |(saved, at): &(Inventory, Duration)| {
+            saved.arrival != inventory.arrival
+                || (*saved != inventory && now >= *at + SAVE_INTERVAL)
+        };
+        if self.saved.as_ref().is_none_or(is_due) {
+            if let Err(error) = write_note(&*self.maintenance.disk, NOTE, &inventory) {
+                tracing::debug!("what was verified is not noted: {error}");
+            }
+            self.saved = Some((inventory, now));
+        }
+    }
+}
+
+impl State {
+    /// What the disk is to verify, and the part of it to fetch if it is not here. Nothing until it
+    /// is known whom to fetch from.
+    fn wanted_on_disk(&self, now: Duration) -> Option<(Seqnos, Seqnos)> {
+        self.peers.as_ref()?;
+        let lacking = self.sealed() - &self.inventory.disk.verified;
+        let Some(archive) = self.archive.as_ref().filter(|_| self.may_lean()) else {
+            return Some((lacking.clone(), lacking));
+        };
+        let leaned_on = &self.inventory.archive.leaned_on;
+        let must_fetch = match archive.recognition(now) {
+            // Peers are asked for what a failing archive should hold, but not until the disk is full.
+            Recognition::Refused(_) | Recognition::Failing(_) if self.is_over_budget() => {
+                self.disk.damaged.clone()
+            }
+            Recognition::Refused(_) => lacking.clone(),
+            Recognition::Failing(_) => lacking.clone() - leaned_on,
+            Recognition::Unknown | Recognition::Recognised => {
+                (self.disk.damaged.clone() | &archive.work.failed) & &lacking
+            }
+        };
+        Some((
+            (lacking - leaned_on - &self.disk.absent) | &must_fetch,
+            must_fetch,
+        ))
+    }
+
+    fn add_local(&mut self, name: SegmentName, length: u64) {
+        let (own, seqnos) = (&mut self.inventory.disk, seqnos_of(name));
+        if !own.verified.contains(name.first()) {
+            own.bytes += length;
+        }
+        if name.first() == Seqno(1) {
+            own.first_file = Some(name.to_string());
+        }
+        own.verified.insert(seqnos.clone());
+        self.inventory.archive.leaned_on.remove(seqnos.clone());
+        self.disk.damaged.remove(seqnos.clone());
+        self.disk.absent.remove(seqnos);
+    }
+}

@@ -1,0 +1,289 @@
+//! Knows the archive by its marker, and is the only way in which anything is written to it.
+//!
+//! Without this: the share is not mounted; replicas upload into the bare mount point, read the bytes
+//! back and drop their own copies; the share is mounted over them, and those payments are nowhere.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kedge_ledger::Reader;
+use kedge_store::{Archive, FileSource, LEDGER, Marker, SegmentName};
+use kedge_trust::Seqno;
+use parking_lot::MutexGuard;
+
+use super::Maintenance;
+use super::backlog::{Wanted, with_evidence};
+use super::check::{Found, examine, fetch};
+use super::inventory::Known;
+use super::state::{Recognition, State};
+use crate::{Error, History};
+
+/// How many of an unmarked archive's segments are tried before it counts as another ledger's.
+const TRIED_SEGMENTS: usize = 16;
+
+#[derive(Clone)]
+pub(super) struct GuardedArchive {
+    pub maintenance: Maintenance,
+    pub archive: Arc<Archive>,
+}
+
+impl GuardedArchive {
+    pub fn new(maintenance: &Maintenance, archive: &Arc<Archive>) -> Self {
+        Self {
+            maintenance: maintenance.clone(),
+            archive: archive.clone(),
+        }
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.maintenance.state.lock()
+    }
+
+    /// Looks at the marker, writing it at the archive's first use. Returns whether all is well.
+    pub fn look(&self, history: &History, now: Duration) -> bool {
+        self.state().archive().asked_at = Some(now);
+        let recognition = match self.recognise() {
+            Ok(None) => self.adopt(history),
+            other => other.map(Option::unwrap_or_default),
+        };
+        let recognition = recognition.unwrap_or_else(|error| Recognition::Failing(cause(&error)));
+        let is_recognised = recognition == Recognition::Recognised;
+        if is_recognised && let Err(error) = self.archive.note_in(&*self.maintenance.disk) {
+            tracing::debug!("the archive's place is not noted: {error}");
+        }
+        let mut state = self.state();
+        state.archive().has_answered = true;
+        (state.archive().recognition, state.archive().asked_at) = (recognition, None);
+        is_recognised
+    }
+
+    /// Fails unless the archive is the known one at this moment.
+    pub fn confirm(&self) -> Result<(), Error> {
+        let why = match self.recognise()? {
+            Some(Recognition::Recognised) => return Ok(()),
+            Some(Recognition::Refused(why)) => why,
+            _ => NO_MARKER.to_owned(),
+        };
+        self.state().archive().recognition = Recognition::Refused(why.clone());
+        Err(self.failed(Marker::FILE, io::Error::other(why)))
+    }
+
+    /// `None` if there is no marker, and none was ever seen.
+    fn recognise(&self) -> Result<Option<Recognition>, Error> {
+        let refused = |why: String| Ok(Some(Recognition::Refused(why)));
+        // What is known comes first: it was in the archive before any read that follows.
+        let (ledger, known) = {
+            let inventory = &self.state().inventory;
+            (inventory.owner.0, inventory.archive.known.clone())
+        };
+        let marker = match Marker::read(&self.archive) {
+            Ok(Some(marker)) => marker,
+            Ok(None) if known.is_none() => return Ok(None),
+            Ok(None) => return refused(NO_MARKER.into()),
+            Err(error @ kedge_store::Error::Io { .. }) => {
+                return Err(Error::storage(&*self.archive, error));
+            }
+            Err(error) => return refused(error.to_string()),
+        };
+        if marker.ledger != ledger {
+            return refused(format!(
+                "it is the archive of ledger {}, not of {ledger}",
+                marker.ledger
+            ));
+        }
+        let generation = marker.generation;
+        match known.filter(|known| known.generation >= generation) {
+            None => self.state().learn(Known {
+                generation,
+                newest: None,
+            }),
+            Some(known) if known.generation > generation => {
+                return refused("it has gone backwards, to before it was last initialised".into());
+            }
+            Some(Known {
+                newest: Some(newest),
+                ..
+            }) if !self.has(&newest.run)? => {
+                if let Some(segment) = &newest.segment
+                    && !self.has(segment)?
+                {
+                    let seqno = newest.reach.sealed;
+                    return refused(format!(
+                        "it has gone backwards: it once reached seqno {seqno}"
+                    ));
+                }
+                // Only unsealed entries have gone, and those are all still here.
+                let mut state = self.state();
+                state.archive().reach.take_if(|own| *own <= newest.reach);
+            }
+            Some(_) => {}
+        }
+        Ok(Some(Recognition::Recognised))
+    }
+
+    /// Marks a place that has no marker, if it is sure to be the archive.
+    fn adopt(&self, history: &History) -> Result<Recognition, Error> {
+        let (ledger, was_used) = {
+            let mut state = self.state();
+            let answered = state
+                .members()
+                .filter(|peer| peer.holdings.is_some())
+                .count();
+            // An emptied disk has forgotten the archive, so a majority must never have seen one.
+            if state.peers.is_none() || 2 * (answered + 1) <= state.members().count() + 1 {
+                return Ok(Recognition::Unknown);
+            }
+            let was_used =
+                state.archive().was_used || state.sharers().any(|(_, theirs)| theirs.was_used);
+            (state.inventory.owner.0, was_used)
+        };
+        let names = self.archive.list_after(LEDGER, "", TRIED_SEGMENTS);
+        let names = names.map_err(|error| self.failed(LEDGER, error))?;
+        let names: Vec<_> = names
+            .iter()
+            .filter_map(|name| SegmentName::parse(name))
+            .collect();
+        if !names.is_empty() {
+            if !self.serves_one_of(history, &names)? {
+                let why =
+                    "it has no marker, and none of its first segments verifies in this ledger";
+                return Ok(Recognition::Refused(why.into()));
+            }
+        } else if was_used {
+            let why = "it is empty and has no marker, although segments were sealed for it";
+            return Ok(Recognition::Refused(why.into()));
+        } else if !holds_the_beginning(history) {
+            // A replica that is fetching its history leaves the choice to those that have theirs.
+            let why = "it is empty and has no marker, and this disk lacks the oldest segments";
+            return Ok(match self.state().may_lean() {
+                true => Recognition::Refused(why.into()),
+                false => Recognition::Unknown,
+            });
+        }
+        // An operator's marker, or another ledger's, may have come meanwhile.
+        if let Some(recognition) = self.recognise()? {
+            return Ok(recognition);
+        }
+        let marker = Marker {
+            ledger,
+            generation: 0,
+        };
+        marker
+            .write(&self.archive)
+            .map_err(|error| Error::storage(&*self.archive, error))?;
+        Ok(self.recognise()?.unwrap_or_default())
+    }
+
+    fn serves_one_of(&self, history: &History, names: &[SegmentName]) -> Result<bool, Error> {
+        let (reader, top) = (history.reader(), history.sealed_top());
+        let own = names
+            .iter()
+            .filter(|name| (Seqno(1)..=top.seqno()).contains(&name.first()));
+        for segment in own.filter_map(|name| reader.segment(&top, name.first()).ok()) {
+            let wanted = with_evidence(history, &reader, vec![segment], []).remove(0);
+            if let Found::Good(_) = self.examine(history, &wanted)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub fn has(&self, name: &str) -> Result<bool, Error> {
+        Ok(self.read(name, 0)?.is_some())
+    }
+
+    /// The file's first `length` bytes, and one more if it is longer.
+    pub fn read(&self, name: &str, length: usize) -> Result<Option<Bytes>, Error> {
+        match self.archive.read(name, 0..length as u64 + 1) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            read => read.map(Some).map_err(|error| self.failed(name, error)),
+        }
+    }
+
+    /// Stores a file in the recognised archive, and reads it back.
+    pub fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        self.confirm()?;
+        self.archive
+            .put(name, bytes.clone())
+            .map_err(|error| self.failed(name, error))?;
+        if self.read(name, bytes.len())? != Some(bytes) {
+            return Err(self.failed(name, io::Error::other("it does not keep what is stored")));
+        }
+        Ok(())
+    }
+
+    /// Reads and checks the archive's copy of a segment.
+    pub fn examine(&self, history: &History, wanted: &Wanted) -> Result<Found, Error> {
+        examine(history, wanted, self.archive.clone())
+    }
+
+    /// Takes note of what was `found`, and replaces a bad copy from the disk or a peer. Returns
+    /// whether the copy was good already. Only [`Error::Storage`] is the archive's fault.
+    pub fn mend(
+        &self,
+        history: &History,
+        reader: &Reader,
+        wanted: &Wanted,
+        found: Found,
+    ) -> Result<bool, Error> {
+        let (seqnos, name) = (wanted.seqnos(), wanted.segment.name());
+        let was_good = matches!(found, Found::Good(_));
+        if !was_good {
+            let (is_repair, sources) = {
+                let mut state = self.state();
+                let own = &mut state.inventory.archive;
+                let was_there = own.archived.contains(*seqnos.end());
+                own.archived.remove(seqnos.clone());
+                own.leaned_on.remove(seqnos.clone());
+                let peers = state.holders(*seqnos.end(), 0);
+                let disk: Arc<dyn FileSource> = history.disk().clone();
+                let is_repair = was_there || matches!(found, Found::Damaged);
+                (is_repair, [disk].into_iter().chain(peers).collect())
+            };
+            let bytes = fetch(history, wanted, sources)
+                .inspect_err(|_| self.state().archive().lost.insert(seqnos.clone()))?;
+            if history.chain().is_drill() {
+                let why = io::Error::other("it is missing or damaged, and a drill repairs nothing");
+                return Err(self.failed(&name.to_string(), why));
+            }
+            self.put(&name.to_string(), bytes)?;
+            reader.forget(name);
+            if is_repair {
+                tracing::info!(%name, "repaired a segment in the archive");
+                self.state().repaired += 1;
+            }
+        }
+        let mut state = self.state();
+        state.archive().lost.remove(seqnos.clone());
+        state.inventory.archive.archived.insert(seqnos);
+        Ok(was_good)
+    }
+
+    fn failed(&self, name: &str, error: io::Error) -> Error {
+        let (file, source) = (name.to_owned(), error);
+        Error::storage(&*self.archive, kedge_store::Error::Io { file, source })
+    }
+}
+
+const NO_MARKER: &str = "its marker is missing, so it may be a bare mount point or another bucket";
+
+/// Segments leave a disk oldest first, so one that has the first has dropped none.
+fn holds_the_beginning(history: &History) -> bool {
+    let (disk, top) = (history.disk().clone(), history.sealed_top());
+    top.seqno() == Seqno(0)
+        || history
+            .reader()
+            .over(vec![disk])
+            .segment(&top, Seqno(1))
+            .is_ok()
+}
+
+/// What went wrong, without the advice.
+pub(super) fn cause(error: &Error) -> String {
+    match error {
+        Error::Storage { cause, .. } => cause.to_string(),
+        other => other.to_string(),
+    }
+}

@@ -1,0 +1,82 @@
+//! Reads the note at a start, and believes as much of it as a few reads bear out.
+
+use kedge_store::{Archive, read_note};
+use kedge_trust::Seqno;
+
+use super::inventory::{Arrival, Inventory, NOTE};
+use super::state::State;
+use super::{Maintenance, Settings};
+use crate::History;
+
+impl Maintenance {
+    pub(super) fn start(&self, history: &History) {
+        let (fresh, settings) = {
+            let state = self.state.lock();
+            (state.inventory.clone(), state.settings)
+        };
+        let inventory = recall(history, fresh, settings);
+        let noted_place = Archive::noted_in(&**history.disk());
+        let was_used = noted_place
+            .is_some_and(|place| place.as_os_str() == &*inventory.archive.place)
+            && inventory.tree.0 > Seqno(0);
+        let state: &mut State = &mut self.state.lock();
+        if let Some(archive) = &mut state.archive {
+            archive.was_used = was_used;
+        }
+        (state.inventory, state.has_started) = (inventory, true);
+        state.learn_from_peers();
+    }
+}
+
+fn recall(history: &History, mut inventory: Inventory, settings: Settings) -> Inventory {
+    let (disk, top) = (history.disk(), history.sealed_top());
+    let local = history.reader().over(vec![disk.clone()]);
+    inventory.tree = (top.seqno(), top.frontier().root());
+    let note = read_note::<Inventory>(&**disk, NOTE)
+        .inspect_err(|error| tracing::warn!("all history will be verified again: {error}"));
+    let note = note
+        .ok()
+        .flatten()
+        .filter(|note| note.owner == inventory.owner);
+    let (mut arrival, mut noted_to) = (Arrival::Whole, None);
+    if let Some(note) = note {
+        let (size, root) = note.tree;
+        let tree = (size <= top.seqno())
+            .then(|| local.tree_at(&top, size).ok())
+            .flatten();
+        let is_same =
+            tree.is_some_and(|tree| (tree.seqno(), tree.frontier().root()) == (size, root));
+        let has_files = note
+            .disk
+            .first_file
+            .iter()
+            .all(|name| disk.length(name).is_ok());
+        arrival = note.arrival;
+        if note.archive.place == inventory.archive.place {
+            match is_same {
+                true => inventory.archive = note.archive,
+                false => inventory.archive.known = note.archive.known,
+            }
+        }
+        if is_same && has_files && settings.counts {
+            (inventory.disk, noted_to) = (note.disk, Some(size));
+        }
+    }
+    // History is copied to a lagging disk from the newest snapshot on, so the segment after those
+    // that were noted is the first that it lacks. Under a budget, the ledger's first may well be gone.
+    let first_unnoted = match (noted_to, settings.disk_budget) {
+        (None, Some(_)) => None,
+        (noted_to, _) => {
+            Some(noted_to.unwrap_or_default().next()).filter(|first| *first <= top.seqno())
+        }
+    };
+    if first_unnoted.is_some_and(|first| local.segment(&top, first).is_err()) {
+        arrival = arrival.max(Arrival::Behind);
+    }
+    inventory.arrival = if settings.counts {
+        arrival
+    } else {
+        Arrival::Emptied
+    };
+    inventory
+}

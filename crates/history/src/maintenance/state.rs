@@ -1,0 +1,365 @@
+//! What the workers share: this replica's inventory, its peers' holdings, and what follows from both.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_store::{FileSource, ReplicaId, SegmentName};
+use kedge_trust::{Evidence, Seqno};
+
+use super::inventory::{
+    ArchiveHoldings, ArchiveInventory, Arrival, Holdings, Inventory, Known, Reach,
+};
+use super::{Peer, Settings};
+use crate::History;
+use crate::seqnos::Seqnos;
+
+/// An archive that has not answered for this long counts as failing.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// How long a new segment takes to be verified by a peer, and heard of here.
+const NEWS_DELAY: Duration = Duration::from_secs(3);
+
+pub(super) struct State {
+    pub settings: Settings,
+    pub inventory: Inventory,
+    /// Whether the note has been read. Until then the inventory is empty, and no other job begins.
+    pub has_started: bool,
+    /// `None` until they have been asked once.
+    pub peers: Option<Vec<Peer>>,
+    pub leader: Option<ReplicaId>,
+    /// Where the sealed segments ended at two moments, the later of which is `noted_at`. Peers have
+    /// had time to tell of the earlier.
+    pub recent_tops: [Seqno; 2],
+    noted_at: Duration,
+    pub snapshot: Option<Evidence>,
+    /// Damaged copies replaced since the start.
+    pub repaired: u64,
+    pub disk: DiskState,
+    /// `None` if there is no archive.
+    pub archive: Option<ArchiveState>,
+}
+
+#[derive(Default)]
+pub(super) struct DiskState {
+    pub work: Progress,
+    /// Copies that were found bad or gone, and have not been replaced yet.
+    pub damaged: Seqnos,
+    /// Under a budget: what the disk lacks, and the archive may stand in for.
+    pub absent: Seqnos,
+}
+
+#[derive(Default)]
+pub(super) struct ArchiveState {
+    pub work: Progress,
+    pub recognition: Recognition,
+    pub has_answered: bool,
+    /// When the look at the marker that is still under way began.
+    pub asked_at: Option<Duration>,
+    /// Why the last attempt to upload the end of the log failed.
+    pub upload_failure: Option<String>,
+    /// The same for older segments.
+    pub fill_failure: Option<String>,
+    /// The same for a snapshot.
+    pub snapshot_failure: Option<String>,
+    pub was_used: bool,
+    pub lost: Seqnos,
+    pub reach: Option<Reach>,
+}
+
+/// How a worker's jobs on old segments stand.
+#[derive(Default)]
+pub(super) struct Progress {
+    /// Copies that failed a read, to be checked first.
+    pub doubted: Seqnos,
+    /// What it has tried and failed at, and why it last failed.
+    pub failed: Seqnos,
+    pub problem: Option<String>,
+    pub is_scrubbing: bool,
+    /// Whether the sample that follows each start has been checked.
+    pub is_sampled: bool,
+}
+
+/// What the last look at the archive's marker found.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) enum Recognition {
+    #[default]
+    Unknown,
+    Recognised,
+    /// It could not be read. What was verified there is presumably still there.
+    Failing(String),
+    /// What is there is not the archive, so nothing in it counts.
+    Refused(String),
+}
+
+impl ArchiveState {
+    pub fn recognition(&self, now: Duration) -> Recognition {
+        match self.asked_at {
+            Some(asked_at) if now > asked_at + SILENCE_TIMEOUT => {
+                Recognition::Failing("it does not answer".into())
+            }
+            _ => self.recognition.clone(),
+        }
+    }
+
+    /// Whether its verified copies count.
+    pub fn counts(&self) -> bool {
+        matches!(
+            self.recognition,
+            Recognition::Recognised | Recognition::Failing(_)
+        )
+    }
+}
+
+impl State {
+    pub fn new(history: &History, settings: Settings) -> Self {
+        let (head, archive) = (history.open().head(), history.archive());
+        let recognition = match history.chain().is_drill() {
+            // A drill only reads, and what it reads is verified.
+            true => Recognition::Recognised,
+            false => Recognition::Unknown,
+        };
+        Self {
+            inventory: Inventory {
+                owner: (head.ledger, settings.id),
+                tree: (head.start.seqno(), head.start.root()),
+                arrival: Arrival::Emptied,
+                disk: Default::default(),
+                archive: ArchiveInventory {
+                    place: archive.map(|archive| archive.label()).unwrap_or_default(),
+                    ..Default::default()
+                },
+            },
+            settings,
+            has_started: false,
+            peers: None,
+            leader: None,
+            recent_tops: [head.start.seqno(); 2],
+            noted_at: Duration::ZERO,
+            snapshot: None,
+            repaired: 0,
+            disk: DiskState::default(),
+            archive: archive.map(|_| ArchiveState {
+                has_answered: recognition == Recognition::Recognised,
+                recognition,
+                ..Default::default()
+            }),
+        }
+    }
+
+    /// For the archive's workers, which exist only if it does.
+    pub fn archive(&mut self) -> &mut ArchiveState {
+        self.archive.as_mut().expect("there is an archive")
+    }
+
+    /// All sealed history.
+    pub fn sealed(&self) -> Seqnos {
+        Seqnos::up_to(self.inventory.tree.0)
+    }
+
+    /// Whether the archive may stand in for the disk.
+    pub fn may_lean(&self) -> bool {
+        self.settings.disk_budget.is_some() && self.archive.is_some()
+    }
+
+    pub fn is_over_budget(&self) -> bool {
+        let budget = self.settings.disk_budget;
+        budget.is_some_and(|budget| self.inventory.disk.bytes > budget)
+    }
+
+    /// The sealed history of which this replica has verified no copy that counts.
+    pub fn missing(&self) -> Seqnos {
+        let missing = self.sealed() - &self.inventory.disk.verified;
+        match self.may_lean() && self.archive.as_ref().is_some_and(ArchiveState::counts) {
+            true => missing - &self.inventory.archive.leaned_on,
+            false => missing,
+        }
+    }
+
+    /// What is missing, and has not yet been sought in vain.
+    pub fn untried(&self) -> Seqnos {
+        self.missing() - &self.disk.work.failed
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Peer> + Clone {
+        self.peers.iter().flatten().filter(|peer| peer.is_member)
+    }
+
+    /// The members that answered and have the same archive, with what they said of it.
+    pub fn sharers(&self) -> impl Iterator<Item = (ReplicaId, &ArchiveHoldings)> + Clone {
+        self.members().filter_map(|peer| {
+            let archive = peer.holdings.as_ref()?.archive.as_ref()?;
+            (archive.place == self.inventory.archive.place).then_some((peer.id, archive))
+        })
+    }
+
+    /// The same, but for those that know another marker than this replica does.
+    pub fn archive_holdings(&self) -> impl Iterator<Item = &ArchiveHoldings> {
+        let own = self.inventory.archive.generation();
+        let holdings = self.sharers().map(|(_, holdings)| holdings);
+        holdings.filter(move |theirs| theirs.known.as_ref().map(|known| known.generation) == own)
+    }
+
+    /// How many replicas come before this one in the archive's upkeep, and how many take part. The
+    /// leader comes last, having the least time to spare.
+    pub fn turn(&self) -> (usize, usize) {
+        let order = |id| (Some(id) == self.leader, id);
+        let working = self.sharers().filter(|(_, theirs)| theirs.is_working);
+        let before = (working.clone()).filter(|(id, _)| order(*id) < order(self.settings.id));
+        (before.count(), working.count() + 1)
+    }
+
+    /// How far the archive holds the log, by anyone's upload.
+    pub fn reach(&self) -> Option<Reach> {
+        let own = self.archive.as_ref()?.reach;
+        self.archive_holdings()
+            .map(|theirs| theirs.reach)
+            .fold(own, Ord::max)
+    }
+
+    /// The peers to ask for the segment that holds `seqno`: first those that say they have it, each
+    /// `turn` beginning with the next of them, and the leader after the followers.
+    pub fn holders(&self, seqno: Seqno, turn: usize) -> Vec<Arc<dyn FileSource>> {
+        let rank = |peer: &&Peer| match &peer.holdings {
+            Some(theirs) if theirs.on_disk.contains(seqno) => {
+                usize::from(Some(peer.id) == self.leader)
+            }
+            Some(_) => 2,
+            None if !peer.is_member => 3,
+            None => 4,
+        };
+        let mut peers: Vec<_> = self.peers.iter().flatten().collect();
+        peers.sort_by_key(rank);
+        let best = peers.partition_point(|peer| rank(peer) == rank(&peers[0]));
+        peers[..best].rotate_left(turn % best.max(1));
+        peers.into_iter().map(|peer| peer.files.clone()).collect()
+    }
+
+    /// [`Self::holders`], since only peers vouch for a log's entry ids; then an archive that answers.
+    pub fn donors(
+        &self,
+        history: &History,
+        seqno: Seqno,
+        turn: usize,
+        now: Duration,
+    ) -> Vec<Arc<dyn FileSource>> {
+        let answers = |own: &ArchiveState| {
+            own.has_answered && !matches!(own.recognition(now), Recognition::Failing(_))
+        };
+        let archive = history
+            .archive()
+            .filter(|_| self.archive.as_ref().is_some_and(answers));
+        let mut donors = self.holders(seqno, turn);
+        donors.extend(archive.map(|archive| archive.clone() as Arc<dyn FileSource>));
+        donors
+    }
+
+    /// The disk's copy counts no more.
+    pub fn remove_local(&mut self, seqnos: RangeInclusive<Seqno>, length: u64) {
+        let own = &mut self.inventory.disk;
+        if own.verified.meets(seqnos.clone()) {
+            own.bytes = own.bytes.saturating_sub(length);
+        }
+        own.first_file.take_if(|_| seqnos.contains(&Seqno(1)));
+        own.verified.remove(seqnos.clone());
+        self.disk.work.doubted.remove(seqnos);
+    }
+
+    /// Puts the copies that count, and have failed a read, first in line.
+    pub fn take_doubts(&mut self, history: &History) {
+        let (mut local, mut archived) = (Seqnos::default(), Seqnos::default());
+        for name in history.vetted().take_doubted() {
+            local.insert(seqnos_of(name));
+        }
+        for fault in history.reader().take_faults() {
+            let source = Arc::as_ptr(&fault.copy.source);
+            let is_archive = |archive: &Arc<_>| std::ptr::addr_eq(source, Arc::as_ptr(archive));
+            if std::ptr::addr_eq(source, Arc::as_ptr(history.disk())) {
+                local.insert(seqnos_of(fault.copy.name));
+            } else if history.archive().is_some_and(is_archive) && fault.damaged {
+                archived.insert(seqnos_of(fault.copy.name));
+            }
+        }
+        self.disk.work.doubted = (local | &self.disk.work.doubted) & &self.inventory.disk.verified;
+        if let Some(archive) = &mut self.archive {
+            archive.work.doubted =
+                (archived | &archive.work.doubted) & &self.inventory.archive.archived;
+        }
+    }
+
+    pub fn hear(&mut self, peers: Vec<Peer>, leader: Option<ReplicaId>, now: Duration) {
+        (self.peers, self.leader) = (Some(peers), leader);
+        if now >= self.noted_at + NEWS_DELAY {
+            (self.recent_tops, self.noted_at) = ([self.recent_tops[1], self.inventory.tree.0], now);
+        }
+        if self.has_started {
+            self.learn_from_peers();
+        }
+    }
+
+    pub fn learn_from_peers(&mut self) {
+        let Some(mut lost) = self.archive.as_ref().map(|archive| archive.lost.clone()) else {
+            return;
+        };
+        let known = self
+            .sharers()
+            .filter_map(|(_, theirs)| theirs.known.clone());
+        if let Some(known) = known.max() {
+            self.learn(known);
+        }
+        let mut archived = self.inventory.archive.archived.clone();
+        for theirs in self.archive_holdings() {
+            (archived, lost) = (archived | &theirs.archived, lost | &theirs.lost);
+        }
+        let (sealed, own) = (self.sealed(), &mut self.inventory.archive);
+        own.archived = (archived & &sealed) - &lost;
+        let doubted = own.leaned_on.clone() & &lost;
+        own.leaned_on = std::mem::take(&mut own.leaned_on) - &lost;
+        self.disk.absent = doubted | &self.disk.absent;
+    }
+
+    /// Takes in later knowledge of the archive. Under a new marker, nothing in it is verified.
+    pub fn learn(&mut self, known: Known) {
+        let own = &mut self.inventory.archive;
+        if own.generation().is_some_and(|own| own < known.generation) {
+            *own = ArchiveInventory {
+                place: std::mem::take(&mut own.place),
+                ..Default::default()
+            };
+            let archive = self.archive();
+            (archive.reach, archive.lost) = (None, Seqnos::default());
+        }
+        let own = &mut self.inventory.archive.known;
+        *own = own.take().max(Some(known));
+    }
+
+    pub fn holdings(&self) -> Option<Holdings> {
+        let own = &self.inventory.archive;
+        let archive = self.archive.as_ref().map(|archive| ArchiveHoldings {
+            place: own.place.clone(),
+            known: own.known.clone(),
+            was_used: archive.was_used,
+            is_working: matches!(
+                archive.recognition,
+                Recognition::Unknown | Recognition::Recognised
+            ) && archive.upload_failure.is_none(),
+            archived: own.archived.clone(),
+            lost: archive.lost.clone(),
+            reach: archive.reach,
+            snapshot: own.snapshot,
+        });
+        self.has_started.then(|| Holdings {
+            on_disk: self.inventory.disk.verified.clone(),
+            is_verifying: !self.untried().is_empty(),
+            archive,
+        })
+    }
+}
+
+/// The seqnos that a sealed segment's name claims.
+pub(super) fn seqnos_of(name: SegmentName) -> RangeInclusive<Seqno> {
+    match name {
+        SegmentName::Sealed { first, last, .. } => first..=last,
+        SegmentName::Open { .. } => Seqno(1)..=Seqno(0),
+    }
+}

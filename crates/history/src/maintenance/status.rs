@@ -1,0 +1,176 @@
+//! What a replica may claim of its history: only what it, or a peer, has read and verified.
+
+use std::time::Duration;
+
+use kedge_trust::Seqno;
+
+use super::inventory::Arrival;
+use super::state::{Recognition, State};
+use crate::seqnos::Seqnos;
+
+/// How much of the sealed history a replica has verified copies of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Coverage {
+    #[default]
+    Partial,
+    /// It has sought the rest in vain, and every other replica says that it lacks that too.
+    AllThereIs,
+    Complete,
+}
+
+/// How the history stands.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MaintenanceStatus {
+    /// `None` until the note has been read.
+    pub arrival: Option<Arrival>,
+    pub coverage: Coverage,
+    /// The sealed transactions, and those of them that have no verified copy here.
+    pub sealed: u64,
+    pub missing: Seqnos,
+    /// The fewest verified copies of any sealed segment, on members' disks and in the archive.
+    pub copies: u64,
+    /// The committed transactions that are not known to be in the archive, if there is one.
+    pub unarchived: u64,
+    /// Whether the archive has this epoch's opening, and the end of the epoch before.
+    pub opening_archived: bool,
+    /// The transactions that the scrub in progress has checked, and all that it has to.
+    pub scrub: Option<(u64, u64)>,
+    /// Damaged copies replaced since the start.
+    pub repaired: u64,
+    /// Why the archive takes no uploads, and what the operator can do.
+    pub archive_alarm: Option<String>,
+    /// Damage that could not be repaired.
+    pub damage_alarm: Option<String>,
+    /// Why some job is being put off.
+    pub problem: Option<String>,
+}
+
+impl State {
+    pub fn status(&self, committed: Seqno, now: Duration) -> MaintenanceStatus {
+        if !self.has_started {
+            return MaintenanceStatus::default();
+        }
+        let (missing, archive) = (self.missing(), self.archive.as_ref());
+        let archive_problem = archive.and_then(|archive| archive.work.problem.clone());
+        MaintenanceStatus {
+            arrival: Some(self.inventory.arrival),
+            coverage: self.coverage(&missing),
+            sealed: self.inventory.tree.0.0,
+            copies: self.copies(),
+            unarchived: archive.map_or(0, |_| {
+                (Seqnos::up_to(committed) - &self.in_archive()).count()
+            }),
+            opening_archived: self.reach().is_some() && archive.is_some_and(|own| own.counts()),
+            scrub: self.scrub(),
+            repaired: self.repaired,
+            archive_alarm: self.archive_alarm(now),
+            damage_alarm: self.damage_alarm(),
+            problem: self.disk.work.problem.clone().or(archive_problem),
+            missing,
+        }
+    }
+
+    fn coverage(&self, missing: &Seqnos) -> Coverage {
+        let lacks_it_too = |peer: &super::Peer| {
+            let theirs = peer.holdings.as_ref().filter(|theirs| !theirs.is_verifying);
+            theirs.is_some_and(|theirs| (missing.clone() & &theirs.on_disk).is_empty())
+        };
+        if !self.disk.work.is_sampled {
+            Coverage::Partial
+        } else if missing.is_empty() {
+            Coverage::Complete
+        } else if self.untried().is_empty()
+            && self.peers.is_some()
+            && self.members().all(lacks_it_too)
+        {
+            Coverage::AllThereIs
+        } else {
+            Coverage::Partial
+        }
+    }
+
+    /// The transactions in the archive, sealed or not.
+    fn in_archive(&self) -> Seqnos {
+        if !self
+            .archive
+            .as_ref()
+            .is_some_and(|archive| archive.counts())
+        {
+            return Seqnos::default();
+        }
+        let mut archived = self.inventory.archive.archived.clone();
+        if let Some(reach) = self.reach() {
+            archived.insert(reach.sealed.next()..=reach.seqno);
+        }
+        archived
+    }
+
+    fn copies(&self) -> u64 {
+        let (sealed, archived) = (Seqnos::up_to(self.recent_tops[0]), self.in_archive());
+        let theirs = self
+            .members()
+            .filter_map(|peer| Some(&peer.holdings.as_ref()?.on_disk));
+        let places: Vec<_> = theirs
+            .chain([&self.inventory.disk.verified])
+            .chain(self.archive.as_ref().map(|_| &archived))
+            .collect();
+        // The fewest copies are where some place's gap begins.
+        let gaps = places.iter().map(|held| sealed.clone() - held);
+        let starts = gaps.flat_map(|gaps| Vec::from_iter(gaps.runs().map(|run| *run.start())));
+        let copies = starts.map(|seqno| places.iter().filter(|held| held.contains(seqno)).count());
+        copies.min().unwrap_or(places.len()) as u64
+    }
+
+    /// Verifying copies for the first time is a scrub too.
+    fn scrub(&self) -> Option<(u64, u64)> {
+        let in_archive = self.archive.as_ref().map(|archive| &archive.work);
+        let scrubs = [
+            (Some(&self.disk.work), &self.inventory.disk.scrub),
+            (in_archive, &self.inventory.archive.scrub),
+        ];
+        let first = (self.untried().count(), self.inventory.tree.0.0);
+        let (left, total) = (scrubs.into_iter())
+            .filter(|(work, _)| work.is_some_and(|work| work.is_scrubbing))
+            .map(|(_, place)| (place.left.count(), place.total))
+            .chain(Some(first).filter(|(left, _)| *left > 0))
+            .reduce(|sum, more| (sum.0 + more.0, sum.1 + more.1))?;
+        Some((total.saturating_sub(left), total))
+    }
+
+    fn archive_alarm(&self, now: Duration) -> Option<String> {
+        let (archive, place) = (self.archive.as_ref()?, &self.inventory.archive.place);
+        let failure = match archive.recognition(now) {
+            Recognition::Refused(why) => {
+                return Some(format!(
+                    "the archive {place} gets no uploads, and no segment is dropped: {why}. Mount \
+                     or configure the right one; to use this one as it is, run `kedge archive init`"
+                ));
+            }
+            Recognition::Failing(why) => why,
+            Recognition::Unknown | Recognition::Recognised => [
+                &archive.upload_failure,
+                &archive.fill_failure,
+                &archive.snapshot_failure,
+            ]
+            .into_iter()
+            .find_map(Clone::clone)?,
+        };
+        Some(format!(
+            "the archive {place} is failing, so new payments are on the replicas only: {failure}. \
+             Check it, and this replica's credentials for it"
+        ))
+    }
+
+    fn damage_alarm(&self) -> Option<String> {
+        let mut beyond_repair = self.disk.damaged.clone() & &self.disk.work.failed;
+        if let Some(archive) = &self.archive {
+            beyond_repair = beyond_repair | &archive.lost;
+        }
+        (!beyond_repair.is_empty()).then(|| {
+            format!(
+                "the segments with seqnos {beyond_repair} are damaged or missing, and no good copy \
+                 is at hand; put one back from a backup"
+            )
+        })
+    }
+}

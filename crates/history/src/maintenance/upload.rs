@@ -1,0 +1,228 @@
+//! Keeps the archive level with the committed log, so that it alone can bring the service back.
+//!
+//! Sealed segments go first, then a run of unsealed entries that follows on from them. So after a
+//! recovery the archive gets the parent's end, then the opening. One replica does it all; each of
+//! the others steps in, in turn, once the archive has not moved for a while.
+
+use std::time::Duration;
+
+use kedge_ledger::ProvenSegment;
+use kedge_store::{Index, Unsealed};
+
+use super::backlog::with_evidence;
+use super::inventory::{Known, Reach, Upload};
+use super::recognise::{GuardedArchive, cause};
+use super::state::{Recognition, State};
+use super::{Pace, Worker};
+use crate::{Error, History};
+
+/// How long committed entries wait for their segment to seal. At full load none wait that long.
+const UNSEALED_WAIT: Duration = Duration::from_secs(8);
+/// Each replica waits this much longer than the one before, which is time to hear of its upload.
+const TURN: Duration = Duration::from_secs(2);
+const LOOK_INTERVAL: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Older segments that the archive lacks are left to the other worker, so that the newest are prompt.
+const MOST_SEGMENTS: usize = 16;
+
+pub(super) struct Uploader {
+    archive: GuardedArchive,
+    next_look: Duration,
+    retry_at: Duration,
+    /// The end of the log when the archive was first seen to be short of it, and when that was.
+    waiting: Option<(Reach, Duration)>,
+    /// How far the archive reaches, how much it holds, and since when, while it lacks a segment.
+    stalled: Option<((Option<Reach>, u64), Duration)>,
+    runs: Runs,
+}
+
+impl Worker for Uploader {
+    fn step(&mut self, history: &History, now: Duration) -> Pace {
+        if !self.archive.state().has_started {
+            return Pace::Idle;
+        }
+        if now >= self.next_look {
+            let is_recognised = self.archive.look(history, now);
+            self.next_look = now
+                + if is_recognised {
+                    LOOK_INTERVAL
+                } else {
+                    RETRY_INTERVAL
+                };
+        }
+        let Some(with_entries) = self.due(history, now).filter(|_| now >= self.retry_at) else {
+            return Pace::Idle;
+        };
+        let failure = self.upload(history, with_entries).err();
+        if failure.is_some() {
+            self.retry_at = now + RETRY_INTERVAL;
+        }
+        self.archive.state().archive().upload_failure = failure.as_ref().map(cause);
+        Pace::Hurry
+    }
+
+    fn is_urgent(&self) -> bool {
+        true
+    }
+}
+
+impl Uploader {
+    pub fn new(archive: GuardedArchive) -> Self {
+        Self {
+            archive,
+            next_look: Duration::ZERO,
+            retry_at: Duration::ZERO,
+            waiting: None,
+            stalled: None,
+            runs: Runs::default(),
+        }
+    }
+
+    /// Whether it is this replica's turn to upload, and if so whether unsealed entries are due too.
+    fn due(&mut self, history: &History, now: Duration) -> Option<bool> {
+        let (open, mut state) = (history.open(), self.archive.state());
+        let (end, reach) = (reach_of(history, true), state.reach());
+        // Until its opening has committed, an identity may yet turn out to be a dangling branch.
+        let has_opened = open.head().previous.is_some() || !open.is_empty();
+        if !has_opened || reach >= Some(end) {
+            (self.waiting, self.stalled) = (None, None);
+            state.archive().upload_failure = None;
+            return None;
+        }
+        let waiting = self.waiting.filter(|(first, _)| Some(*first) > reach);
+        let (_, waiting_since) = *self.waiting.insert(waiting.unwrap_or((end, now)));
+        let held = (reach, state.inventory.archive.archived.count());
+        let stalled = self.stalled.filter(|(before, _)| *before == held);
+        let lacks_segment = reach.is_none_or(|reach| reach.sealed < end.sealed);
+        self.stalled = lacks_segment.then(|| stalled.unwrap_or((held, now)));
+        if state.archive().recognition != Recognition::Recognised || state.peers.is_none() {
+            return None;
+        }
+        let turn = TURN * state.turn().0 as u32;
+        let has_waited = now >= waiting_since + UNSEALED_WAIT + turn;
+        let is_due = self
+            .stalled
+            .map_or(has_waited, |(_, since)| now >= since + turn);
+        is_due.then_some(has_waited || reach.is_none())
+    }
+
+    fn upload(&mut self, history: &History, with_entries: bool) -> Result<(), Error> {
+        let newest = self.upload_segments(history)?;
+        let (open, reach) = (history.open(), reach_of(history, with_entries));
+        let (own, start) = (
+            self.archive.state().archive().reach,
+            reach_of(history, false),
+        );
+        if own.is_none_or(|own| own.sealed != reach.sealed) {
+            self.runs = Runs::default();
+        }
+        let first = self.runs.next_start().unwrap_or(start.next);
+        let entries = open.entries_from(first).filter(|_| with_entries);
+        let run = Unsealed {
+            head: open.head().clone(),
+            entries: entries.cloned().collect(),
+        };
+        self.archive.put(&run.name(), run.encode())?;
+        self.archive.confirm()?;
+        if with_entries {
+            self.runs.push(reach.next);
+        }
+        let upload = Upload {
+            reach,
+            run: run.name(),
+            segment: newest.map(|segment| segment.name().to_string()),
+        };
+        note(&mut self.archive.state(), upload);
+        Ok(())
+    }
+
+    /// Sees to the newest segments, back to one that the archive has. Gives the very newest.
+    fn upload_segments(&self, history: &History) -> Result<Option<ProvenSegment>, Error> {
+        let (reader, mut tree) = (history.reader(), history.sealed_top());
+        let (mut newest, mut lacking) = (None, Vec::new());
+        while tree.seqno().0 > 0 && lacking.len() < MOST_SEGMENTS {
+            let segment = match reader.last_segment(&tree) {
+                Err(_) if newest.is_some() => break,
+                segment => segment?,
+            };
+            newest.get_or_insert_with(|| segment.clone());
+            if self
+                .archive
+                .state()
+                .inventory
+                .archive
+                .archived
+                .contains(segment.last())
+            {
+                break;
+            }
+            tree = segment.start().clone();
+            let is_there = self.archive.has(&segment.name().to_string())?;
+            lacking.push(segment);
+            if is_there {
+                break;
+            }
+        }
+        lacking.reverse();
+        for segment in with_evidence(history, &reader, lacking, []) {
+            let found = self.archive.examine(history, &segment)?;
+            // An old segment with no good copy must not keep new payments out of the archive.
+            if let Err(error @ Error::Storage { .. }) =
+                self.archive.mend(history, &reader, &segment, found)
+            {
+                return Err(error);
+            }
+        }
+        Ok(newest)
+    }
+}
+
+/// The end of the committed log, or else the start of its open segment.
+fn reach_of(history: &History, with_entries: bool) -> Reach {
+    let (open, head) = (history.open(), history.open().head());
+    let (last, seqno) = match with_entries {
+        true => (open.last_id(), open.seqno()),
+        false => (head.previous, head.start.seqno()),
+    };
+    Reach {
+        epoch: head.epoch,
+        sealed: head.start.seqno(),
+        next: Index::after(last),
+        seqno,
+    }
+}
+
+fn note(state: &mut State, upload: Upload) {
+    state.archive().reach = Some(upload.reach);
+    if let Some(generation) = state.inventory.archive.generation() {
+        let newest = Some(upload);
+        state.learn(Known { generation, newest });
+    }
+}
+
+/// Chooses where runs start, as in a binary counter: run `n` starts where run `n - lowbit(n)` ended.
+/// After `n` runs about log₂ `n` of them cover the segment, and no entry was sent more often.
+#[derive(Default)]
+struct Runs {
+    count: u64,
+    /// Where the runs that cover the segment end, one for each bit of `count`.
+    ends: Vec<Index>,
+}
+
+impl Runs {
+    /// `None` for the segment's start.
+    fn next_start(&self) -> Option<Index> {
+        self.ends[..self.kept()].last().copied()
+    }
+
+    fn push(&mut self, end: Index) {
+        self.ends.truncate(self.kept());
+        self.ends.push(end);
+        self.count += 1;
+    }
+
+    /// How many runs the next one does not take in.
+    fn kept(&self) -> usize {
+        self.ends.len() - self.count.trailing_ones() as usize
+    }
+}

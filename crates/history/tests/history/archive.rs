@@ -1,0 +1,232 @@
+//! The archive is known by its marker, gets the end of the log, and is believed only once read.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use kedge_store::{
+    Archive, Disk, FileSource, Index, Marker, UNSEALED, Unsealed, UnsealedName, write_atomic,
+};
+use kedge_trust::LedgerId;
+
+use crate::fixture::{FORGERY, LEDGER, Probe, all_pages};
+use crate::rig::{Rig, has_snapshot_at, run_together};
+
+fn marker_of(archive: &Arc<Probe>) -> Option<Marker> {
+    Marker::read(&Archive::on_disk(archive.clone())).unwrap()
+}
+
+fn mark(archive: &Arc<Probe>, ledger: u8, generation: u64) {
+    let marker = Marker {
+        ledger: LedgerId([ledger; 16]),
+        generation,
+    };
+    marker.write(&Archive::on_disk(archive.clone())).unwrap();
+}
+
+fn all_files(place: &Probe) -> Vec<(String, u64)> {
+    ["", "ledger", UNSEALED]
+        .map(|folder| place.list(folder).unwrap())
+        .concat()
+}
+
+/// Runs a replica whose budget would have it drop most of `disk`, and requires that nothing moves.
+#[track_caller]
+fn is_refused(disk: &Arc<Probe>, archive: &Arc<Probe>, why: &str) -> Rig {
+    has_snapshot_at(disk, 30);
+    let (before, mut rig) = (
+        (disk.files(), all_files(archive)),
+        Rig::new(disk, Some(archive), Some(1)),
+    );
+    let status = rig.settle();
+    assert!(
+        status
+            .archive_alarm
+            .as_ref()
+            .is_some_and(|alarm| alarm.contains(why)),
+        "{status:?}"
+    );
+    assert_eq!(status.unarchived, LEDGER.leaves.len() as u64);
+    assert!(before == (disk.files(), all_files(archive)));
+    rig
+}
+
+/// A disk that has filled an archive.
+fn disk_and_its_archive() -> (Arc<Probe>, Arc<Probe>) {
+    let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|_| false));
+    let status = Rig::new(&disk, Some(&archive), None).settle();
+    assert_eq!(
+        (status.unarchived, status.copies, status.archive_alarm),
+        (0, 2, None)
+    );
+    assert!(archive.files() == LEDGER.files && marker_of(&archive).is_some());
+    (disk, archive)
+}
+
+#[test]
+fn a_bare_mount_point_gets_no_uploads_even_from_a_replica_that_has_lost_its_note() {
+    let (disk, _) = disk_and_its_archive();
+    is_refused(&disk, &LEDGER.disk(|_| false), "marker is missing");
+    disk.remove("verified").unwrap();
+    is_refused(&disk, &LEDGER.disk(|_| false), "sealed for it");
+}
+
+#[test]
+fn a_disk_that_has_dropped_segments_begins_no_new_archive() {
+    let rig = is_refused(
+        &LEDGER.disk(|number| number > 5),
+        &LEDGER.disk(|_| false),
+        "oldest",
+    );
+    assert!(!rig.is_complete());
+}
+
+#[test]
+fn an_emptied_replica_learns_from_its_peers_that_there_was_an_archive() {
+    let ((disk, _), bare) = (disk_and_its_archive(), LEDGER.disk(|_| false));
+    let disks = [LEDGER.disk(|_| true), LEDGER.disk(|_| true), disk];
+    let rig = |(id, disk)| Rig::of(id, disk, LEDGER.history(disk, Some(&bare)), None);
+    let mut rigs: Vec<_> = (0..).zip(&disks).map(rig).collect();
+    rigs[2].step(Vec::new());
+    run_together(&mut rigs, Duration::from_secs(20));
+    assert!(rigs.iter().all(|rig| rig.status().archive_alarm.is_some()));
+    assert_eq!(all_files(&bare), []);
+}
+
+#[test]
+fn another_ledgers_archive_is_left_alone_with_or_without_a_marker() {
+    let other = FORGERY.disk(|number| number > 0);
+    is_refused(&LEDGER.disk(|_| true), &other, "none of its first segments");
+    mark(&other, 7, 0);
+    is_refused(&LEDGER.disk(|_| true), &other, "archive of ledger");
+}
+
+#[test]
+fn an_archive_that_has_gone_backwards_is_refused_until_an_operator_vouches_for_it() {
+    let ((disk, _), older) = (disk_and_its_archive(), LEDGER.disk(|number| number < 20));
+    mark(&older, 1, 0);
+    let mut rig = is_refused(&disk, &older, "gone backwards");
+    mark(&older, 1, 5);
+    assert_eq!(rig.settle().archive_alarm, None);
+    assert!(older.files() == LEDGER.files && disk.files() == LEDGER.files[30..]);
+    mark(&older, 1, 0);
+    assert!(rig.settle().archive_alarm.is_some() && !rig.is_complete());
+}
+
+#[test]
+fn an_archive_with_no_marker_gets_one_once_it_has_served_a_verified_segment() {
+    let archive = LEDGER.disk(|number| number == 1);
+    let (name, good) = &LEDGER.files[1];
+    write_atomic(&*archive, name, &LEDGER.with_false_payments(1)).unwrap();
+    let mut rig = is_refused(
+        &LEDGER.disk(|_| true),
+        &archive,
+        "none of its first segments",
+    );
+    write_atomic(&*archive, name, good).unwrap();
+    assert_eq!(rig.settle().archive_alarm, None);
+    assert!(marker_of(&archive).is_some() && archive.files() == LEDGER.files);
+}
+
+#[test]
+fn a_damaged_copy_in_the_archive_never_counts() {
+    let (disk, archive) = (LEDGER.disk(|number| number >= 20), LEDGER.disk(|_| true));
+    archive.disk.flip_bit(&LEDGER.files[7].0, 80_000).unwrap();
+    let mut rig = Rig::new(&disk, Some(&archive), Some(u64::MAX));
+    for _ in 0..200 {
+        rig.step(Vec::new());
+        assert!(!rig.is_complete());
+    }
+    let status = rig.settle();
+    assert_eq!((status.copies, status.damage_alarm.is_some()), (0, true));
+    rig.donors.push(LEDGER.disk(|_| true));
+    let status = rig.settle();
+    assert_eq!((status.copies, status.damage_alarm), (1, None));
+    assert!(rig.is_complete() && archive.files() == LEDGER.files);
+}
+
+#[test]
+fn a_budget_drops_only_what_the_archive_gives_back_and_no_snapshot_needs() {
+    let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|number| number < 9));
+    write_atomic(
+        &*archive,
+        &LEDGER.files[2].0,
+        &LEDGER.with_false_payments(2),
+    )
+    .unwrap();
+    has_snapshot_at(&disk, 30);
+    let mut rig = Rig::new(&disk, Some(&archive), Some(1));
+    archive.down.store(true, Ordering::Relaxed);
+    let status = rig.settle();
+    assert!(
+        rig.is_complete() && status.scrub.is_none() && status.archive_alarm.is_some(),
+        "{status:?}"
+    );
+    assert!(disk.files() == LEDGER.files);
+    archive.down.store(false, Ordering::Relaxed);
+    assert!(rig.settle().archive_alarm.is_none() && rig.is_complete());
+    assert!(disk.files() == LEDGER.files[30..] && archive.files() == LEDGER.files);
+    assert!(all_pages(&rig.history, 10_000, None).unwrap() == LEDGER.leaves);
+}
+
+#[test]
+fn power_loss_at_any_write_to_the_archive_leaves_every_segment_somewhere() {
+    for writes in 0..60 {
+        let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|number| number > 5));
+        has_snapshot_at(&disk, 8);
+        archive.disk.fail_after(writes);
+        Rig::new(&disk, Some(&archive), Some(1)).run_for(Duration::from_secs(1));
+        let survivors = [disk.disk.power_loss(), archive.disk.power_loss()];
+        for (name, bytes) in &LEDGER.files {
+            let holds =
+                |disk| FileSource::read(disk, name, 0..u64::MAX).is_ok_and(|found| found == bytes);
+            assert!(survivors.iter().any(holds), "{name} after {writes} writes");
+        }
+    }
+}
+
+#[test]
+fn the_end_of_the_log_goes_first_and_again_if_it_vanishes() {
+    let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|_| false));
+    let mut rig = Rig::new(&disk, Some(&archive), None);
+    while !rig.status().opening_archived {
+        rig.step(Vec::new());
+    }
+    assert!(rig.now < Duration::from_secs(1) && archive.files().last() == LEDGER.files.last());
+    for _ in 0..2 {
+        let (newest, _) = archive.list(UNSEALED).unwrap().remove(0);
+        let run = Unsealed::read(&*archive, &UnsealedName::parse(&newest).unwrap()).unwrap();
+        assert!(run.entries.iter().eq(LEDGER.open.entries_from(Index(0))));
+        archive.remove(&newest).unwrap();
+        rig.settle();
+    }
+}
+
+#[test]
+fn replicas_share_the_uploads_and_cover_for_one_that_cannot() {
+    let archive = LEDGER.disk(|_| false);
+    let cut_off = LEDGER.disk(|_| false);
+    cut_off.down.store(true, Ordering::Relaxed);
+    let disks = [(); 4].map(|()| LEDGER.disk(|_| true));
+    let rig = |(id, disk)| {
+        let history = LEDGER.history(disk, Some(if id == 0 { &cut_off } else { &archive }));
+        Rig::of(id, disk, history, None)
+    };
+    let mut rigs: Vec<_> = (0..).zip(&disks).map(rig).collect();
+    run_together(&mut rigs, Duration::from_secs(10));
+    assert!(archive.files() == LEDGER.files);
+    assert!(
+        rigs[1..]
+            .iter()
+            .all(|rig| (rig.status().unarchived, rig.status().copies) == (0, 5))
+    );
+    let size: u64 = LEDGER
+        .files
+        .iter()
+        .map(|(_, bytes)| bytes.len() as u64)
+        .sum();
+    assert!(
+        archive.take_bytes_read() < 3 * size,
+        "each replica read it all"
+    );
+}

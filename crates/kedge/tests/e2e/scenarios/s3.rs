@@ -1,0 +1,132 @@
+//! An archive on S3 that refuses, expires a key or hangs.
+
+use std::fs;
+
+use serde_json::Value;
+
+use super::{SNAPSHOT_EVERY, pay_past_a_snapshot};
+use crate::harness::{Bucket, Cluster, Kedge, Witness, eventually};
+
+struct Site {
+    cluster: Cluster,
+    bucket: Bucket,
+    keys: tempfile::TempDir,
+}
+
+impl Site {
+    /// A cluster with a few segments, all of them in the bucket.
+    fn new() -> (Self, Witness) {
+        let site = Self {
+            cluster: Cluster::empty(),
+            bucket: Bucket::start("first"),
+            keys: crate::harness::scratch(),
+        };
+        site.give_key("first");
+        let flags = format!(
+            "up --replicas 3 --banks 1 --snapshot-every {SNAPSHOT_EVERY} --archive s3://bucket"
+        );
+        site.command(&flags).ok();
+        let witness = Witness::of(&site.cluster);
+        for _ in 0..3 {
+            pay_past_a_snapshot(&site.cluster, &witness);
+        }
+        site.until_all("all is archived", is_level);
+        (site, witness)
+    }
+
+    fn give_key(&self, key: &str) {
+        let text =
+            format!("[default]\naws_access_key_id = {key}\naws_secret_access_key = secret\n");
+        fs::write(self.keys.path().join("credentials"), text).unwrap();
+    }
+
+    fn command(&self, words: &str) -> Kedge {
+        let mut command = self.cluster.command(words);
+        (command
+            .0
+            .env_remove("AWS_ACCESS_KEY_ID")
+            .env("AWS_ENDPOINT", &self.bucket.url))
+        .env_remove("AWS_PROFILE")
+        .env(
+            "AWS_SHARED_CREDENTIALS_FILE",
+            self.keys.path().join("credentials"),
+        );
+        command
+    }
+
+    #[track_caller]
+    fn until_all(&self, what: &str, holds: impl Fn(&Value) -> bool) {
+        for node in self.cluster.replicas() {
+            eventually(what, || Some(self.cluster.wait_open(&node)).filter(&holds));
+        }
+    }
+
+    fn metrics(&self) -> String {
+        let reply = self
+            .cluster
+            .operator()
+            .get(&self.cluster.leader().url, "/metrics");
+        String::from_utf8(reply.unwrap().body.to_vec()).unwrap()
+    }
+}
+
+fn is_level(status: &Value) -> bool {
+    status["unarchived"] == 0
+        && status["history_copies"] == 4
+        && status["alarms"] == serde_json::json!([])
+}
+
+fn is_alarmed(status: &Value, why: &str) -> bool {
+    let alarms = status["alarms"].to_string();
+    alarms.contains("s3://bucket")
+        && alarms.contains(why)
+        && status["unarchived"].as_u64() > Some(0)
+}
+
+#[test]
+fn an_expired_key_raises_an_alarm_and_is_renewed_without_a_restart() {
+    let (site, witness) = Site::new();
+    assert!(site.metrics().contains("kedge_archive_failing 0"));
+    site.bucket.state().key = "second".into();
+    pay_past_a_snapshot(&site.cluster, &witness);
+    site.until_all("an alarm", |status| is_alarmed(status, "ExpiredToken"));
+    let metrics = site.metrics();
+    assert!(metrics.contains("kedge_archive_failing 1") && !metrics.contains("kedge_unarchived 0"));
+    site.give_key("second");
+    site.until_all("the archive catches up", is_level);
+}
+
+#[test]
+fn a_key_that_may_read_but_not_upload_raises_an_alarm() {
+    let (site, witness) = Site::new();
+    site.bucket.state().refuses_uploads = true;
+    witness.pay(1);
+    site.until_all("an alarm", |status| is_alarmed(status, "AccessDenied"));
+    site.bucket.state().refuses_uploads = false;
+    site.until_all("the archive catches up", is_level);
+}
+
+#[test]
+fn a_hanging_archive_keeps_no_emptied_replica_from_its_history() {
+    let (site, witness) = Site::new();
+    site.bucket.state().hangs = true;
+    let node = site.cluster.node("replica2");
+    node.kill();
+    node.empty_disk();
+    site.command("start replica2").ok();
+    pay_past_a_snapshot(&site.cluster, &witness);
+    site.until_all("an alarm", |status| is_alarmed(status, "failing"));
+    witness.check();
+}
+
+#[test]
+fn a_restart_uploads_without_listing_the_archives_segments() {
+    let (site, witness) = Site::new();
+    site.command("down").ok();
+    site.bucket.state().listed.clear();
+    site.command("up").ok();
+    pay_past_a_snapshot(&site.cluster, &witness);
+    site.until_all("all is archived", is_level);
+    let listed = site.bucket.state().listed.clone();
+    assert!(!listed.contains(&"ledger/".into()), "{listed:?}");
+}
