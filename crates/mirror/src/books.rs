@@ -11,6 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kedge_books::{Block, Directory, Executor, Member, State, View};
 use kedge_node::api::query::ReadState;
+use kedge_node::rules::rights::OwnDirectory;
 use kedge_node::tasks::offload;
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Epoch, Format, Seqno};
@@ -32,6 +33,7 @@ pub(super) struct Applied {
     pub epoch: Option<Epoch>,
     pub format: Format,
     pub directory: Arc<Directory>,
+    own: Option<OwnDirectory>,
     executor: Arc<RwLock<Executor>>,
 }
 
@@ -43,9 +45,9 @@ impl ReadState for Applied {
 }
 
 impl Applied {
-    /// The only nodes whose word on a commit point counts.
-    pub fn replicas(&self) -> Vec<Member> {
-        self.directory.replicas().cloned().collect()
+    /// The only nodes whose word on a commit point counts, once the books are the anchor's own.
+    pub fn replicas(&self) -> Option<Vec<Member>> {
+        self.own.map(|own| own.confirmers(&self.directory))
     }
 }
 
@@ -96,8 +98,9 @@ impl Mirror {
         let executor = Arc::new(RwLock::new(offload(|| Executor::new(state)).await));
         let mut relay = self.follower.relay.subscribe();
         let mut cuts: VecDeque<State> = VecDeque::new();
+        let mut own = None;
         loop {
-            let seqno = self.show(&executor, epoch);
+            let seqno = self.show(&executor, epoch, own);
             let (runs, end, published) = {
                 let relayed = relay.borrow_and_update();
                 (
@@ -117,6 +120,12 @@ impl Mirror {
                 continue;
             };
             epoch = Some(last.epoch());
+            if own.is_none() {
+                let blocks = last.blocks().map_err(Setback::diverged)?;
+                own = blocks
+                    .last()
+                    .and_then(|block| OwnDirectory::after(block, &self.swarm.anchor));
+            }
             // A snapshot can wait until the mirror has caught up.
             let live = Span::last(last) == end;
             let (mirror, executor) = (self.clone(), executor.clone());
@@ -129,7 +138,12 @@ impl Mirror {
     }
 
     /// Lets readers and peers see what has been executed, and returns its last seqno.
-    fn show(&self, executor: &Arc<RwLock<Executor>>, epoch: Option<Epoch>) -> Seqno {
+    fn show(
+        &self,
+        executor: &Arc<RwLock<Executor>>,
+        epoch: Option<Epoch>,
+        own: Option<OwnDirectory>,
+    ) -> Seqno {
         let (seqno, directory) = {
             let executor = executor.read();
             (executor.tip(), executor.state().directory().clone())
@@ -140,6 +154,7 @@ impl Mirror {
             epoch,
             format: executor.read().state().format(),
             directory,
+            own,
             executor: executor.clone(),
         }));
         seqno

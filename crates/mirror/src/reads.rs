@@ -38,13 +38,14 @@ const AFTER_REFUSAL: Duration = Duration::from_millis(250);
 pub(super) async fn confirm(mirror: Option<Arc<Mirror>>) -> Result<Seqno, Refusal> {
     let known = mirror.and_then(|mirror| Some((mirror.books.applied()?, mirror)));
     let (applied, mirror) = known.ok_or_else(not_ready)?;
+    let replicas = applied.replicas().ok_or_else(not_ready)?;
     let gap = CONFIRMATION_GAP * applied.directory.mirrors().len() as u32;
     let due = mirror.condition.lock().next_confirmation;
     if let Some(due) = due.filter(|due| *due > Instant::now()) {
         tokio::time::sleep_until(due).await;
     }
     let asked = Instant::now();
-    let confirmed = mirror.uplink.confirm(&applied.replicas()).await;
+    let confirmed = mirror.uplink.confirm(&replicas).await;
     let pause = if confirmed.is_ok() {
         gap
     } else {
@@ -84,7 +85,15 @@ impl Mirror {
 
     async fn check(&self) -> Result<(), Refusal> {
         loop {
-            let point = self.confirmation.call().await?;
+            // Until it knows whom to ask, all that it knows is that there is more to come.
+            let unsure = self
+                .books
+                .applied()
+                .filter(|applied| applied.replicas().is_none());
+            let point = match &unsure {
+                Some(applied) => applied.seqno.next(),
+                None => self.confirmation.call().await?,
+            };
             let began = Instant::now();
             let reached = timeout(PARENT_TIMEOUT, self.books.reached(point)).await;
             if reached.is_err() && self.follower.end() < point {
@@ -92,7 +101,7 @@ impl Mirror {
                 self.follower.starved.notify_waiters();
             }
             let applied = reached.ok().flatten().ok_or_else(not_ready)?;
-            if began.elapsed() <= CURRENT {
+            if unsure.is_none() && began.elapsed() <= CURRENT {
                 return self.settle_in(&applied).await;
             }
         }
@@ -107,7 +116,7 @@ impl Mirror {
     /// Once current, a mirror drops whatever it has only on another mirror's word.
     async fn settle_in(&self, applied: &Applied) -> Result<(), Refusal> {
         self.forget_introduction();
-        let replicas = applied.replicas();
+        let replicas = applied.replicas().ok_or_else(not_ready)?;
         let issuer = self
             .condition
             .lock()
@@ -205,7 +214,7 @@ impl Service for Mirror {
             Query::State(query) => from_state(&applied, &caller, query).await,
             history @ Query::History(_) => {
                 self.uplink
-                    .query(&applied.replicas(), caller, history)
+                    .query(&applied.replicas().ok_or_else(not_ready)?, caller, history)
                     .await
             }
         }

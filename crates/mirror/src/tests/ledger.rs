@@ -34,6 +34,7 @@ struct LedgerState {
     signer: Signer,
     sequence: u64,
     last_cut: Seqno,
+    is_stale: bool,
     newest: Option<Snapshot>,
     /// The blocks since the newest snapshot.
     tail: Vec<Block>,
@@ -72,6 +73,7 @@ impl Ledger {
             signer,
             sequence: 0,
             last_cut: Seqno(0),
+            is_stale: false,
             newest: None,
             tail: Vec::new(),
             digests: Vec::new(),
@@ -142,8 +144,20 @@ impl Ledger {
         self.pay(SNAPSHOT_EVERY);
     }
 
+    /// Makes seeders that start from now on pretend that the ledger ends at its newest snapshot.
+    pub fn stop_at_the_snapshot(&self) {
+        let mut books = self.books.lock();
+        books.tail.clear();
+        books.is_stale = true;
+    }
+
     pub fn seqno(&self) -> Seqno {
-        self.books.lock().executor.tip()
+        let books = self.books.lock();
+        if books.is_stale {
+            books.last_cut
+        } else {
+            books.executor.tip()
+        }
     }
 
     pub fn balance(&self, id: &str) -> i64 {

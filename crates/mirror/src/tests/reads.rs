@@ -93,3 +93,19 @@ async fn a_revoked_mirror_gets_nothing_more_from_anyone() {
     }
     fleet.all_current(&running, seconds(20)).await;
 }
+
+/// A snapshot's directory may be an earlier identity's, whose replicas a recovery has replaced.
+#[tokio::test(start_paused = true)]
+async fn no_commit_point_is_believed_on_the_strength_of_a_snapshots_directory() {
+    let mut fleet = Fleet::new(3, 1);
+    fleet.ledger.pay(5);
+    fleet.ledger.stop_at_the_snapshot();
+    fleet.start_replicas();
+    let running = fleet.start(0);
+    let has_loaded = || running.mirror.status().commit == fleet.ledger.seqno();
+    until(seconds(30), "it loads the snapshot", has_loaded).await;
+    for _ in 0..30 {
+        assert!(running.balance(&account(0)).await.is_err() && !running.is_open());
+        sleep(seconds(1)).await;
+    }
+}

@@ -3,9 +3,12 @@
 //! Raft trusts a leader to hold every committed entry. Where it would act on that trust, the gate
 //! first waits for a [`Finding`] on that leader, which the replica fetches.
 
+use std::time::Duration;
+
 use kedge_trust::{Seqno, Term};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::Engine;
 use crate::Refusal;
@@ -13,17 +16,39 @@ use crate::protocol::{Append, Checkpoint};
 use crate::rules::clearance::Candidacy;
 use crate::rules::discard::{self, Finding};
 
+/// Disks that were rolled back can elect the same leader in the same term again.
+const FINDING_LASTS: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub struct Guard {
     /// Of the leader of that term.
-    finding: Mutex<Option<(Term, Finding)>>,
+    finding: Mutex<Option<(Term, Finding, Instant)>>,
     doubted: Mutex<Option<Candidacy>>,
     news: Notify,
+}
+
+impl Guard {
+    fn finding_on(&self, leader: Candidacy) -> Option<Finding> {
+        let (term, finding, when) = (*self.finding.lock())?;
+        (term == leader.term && when.elapsed() < FINDING_LASTS).then_some(finding)
+    }
+
+    fn doubt(&self, leader: Candidacy) {
+        *self.doubted.lock() = Some(leader);
+        self.news.notify_one();
+    }
 }
 
 impl Engine {
     /// Refuses entries that would displace committed ones.
     pub(super) fn check_truncation(&self, append: &Append) -> Result<(), Refusal> {
+        // An idle leader that has forgotten entries sends none that differ. Late messages look alike.
+        let leader = append.leader.candidacy;
+        if append.commit < self.core.applied.borrow().entry
+            && self.guard.finding_on(leader).is_none()
+        {
+            self.guard.doubt(leader);
+        }
         let kept = self
             .core
             .log
@@ -31,7 +56,7 @@ impl Engine {
             .read()
             .kept_by(append.previous, &append.entries);
         kept.map_or(Ok(()), |kept| {
-            self.allow(append.leader.candidacy, |counts, finding| {
+            self.allow(leader, |counts, finding| {
                 discard::may_truncate(counts, self.committed(), kept, finding)
             })
         })
@@ -46,19 +71,10 @@ impl Engine {
         leader: Candidacy,
         rule: impl FnOnce(bool, Option<Finding>) -> bool,
     ) -> Result<(), Refusal> {
-        let finding = self
-            .guard
-            .finding
-            .lock()
-            .filter(|(term, _)| *term == leader.term);
-        if rule(
-            self.log_summary().counts,
-            finding.map(|(_, finding)| finding),
-        ) {
+        if rule(self.log_summary().counts, self.guard.finding_on(leader)) {
             return Ok(());
         }
-        *self.guard.doubted.lock() = Some(leader);
-        self.guard.news.notify_one();
+        self.guard.doubt(leader);
         Err(Refusal::catching_up(
             "this replica is comparing its ledger with the leader's",
         ))
@@ -75,7 +91,7 @@ impl Engine {
     }
 
     pub fn note_finding(&self, leader: Term, finding: Finding) {
-        *self.guard.finding.lock() = Some((leader, finding));
+        *self.guard.finding.lock() = Some((leader, finding, Instant::now()));
     }
 
     /// The last seqno that was sealed, signed as committed, or applied.

@@ -106,14 +106,14 @@ impl Host {
         before
     }
 
-    /// Stops this replica under `identity` for good. Of several losses, it keeps the earliest.
+    /// Stops this replica under `identity` for good.
     pub async fn note_loss(self: &Arc<Self>, identity: Fingerprint, loss: Loss) {
         let host = self.clone();
         offload(move || {
             let noted = host.durable_state.update(|state| {
                 if state
                     .loss(&identity)
-                    .is_none_or(|known| loss.after < known.after)
+                    .is_none_or(|known| loss.rank() < known.rank())
                 {
                     state.loss = Some((identity, loss));
                 }

@@ -78,8 +78,10 @@ pub async fn compare(
     let finding = ask(running, leader, committed).await?;
     engine.note_finding(term, finding);
     if finding == Finding::Lacking {
+        let (after, is_exact) = last_shared(running, leader, committed.seqno).await;
         let loss = Loss {
-            after: last_shared(running, leader, committed.seqno).await,
+            after,
+            is_exact,
             through: committed.seqno,
             witness: host.setup.name.clone(),
         };
@@ -99,24 +101,29 @@ async fn ask(running: &Running, leader: &Member, committed: Checkpoint) -> Optio
 }
 
 /// Searches back from a seqno that is `lost`, in growing strides, as far as the epoch's start.
-/// Whatever cannot be read is taken for lost.
-async fn last_shared(running: &Running, leader: &Member, mut lost: Seqno) -> Seqno {
+/// Whatever cannot be compared is taken for lost, and the result is then not exact.
+async fn last_shared(running: &Running, leader: &Member, mut lost: Seqno) -> (Seqno, bool) {
     let links = running.engine.core.chain.links().iter();
     let mut shared = links
         .map(|link| link.claims().last)
         .max()
         .unwrap_or_default();
-    let mut stride = 1u64;
+    let (mut stride, mut is_exact) = (1u64, true);
     while lost.0 > shared.0 + 1 {
         let probe = Seqno(lost.0 - stride.min((lost.0 - shared.0) / 2));
-        match checkpoint_at(running, probe).await {
-            Some(own) if ask(running, leader, own).await == Some(Finding::Held) => {
-                shared = own.seqno
+        let compared = async {
+            let own = checkpoint_at(running, probe).await?;
+            Some((own.seqno, ask(running, leader, own).await?))
+        };
+        match compared.await {
+            Some((end, Finding::Held)) => shared = end,
+            other => {
+                is_exact &= matches!(other, Some((_, Finding::Lacking)));
+                (lost, stride) = (probe, stride.saturating_mul(4));
             }
-            _ => (lost, stride) = (probe, stride.saturating_mul(4)),
         }
     }
-    shared
+    (shared, is_exact)
 }
 
 /// Asks each leader whose entries the gate is holding back. Never returns.

@@ -30,10 +30,20 @@ pub enum Finding {
 pub struct Loss {
     /// The last seqno that both histories are known to share.
     pub after: Seqno,
+    /// False if the search for it was cut short, so that they may share more.
+    pub is_exact: bool,
     /// The commit point of the history that was left behind.
     pub through: Seqno,
     /// The name of a replica that holds that history.
     pub witness: String,
+}
+
+impl Loss {
+    /// Of several reports, the least counts. The first to arrive stops the leader, and so cuts short
+    /// the other witnesses' searches.
+    pub fn rank(&self) -> (bool, Seqno) {
+        (!self.is_exact, self.after)
+    }
 }
 
 /// The commit point that the identity signed in the last block of a log. Each block carries one, and

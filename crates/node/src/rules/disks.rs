@@ -106,11 +106,15 @@ pub fn completeness(
 /// a loss, or a disk that counts has a commit point beyond the end of the chosen log.
 fn known_loss(log_summaries: &LogSummaries, chosen: &LogSummary) -> Option<(Seqno, Seqno)> {
     let reported = log_summaries.values().filter_map(|held| held.loss.as_ref());
-    let reported = reported.map(|loss| (loss.after.min(chosen.seqno), loss.through));
+    let reported = reported
+        .min_by_key(|loss| loss.rank())
+        .map(|loss| (loss.after.min(chosen.seqno), loss.through));
     let ahead = log_summaries
         .values()
         .filter(|held| held.counts && held.committed > chosen.seqno);
-    let losses = reported.chain(ahead.map(|held| (chosen.seqno, held.committed)));
+    let losses = reported
+        .into_iter()
+        .chain(ahead.map(|held| (chosen.seqno, held.committed)));
     losses.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)))
 }
 

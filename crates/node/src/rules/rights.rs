@@ -10,8 +10,9 @@
 
 use std::collections::BTreeSet;
 
+use kedge_books::{Block, Directory, Member};
 use kedge_store::{EntryId, Index};
-use kedge_trust::{Fingerprint, Grant, Seqno};
+use kedge_trust::{Anchor, BlockHeader, Fingerprint, Grant, Seqno};
 
 use super::clearance::Clearance;
 
@@ -139,4 +140,24 @@ pub fn new_key_holder(is_in_opening: bool, own: Option<&Committed>) -> Option<Ke
 /// Besides peers, those that the operator named in a recovery may read, since they must restore.
 pub fn file_reader(peer: Option<Peer>, is_named_in_recovery: bool) -> Option<FileReader> {
     (peer.is_some() || is_named_in_recovery).then_some(FileReader(()))
+}
+
+/// Shows that a mirror has executed a block of the anchor's own, and so has that identity's directory.
+///
+/// A mirror may start from an earlier identity's snapshot. The replicas that a recovery replaced are
+/// in that directory, and could confirm a commit point from before it.
+#[derive(Debug, Clone, Copy)]
+pub struct OwnDirectory(());
+
+impl OwnDirectory {
+    pub fn after(executed: &Block, anchor: &Anchor) -> Option<Self> {
+        BlockHeader::verify(&executed.signature, &anchor.key())
+            .ok()
+            .map(|_| Self(()))
+    }
+
+    /// The only nodes whose word on a commit point, or on history, a mirror believes.
+    pub fn confirmers(self, directory: &Directory) -> Vec<Member> {
+        directory.replicas().cloned().collect()
+    }
 }

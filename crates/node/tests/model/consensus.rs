@@ -4,10 +4,13 @@
 //! taken, and one that is delayed is a step taken late. Replies are remembered for as long as their
 //! receiver runs, whatever happens to their sender.
 
+use std::collections::BTreeMap;
+
 use kedge_node::rules::clearance::{Candidacy, Clearance};
+use kedge_node::rules::discard::{self, Finding};
 use kedge_node::rules::roll_call::{self, Presence, Verdict};
 use kedge_store::{EntryId, ReplicaId};
-use kedge_trust::Term;
+use kedge_trust::{Seqno, Term};
 
 use crate::model::Protocol;
 use crate::safeguard::Safeguard::*;
@@ -61,6 +64,15 @@ pub enum ConsensusAction {
     HearVouch {
         suspect: At,
     },
+    /// A follower leaves its token with the leader, and restarts.
+    Stop {
+        leader: At,
+        follower: At,
+    },
+    Redeem {
+        leader: At,
+        suspect: At,
+    },
 }
 
 impl Protocol {
@@ -83,6 +95,8 @@ impl Protocol {
                 self.ask_to_vouch(world, leader, suspect)
             }
             ConsensusAction::HearVouch { suspect } => self.hear_vouch(world, suspect),
+            ConsensusAction::Stop { leader, follower } => self.stop(world, leader, follower),
+            ConsensusAction::Redeem { leader, suspect } => self.redeem(world, leader, suspect),
         }
     }
 
@@ -93,6 +107,15 @@ impl Protocol {
 
     /// The roll call's verdict on the answers of those `present`.
     pub fn verdict(&self, world: &World, identity: Identity, present: u8) -> Verdict {
+        roll_call::decide(&self.answers(world, identity, present))
+    }
+
+    pub fn answers(
+        &self,
+        world: &World,
+        identity: Identity,
+        present: u8,
+    ) -> BTreeMap<ReplicaId, Presence> {
         let answer = |at: At| {
             let replica = &world.replicas[at];
             let store = Some(replica.store()).filter(|_| self.serves(replica, identity));
@@ -104,13 +127,11 @@ impl Protocol {
             };
             (id(at), presence)
         };
-        roll_call::decide(
-            &world
-                .everyone()
-                .filter(|at| present >> at & 1 == 1)
-                .map(answer)
-                .collect(),
-        )
+        world
+            .everyone()
+            .filter(|at| present >> at & 1 == 1)
+            .map(answer)
+            .collect()
     }
 
     fn stand(&self, world: &mut World, candidate: At, terms: u64) -> Option<()> {
@@ -265,6 +286,22 @@ impl Protocol {
         require(
             replica.clearance.may_acknowledge(candidacy) || !self.keeps(SuspectsDoNotAcknowledge),
         )?;
+        let own = replica.store();
+        let is_held = log.extends(&own.log.prefix(own.committed));
+        let kept = (0..=own.log.len()).rfind(|&len| log.extends(&own.log.prefix(len)))?;
+        let finding = Some(if is_held {
+            Finding::Held
+        } else {
+            Finding::Lacking
+        });
+        let (committed, kept) = (Seqno(own.committed as u64), Seqno(kept as u64));
+        if self.keeps(CommittedEntriesAreKept)
+            && !discard::may_truncate(own.counts, committed, kept, finding)
+        {
+            world.loss_reported = true;
+            return Some(());
+        }
+        world.dropped_in_silence |= own.counts && !is_held;
         cast(world, follower, candidacy);
         let replica = &mut world.replicas[follower];
         replica.store_mut().log = log;
@@ -297,6 +334,14 @@ impl Protocol {
             .barrier
             .take_if(|barrier| is_committed(barrier) || !self.keeps(BarrierIsCommitted))?;
         replica.clearance = replica.clearance.vouch(barrier);
+        if let Some(stop) = replica
+            .stop
+            .as_mut()
+            .filter(|_| self.keeps(VouchingVoidsTheToken))
+            && stop.store.vote.term == barrier.term
+        {
+            stop.deposit = None;
+        }
         if !self.keeps(LogIsHeldBeforeVoting) {
             replica.clearance = replica.clearance.hold(barrier);
         }
@@ -396,6 +441,10 @@ fn commit(world: &mut World, leader: At, candidacy: Candidacy) -> Option<EntryId
 
 /// A replica learns that it holds the committed log up to `entry`.
 fn hold(world: &mut World, at: At, entry: EntryId) {
+    if world.tracks_commits {
+        let store = world.replicas[at].store_mut();
+        store.committed = store.committed.max(entry.index.0 as usize + 1);
+    }
     let clearance = world.replicas[at].clearance;
     if clearance == Clearance::Cleared || clearance.hold(entry) != Clearance::Cleared {
         return;

@@ -10,6 +10,10 @@ pub enum Fault {
         replica: At,
     },
     PowerCut,
+    /// The disk goes back to what it held at its planned stop.
+    Relapse {
+        replica: At,
+    },
     Empty {
         replica: At,
     },
@@ -29,6 +33,12 @@ impl Protocol {
             Fault::PowerCut => world
                 .everyone()
                 .for_each(|replica| self.restart(world, replica)),
+            Fault::Relapse { replica: at } => {
+                let replica = &mut world.replicas[at];
+                *replica.store_mut() = replica.stop.as_ref()?.store.clone();
+                replica.rolled_back = true;
+                self.restart(world, at);
+            }
             Fault::Empty { replica } => {
                 let emptied = if self.keeps(EmptiedDisksDoNotCount) {
                     Store::empty()
@@ -51,12 +61,13 @@ impl Protocol {
         Some(())
     }
 
-    fn restart(&self, world: &mut World, at: At) {
+    pub fn restart(&self, world: &mut World, at: At) {
         world.depose(at);
         if self.keeps(StartsAreSuspect) {
             world.suspect(at);
         }
         let replica = &mut world.replicas[at];
+        replica.stop.iter_mut().for_each(|stop| stop.run += 1);
         replica
             .heard
             .iter_mut()

@@ -3,7 +3,7 @@
 use kedge_node::rules::clearance::Clearance;
 
 use crate::model::Scenario;
-use crate::world::{Phase, Stage, World};
+use crate::world::{Phase, Replica, Stage, World};
 
 pub type Goal = (&'static str, fn(&Scenario, &World) -> bool);
 
@@ -61,3 +61,15 @@ pub const RECOVERED_TWICE: Goal = ("a successor's successor is published", |_, w
 pub const REPLACED: Goal = ("a change of membership is committed", |_, world| {
     world.identities[0].acknowledged.stage() == Stage::New
 });
+
+pub const REDEEMED: Goal = (
+    "a token clears a replica with no barrier",
+    |scenario, world| {
+        let is_back = |replica: &Replica| replica.stop.is_some() && replica.is_cleared();
+        world.budget.entries == scenario.budget.entries
+            && world.budget.campaigns == scenario.budget.campaigns
+            && world.replicas.iter().any(is_back)
+    },
+);
+
+pub const LOSS_REPORTED: Goal = ("a replica reports a loss", |_, world| world.loss_reported);

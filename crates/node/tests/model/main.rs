@@ -11,6 +11,8 @@ mod goals;
 mod healing;
 mod log;
 mod model;
+mod outsiders;
+mod planned_stop;
 mod recovery;
 mod rotation;
 mod safeguard;
@@ -20,7 +22,9 @@ mod world;
 use stateright::{Checker, HasDiscoveries, Model};
 
 use crate::goals::*;
-use crate::model::{NO_DEAD_END, NOTHING_LOST, ONE_SERVICE, Protocol, Scenario};
+use crate::model::{
+    Disks, LOSS_IS_LOUD, NO_DEAD_END, NO_FALSE_ALARM, NOTHING_LOST, ONE_SERVICE, Protocol, Scenario,
+};
 use crate::safeguard::Safeguard::{self, *};
 use crate::world::Budget;
 
@@ -33,6 +37,7 @@ fn quiet() -> Scenario {
         budget: Budget::default(),
         term_steps: &[1],
         seeks_dead_ends: true,
+        disks: Disks::Plain,
         goals: &[],
     }
 }
@@ -52,7 +57,13 @@ fn search(scenario: Scenario, until: HasDiscoveries) -> impl Checker<Scenario> {
 /// Checks `scenario`, and that leaving out each of these safeguards breaks the promise beside it.
 fn check(scenario: Scenario, needed: &[(Safeguard, &'static str)]) {
     let sound = search(scenario.clone(), HasDiscoveries::AnyFailures);
-    for promise in [NOTHING_LOST, ONE_SERVICE, NO_DEAD_END] {
+    for promise in [
+        NOTHING_LOST,
+        ONE_SERVICE,
+        NO_DEAD_END,
+        NO_FALSE_ALARM,
+        LOSS_IS_LOUD,
+    ] {
         if let Some(path) = sound.discovery(promise) {
             panic!(
                 "it is false that {promise}, after {:#?}",
@@ -279,5 +290,72 @@ fn a_recovery_in_the_middle_of_a_replacement_loses_nothing() {
             ..quiet()
         },
         &[(BothMembershipsAreCounted, NOTHING_LOST)],
+    );
+}
+
+#[test]
+fn a_planned_stops_token_is_good_for_one_return() {
+    let budget = Budget {
+        campaigns: 2,
+        entries: 1,
+        restarts: 1,
+        planned_stops: 1,
+        relapses: 1,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            disks: Disks::WithCommitPoints,
+            goals: &[REDEEMED],
+            ..quiet()
+        },
+        &[(TokenIsGoodOnce, ONE_SERVICE)],
+    );
+}
+
+#[test]
+fn a_planned_stops_token_is_void_once_the_replica_has_returned_without_it() {
+    let budget = Budget {
+        campaigns: 2,
+        entries: 2,
+        planned_stops: 1,
+        relapses: 1,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            replicas: 5,
+            seeks_dead_ends: false,
+            goals: &[REDEEMED, SECOND_LEADER],
+            ..quiet()
+        },
+        &[
+            (VouchingVoidsTheToken, ONE_SERVICE),
+            (TokenNeedsConfirming, NOTHING_LOST),
+        ],
+    );
+}
+
+#[test]
+fn beyond_the_promises_no_good_disk_drops_a_committed_entry_in_silence() {
+    let budget = Budget {
+        campaigns: 1,
+        entries: 1,
+        restarts: 1,
+        rollbacks: 2,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            replicas: 5,
+            seeks_dead_ends: false,
+            disks: Disks::BeyondThePromises,
+            goals: &[LOSS_REPORTED],
+            ..quiet()
+        },
+        &[(CommittedEntriesAreKept, LOSS_IS_LOUD)],
     );
 }

@@ -12,6 +12,8 @@ use crate::{consensus, recovery};
 
 pub const NOTHING_LOST: &str = "no acknowledgement is lost";
 pub const ONE_SERVICE: &str = "no two services are open";
+pub const NO_FALSE_ALARM: &str = "no loss is reported";
+pub const LOSS_IS_LOUD: &str = "no committed entry is dropped in silence";
 pub const NO_DEAD_END: &str = "there is always a way to reopen";
 
 /// The protocols, with at most one safeguard left out.
@@ -24,6 +26,15 @@ impl Protocol {
     pub fn keeps(&self, safeguard: Safeguard) -> bool {
         self.without != Some(safeguard)
     }
+}
+
+/// What disks remember, and how many may be rolled back.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Disks {
+    Plain,
+    WithCommitPoints,
+    /// With commit points, and rolled back beyond what the promises allow.
+    BeyondThePromises,
 }
 
 /// A bounded part of all that can happen.
@@ -39,6 +50,7 @@ pub struct Scenario {
     pub term_steps: &'static [u64],
     /// Looking for dead ends makes each state some ten times dearer.
     pub seeks_dead_ends: bool,
+    pub disks: Disks,
     pub goals: &'static [Goal],
 }
 
@@ -58,6 +70,8 @@ impl Action {
             Self::Consensus(ChangeMembers { .. }) => &mut budget.changes,
             Self::Recovery(recovery::RecoveryAction::Begin { .. }) => &mut budget.recoveries,
             Self::Fault(Fault::Restart { .. }) => &mut budget.restarts,
+            Self::Consensus(Stop { .. }) => &mut budget.planned_stops,
+            Self::Fault(Fault::Relapse { .. }) => &mut budget.relapses,
             Self::Fault(Fault::PowerCut) => &mut budget.power_cuts,
             Self::Fault(Fault::Empty { .. }) => &mut budget.emptyings,
             Self::Fault(Fault::RollBack { .. }) => &mut budget.rollbacks,
@@ -77,7 +91,7 @@ impl Action {
         match self {
             Self::Consensus(CallRoll { .. })
             | Self::Recovery(recovery::RecoveryAction::Begin { .. }) => rolled_back(None) <= 1,
-            Self::Fault(Fault::RollBack { replica, .. }) => {
+            Self::Fault(Fault::RollBack { replica, .. } | Fault::Relapse { replica }) => {
                 let is_calling = world
                     .replicas
                     .iter()
@@ -146,6 +160,16 @@ impl Scenario {
                             leader: at,
                             follower: other,
                         });
+                        offer(Stop {
+                            leader: at,
+                            follower: other,
+                        });
+                        if world.replicas[other].stop.is_some() {
+                            offer(Redeem {
+                                leader: at,
+                                suspect: other,
+                            });
+                        }
                         offer(AskToVouch {
                             leader: at,
                             suspect: other,
@@ -228,6 +252,7 @@ impl Scenario {
         offer(Fault::PowerCut);
         for replica in world.everyone() {
             offer(Fault::Restart { replica });
+            offer(Fault::Relapse { replica });
             offer(Fault::Empty { replica });
             for (identity, store) in world.replicas[replica].disk.iter().enumerate() {
                 let most = store.log.len().max(store.retired.into());
@@ -244,6 +269,7 @@ impl Scenario {
 
     fn has_harmed_disks(&self, world: &World) -> bool {
         world.budget.rollbacks < self.budget.rollbacks
+            || world.budget.relapses < self.budget.relapses
             || world.budget.emptyings < self.budget.emptyings
     }
 }
@@ -261,6 +287,7 @@ impl Model for Scenario {
 
     fn init_states(&self) -> Vec<World> {
         let mut world = World::new(self.replicas, self.budget);
+        world.tracks_commits = self.disks != Disks::Plain;
         if self.starts_led {
             Protocol::default()
                 .reopen(&mut world)
@@ -273,7 +300,7 @@ impl Model for Scenario {
         let mut budget = world.budget;
         let mut admit = |action: Action| {
             if action.cost(&mut budget).is_none_or(|left| *left > 0)
-                && action.is_within_the_promises(world)
+                && (self.disks == Disks::BeyondThePromises || action.is_within_the_promises(world))
             {
                 actions.push(action);
             }
@@ -302,7 +329,13 @@ impl Model for Scenario {
                 !world.loses_an_acknowledgement()
             }),
             Property::always(ONE_SERVICE, |_, world: &World| !world.has_two_services()),
+            Property::always(NO_FALSE_ALARM, |_, world: &World| !world.loss_reported),
         ];
+        if self.disks == Disks::BeyondThePromises {
+            properties = vec![Property::always(LOSS_IS_LOUD, |_, world: &World| {
+                !world.dropped_in_silence
+            })];
+        }
         if self.seeks_dead_ends {
             let heals = |scenario: &Self, world: &World| {
                 scenario

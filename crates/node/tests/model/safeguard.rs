@@ -15,6 +15,14 @@ pub enum Safeguard {
     RollCallNeedsMargin,
     /// A promise takes a replica's clearance away, as a restart does.
     PromiseSuspends,
+    /// A planned stop's token serves one start.
+    TokenIsGoodOnce,
+    /// A leader that vouches in the usual way drops the token.
+    VouchingVoidsTheToken,
+    /// Cleared replicas confirm that the leader who holds a token still leads.
+    TokenNeedsConfirming,
+    /// A disk that counts keeps what it knows to be committed.
+    CommittedEntriesAreKept,
     RecoveryNeedsMargin,
     /// In the middle of a change, a recovery counts the disks of both memberships.
     BothMembershipsAreCounted,

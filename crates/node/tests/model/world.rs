@@ -15,6 +15,7 @@ use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Seqno, Term};
 
 pub use crate::log::{Log, Seat, Stage};
+use crate::planned_stop::Stop;
 
 /// A replica's position in [`World::replicas`].
 pub type At = usize;
@@ -36,6 +37,8 @@ pub fn unvoted(term: Term) -> Candidacy {
 pub struct Store {
     pub log: Log,
     pub counts: bool,
+    /// How many entries it knows to be committed, in a world that tracks that.
+    pub committed: usize,
     pub vote: Candidacy,
     pub fence: Option<Fence<Identity>>,
     /// A descendant was seen to open, and the fence was dropped.
@@ -47,6 +50,7 @@ impl Store {
         Self {
             log: Log::default(),
             counts: false,
+            committed: 0,
             vote: unvoted(Term(0)),
             fence: None,
             retired: false,
@@ -112,6 +116,7 @@ pub struct Replica {
     pub barrier: Option<EntryId>,
     /// Its disk was rolled back and has not caught up. The replica itself cannot know this.
     pub rolled_back: bool,
+    pub stop: Option<Stop>,
     /// Its name in candidacies. Names are handed out at first need, which preserves symmetry.
     pub name: Option<usize>,
     /// By the name of the candidate or leader.
@@ -178,6 +183,9 @@ pub struct Budget {
     /// Steps of a change of membership, which takes two. With any, one replica replaces another.
     pub changes: u8,
     pub restarts: u8,
+    pub planned_stops: u8,
+    /// Rollbacks of a disk to its planned stop.
+    pub relapses: u8,
     pub power_cuts: u8,
     pub rollbacks: u8,
     pub emptyings: u8,
@@ -194,6 +202,12 @@ pub struct World {
     pub overwritten: bool,
     /// One term has had two leaders.
     pub led_twice: bool,
+    /// Whether disks remember commit points, which multiplies the states.
+    pub tracks_commits: bool,
+    /// A replica has found that its leader lacks a committed entry.
+    pub loss_reported: bool,
+    /// A disk that counts has given up an entry that it knew to be committed.
+    pub dropped_in_silence: bool,
 }
 
 impl Hash for World {
@@ -210,6 +224,8 @@ impl Hash for World {
             self.budget,
             self.overwritten,
             self.led_twice,
+            self.loss_reported,
+            self.dropped_in_silence,
         )
             .hash(state);
     }
@@ -234,6 +250,7 @@ impl World {
             role: Role::Follower,
             barrier: None,
             rolled_back: false,
+            stop: None,
             name: None,
             heard: Default::default(),
             surveys: Vec::new(),
@@ -253,6 +270,9 @@ impl World {
             budget,
             overwritten: false,
             led_twice: false,
+            tracks_commits: false,
+            loss_reported: false,
+            dropped_in_silence: false,
         }
     }
 
@@ -285,7 +305,7 @@ impl World {
             last: Some(last),
             seqno: Seqno(last.index.0),
             quorum: self.quorum(&store.log),
-            committed: Seqno(0),
+            committed: Seqno(store.committed.saturating_sub(1) as u64),
             loss: None,
             counts: store.counts,
             cleared,
@@ -302,9 +322,12 @@ impl World {
     pub fn depose(&mut self, at: At) {
         if std::mem::replace(&mut self.replicas[at].role, Role::Follower) != Role::Follower {
             let name = self.name(at);
-            self.replicas
-                .iter_mut()
-                .for_each(|replica| replica.heard[name] = Heard::default());
+            for replica in &mut self.replicas {
+                replica.heard[name] = Heard::default();
+                if let Some(stop) = &mut replica.stop {
+                    stop.deposit.take_if(|(holder, _)| *holder == name);
+                }
+            }
         }
     }
 

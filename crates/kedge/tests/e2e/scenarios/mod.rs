@@ -11,6 +11,8 @@ mod lagging;
 mod membership;
 mod one_bad_replica;
 mod operators;
+mod restarts;
+mod rights;
 mod s3;
 mod snapshots;
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use kedge_books::Member;
 use kedge_node::Refusal;
 use kedge_node::host::Setup;
+use kedge_node::peer::Stream;
 use kedge_node::replica::Replica;
 use kedge_node::service::{Readiness, Service, Status};
 use kedge_store::{Archive, MemoryDisk};
@@ -36,6 +37,8 @@ pub struct Machine {
     surroundings: Surroundings,
     random: StdRng,
     running: Option<Running>,
+    /// Some other program, in the replica's place.
+    impostor: Option<Process>,
 }
 
 /// What all machines share.
@@ -73,6 +76,7 @@ impl Machine {
             surroundings,
             random,
             running: None,
+            impostor: None,
         }
     }
 
@@ -158,6 +162,30 @@ impl Machine {
         }
     }
 
+    /// Kills the replica, and uses its key to do `work` and to `serve` each caller.
+    pub fn run_instead<F>(
+        &mut self,
+        work: impl Future<Output: Send> + Send + 'static,
+        serve: impl Fn(Stream) -> F + Send + 'static,
+    ) where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        self.kill();
+        let (process, (accept, mut callers)) = (
+            Process::new(self.random.random()),
+            mpsc::unbounded_channel(),
+        );
+        let files = Arc::new(self.disk.clone());
+        (self.surroundings.net).listen(self.member.key, Some(Listener { accept, files }));
+        process.spawn(work);
+        process.spawn(async move {
+            while let Some((_, stream)) = callers.recv().await {
+                tokio::spawn(serve(stream));
+            }
+        });
+        self.impostor = Some(process);
+    }
+
     /// Asks the replica to stop, which takes it a moment.
     pub fn stop(&mut self) {
         if let Some(running) = &mut self.running {
@@ -203,6 +231,9 @@ impl Machine {
     /// Runs for one tick. A disk that was doomed to fail takes the power with it.
     pub fn step(&mut self) {
         let _span = self.span();
+        self.impostor
+            .iter()
+            .for_each(|process| process.run_for(TICK));
         let Some(running) = &mut self.running else {
             return;
         };

@@ -1,0 +1,170 @@
+//! Restarts: planned ones, crashes, disks that cannot be read, and disks that went back in time.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::Value;
+
+use super::busy_cluster;
+use crate::harness::{Backup, Cluster, Node, alter, eventually, files_under};
+
+/// Kills three followers of seven, and gives the others, the leader first.
+fn leave_four(cluster: &Cluster) -> Vec<Node> {
+    let (leader, mut replicas) = (cluster.leader(), cluster.replicas());
+    replicas.sort_by_key(|node| node.name != leader.name);
+    replicas.split_off(4).iter().for_each(Node::kill);
+    replicas
+}
+
+fn wait_for_message(cluster: &Cluster, node: &Node, words: &str) -> Value {
+    eventually(&format!("{} says {words:?}", node.name), || {
+        cluster
+            .status(node)
+            .filter(|status| status["message"].to_string().contains(words))
+    })
+}
+
+#[test]
+fn with_three_down_a_clean_restart_of_a_fourth_does_not_close_the_service() {
+    let (cluster, witness) = busy_cluster(7);
+    let left = leave_four(&cluster);
+    witness.under_load(|| {
+        for is_leader in [false, true, false, true] {
+            let leader = cluster.leader();
+            let node = left
+                .iter()
+                .find(|node| (node.name == leader.name) == is_leader)
+                .unwrap();
+            cluster.command("stop").arg(&node.name).ok();
+            cluster.start(std::slice::from_ref(node));
+            cluster.wait_open(node);
+            witness.wait_for_more();
+        }
+    });
+    witness.check();
+}
+
+#[test]
+fn with_three_down_a_crash_of_a_fourth_closes_the_service_and_its_status_says_why() {
+    let (cluster, witness) = busy_cluster(7);
+    let left = leave_four(&cluster);
+    left[1].kill();
+    cluster.start(&left[1..2]);
+    let status = wait_for_message(&cluster, &left[1], "the service takes no payments");
+    let message = status["message"].as_str().unwrap();
+    let down: Vec<_> = cluster
+        .replicas()
+        .into_iter()
+        .filter(|node| !node.is_running())
+        .collect();
+    assert!(
+        down.iter().all(|node| message.contains(&node.name)),
+        "{message}"
+    );
+    cluster.start(&down);
+    witness.pay(1);
+    witness.check();
+}
+
+/// Five disks go back to a backup and reopen, and pay `more` before the two good ones return.
+fn a_loss_is_loud(more: u64) {
+    let (cluster, witness) = busy_cluster(7);
+    let commit = || {
+        cluster.wait_open(&cluster.leader())["commit"]
+            .as_u64()
+            .unwrap()
+    };
+    let (replicas, fork) = (cluster.replicas(), commit());
+    let (forgetful, good) = replicas.split_at(5);
+    cluster.command("down").ok();
+    let backups: Vec<_> = forgetful
+        .iter()
+        .map(|node| Backup::of(&node.data))
+        .collect();
+    cluster.start(&replicas);
+    let paid = (0..5).map(|_| witness.pay(100)).max().unwrap();
+    cluster.settle();
+    cluster.command("down").ok();
+
+    forgetful
+        .iter()
+        .zip(&backups)
+        .for_each(|(node, backup)| backup.restore(&node.data));
+    cluster.start(forgetful);
+    witness.forget_after(fork);
+    (0..more).for_each(|_| _ = witness.pay(100));
+    assert_eq!(commit() > paid, more > 5);
+    cluster.start(good);
+    for node in &replicas {
+        let status = wait_for_message(&cluster, node, "committed transactions are lost");
+        assert!(
+            status["alarms"]
+                .to_string()
+                .contains(&format!("from seqno {fork} ")),
+            "{status}"
+        );
+    }
+    let sent = cluster
+        .bank("bank01")
+        .post(&replicas[0].url, "/v1/payments", &witness.request(1));
+    assert_eq!(sent.unwrap().status, 503);
+    let kept = good[0].offline("rehearse", &cluster.identity()).ok();
+    assert!(kept["seqno"].as_u64().unwrap() >= paid, "{kept}");
+
+    let refusal = cluster.command("recover").refused();
+    let acceptance = format!("--accept-loss-after {fork}");
+    assert!(refusal.message.contains(&acceptance), "{refusal:?}");
+    cluster.command("recover").words(&acceptance).ok();
+    cluster.settle();
+}
+
+#[test]
+fn good_disks_that_return_to_a_shorter_history_stop_the_service_until_the_loss_is_accepted() {
+    a_loss_is_loud(1);
+}
+
+#[test]
+fn good_disks_that_return_to_a_longer_history_stop_the_service_until_the_loss_is_accepted() {
+    a_loss_is_loud(8);
+}
+
+/// Three replicas need all three disks for a roll call, so the service reopens only if the one whose
+/// `file` was spoiled for a while still counts.
+fn the_disk_counts_once_it_is_mended(file: &str, spoil: impl FnOnce(&Path), says: &str) {
+    let (cluster, witness) = busy_cluster(3);
+    cluster.command("down").ok();
+    let replicas = cluster.replicas();
+    let is_it = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().contains(file);
+    let path = files_under(&replicas[0].data)
+        .into_iter()
+        .find(is_it)
+        .unwrap();
+    let mended = cluster.dir().join("mended");
+    fs::copy(&path, &mended).unwrap();
+    spoil(&path);
+    cluster.start(&replicas);
+    wait_for_message(&cluster, &replicas[0], says);
+
+    fs::rename(mended, path).unwrap();
+    witness.pay(1);
+    witness.check();
+}
+
+#[test]
+fn a_disk_that_cannot_be_read_for_a_while_still_counts() {
+    let unreadable = |path: &Path| {
+        fs::remove_file(path).unwrap();
+        std::os::unix::fs::symlink(path, path).unwrap();
+    };
+    the_disk_counts_once_it_is_mended("reach", unreadable, "could not use");
+}
+
+#[test]
+fn a_log_in_a_newer_format_still_counts() {
+    let newer = |bytes: &mut Vec<u8>| {
+        bytes[3] = 99;
+        let check = crc32fast::hash(&bytes[..12]);
+        bytes[12..16].copy_from_slice(&check.to_be_bytes());
+    };
+    the_disk_counts_once_it_is_mended("open-", |log| alter(log, newer), "newer release");
+}

@@ -1,0 +1,94 @@
+//! More disks are rolled back than the service survives. The loss must be loud.
+//!
+//! The banks rest, since they would rightly find their promises broken. The operator's changes stand
+//! in for their payments.
+
+use kedge_books::{Change, Request};
+use kedge_node::service::{Readiness, Service};
+use kedge_trust::{Code, Seqno};
+
+use super::busy;
+use crate::runner::for_seeds;
+use crate::world::{Machine, OPERATOR, SECOND, World};
+
+impl World {
+    /// Commits `count` transactions that differ with `mark`, and gives the last seqno.
+    fn commit_changes(&mut self, side: &[usize], count: u64, mark: u64) -> Seqno {
+        for change in 0..count {
+            let request = Request::Changes(vec![Change::SnapshotEvery(20 + mark + change % 2)]);
+            self.insist(side.to_vec(), |replica| {
+                let request = request.clone();
+                async move { replica.submit(OPERATOR, request).await }
+            });
+        }
+        self.run_for(SECOND / 2);
+        side.iter()
+            .map(|place| self.status(*place).commit)
+            .max()
+            .unwrap()
+    }
+}
+
+/// Five disks go back, and reopen without what the other two hold. By the seed, the new history is
+/// shorter or longer than the old, the two are restarted or only cut off, and the term is used again.
+#[test]
+fn good_disks_that_return_keep_what_was_committed_and_stop_the_service() {
+    for_seeds(0..12, |seed| {
+        let (added, restarts, reuses_term) =
+            ([0, 5, 90][seed as usize % 3], seed / 3 % 2 == 0, seed >= 6);
+        let mut world = busy(seed, 7);
+        world.come_to_rest();
+        let (everyone, fork) = (world.by_rank(), world.status(0).commit);
+        let backups: Vec<_> = world.machines.iter().map(|one| one.disk.backup()).collect();
+        if reuses_term {
+            world.machines.iter_mut().for_each(Machine::kill);
+            world.start(0..7);
+            world.until_open(0..7);
+        }
+        let committed = world.commit_changes(&everyone, 40, 0);
+        let ranks = world.by_rank();
+        let (forgetful, good) = ranks.split_at(5);
+        world.isolate(good);
+        for &place in forgetful {
+            world.machines[place].swap_disk(backups[place].backup());
+        }
+        world.start(forgetful.to_vec());
+        world.until_open(forgetful.to_vec());
+        world.commit_changes(forgetful, added, 2);
+        if restarts {
+            good.iter().for_each(|place| world.machines[*place].kill());
+        }
+
+        let says_so = |world: &World| {
+            (0..7).map(|place| world.status(place)).all(|status| {
+                let names_it = |alarm: &String| alarm.contains(&format!("seqno {committed},"));
+                status.state == Readiness::Recovering && status.alarms.iter().any(names_it)
+            })
+        };
+        world.mend();
+        world.expect("every replica stops, and names the seqno", says_so);
+        world.cut_all_power();
+        world.mend();
+        world.expect("they all remember", says_so);
+        for &place in good {
+            let log = kedge_restore::own_log(&world.machines[place].disk, &world.anchor());
+            assert_eq!(log.unwrap().last_seqno(), committed);
+        }
+
+        let refusal = world
+            .recover(|plan| plan.attestation.disks_intact = true)
+            .unwrap_err();
+        assert_eq!(refusal.code, Code::TooFewLedgers);
+        assert!(
+            refusal
+                .message
+                .ends_with(&format!("--accept-loss-after {fork}")),
+            "{refusal}"
+        );
+        world
+            .recover(|plan| plan.attestation.accept_loss_after = Some(fork))
+            .unwrap();
+        world.until_open(0..7);
+        world.commit_changes(&everyone, 2, 4);
+    });
+}
