@@ -235,6 +235,11 @@ fn the_ledger_stays_in_format_1_while_a_voter_runs_the_released_program() {
     released_on(&cluster, "up --replicas 5 --banks 1 --snapshot-every 50");
     let witness = Witness::of(&cluster);
     fill_segments(&witness);
+    let refusal = cluster.command("recover").refused();
+    assert!(
+        refusal.message.contains("run the same release"),
+        "{refusal:?}"
+    );
     released_on(&cluster, "down");
 
     let replicas = cluster.replicas();
