@@ -99,6 +99,9 @@ begun. The time then stands still, or starts early, until the third is back.
 The genesis block has no clocks to compare and no time before it, so its time is null. Taking the
 clock of the machine that runs `kedge init` would have let one clock decide.
 
+All three stories in `clocks.rs` fail if the leader uses its own clock, and the one with a replica
+down fails with the plain lower median.
+
 On real processes, with `libfaketime` setting each of three replicas in turn ten years ahead and
 behind, the leader included, all six payments recorded a time within 0.1 s of the true one.
 
