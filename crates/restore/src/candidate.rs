@@ -195,15 +195,26 @@ impl Candidate {
         if cut > ledger.top.seqno() {
             return Err(self.ahead(proven.is_some(), cut, ledger));
         }
+        progress.begin(Phase::LoadingSnapshot, 0);
         let (evidence, chain_from) = match proven {
             Some(proven) => (self.evidence(Ok(proven))?, chain_from),
-            None => (self.collect(ledger, &file.receipt)?.1, ChainFrom::Ledger),
+            None => {
+                let collect = || self.collect(ledger, &file.receipt);
+                (
+                    pieces.read_during(self, &file, collect)?.1,
+                    ChainFrom::Ledger,
+                )
+            }
         };
-        progress.begin(Phase::LoadingSnapshot, 0);
         let state = pieces.load(self, &file, &evidence)?;
+        // What the chain endorses is in this ledger. The anchor itself may have signed two logs.
+        let is_own = file.receipt.signer() == ledger.anchor.key() || cut == ledger.top.seqno();
+        let at_cut = is_own.then(|| ledger.reader.tree_at(&ledger.top, cut).ok());
         // A gap may hide the cut. The digest that the state must lead to shows the same.
-        let at_cut = ledger.reader.tree_at(&ledger.top, cut);
-        if at_cut.is_ok_and(|tree| tree.frontier() != state.frontier()) {
+        if at_cut
+            .flatten()
+            .is_some_and(|tree| tree.frontier() != state.frontier())
+        {
             return Err(self
                 .reject(
                     Code::NotEndorsed,

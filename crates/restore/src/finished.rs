@@ -5,7 +5,7 @@
 //! open files stay as they are.
 
 use kedge_books::{Block, Change, Executor, Signer};
-use kedge_store::{Cut, Disk, Head, Membership, Sealer, SegmentFile};
+use kedge_store::{Cut, Disk, Head, Membership, Sealer, SegmentName};
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, Chain, Completeness, Evidence};
 
@@ -88,10 +88,10 @@ impl Finished {
             .iter()
             .try_for_each(|cut| cut.write_copy(disk))
             .map_err(storage)?;
-        let files = SegmentFile::list(disk).map_err(storage)?;
-        if !files
+        let open = SegmentName::list_open(disk).map_err(storage)?;
+        if !open
             .iter()
-            .any(|file| file.name.is_open_under(&successor.fingerprint()))
+            .any(|name| name.is_open_under(&successor.fingerprint()))
         {
             opening.write(disk)?;
         }

@@ -24,6 +24,7 @@ mod identities;
 mod inspect;
 mod keep;
 mod loss;
+mod offered;
 mod opening;
 mod own_log;
 mod pieces;

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::thread;
 
 use kedge_books::{Delta, FullTerms, Outline, Piece, PieceEntry, PieceId, State, Unverified};
 use kedge_ledger::{Spread, place, prefetch};
@@ -21,6 +22,9 @@ const FAULTS_NAMED: usize = 16;
 pub(crate) struct Pieces<'a> {
     sources: &'a Sources,
     bad: HashSet<String>,
+    is_first: bool,
+    /// What [`Self::read_during`] read, for the [`Self::load`] that follows it.
+    read_early: Option<kedge_store::Result<Unverified>>,
     /// Of the copies that were passed over.
     warnings: Mutex<Vec<Warning>>,
 }
@@ -35,12 +39,36 @@ impl<'a> Pieces<'a> {
         Pieces {
             sources,
             bad: HashSet::new(),
+            is_first: true,
+            read_early: None,
             warnings: Mutex::default(),
         }
     }
 
     pub fn into_warnings(self) -> Vec<Warning> {
         self.warnings.into_inner()
+    }
+
+    /// Runs `prove`, which makes many small reads one after another. The first snapshot nearly
+    /// always passes, so its pieces are read meanwhile.
+    pub fn read_during<T: Send, E: Send>(
+        &mut self,
+        candidate: &Candidate,
+        file: &SnapshotFile,
+        prove: impl FnOnce() -> Result<T, E> + Send,
+    ) -> Result<T, E> {
+        if !std::mem::take(&mut self.is_first) {
+            return prove();
+        }
+        let (state, proof) = thread::scope(|scope| {
+            let proof = scope.spawn(prove);
+            (
+                self.unverified(candidate, file),
+                proof.join().expect("a proof returns"),
+            )
+        });
+        self.read_early = Some(state).filter(|_| proof.is_ok());
+        proof
     }
 
     /// The snapshot's state, if it is the one in `evidence`.
@@ -50,7 +78,10 @@ impl<'a> Pieces<'a> {
         file: &SnapshotFile,
         evidence: &ProvenEvidence,
     ) -> Result<State, Rejected> {
-        let loaded = self.unverified(candidate, file);
+        let loaded = self
+            .read_early
+            .take()
+            .unwrap_or_else(|| self.unverified(candidate, file));
         let loaded = loaded.and_then(|state| snapshot::verify(state, &file.packing, evidence));
         if let Err(Error::Damaged { file, .. }) = &loaded {
             self.bad.insert(file.clone());

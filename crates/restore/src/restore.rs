@@ -21,15 +21,13 @@ use kedge_trust::{Anchor, Code, Format, Seqno};
 
 use crate::anchored::AnchoredLedger;
 use crate::candidate::{Candidate, Loaded, Pieces, Sidecars, Unused};
+use crate::offered::Offered;
 use crate::progress::{Phase, Progress};
 use crate::replay::{Mode, Replayed, Stopped, replay, transactions};
 use crate::report::Rejected;
 use crate::restored::{Restored, Snapshot, StateOrigin};
 use crate::slices::{Jump, Jumped, Older, Slices};
 use crate::{Error, Sources};
-
-/// So many sources are asked for their snapshots one by one, and the rest all at once.
-const NEAR_SOURCES: usize = 3;
 
 /// The operator's say in a restore.
 #[derive(Clone, Debug, Default)]
@@ -64,48 +62,21 @@ pub fn restore(
     let found = match &options.snapshot {
         _ if options.full_replay => search.run([].into_iter()),
         Some(path) => search.run([Candidate::at(path).metered(&origin.meter)].into_iter()),
-        None => search.run(candidates(ledger, sources)),
+        None => {
+            let mut offered = Offered::new(ledger, sources);
+            match search.run(&mut offered) {
+                Err(error) if error.code() == Code::LedgerDamaged && offered.insist() => {
+                    search.run(offered)
+                }
+                found => found,
+            }
+        }
     }?;
     let (rejected, warnings) = (search.rejected, search.pieces.into_warnings());
     (origin.jump, origin.crossed_from) = (found.jump, found.crossed_from);
     let mut restored = origin.restored(found.replayed, found.snapshot, rejected, tail);
     restored.report.warnings.extend(warnings);
     Ok(restored)
-}
-
-/// The snapshots of as few of the first sources as hold the ledger from their newest one on, and
-/// then the others'. A source that is not needed is never asked, so it costs nothing if it hangs.
-fn candidates(ledger: &AnchoredLedger, sources: &Sources) -> impl Iterator<Item = Candidate> {
-    let (all, top) = (&sources.sources, &ledger.top);
-    let list = |sources: &[_]| {
-        let sources = sources.to_vec();
-        Candidate::list(&Sources { sources })
-    };
-    let (mut near, mut listed) = (Vec::new(), 0);
-    while listed < all.len().min(NEAR_SOURCES) {
-        near.extend(list(&all[listed..=listed]));
-        listed += 1;
-        let reader = ledger.reader.over(all[..listed].to_vec());
-        let cuts = near.iter().filter_map(Candidate::named_for);
-        let leads_to_top = |cut: Seqno| {
-            cut == top.seqno()
-                || (reader.last_segment(top).is_ok()
-                    && (ledger.format > Format::V1 || reader.segment(top, cut.next()).is_ok()))
-        };
-        if cuts
-            .filter(|cut| *cut <= top.seqno())
-            .max()
-            .is_some_and(leads_to_top)
-        {
-            break;
-        } else if listed == NEAR_SOURCES {
-            near.extend(list(&all[listed..]));
-            listed = all.len();
-        }
-    }
-    near.sort_by_key(|candidate| std::cmp::Reverse(candidate.named_for()));
-    let far = std::iter::once_with(move || list(&all[listed..]));
-    near.into_iter().chain(far.flatten())
 }
 
 struct Search<'a> {

@@ -1,11 +1,15 @@
 //! One bad copy, however well made, never defeats a good one, and the report names it.
 
 use std::fs;
+use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::{Arc, Mutex, mpsc};
 
 use bytes::Bytes;
 use kedge_books::Block;
-use kedge_store::{Entry, Payload};
+use kedge_restore::{Options, Sources, restore};
+use kedge_store::{Entry, FileSource, Payload};
 
 use super::forger::SegmentParts;
 use super::history::*;
@@ -95,4 +99,48 @@ fn a_file_far_longer_than_its_name_allows_is_not_read() {
         "{report}"
     );
     assert!(warned(&report, "copy_damaged").contains(first.name()));
+}
+
+/// Answers nothing until its channel closes.
+struct Hanging(Mutex<mpsc::Receiver<()>>);
+
+impl FileSource for Hanging {
+    fn label(&self) -> String {
+        "a source that hangs".to_owned()
+    }
+
+    fn list(&self, _: &str) -> io::Result<Vec<(String, u64)>> {
+        _ = self.0.lock().unwrap().recv();
+        Err(io::ErrorKind::TimedOut.into())
+    }
+
+    fn read(&self, name: &str, _: Range<u64>) -> io::Result<Bytes> {
+        self.list(name).map(|_| Bytes::new())
+    }
+}
+
+#[test]
+fn a_source_that_hangs_for_ever_does_not_stop_a_restore_that_has_its_disk() {
+    for history in [History::small(), History::small_in_format_1()] {
+        let (_release, hang) = mpsc::channel();
+        let sources = Sources {
+            sources: vec![
+                Arc::new(history.disk()),
+                Arc::new(Hanging(Mutex::new(hang))),
+            ],
+        };
+        let path = || {
+            let (anchor, tail) = (history.anchor(), history.tail());
+            let restored = restore(&sources, &anchor, &tail, &Options::default()).unwrap();
+            let report = serde_json::json!(restored.finish(&tail).unwrap().report);
+            assert_eq!(report["state_digest"], history.made["state_digest"]);
+            report["path"].clone()
+        };
+        assert_eq!(path(), "snapshot");
+        let oldest = history.keep_only_snapshot(0);
+        history.remove_sidecars();
+        assert_eq!(path(), "snapshot");
+        remove(oldest);
+        assert_eq!(path(), "full_replay");
+    }
 }
