@@ -7,6 +7,7 @@ mod directory;
 mod messages;
 mod sample;
 mod signed;
+mod slices;
 mod stamped;
 mod state;
 
@@ -18,7 +19,7 @@ pub struct Target {
     pub run: fn(&[u8]),
 }
 
-pub const TARGETS: [Target; 8] = [
+pub const TARGETS: [Target; 10] = [
     Target {
         name: "receipt",
         seeds: signed::receipts,
@@ -48,6 +49,16 @@ pub const TARGETS: [Target; 8] = [
         name: "piece",
         seeds: state::pieces,
         run: state::piece,
+    },
+    Target {
+        name: "slice",
+        seeds: slices::slices,
+        run: slices::slice,
+    },
+    Target {
+        name: "manifest",
+        seeds: slices::manifests,
+        run: slices::manifest,
     },
     Target {
         name: "message",

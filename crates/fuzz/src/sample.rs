@@ -1,7 +1,7 @@
 //! The true ledger that inputs are made from and compared with.
 //!
 //! `sample/` is the output of
-//! `kedge synth --size 24KB --recoveries 2 --crashed 1 --accounts 28 --snapshot-every 20`.
+//! `kedge synth --size 30KB --recoveries 2 --crashed 1 --accounts 28 --snapshot-every 20 --format-1 6KB`.
 
 use std::collections::BTreeMap;
 use std::path::Path;

@@ -96,7 +96,7 @@ static BASE: LazyLock<Base> = LazyLock::new(|| {
         outline,
     }
 });
-const BASE_SEGMENT: usize = 3;
+const BASE_SEGMENT: usize = 6;
 
 pub fn pieces() -> Vec<Vec<u8>> {
     picking(

@@ -1,17 +1,18 @@
-//! A data directory in format version 1, which every later release must open whole.
+//! A data directory in each format version, which every later release must open whole.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use kedge_books::{Delta, Executor, State};
 use kedge_store::{
     Entry, FileSource, HighWaterMark, LEDGER, LocalDisk, Log, MemoryDisk, PIECES, SNAPSHOTS,
     Sealed, Sealer, SegmentFile, snapshot, write_atomic,
 };
+use kedge_trust::Format;
 
 use crate::fixture::{Ledger, Node, digest_of, identity, members, tail};
 
-fn golden() -> LocalDisk {
-    LocalDisk::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/v1"))
+fn golden(format: Format) -> LocalDisk {
+    LocalDisk::new(Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/golden/v{format}")))
 }
 
 fn replay(executor: &mut Executor, entries: &[Entry]) {
@@ -23,7 +24,16 @@ fn replay(executor: &mut Executor, entries: &[Entry]) {
 
 #[test]
 fn a_version_1_directory_opens_whole() {
-    let (disk, mut executor) = (golden(), Executor::new(State::empty()));
+    opens_whole(Format::V1);
+}
+
+#[test]
+fn a_version_2_directory_opens_whole() {
+    opens_whole(Format::V2);
+}
+
+fn opens_whole(format: Format) {
+    let (disk, mut executor) = (golden(format), Executor::new(State::empty()));
     let (segments, snapshots) = (
         SegmentFile::list(&disk).unwrap(),
         snapshot::list(&disk).unwrap(),
@@ -58,7 +68,16 @@ fn a_version_1_directory_opens_whole() {
 
 #[test]
 fn version_1_segments_and_snapshots_are_written_to_the_same_bytes_as_ever() {
-    let (disk, mut executor) = (golden(), Executor::new(State::empty()));
+    is_written_alike(Format::V1);
+}
+
+#[test]
+fn version_2_segments_and_snapshots_are_written_to_the_same_bytes_as_ever() {
+    is_written_alike(Format::V2);
+}
+
+fn is_written_alike(format: Format) {
+    let (disk, mut executor) = (golden(format), Executor::new(State::empty()));
     let mut sealer = None;
     for segment in &SegmentFile::list(&disk).unwrap()[..3] {
         let name = segment.name.to_string();
@@ -83,27 +102,61 @@ fn version_1_segments_and_snapshots_are_written_to_the_same_bytes_as_ever() {
 
 #[test]
 fn a_version_1_log_can_be_continued() {
+    can_be_continued(Format::V1);
+}
+
+#[test]
+fn a_version_2_log_can_be_continued() {
+    can_be_continued(Format::V2);
+}
+
+fn can_be_continued(format: Format) {
     let copy = MemoryDisk::new(0);
-    copy_directory(&golden(), &copy);
+    copy_directory(&golden(format), &copy);
     Log::open(std::sync::Arc::new(copy.clone()), &tail(&copy)).unwrap();
-    assert_eq!(copy.list(LEDGER).unwrap(), golden().list(LEDGER).unwrap());
+    assert_eq!(
+        copy.list(LEDGER).unwrap(),
+        golden(format).list(LEDGER).unwrap()
+    );
+}
+
+fn manifest_path() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/v2.manifest")
+}
+
+/// The last manifest of a ledger with full terms, and a rotation too long for one manifest to name.
+fn long_rotation() -> Vec<u8> {
+    let ledger = Ledger::in_format(Format::V2, 0, 2 * 16_384 + 2, 2);
+    let mut node = Node::new(MemoryDisk::new(0), ledger);
+    (0..400).for_each(|_| node.ledger.open(2));
+    node.follow()
+        .unwrap()
+        .unwrap()
+        .manifest()
+        .unwrap()
+        .bytes()
+        .to_vec()
+}
+
+#[test]
+fn a_long_rotation_takes_the_same_turns_as_ever() {
+    assert!(long_rotation() == std::fs::read(manifest_path()).unwrap());
 }
 
 #[test]
 #[ignore = "writes the golden files, which never change once their format is released"]
 fn write_golden_files() {
+    let format = Format::NEWEST;
+    std::fs::write(manifest_path(), long_rotation()).unwrap();
     let disk = MemoryDisk::new(0);
-    let mut node = Node::new(
-        disk.clone(),
-        Ledger::in_format(kedge_trust::Format::V1, 1, 6, 20),
-    );
+    let mut node = Node::new(disk.clone(), Ledger::in_format(format, 1, 6, 20));
     for _ in 0..3 {
         node.snapshot().unwrap();
     }
     node.follow().unwrap();
     let (identity, seqno) = (identity(), tail(&disk).last_seqno());
     HighWaterMark { identity, seqno }.write(&disk).unwrap();
-    copy_directory(&disk, &golden());
+    copy_directory(&disk, &golden(format));
 }
 
 fn copy_directory(from: &dyn FileSource, to: &dyn kedge_store::Disk) {
