@@ -94,6 +94,8 @@ impl fmt::Display for Warning {
 pub enum Path {
     Snapshot,
     FullReplay,
+    /// A replica that kept running held the state already.
+    Memory,
     /// The last resort, where a gap in the ledger defeats both a snapshot's chain and a full replay.
     Slices,
 }
@@ -136,6 +138,7 @@ impl fmt::Display for Report {
         match &self.snapshot {
             Some(snapshot) => writeln!(f, "Started from {snapshot}.")?,
             None if self.path == Path::Slices => writeln!(f, "Built the state from slices alone.")?,
+            None if self.path == Path::Memory => writeln!(f, "Went on from the state in memory.")?,
             None => writeln!(f, "Replayed the whole ledger from genesis.")?,
         }
         writeln!(

@@ -16,6 +16,10 @@ use super::folder::{self, Folder};
 use super::init;
 use crate::output::{Output, Refusal};
 
+/// A smaller state is restored from files in some tens of milliseconds. That costs less than a
+/// round of calls between sites, and shows that the files would do after a power cut.
+const REUSE_FROM: u64 = 50_000;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The operator's settings, as `kedge init` wrote them
@@ -125,6 +129,7 @@ impl Recovery {
                     .transpose()?,
                 full_replay: flags.full_replay,
                 receipts: folder::read_receipts(&flags.receipts)?,
+                reuse_from: REUSE_FROM,
             },
             attestation: Attestation {
                 disks_intact: flags.disks_intact,

@@ -26,6 +26,7 @@ mod sequencer;
 mod stamps;
 mod start;
 mod types;
+mod vacate;
 mod window;
 mod writer;
 
@@ -174,6 +175,7 @@ pub struct Engine {
     tasks: Mutex<JoinSet<()>>,
     /// Tasks that write files, and are waited for.
     writing: TaskTracker,
+    estate: vacate::Estate,
 }
 
 impl Engine {

@@ -104,6 +104,8 @@ pub struct SealerTask {
     core: Arc<Core>,
     sealer: Sealer,
     entries: mpsc::UnboundedReceiver<QueuedEntry>,
+    /// What had been taken from `entries`, and not fed, when the engine ended.
+    unfed: Vec<QueuedEntry>,
     waiting: VecDeque<Waiting>,
     seal_progress: watch::Sender<SealProgress>,
 }
@@ -133,6 +135,7 @@ impl SealerTask {
                 core,
                 sealer,
                 entries,
+                unfed: Vec::new(),
                 waiting: VecDeque::new(),
                 seal_progress,
             },
@@ -141,8 +144,9 @@ impl SealerTask {
         )
     }
 
-    /// Runs until the engine ends. `first` is a cut to stage before anything else.
-    pub async fn run(mut self, first: Option<Cut>) {
+    /// Runs until the engine ends, and gives itself back unless a write failed. `first` is a cut to
+    /// stage before anything else.
+    pub async fn run(mut self, first: Option<Cut>) -> Option<Self> {
         let (core, mut ending) = (self.core.clone(), self.core.ending.subscribe());
         if let Some(cut) = first {
             (self, ()) = self
@@ -154,15 +158,15 @@ impl SealerTask {
         loop {
             tokio::select! {
                 biased;
-                _ = ending.wait_for(Option::is_some) => return,
-                taken = self.entries.recv_many(&mut batch, ENTRIES_PER_ROUND) => if taken == 0 { return },
+                _ = ending.wait_for(Option::is_some) => break,
+                taken = self.entries.recv_many(&mut batch, ENTRIES_PER_ROUND) => if taken == 0 { break },
             }
             let next_round = (batch.len() < ENTRIES_PER_ROUND).then(|| Instant::now() + ROUND);
             // A majority can commit a closing block before this replica has written it.
             if batch.iter().any(|fed| fed.entry.closes())
                 && core.log.writer.write(Write::Flush).await.is_err()
             {
-                return;
+                return None;
             }
             let (fed, result);
             fed = std::mem::take(&mut batch);
@@ -170,18 +174,30 @@ impl SealerTask {
                 .blocking(move |sealer_task| sealer_task.follow(fed))
                 .await;
             if let Err(refusal) = result {
-                return core.host.fail(refusal);
+                core.host.fail(refusal);
+                return None;
             }
             if let Some(next_round) = next_round {
                 let reached = self.sealer.open_part().seqno();
                 tokio::select! {
                     biased;
-                    _ = ending.wait_for(Option::is_some) => return,
+                    _ = ending.wait_for(Option::is_some) => break,
                     _ = wanted.wait_for(|wanted| *wanted > reached) => {}
                     () = sleep_until(next_round) => {}
                 }
             }
         }
+        Some(self)
+    }
+
+    /// The sealer, and all that was committed but not fed to it. Returns once Raft has let go.
+    pub async fn into_backlog(mut self) -> (Sealer, Vec<(Entry, Option<Committed>)>) {
+        let unqueue = |queued: QueuedEntry| (queued.entry, queued.committed);
+        let mut backlog = Vec::from_iter(self.unfed.into_iter().map(unqueue));
+        while let Some(queued) = self.entries.recv().await {
+            backlog.push(unqueue(queued));
+        }
+        (self.sealer, backlog)
     }
 
     async fn blocking<T: Send + 'static>(
@@ -197,13 +213,12 @@ impl SealerTask {
     }
 
     fn follow(&mut self, batch: Vec<QueuedEntry>) -> Result<(), Refusal> {
-        for QueuedEntry {
-            entry, committed, ..
-        } in &batch
+        let mut batch = batch.into_iter();
+        while self.core.ending.borrow().is_none()
+            && let Some(QueuedEntry {
+                entry, committed, ..
+            }) = &batch.next()
         {
-            if self.core.ending.borrow().is_some() {
-                break;
-            }
             let cut = self.sealer.feed(entry, committed.as_ref());
             for leaf in committed.iter().flat_map(Committed::evidence) {
                 let segment = cut.as_ref().map_or(self.sealer.open_part(), Cut::segment);
@@ -221,6 +236,7 @@ impl SealerTask {
                 self.retire_logs(1);
             }
         }
+        self.unfed.extend(batch);
         self.report();
         write_snapshot(&self.core, |disk| self.sealer.tend(disk));
         Ok(())

@@ -42,6 +42,8 @@ pub struct Loaded {
     pub cut: Option<Cut>,
     /// The snapshot that the state came from, and its size.
     pub snapshot: Option<(Evidence, u64)>,
+    /// How the state was restored, unless a recovery handed it over.
+    pub report: Option<kedge_restore::Report>,
 }
 
 fn config() -> Config {
@@ -77,6 +79,7 @@ impl Engine {
             tail,
             cut,
             snapshot,
+            report,
         } = loaded;
         let (head, identity) = (tail.head().clone(), key.public().fingerprint());
         let log = open_log(&host, tail).await?;
@@ -125,7 +128,7 @@ impl Engine {
                 Refusal::new(Code::LedgerDamaged, format!("the log is unusable: {error}"))
             })?;
         let writing = TaskTracker::new();
-        writing.spawn(sealer_task.run(cut));
+        let estate = super::vacate::Estate::new(writing.spawn(sealer_task.run(cut)), report);
         let (proposals, proposed) = mpsc::channel(PROPOSALS);
         let mut tasks = tokio::task::JoinSet::new();
         let engine = Arc::new_cyclic(|engine: &Weak<Self>| {
@@ -149,6 +152,7 @@ impl Engine {
                 voting: Default::default(),
                 tasks: Default::default(),
                 writing,
+                estate,
             }
         });
         tasks.spawn(sequencer::run(engine.clone(), proposed));

@@ -68,6 +68,7 @@ requests! {
     pub enum ReplicaCall {
         Roll(CallRoll) -> Roll,
         Key(FetchKey) -> String,
+        Entries(FetchEntries) -> Option<Vec<kedge_store::Entry>>,
         Operators(AskOperators) -> Option<OperatorsView>,
         Loss(ReportLoss) -> (),
         Holdings(AskHoldings) -> kedge_history::Holdings,
@@ -88,6 +89,10 @@ pub struct FetchKey;
 /// Asks who the identity's operators are, by the replica's note and log.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AskOperators;
+
+/// Asks a replica that a recovery has stopped for the entries of its log after this one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FetchEntries(pub Option<EntryId>);
 
 /// Tells a replica to stop under this identity.
 #[derive(Debug, Serialize, Deserialize)]

@@ -30,7 +30,8 @@ requests! {
         Install(Install) -> (),
         Record(Record) -> (),
         Open(Open) -> (),
-        AwaitOpen(AwaitOpen) -> Opened,
+        AwaitOpen(AwaitOpen) -> (),
+        AwaitArchive(AwaitArchive) -> (),
     }
 }
 
@@ -132,13 +133,9 @@ pub struct Open {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AwaitOpen;
 
-/// The better last.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Opened {
-    /// The archive alone could not yet recover the identity.
-    AwaitingArchive,
-    Done,
-}
+/// Answered once the archive alone could recover this identity. Changes nothing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AwaitArchive;
 
 /// The operator's say in how the state is restored.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -148,6 +145,9 @@ pub struct Choices {
     pub full_replay: bool,
     /// Receipts that the ledger must hold, each with a name for messages.
     pub receipts: Vec<(String, Bytes)>,
+    /// A replica that holds the state uses it, if its accounts and unsealed transactions are at
+    /// least this many. Otherwise it restores from its files.
+    pub reuse_from: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -194,6 +194,7 @@ pub struct Prepared {
     pub report: Report,
     /// The replicas that the recovered directory lists.
     pub replicas: Vec<Member>,
+    pub has_archive: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -223,7 +224,8 @@ impl RecoveryStep {
             | Self::Rehearse(_)
             | Self::Watch(_)
             | Self::Open(_)
-            | Self::AwaitOpen(_) => None,
+            | Self::AwaitOpen(_)
+            | Self::AwaitArchive(_) => None,
         }
     }
 

@@ -120,11 +120,12 @@ impl<'a> Attempt<'a> {
         };
         let concluding = new.beside(self.conclude(&fenced, &successor));
         let anchor = fences.beside(concluding).await?;
-        let opened = fences.beside(new.open(&anchor, self.stopwatch)).await?;
+        fences.beside(new.open(&anchor, self.stopwatch)).await?;
         let stopped = fences.got.ids();
         let outcome = Outcome::new(roster, &fenced.choice, &minted, &new, minter, &stopped);
+        let is_archived = outcome.completeness.is_drill() || new.is_archived(&anchor).await;
         Ok(Conclusion::Opened(Box::new(
-            outcome.opened(opened, self.stopwatch),
+            outcome.opened(is_archived, self.stopwatch),
         )))
     }
 

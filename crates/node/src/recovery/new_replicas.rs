@@ -13,7 +13,7 @@ use super::gather::{Asking, Gathered};
 use super::outcome::Stopwatch;
 use super::roster::{Roster, Round, STALL_TIMEOUT, WATCH_INTERVAL, id_of};
 use crate::Refusal;
-use crate::protocol::steps::{AwaitOpen, Install, Mint, Open, Opened, Prepared};
+use crate::protocol::steps::{AwaitArchive, AwaitOpen, Install, Mint, Open, Prepared};
 use crate::protocol::{Minted, Prepare, Request};
 use crate::rules::admission;
 use crate::rules::quorum::Quorum;
@@ -21,6 +21,8 @@ use crate::rules::quorum::Quorum;
 /// Once the service is open, the other replicas that are at work get an eighth of the time so far
 /// to open too, within these bounds.
 const OPEN_GRACE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(1));
+
+const ARCHIVE_GRACE: Duration = Duration::from_millis(250);
 
 /// The new identity's replicas, if the directory lists `recovered`.
 pub fn members(roster: &Roster<'_>, recovered: &[Member]) -> Vec<Member> {
@@ -147,7 +149,7 @@ impl<'a> NewReplicas<'a> {
         &mut self,
         anchor: &Anchor,
         stopwatch: &mut Stopwatch,
-    ) -> Result<Opened, Refusal> {
+    ) -> Result<(), Refusal> {
         let (roster, installed) = (self.roster, self.installs.got.ids());
         let first = installed.first().copied();
         let open_one = |id: ReplicaId| {
@@ -182,11 +184,25 @@ impl<'a> NewReplicas<'a> {
         let members = Vec::from_iter(self.members.iter().map(id_of));
         let all_in = |got: &Gathered<_>| members.iter().all(|id| got.has(id) || !live.contains(id));
         self.beside(opens.linger(grace, all_in)).await;
-        match opens.got.answers.values().max() {
-            Some(opened) => Ok(*opened),
+        match opens.got.answers.values().next() {
+            Some(()) => Ok(()),
             None if is_outbid(&opens.got) => Err(Refusal::superseded()),
             None => Err(opens.got.shortfall("open")),
         }
+    }
+
+    /// Whether the archive holds the opening, or does within a moment. The wait is short, since an
+    /// archive that hangs must not hold up whoever waits for the command.
+    pub async fn is_archived(&mut self, anchor: &Anchor) -> bool {
+        if !self.restored().values().any(|one| one.has_archive) {
+            return true;
+        }
+        let (roster, call) = (self.roster, AwaitArchive.under(anchor.fingerprint()));
+        let ask = async |id| (id, roster.call(id, &call).await);
+        let mut asked = Asking::new(Vec::from_iter(self.installs.got.ids().into_iter().map(ask)));
+        self.beside(asked.linger(ARCHIVE_GRACE, |got| !got.answers.is_empty()))
+            .await;
+        !asked.got.answers.is_empty()
     }
 }
 

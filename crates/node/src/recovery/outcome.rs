@@ -16,7 +16,6 @@ use super::look::Seen;
 use super::new_replicas::{self, NewReplicas};
 use super::roster::{Roster, id_of};
 use crate::protocol::Minted;
-use crate::protocol::steps::Opened;
 
 /// A recovery that has opened.
 #[derive(Debug, Clone, Serialize)]
@@ -123,7 +122,7 @@ impl Outcome {
         }
     }
 
-    pub(super) fn opened(mut self, opened: Opened, stopwatch: &Stopwatch) -> Self {
+    pub(super) fn opened(mut self, is_archived: bool, stopwatch: &Stopwatch) -> Self {
         if let Completeness::LossAccepted { after, .. } = self.completeness {
             let message = format!(
                 "a loss was accepted: whatever was acknowledged after seqno {after} is gone, and \
@@ -131,7 +130,7 @@ impl Outcome {
             );
             self.warn(Code::LossAccepted, message);
         }
-        if opened == Opened::AwaitingArchive {
+        if !is_archived {
             let message = "the archive does not hold the new identity's opening yet. Until it \
                  does, the new certificate cannot recover from the archive alone, so keep the one \
                  that it replaced";

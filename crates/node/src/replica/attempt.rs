@@ -109,10 +109,14 @@ impl Attempt {
         replica.wait_because(Refusal::recovering("a recovery is restoring the state"));
         let finished = match self.restored.take().filter(|earlier| earlier.log == log) {
             Some(earlier) => earlier.finished,
-            None => restore(replica, anchor, self.fenced_log.take(), step, job).await?,
+            None => match replica.reuse(&log.0, &step).await {
+                Some(finished) => finished,
+                None => restore(replica, anchor, self.fenced_log.take(), step, job).await?,
+            },
         };
         let prepared = Prepared {
             report: finished.report.clone(),
+            has_archive: replica.host.setup.archive.is_some(),
             replicas: (finished
                 .executor
                 .committed()

@@ -10,9 +10,10 @@ use kedge_trust::Fingerprint;
 use super::{Replica, Running, files, loss, planned_stop};
 use crate::Refusal;
 use crate::protocol::{
-    Append, AskHoldings, AskOperators, Call, CallRoll, Compare, Confirm, FetchKey, FileCall,
-    LeaveToken, ListFiles, OwnEvidence, Permit, PreVote, Promise, Reach, ReadFile, Redeem,
-    ReplicaCall, Reply, ReportLoss, Request, Roll, ServiceCall, Submit, TakeOver, VoteAsked, Vouch,
+    Append, AskHoldings, AskOperators, Call, CallRoll, Compare, Confirm, FetchEntries, FetchKey,
+    FileCall, LeaveToken, ListFiles, OwnEvidence, Permit, PreVote, Promise, Reach, ReadFile,
+    Redeem, ReplicaCall, Reply, ReportLoss, Request, Roll, ServiceCall, Submit, TakeOver,
+    VoteAsked, Vouch,
 };
 use crate::rules::clearance::Clearance;
 use crate::rules::planned_stop::Deposit;
@@ -62,6 +63,9 @@ impl Replica {
             Call::Replica(identity, ReplicaCall::Holdings(_)) => self
                 .peer(caller)
                 .map(|peer| self.send_holdings(peer, &identity)),
+            Call::Replica(identity, ReplicaCall::Entries(FetchEntries(after))) => self
+                .file_reader(caller)
+                .map(|_| done(FetchEntries::reply(Ok(self.entries_for(&identity, after))))),
             Call::Files(call) => self
                 .file_reader(caller)
                 .map(|reader| self.send_file(reader, call)),

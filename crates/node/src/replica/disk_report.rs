@@ -11,6 +11,7 @@ use kedge_trust::{Anchor, Code, Fingerprint, Term};
 
 use super::Replica;
 use super::operators::changes_in;
+use super::reuse::FileLengths;
 use crate::Refusal;
 use crate::engine::Engine;
 use crate::protocol::steps::{Found, LogEnd, Rehearse};
@@ -25,6 +26,7 @@ impl Choices {
             snapshot,
             full_replay,
             receipts,
+            ..
         } = self;
         Options {
             snapshot,
@@ -38,7 +40,11 @@ impl Choices {
 impl Replica {
     /// The report before a fence, which also finds out whether the disk could take one. Blocks.
     pub(super) fn look(&self, anchor: &Anchor) -> DiskReport {
-        let (report, _) = self.disk_report(anchor);
+        let files = self.open_files();
+        let (report, log) = self.disk_report(anchor);
+        if let Some(log) = log {
+            self.at_hand.keep_log(files, log);
+        }
         match kedge_store::check_writable(&*self.host.setup.disk) {
             Err(error) if !report.saw_replaced => {
                 let place = self.host.setup.disk.label();
@@ -71,7 +77,8 @@ impl Replica {
         if report.saw_replaced {
             return (report, None);
         }
-        if let Some(engine) = self.engine(&identity) {
+        let stopped = || (self.at_hand.engine(&identity)).filter(|engine| engine.is_intact());
+        if let Some(engine) = self.engine(&identity).or_else(stopped) {
             describe_running(&engine, &mut report);
             return (report, None);
         }
@@ -92,6 +99,9 @@ impl Replica {
     /// The disk's log, if it is whole and the anchor signed all of it.
     fn read_log(&self, anchor: &Anchor) -> Result<Tail, Refusal> {
         let (source, identity) = (self.offered(), anchor.fingerprint());
+        if let Some(verified) = self.at_hand.take_log(&identity, &self.open_files()) {
+            return Ok(verified);
+        }
         // A replica that still serves under the anchor knows better than a file that says otherwise.
         let is_current = **self.anchor.load() == *anchor
             && self.host.durable_state.get().counts_for.contains(&identity);
@@ -101,6 +111,13 @@ impl Replica {
         };
         verify_blocks(anchor, &tail)?;
         Ok(tail)
+    }
+
+    fn open_files(&self) -> FileLengths {
+        let source = self.offered();
+        let names = source.list_unsealed().unwrap_or_default().into_iter();
+        let with_length = |name: String| Some((name.clone(), source.read_end(&name, 0).ok()?.1));
+        names.filter_map(with_length).collect()
     }
 
     fn describe(&self, identity: &Fingerprint, tail: &Tail) -> Found {

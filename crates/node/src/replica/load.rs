@@ -286,6 +286,7 @@ impl Replica {
                 executor,
                 sealer,
                 chain,
+                report,
                 ..
             } = restored;
             if donor.is_some() {
@@ -298,6 +299,7 @@ impl Replica {
                 tail,
                 cut: None,
                 snapshot,
+                report: Some(report),
             })
         };
         // With a donor the service is open, and its payments matter more than this replica's return.

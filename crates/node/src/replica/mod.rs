@@ -19,6 +19,7 @@ mod maintenance;
 mod operators;
 mod phase;
 mod planned_stop;
+mod reuse;
 mod roll;
 mod seeding;
 mod steps;
@@ -73,6 +74,7 @@ pub struct Replica {
     new_replicas: Mutex<Vec<(Fingerprint, Fingerprint)>>,
     /// Who may recover this replica.
     admission: operators::Admission,
+    at_hand: reuse::AtHand,
     outlook: Mutex<Lasting>,
     orders: mpsc::Sender<Order>,
     /// What the supervisor is doing.
@@ -99,6 +101,7 @@ impl Replica {
             import: Mutex::new(host.setup.import.clone()),
             new_replicas: Mutex::default(),
             admission: Default::default(),
+            at_hand: Default::default(),
             outlook: Mutex::default(),
             orders,
             job: Mutex::default(),

@@ -19,7 +19,7 @@ use crate::Refusal;
 use crate::host::Host;
 use crate::host::durable_state::DurableState;
 use crate::protocol::steps::{
-    AwaitOpen, Look, Open, Opened, Record, Rehearse, Search, Vitals, Watch,
+    AwaitArchive, AwaitOpen, Look, Open, Record, Rehearse, Search, Vitals, Watch,
 };
 use crate::protocol::{RecoveryStep, Reply, Request, Start, Successor};
 use crate::rules::clearance::Clearance;
@@ -94,6 +94,9 @@ impl Replica {
             RecoveryStep::AwaitOpen(_) => {
                 async move { AwaitOpen::reply(replica.until_open(identity).await) }.boxed()
             }
+            RecoveryStep::AwaitArchive(_) => {
+                async move { AwaitArchive::reply(replica.until_archived(identity).await) }.boxed()
+            }
             RecoveryStep::Record(Record {
                 ballot,
                 start,
@@ -123,7 +126,7 @@ impl Replica {
         .boxed()
     }
 
-    async fn until_open(&self, identity: Fingerprint) -> Result<Opened, Refusal> {
+    async fn until_open(&self, identity: Fingerprint) -> Result<(), Refusal> {
         let mut since = Instant::now();
         while self.host.clearance(&identity) != Clearance::Cleared {
             if self.host.durable_state.get().is_fenced(&identity) {
@@ -139,11 +142,21 @@ impl Replica {
             }
             sleep(Duration::from_millis(1) + since.elapsed() / 50).await;
         }
-        let is_drill = (self.engine(&identity)).is_some_and(|engine| engine.core.chain.is_drill());
-        Ok(match self.host.setup.archive.is_some() && !is_drill {
-            true => Opened::AwaitingArchive,
-            false => Opened::Done,
-        })
+        Ok(())
+    }
+
+    async fn until_archived(&self, identity: Fingerprint) -> Result<(), Refusal> {
+        self.until_open(identity).await?;
+        while let Some(running) = self
+            .running()
+            .filter(|now| now.engine.core.identity == identity)
+        {
+            if running.maintenance.status().opening_archived {
+                return Ok(());
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+        Err(Refusal::superseded())
     }
 
     fn queue(

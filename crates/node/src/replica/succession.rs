@@ -115,6 +115,7 @@ pub fn enter(finished: Finished, chain: Chain, opening: &FirstSegment) -> Loaded
         chain,
         cut: first_cut,
         snapshot: None,
+        report: None,
         tail: opening.tail(),
     }
 }

@@ -191,6 +191,7 @@ impl Replica {
         is_behind: bool,
         unreadable_since: &mut Option<Instant>,
     ) -> Result<Option<Ending>, Refusal> {
+        self.at_hand.forget();
         let key = self.own_service_key(anchor.fingerprint(), job).await?;
         if self.outlook.lock().certificate.is_none() {
             self.certify(Some(&key));
@@ -221,6 +222,9 @@ impl Replica {
             planned_stop::leave(&engine).await;
         }
         running.maintenance.stop().await;
+        if ending.is_none() && job.cancelled.is_cancelled() {
+            self.at_hand.keep_engine(engine.clone());
+        }
         let (served, total) = (
             engine.core.subscriber.served(),
             &mut self.outlook.lock().served,

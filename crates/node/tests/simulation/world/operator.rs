@@ -60,7 +60,10 @@ impl Operator {
             anchor: self.certificate.get(),
             contacts: self.contacts.clone(),
             replicas: None,
-            choices: Choices::default(),
+            choices: Choices {
+                reuse_from: [0, u64::MAX][self.random.random_range(0..2)],
+                ..Choices::default()
+            },
             attestation: Attestation::default(),
             drill: false,
             import: None,
