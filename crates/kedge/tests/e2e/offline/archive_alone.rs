@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use kedge_ledger::Meter;
 use kedge_restore::{Sources, furthest};
-use kedge_store::{Archive, Entry, FileSource, LocalDisk, Tail, Unsealed};
-use kedge_trust::{Anchor, Epoch};
+use kedge_store::{Archive, Entry, FileSource, LocalDisk, Tail, Unsealed, UnsealedName};
+use kedge_trust::{Anchor, Epoch, Hash, Seqno};
 
 use super::history::{History, assert_names, flip, name_of, remove, warned};
 use crate::harness::{Kedge, files_under, kedge};
@@ -203,4 +203,26 @@ fn finding_the_end_takes_few_reads_however_many_segments_there_are() {
         );
         assert!(meter.reads() <= 10, "{} reads", meter.reads());
     }
+}
+
+#[test]
+fn pages_of_junk_under_a_later_epochs_name_hide_nothing() {
+    let history = History::small();
+    let archive = archive_sealed(&history);
+    archive_tail(&history, &archive);
+    for index in 0..2500 {
+        let junk = UnsealedName {
+            epoch: Epoch(99),
+            identity: (&Hash([7; 32])).into(),
+            first: Seqno(1),
+            indexes: index..index + 1,
+        };
+        fs::write(archive.join(junk.to_string()), "junk").unwrap();
+    }
+    history.same_state(newest(&history, "rehearse"));
+    let refusal = newest(&history, "audit").refused();
+    assert!(
+        refusal.message.contains("-0707070707070707-"),
+        "{refusal:?}"
+    );
 }
