@@ -10,7 +10,7 @@ use kedge_store::{Archive, Entry, FileSource, LocalDisk, Tail, Unsealed, Unseale
 use kedge_trust::{Anchor, Epoch, Hash, Seqno};
 
 use super::history::{History, assert_names, flip, name_of, remove, warned};
-use crate::harness::{Kedge, files_under, kedge};
+use crate::harness::{Cluster, Kedge, Witness, eventually, files_under, kedge, scratch};
 
 /// Puts every sealed segment in `archive/`, and no run.
 fn archive_sealed(history: &History) -> PathBuf {
@@ -225,4 +225,30 @@ fn pages_of_junk_under_a_later_epochs_name_hide_nothing() {
         refusal.message.contains("-0707070707070707-"),
         "{refusal:?}"
     );
+}
+
+#[test]
+fn a_running_services_archive_passes_a_drill_and_an_audit_by_itself() {
+    let (cluster, archive) = (Cluster::empty(), scratch());
+    let up = cluster.command("up --replicas 3 --banks 1 --snapshot-every 50");
+    up.with("--archive", archive.path()).ok();
+    let witness = Witness::of(&cluster);
+    let alone = |command: &str| {
+        kedge(command)
+            .with("--archive", archive.path())
+            .with("--identity", cluster.identity())
+    };
+    for epoch in 0..2 {
+        let last = witness.pay(170);
+        eventually("the archive holds the last payment", || {
+            let report = alone("rehearse").result().ok()?;
+            (report["seqno"].as_u64()? >= last).then_some(())
+        });
+        assert_eq!(alone("audit").ok()["epoch"], epoch);
+        let both = cluster
+            .node("replica1")
+            .offline("audit", &cluster.identity());
+        assert_eq!(warned(&both.ok(), "stray_file"), "");
+        cluster.command("recover").ok();
+    }
 }
