@@ -49,6 +49,8 @@ tells that from a real successor, and passing over a real one drops its payments
 - A head whose own endorsement does not verify is ignored.
 - A node writes `reach` before it takes an entry under an identity. Where that note names the certificate's
   identity, one lone file of a later identity is ignored, with a warning.
+- That rule at first forgot the moment after a recovery: the note still names the parent, and the planted file
+  looks like a rival that opened first. An ancestor's note now serves an identity that has yet to open.
 - Otherwise the refusal stands, and names the file.
 
 We considered ignoring a lone file that joins no sealed segment even without the note. A cut backup of a real

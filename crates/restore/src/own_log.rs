@@ -108,7 +108,6 @@ pub(crate) fn check_not_superseded(
     mark: Mark,
 ) -> Result<Vec<String>, Error> {
     let (head, supplied) = (tail.head(), tail.head().key.fingerprint());
-    let ran_last = mark.is_some_and(|mark| mark.identity == supplied);
     let is_later = |other: &Identity| {
         let rival = other.epoch == head.epoch && other.key != head.key && !tail.has_opened();
         other.ledger == head.ledger && (other.epoch > head.epoch || rival)
@@ -116,6 +115,14 @@ pub(crate) fn check_not_superseded(
     let (mut opened, mut strays, mut unreadable) = (Vec::new(), Vec::new(), None);
     let mut claims = tips(source, names);
     claims.retain(is_later);
+    let ran_last = match mark {
+        Some(mark) if mark.identity == supplied => true,
+        // A recovery has installed the anchor, and the node has not run under it yet.
+        Some(mark) if !claims.is_empty() && !tail.has_opened() => {
+            descends(source, supplied, mark.identity)?
+        }
+        _ => false,
+    };
     // Whether a claim stands alone takes all the names to tell.
     if ran_last
         && claims

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kedge_books::Signer;
-use kedge_restore::{Options, Sources, own_log, restore};
+use kedge_restore::{Finished, FirstSegment, Options, Sources, own_log, restore};
 use kedge_store::{Entry, EntryId, Head, Index, LocalDisk, Membership, Payload, Unsealed};
 use kedge_trust::{Anchor, Completeness, Epoch, ServiceKey, Term};
 
@@ -41,8 +41,8 @@ fn plant(disk: &LocalDisk, head: Head, mut entries: Vec<Entry>) -> PathBuf {
     path
 }
 
-/// What anyone who can read the ledger can make: a flawless successor under a key of their own.
-fn plant_successor(disk: &LocalDisk, anchor: &Anchor) -> PathBuf {
+/// The end of the anchor's epoch, and a flawless opening of the next under a fresh key.
+fn succeed(disk: &LocalDisk, anchor: &Anchor) -> (Finished, Anchor, FirstSegment) {
     let (tail, sources) = (
         own_log(disk, anchor).unwrap(),
         Sources::one(Arc::new(disk.clone())),
@@ -56,7 +56,16 @@ fn plant_successor(disk: &LocalDisk, anchor: &Anchor) -> PathBuf {
     let completeness = Completeness::Quorum { disks: 1, of: 1 };
     let mut finished = restored.unwrap().finish(&tail).unwrap();
     let opening = finished.succeed(&signer, completeness, Membership::default(), Vec::new());
-    let opening = opening.unwrap();
+    (
+        finished,
+        signer.key.anchor(signer.ledger, signer.epoch),
+        opening.unwrap(),
+    )
+}
+
+/// What anyone who can read the ledger can make.
+fn plant_successor(disk: &LocalDisk, anchor: &Anchor) -> PathBuf {
+    let (.., opening) = succeed(disk, anchor);
     plant(disk, opening.head, opening.entries)
 }
 
@@ -66,8 +75,8 @@ fn scatter_strays(data: &Path) {
         fs::write(companion, b"\0\x05\x16\x07\0\x02\0\0").unwrap();
     }
     for folder in ["", "ledger", "snapshots", "snapshots/pieces"].map(|folder| data.join(folder)) {
+        fs::create_dir_all(folder.join("lost+found")).unwrap();
         fs::write(folder.join("Thumbs.db"), "junk").unwrap();
-        fs::create_dir(folder.join("lost+found")).unwrap();
         symlink("nowhere", folder.join("dangling")).unwrap();
         symlink("loop", folder.join("loop")).unwrap();
     }
@@ -148,6 +157,16 @@ fn a_flawless_planted_successor_is_ignored_on_a_nodes_disk_and_named_elsewhere()
     }
     remove(planted);
     assert_unharmed(&history);
+}
+
+#[test]
+fn a_planted_successor_does_not_outrank_the_identity_that_a_recovery_then_installs() {
+    let history = History::small();
+    let (disk, anchor) = (history.disk(), history.anchor());
+    plant_successor(&disk, &anchor);
+    let (finished, successor, opening) = succeed(&disk, &anchor);
+    finished.install(&disk, &successor, &opening).unwrap();
+    assert_eq!(own_log(&disk, &successor).unwrap(), opening.tail());
 }
 
 #[test]
