@@ -64,3 +64,24 @@ def test_a_bank_pays_once_and_proves_it_across_recoveries(cluster):
         assert (proven.seqno, proven.kind, proven.chain_links) == (settled.seqno, "payment", 2)
         assert proven.transaction == next(bank.transactions(settled.seqno))
         assert verify_receipt(anchor, bank.receipt(settled.seqno)).leaf == proven.leaf
+
+
+def test_a_bank_follows_its_payments_and_draws_up_a_statement(cluster):
+    with cluster.client("operator") as operator:
+        operator.open_accounts([NewAccount("shop", "bank02", "EUR")])
+        with cluster.client("banks/bank01") as payer, cluster.client("banks/bank02") as payee:
+            feed, channel = payee.feed(account="shop"), payer.channel("shopping")
+            (first,) = channel.pay([Payment(PAYER, "shop", 5, "EUR")])
+            assert next(feed).transactions == [payee.transaction(first.seqno)]
+            operator.change_accounts([AccountChange("shop", frozen=True)])
+            assert channel.pay([Payment(PAYER, "shop", 6, "EUR")])[0].reason == "account_frozen"
+            operator.change_accounts([AccountChange("shop", frozen=False)])
+            (last,) = channel.pay([Payment(PAYER, "shop", 7, "EUR", "tea")])
+            assert [each["seqno"] for each in next(feed).transactions] == [last.seqno]
+
+            assert [account.id for account in payee.accounts()] == [PAYEE, "shop"]
+            assert payee.account("shop", as_of=last.seqno - 2).frozen
+            statement = payee.statement("shop", since=datetime.fromisoformat(last.time))
+            assert (statement.opening_balance, statement.closing.balance) == (5, 12)
+            assert statement.movements == [Movement(last.seqno, last.time, PAYER, 7, 12, "tea")]
+            assert len(payee.recoveries()) == payee.status()["epoch"]

@@ -8,7 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from kedge import Client, Outcome, OutcomeUnknown, Payment, Refused, SequenceConflict, Unavailable
+from kedge import Client, HistoryLost, Outcome, OutcomeUnknown, Payment, Refused, SequenceConflict, Unavailable
 
 HANG_UP = (None, None)
 SETTLED = (200, {"results": [{"seqno": 7, "status": "settled"}]})
@@ -104,6 +104,12 @@ def test_a_conflict_names_the_expected_number_and_is_not_retried(connect):
     with pytest.raises(SequenceConflict) as raised:
         connect(error(409, "sequence_conflict", expected=9)).pay(ONE)
     assert raised.value.expected == 9
+
+
+def test_a_loss_names_the_last_seqno_kept_and_is_not_retried(connect):
+    with pytest.raises(HistoryLost) as raised:
+        connect(error(409, "history_lost", after=40, epoch=2)).pay(ONE)
+    assert (raised.value.after, raised.value.epoch) == (40, 2)
 
 
 def test_only_the_identity_in_the_file_is_trusted_and_the_file_is_read_again(connect, tmp_path):

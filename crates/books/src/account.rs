@@ -5,7 +5,7 @@ use utoipa::ToSchema;
 
 use crate::limits::{self, Invalid};
 
-/// The terms of an account, which never change once it is open.
+/// The terms with which an account is opened. Only its limit can change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewAccount {

@@ -68,7 +68,7 @@ impl Metrics {
 
 /// The node's metrics, for Prometheus.
 #[utoipa::path(get, path = "/metrics", tag = "node",
-    responses((status = 200, description = "Prometheus text", content_type = "text/plain")))]
+    responses((status = 200, description = "Prometheus text", content_type = "application/openmetrics-text")))]
 pub(super) async fn metrics(State(api): State<Arc<Api>>, _: Observer) -> Response {
     let mut text = String::new();
     let now = status_registry(&api.status().await, api.memory.used());

@@ -12,7 +12,7 @@ use axum::{Json, Router, middleware};
 use kedge_trust::Code;
 use kedge_wire::ProblemBody;
 use utoipa::openapi::security::{SecurityRequirement, SecurityScheme};
-use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder, Schema};
 use utoipa::{Modify, OpenApi};
 
 use super::caller::Observer;
@@ -46,7 +46,7 @@ pub(super) fn router(api: Arc<Api>) -> Router {
         .route("/v1/status", get(reads::status))
         .route(
             "/v1/openapi.json",
-            get(|_: Observer| async { Json(openapi()) }),
+            get(description),
         )
         .route("/metrics", get(metrics::metrics))
         .route_layer(middleware::from_fn_with_state(api.clone(), check_and_time))
@@ -90,6 +90,12 @@ async fn no_such_path(uri: Uri) -> ApiError {
     ApiError::new(Code::NotFound, message)
 }
 
+/// This description.
+#[utoipa::path(get, path = "/v1/openapi.json", tag = "node", responses((status = 200, body = Object)))]
+async fn description(_: Observer) -> Json<utoipa::openapi::OpenApi> {
+    Json(openapi())
+}
+
 /// The API's OpenAPI description.
 pub fn openapi() -> utoipa::openapi::OpenApi {
     Description::openapi()
@@ -115,6 +121,7 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
         reads::chain,
         reads::directory,
         reads::status,
+        description,
         metrics::metrics,
     ),
     components(schemas(ProblemBody)),
@@ -135,6 +142,11 @@ impl Modify for Conventions {
         api.components
             .get_or_insert_default()
             .add_security_scheme("key", scheme);
+        // A listed transaction has an account's fields beside its own.
+        let schemas = &mut api.components.get_or_insert_default().schemas;
+        if let Some(RefOr::T(Schema::Object(account))) = schemas.get_mut("NewAccount") {
+            account.additional_properties = None;
+        }
         api.security = Some(vec![SecurityRequirement::new("key", [""; 0])]);
         let error = ResponseBuilder::new()
             .description("503: never applied, try again. 504: send the same request again.")
@@ -148,10 +160,13 @@ impl Modify for Conventions {
             .flat_map(|path| [&mut path.get, &mut path.post])
             .flatten()
         {
-            operation
-                .responses
-                .responses
-                .insert("default".into(), error.clone().into());
+            let replies = &mut operation.responses.responses;
+            if let Some(RefOr::T(done)) = replies.get_mut("200")
+                && done.description.is_empty()
+            {
+                done.description = "Done.".into();
+            }
+            replies.insert("default".into(), error.clone().into());
         }
     }
 }
