@@ -9,7 +9,16 @@ from kedge.errors import (
     SequenceConflict,
     Unavailable,
 )
-from kedge.model import Account, AccountChange, NewAccount, Outcome, Page, Payment
+from kedge.model import (
+    Account,
+    AccountChange,
+    Movement,
+    NewAccount,
+    Outcome,
+    Page,
+    Payment,
+    Statement,
+)
 
 __all__ = [
     "Account",
@@ -18,6 +27,7 @@ __all__ = [
     "Client",
     "HistoryLost",
     "KedgeError",
+    "Movement",
     "NewAccount",
     "Outcome",
     "OutcomeUnknown",
@@ -25,5 +35,6 @@ __all__ = [
     "Payment",
     "Refused",
     "SequenceConflict",
+    "Statement",
     "Unavailable",
 ]

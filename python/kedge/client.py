@@ -9,13 +9,32 @@ import random
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import asdict, fields
+from datetime import datetime
 from os import PathLike
 from pathlib import Path
-from typing import Self
+from typing import Self, Unpack
 from urllib.parse import urlencode
 
-from kedge.errors import HistoryLost, OutcomeUnknown, Refused, SequenceConflict, Unavailable
-from kedge.model import Account, AccountChange, Json, NewAccount, Outcome, Page, Payment
+from kedge.errors import (
+    HistoryLost,
+    KedgeError,
+    OutcomeUnknown,
+    Refused,
+    SequenceConflict,
+    Unavailable,
+)
+from kedge.model import (
+    Account,
+    AccountChange,
+    Filter,
+    Json,
+    Movement,
+    NewAccount,
+    Outcome,
+    Page,
+    Payment,
+    Statement,
+)
 from kedge.transport import Broken, Connection, Credentials, NotSent, Response, segment
 
 FIRST_PAUSE = 0.02
@@ -74,8 +93,44 @@ class Client:
         body = {"changes": [asdict(change) for change in changes]}
         return list(self.call("/v1/account-changes", body).json()["results"])
 
-    def account(self, account_id: str) -> Account:
-        return _account(self.call(f"/v1/accounts/{segment(account_id)}").json())
+    def account(
+        self, account_id: str, *, as_of: int | None = None, at: datetime | None = None
+    ) -> Account:
+        """The account now, or just after the transaction `as_of`, or at a time."""
+        path = _path(f"/v1/accounts/{segment(account_id)}", as_of=as_of, at=at)
+        return _account(self.call(path).json())
+
+    def statement(
+        self, account_id: str, since: datetime | None = None, until: datetime | None = None
+    ) -> Statement:
+        """The movements from `since` to just before `until`: by default, from the start to now."""
+        if since and until and since > until:
+            raise ValueError("the statement would end before it begins")
+        closing = self.account(account_id, at=until)
+        opening = balance = self._opening_balance(closing, since) if since else 0
+        movements = []
+        for each in self.transactions(account=account_id, since=since, until=until):
+            if each["seqno"] > closing.as_of:
+                break
+            if each["status"] == "settled":
+                other, sign = ("to", -1) if each["from"] == account_id else ("from", 1)
+                amount = sign * each["amount"]
+                balance += amount
+                place = each["seqno"], each["time"]
+                movements.append(Movement(*place, each[other], amount, balance, each["reference"]))
+        if balance != closing.balance:
+            raise KedgeError("the movements do not lead to the closing balance; ask again")
+        return Statement(opening, movements, closing)
+
+    def _opening_balance(self, closing: Account, since: datetime) -> int:
+        try:
+            opening = self.account(closing.id, at=since)
+        except Refused as refusal:
+            if refusal.code != "not_found":
+                raise
+            return 0
+        # If no time has reached `since` yet, the ledger may have gone on since it was closed.
+        return min(opening, closing, key=lambda account: account.as_of).balance
 
     def accounts(self) -> Iterator[Account]:
         """Every account that the caller may read, in order of id."""
@@ -86,28 +141,35 @@ class Client:
             after = listed["next"]
 
     def page(
-        self, start: int | None = None, *, cursor: str | None = None, wait: float = 0
+        self,
+        start: int | None = None,
+        *,
+        cursor: str | None = None,
+        wait: float = 0,
+        **only: Unpack[Filter],
     ) -> Page:
         """One page, from the seqno `start` or after `cursor`. An empty one takes `wait` seconds.
 
         It raises `HistoryLost` if what was read before has been lost in a recovery.
         """
         place = {"from": start, "cursor": cursor, "limit": PAGE, "wait": wait or None}
-        page = self.call(_path("/v1/transactions", **place), hold=wait).json()
+        page = self.call(_path("/v1/transactions", **place, **only), hold=wait).json()
         return Page(page["transactions"], page["cursor"], page["next"] is None)
 
-    def transactions(self, start: int = 1) -> Iterator[Json]:
+    def transactions(self, start: int = 1, **only: Unpack[Filter]) -> Iterator[Json]:
         """Every transaction that the caller may read, from the seqno `start`, in ledger order."""
-        page = self.page(start)
+        page = self.page(start, **only)
         yield from page.transactions
         while not page.is_last:
-            page = self.page(cursor=page.cursor)
+            page = self.page(cursor=page.cursor, **only)
             yield from page.transactions
 
-    def feed(self, start: int | None = None, *, cursor: str | None = None) -> Iterator[Page]:
+    def feed(
+        self, start: int | None = None, *, cursor: str | None = None, **only: Unpack[Filter]
+    ) -> Iterator[Page]:
         """Pages for ever, each as soon as it has a transaction, or else after a few seconds."""
         while True:
-            page = self.page(start, cursor=cursor, wait=FEED_WAIT)
+            page = self.page(start, cursor=cursor, wait=FEED_WAIT, **only)
             yield page
             start, cursor = None, page.cursor
 
@@ -212,7 +274,11 @@ def _account(found: Json) -> Account:
 
 
 def _path(path: str, **parameters: object) -> str:
-    given = {name: value for name, value in parameters.items() if value is not None}
+    given = {
+        name: value.isoformat() if isinstance(value, datetime) else value
+        for name, value in parameters.items()
+        if value is not None
+    }
     return f"{path}?{urlencode(given)}"
 
 

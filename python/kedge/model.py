@@ -1,7 +1,8 @@
 """The values that a bank sends and gets. Amounts are integers in minor units."""
 
 from dataclasses import dataclass
-from typing import Any
+from datetime import datetime
+from typing import Any, Literal, TypedDict
 
 Json = dict[str, Any]
 
@@ -80,3 +81,33 @@ class Page:
     transactions: list[Json]
     cursor: str
     is_last: bool
+
+
+class Filter(TypedDict, total=False):
+    """Which transactions a page holds. A time needs its zone, and `until` is exclusive."""
+
+    account: str
+    since: datetime | None
+    until: datetime | None
+    kinds: Literal["payments", "all"]
+
+
+@dataclass(frozen=True)
+class Movement:
+    """A settled payment as one account sees it: `amount` is negative if that account paid."""
+
+    seqno: int
+    time: str | None
+    counterparty: str
+    amount: int
+    balance: int
+    reference: str
+
+
+@dataclass(frozen=True)
+class Statement:
+    """An account's movements, which lead from `opening_balance` to `closing.balance`."""
+
+    opening_balance: int
+    movements: list[Movement]
+    closing: Account

@@ -12,6 +12,8 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from kedge import Client
 
+PAYER, PAYEE = "../Zürich ?#%", ".."
+
 
 class Cluster:
     def __init__(self, program, home):

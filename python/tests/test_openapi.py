@@ -8,10 +8,10 @@ from pathlib import Path
 import pytest
 from openapi_schema_validator import OAS31Validator, oas31_format_checker
 from openapi_spec_validator import validate
-from test_real_cluster import PAYEE, PAYER, cluster  # noqa: F401
 
 from kedge import Payment
 from kedge.transport import segment
+from real_cluster import PAYEE, PAYER
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
 KEY = "ab" * 32
@@ -21,7 +21,9 @@ BODIES = {
             {"id": "new", "bank": bank, "currency": "EUR"} for bank in ("bank01", "bank01", "none")
         ]
     },
-    "/v1/account-changes": {"changes": [{"id": name, "frozen": True} for name in ("new", "new", "x")]},
+    "/v1/account-changes": {
+        "changes": [{"id": name, "frozen": True} for name in ("new", "new", "x")]
+    },
     "/v1/directory": {"changes": [{"add_auditor": {"key": KEY}}, {"revoke_key": {"key": KEY}}]},
     "/v1/payments": {
         "channel": "gw",
@@ -41,7 +43,7 @@ def matches(description, schema, value):
     OAS31Validator(whole, format_checker=oas31_format_checker).validate(value)
 
 
-def exchange(cluster, caller, path, body):  # noqa: F811
+def exchange(cluster, caller, path, body):
     """The status, the content type and the body, as plain curl gets them."""
     keys = ["--cert", cluster.home / f"{caller}.pem", "--key", cluster.home / f"{caller}.key"]
     data = [] if body is None else ["-d", json.dumps(body)]
@@ -56,7 +58,7 @@ def test_the_description_is_valid_openapi(description):
     validate(description)
 
 
-def test_every_real_reply_is_as_described(cluster, description):  # noqa: F811
+def test_every_real_reply_is_as_described(cluster, description):
     cluster.do("recover")
     with cluster.client("banks/bank01") as bank:
         (paid,) = bank.channel("first").pay([Payment(PAYER, PAYEE, 1, "EUR")])
@@ -68,13 +70,19 @@ def test_every_real_reply_is_as_described(cluster, description):  # noqa: F811
         for route, methods in description["paths"].items()
         for method, operation in methods.items()
     ]
+    # The writes come first, so that the reads have every kind of transaction to show.
+    operations.sort(key=lambda each: (each[0] == "get", each[1] != "/v1/accounts"))
     kinds = set()
-    for method, route, operation in sorted(operations, key=lambda each: each[0], reverse=True):
+    for method, route, operation in operations:
         needed = [each for each in operation.get("parameters", []) if each["required"]]
-        query = "&".join(f"{each['name']}={{{each['name']}}}" for each in needed if each["in"] == "query")
+        query = "&".join(
+            f"{each['name']}={{{each['name']}}}" for each in needed if each["in"] == "query"
+        )
         body = BODIES.get(route, {}) if method == "post" else None
         if "requestBody" in operation:
-            matches(description, operation["requestBody"]["content"]["application/json"]["schema"], body)
+            matches(
+                description, operation["requestBody"]["content"]["application/json"]["schema"], body
+            )
         statuses = set()
         for caller, more in [("operator", ""), ("banks/bank01", ""), ("operator", "&unknown=1")]:
             path = f"{route}?{query}{more}".format(**values)
@@ -90,7 +98,7 @@ def test_every_real_reply_is_as_described(cluster, description):  # noqa: F811
     assert kinds >= {"genesis", "change", "account", "account_change", "payment", "endorsement"}
 
 
-def test_the_dashboard_and_the_alerts_use_only_metrics_that_exist(cluster):  # noqa: F811
+def test_the_dashboard_and_the_alerts_use_only_metrics_that_exist(cluster):
     cluster.curl("/v1/status")
     served = set(re.findall(r"^kedge_\w+", cluster.curl("/metrics").decode(), re.MULTILINE))
     assert json.loads((DEPLOY / "dashboard.json").read_text())["panels"]

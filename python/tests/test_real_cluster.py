@@ -1,30 +1,13 @@
 """Plain curl, other people's COSE libraries and this package, against a running cluster."""
 
 import json
+from datetime import datetime
 
 import pytest
 
-from kedge import NewAccount, Payment, Refused, SequenceConflict
+from kedge import AccountChange, Movement, NewAccount, Payment, Refused, SequenceConflict
 from kedge.verifier import Anchor, Rejected, verify_receipt
-from real_cluster import Cluster, check_with_public_libraries
-
-PAYER, PAYEE = "../Zürich ?#%", ".."
-
-
-@pytest.fixture(scope="module")
-def cluster(program, tmp_path_factory):
-    cluster = Cluster(program, tmp_path_factory.mktemp("kedge") / "cluster")
-    try:
-        cluster.do("up", "--replicas", "3", "--banks", "2")
-        with cluster.client("operator") as operator:
-            accounts = [
-                NewAccount(PAYER, "bank01", "EUR", 10**6),
-                NewAccount(PAYEE, "bank02", "EUR"),
-            ]
-            operator.open_accounts(accounts)
-        yield cluster
-    finally:
-        cluster.do("down")
+from real_cluster import PAYEE, PAYER, check_with_public_libraries
 
 
 def test_public_libraries_verify_a_receipt_fetched_with_curl(cluster):

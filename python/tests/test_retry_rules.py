@@ -8,7 +8,16 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from kedge import Client, HistoryLost, Outcome, OutcomeUnknown, Payment, Refused, SequenceConflict, Unavailable
+from kedge import (
+    Client,
+    HistoryLost,
+    Outcome,
+    OutcomeUnknown,
+    Payment,
+    Refused,
+    SequenceConflict,
+    Unavailable,
+)
 
 HANG_UP = (None, None)
 SETTLED = (200, {"results": [{"seqno": 7, "status": "settled"}]})

@@ -7,9 +7,9 @@ use kedge_books::limits::check_name;
 use kedge_books::{AccountChange, Change, NewAccount, Payment, Transaction};
 use kedge_trust::{Epoch, Seqno};
 use kedge_wire::{
-    Account, AccountChangeResult, AccountChangesRequest, AccountResult, Accounts,
-    AccountsParameters, AccountsRequest, ChangesRequest, ChannelPosition, Channels, Listing,
-    MAX_WAIT_SECONDS, NamedChannel, Page, PageParameters, PaymentResult, PaymentsRequest,
+    Account, AccountChangeResult, AccountChangesRequest, AccountParameters, AccountResult,
+    Accounts, AccountsParameters, AccountsRequest, ChangesRequest, ChannelPosition, Channels,
+    Listing, MAX_WAIT_SECONDS, NamedChannel, Page, PageParameters, PaymentResult, PaymentsRequest,
     Recoveries, Recovery, Results, Status,
 };
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -78,6 +78,15 @@ impl Client {
 
     pub async fn account(&self, id: &str) -> Result<Account, Error> {
         self.get(&format!("/v1/accounts/{}", segment(id)?)).await
+    }
+
+    /// An account as it stood at a seqno or a time.
+    pub async fn account_then(&self, id: &str, when: &AccountParameters) -> Result<Account, Error> {
+        self.get(&with_query(
+            &format!("/v1/accounts/{}", segment(id)?),
+            when,
+        )?)
+        .await
     }
 
     /// Some of the caller's accounts, in order of id.

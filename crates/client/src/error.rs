@@ -21,6 +21,8 @@ pub enum Error {
     Unresolved { sequence: u64 },
     #[error("the service's reply is not the expected JSON: {0}")]
     BadReply(#[from] serde_json::Error),
+    #[error("the statement's movements do not lead to its closing balance; ask for it again")]
+    Unbalanced,
     #[error("cannot use {}: {cause}", path.display())]
     File { path: PathBuf, cause: String },
     #[error("{0}")]
@@ -42,7 +44,7 @@ impl Error {
             Self::Refused { problem, .. } => Code::named(&problem.code),
             Self::Unavailable { .. } => Code::Unavailable,
             Self::OutcomeUnknown { .. } | Self::Unresolved { .. } => Code::OutcomeUnknown,
-            Self::BadReply(_) => Code::BadReply,
+            Self::BadReply(_) | Self::Unbalanced => Code::BadReply,
             Self::File { .. } | Self::Settings(_) => Code::BadSettings,
         }
     }

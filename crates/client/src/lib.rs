@@ -28,6 +28,7 @@ mod error;
 mod feed;
 mod retry;
 mod route;
+mod statement;
 mod transport;
 
 use std::path::PathBuf;
@@ -39,6 +40,7 @@ pub use error::Error;
 pub use feed::Feed;
 pub use kedge_books::{AccountChange, Change, Member, NewAccount, Payment, Transaction};
 pub use kedge_wire as wire;
+pub use statement::{Movement, Statement};
 
 use crate::route::Route;
 use crate::transport::Transport;

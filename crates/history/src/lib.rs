@@ -3,13 +3,15 @@
 //! Both read sealed segments through `kedge-ledger`, and so believe only what hashes to the
 //! committed root. All calls block.
 
+mod index;
 mod maintenance;
 mod seqnos;
 mod view;
 
+pub use index::{AccountIndex, Shape};
 pub use kedge_ledger::Error;
 pub use maintenance::{
     Arrival, Coverage, Holdings, Maintenance, MaintenanceStatus, Pace, Peer, Settings, Worker,
 };
 pub use seqnos::Seqnos;
-pub use view::{History, Page, Vetted};
+pub use view::{History, Page, Past, Present, Vetted};

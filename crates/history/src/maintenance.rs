@@ -40,7 +40,7 @@ use parking_lot::Mutex;
 pub use inventory::{Arrival, Holdings};
 pub use status::{Coverage, MaintenanceStatus};
 
-use crate::History;
+use crate::{AccountIndex, History};
 use released::Releasable;
 use state::State;
 
@@ -114,6 +114,11 @@ impl Maintenance {
             workers.push(Box::new(archive::ArchiveWorker::new(guarded)));
         }
         workers
+    }
+
+    /// The worker that makes `index`. It lets go of the disk with the others.
+    pub fn indexer(&self, index: &AccountIndex, disk_budget: Option<u64>) -> Box<dyn Worker> {
+        index.worker(self.disk.clone(), disk_budget)
     }
 
     /// Takes in the peers' latest answers. Reads of `history` may then ask those peers.

@@ -8,6 +8,8 @@
 
 mod blocks;
 mod page;
+mod select;
+mod statement;
 mod vetted;
 
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use kedge_trust::{Chain, Hash, Link, Receipt, Seqno, Sidecar};
 use parking_lot::RwLock;
 
 pub use page::Page;
+pub use statement::{Past, Present};
 pub use vetted::Vetted;
 
 use crate::Error;

@@ -1,8 +1,8 @@
 //! The query parameters of reads.
 
-use kedge_trust::Seqno;
-use serde::{Deserialize, Serialize};
-use utoipa::IntoParams;
+use kedge_trust::{Seqno, Time};
+use serde::{Deserialize, Deserializer, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
 /// The longest that a page is held open.
 pub const MAX_WAIT_SECONDS: f64 = 60.0;
@@ -19,9 +19,30 @@ pub struct PageParameters {
     /// The most transactions to return. The default is 1,000.
     #[param(minimum = 1, maximum = 10000)]
     pub limit: Option<usize>,
+    /// Only those that name this account, which must be one that the caller may read.
+    pub account: Option<String>,
+    /// Only those of this time or later. One that has no time counts as earlier than any.
+    #[serde(default, deserialize_with = "time")]
+    #[param(value_type = Option<String>, format = DateTime)]
+    pub since: Option<Time>,
+    /// Only those before this time.
+    #[serde(default, deserialize_with = "time")]
+    #[param(value_type = Option<String>, format = DateTime)]
+    pub until: Option<Time>,
+    /// The default is `payments` for a bank or with `account`, and otherwise `all`.
+    #[param(inline)]
+    pub kinds: Option<Kinds>,
     /// Seconds to hold an empty page open, in case a transaction comes.
     #[param(minimum = 0, maximum = 60)]
     pub wait: Option<f64>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Kinds {
+    Payments,
+    /// For a bank, also the changes to its own keys and accounts.
+    All,
 }
 
 impl PageParameters {
@@ -40,4 +61,35 @@ pub struct AccountsParameters {
     /// The most accounts to return. The default is 1,000.
     #[param(minimum = 1, maximum = 10000)]
     pub limit: Option<usize>,
+}
+
+/// When an account is read. With neither, now.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct AccountParameters {
+    /// Just after this transaction.
+    #[param(value_type = Option<u64>)]
+    pub as_of: Option<Seqno>,
+    /// After every transaction that is earlier than this time.
+    #[serde(default, deserialize_with = "time")]
+    #[param(value_type = Option<String>, format = DateTime)]
+    pub at: Option<Time>,
+}
+
+/// Reads RFC 3339, or a date for the start of that day in UTC.
+pub fn parse_time(text: &str) -> Result<Time, String> {
+    let time = text
+        .parse()
+        .or_else(|_| format!("{text}T00:00:00Z").parse());
+    time.map_err(|_| {
+        format!(
+            "{text:?} is not a time such as 2027-01-31T16:00:00Z, or a date such as 2027-01-31. \
+             A time needs its Z or its offset, whose + is %2B in a URL"
+        )
+    })
+}
+
+fn time<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Time>, D::Error> {
+    let time = parse_time(&String::deserialize(from)?);
+    time.map(Some).map_err(serde::de::Error::custom)
 }

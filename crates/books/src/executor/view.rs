@@ -76,6 +76,12 @@ impl<'a> View<'a> {
         })
     }
 
+    /// An account's place in the order of opening, by which a [`crate::Delta`] knows it.
+    pub fn account_number(&self, id: &str) -> Option<usize> {
+        let (account, _) = self.books.find(id.as_bytes())?;
+        Some(account.get()).filter(|number| *number < self.account_count())
+    }
+
     pub fn account_ids(&self) -> AccountIds {
         let chunks = self.books.state.accounts.chunks.iter();
         AccountIds {

@@ -114,6 +114,24 @@ impl Delta {
         self.seqno
     }
 
+    /// The balance that it gives the account of that number, if that changed.
+    pub fn balance(&self, account: usize) -> Option<i64> {
+        let (chunk, wanted) = AccountNumber::new(account).place();
+        let section = self
+            .sections
+            .iter()
+            .find(|section| section.chunk == chunk)?;
+        let (mut reader, mut next) = (Reader::new(self.part(&section.balances)), 0usize);
+        loop {
+            let slot = next.checked_add(reader.varint().ok()? as usize)?;
+            let balance = unzigzag(reader.varint().ok()?);
+            if slot >= wanted {
+                return (slot == wanted).then_some(balance);
+            }
+            next = slot + 1;
+        }
+    }
+
     fn part(&self, range: &Range<usize>) -> &[u8] {
         &self.bytes[range.clone()]
     }

@@ -142,6 +142,7 @@ impl Node {
             name,
             key: key.fingerprint(),
             spki: key.spki(),
+            secret: key.secret(),
             host: host_and_port(&config.url)?.0,
             operator: folder::key_in_certificate(&config.operator)?,
             peers,

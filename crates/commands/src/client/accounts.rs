@@ -4,9 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use kedge_client::wire::{
-    Account, AccountChangeResult, AccountResult, AccountsParameters, MAX_ITEMS, MAX_PAGE, Results,
+    Account, AccountChangeResult, AccountParameters, AccountResult, AccountsParameters, MAX_ITEMS,
+    MAX_PAGE, Results, parse_time,
 };
 use kedge_client::{AccountChange, Error, NewAccount};
+use kedge_trust::{Seqno, Time};
 use serde::Serialize;
 
 use super::connection::Connection;
@@ -142,13 +144,27 @@ fn print_results<R: Serialize>(
 pub struct Balance {
     /// The account's id
     id: String,
+    /// As it stood just after this transaction
+    #[arg(long, value_name = "SEQNO")]
+    as_of: Option<u64>,
+    /// As it stood at this time, or at the start of this day in UTC
+    #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with = "as_of")]
+    at: Option<Time>,
     #[command(flatten)]
     connection: Connection,
 }
 
 impl Balance {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
-        let account = self.connection.client()?.account(&self.id).await?;
+        let when = AccountParameters {
+            as_of: self.as_of.map(Seqno),
+            at: self.at,
+        };
+        let account = self
+            .connection
+            .client()?
+            .account_then(&self.id, &when)
+            .await?;
         out.print(&account, table([&account]))
     }
 }

@@ -7,6 +7,7 @@ mod nodes;
 mod pay;
 mod recoveries;
 mod rows;
+mod statement;
 mod status;
 pub mod table;
 mod transactions;
@@ -28,6 +29,8 @@ pub enum Command {
     Balance(accounts::Balance),
     /// List accounts in order of id
     Accounts(accounts::Accounts),
+    /// Show an account's opening balance, each movement, and its closing balance
+    Statement(statement::Statement),
     /// List transactions in ledger order
     Transactions(transactions::Transactions),
     /// Show one transaction
@@ -67,6 +70,7 @@ impl Command {
                 Self::Transaction(command) => command.run(out).await,
                 Self::Recoveries(command) => command.run(out).await,
                 Self::Acknowledge(command) => command.run(out).await,
+                Self::Statement(command) => command.run(out).await,
                 Self::Pay(command) => command.run(out).await,
                 Self::Balance(command) => command.run(out).await,
                 Self::Transactions(command) => command.run(out).await,

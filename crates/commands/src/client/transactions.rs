@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use kedge_client::Client;
-use kedge_client::wire::{MAX_PAGE, PageParameters};
-use kedge_trust::{Anchor, Seqno};
+use kedge_client::wire::{Kinds, MAX_PAGE, PageParameters, parse_time};
+use kedge_trust::{Anchor, Seqno, Time};
 use serde_json::json;
 
 use super::connection::Connection;
@@ -23,6 +23,18 @@ pub struct Transactions {
     /// The most transactions to list
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(1..=MAX_PAGE as i64))]
     limit: u16,
+    /// Only those that name this account
+    #[arg(long, value_name = "ID")]
+    account: Option<String>,
+    /// Only those from this time on, or from the start of this day in UTC
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<Time>,
+    /// Only those before this one
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<Time>,
+    /// With `all`, a bank also sees the changes to its keys and accounts
+    #[arg(long, value_parser = ["payments", "all"])]
+    kinds: Option<String>,
     /// If there is none yet, wait this long for one
     #[arg(long, value_name = "SECONDS")]
     wait: Option<f64>,
@@ -37,6 +49,16 @@ impl Transactions {
             from: self.from.map(Seqno),
             cursor: self.cursor,
             limit: Some(limit),
+            account: self.account,
+            since: self.since,
+            until: self.until,
+            kinds: self.kinds.map(|kinds| {
+                if kinds == "all" {
+                    Kinds::All
+                } else {
+                    Kinds::Payments
+                }
+            }),
             wait: self.wait,
         };
         let mut page = client.page(&which).await?;

@@ -5,3 +5,4 @@ mod fixture;
 mod maintenance;
 mod reads;
 mod rig;
+mod statements;

@@ -7,7 +7,6 @@
 //! - A connection's limits are chosen for whoever held its key when it was made. It closes when
 //!   that changes.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,31 +16,23 @@ use axum::http::header::EXPECT;
 use axum::http::{Method, Request, Response, Uri};
 use axum::response::IntoResponse;
 use bytes::{Buf, Bytes};
-use http_body_util::{BodyExt, Full};
-use hyper::body::Incoming;
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use http_body_util::BodyExt;
 use kedge_trust::Fingerprint;
 use tokio::time::{Instant, sleep};
-use tokio_rustls::server::TlsStream;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use super::caller::ProvenKey;
 use super::error::ApiError;
 use super::shares::{Holder, Portion};
-use super::{Api, body, http2};
+use super::{Api, body};
 use crate::Refusal;
-use crate::tls::Socket;
 
 pub(super) const MAX_HEAD_BYTES: usize = 16 << 10;
 /// What a request costs to hold, apart from its path, its body and its reply.
 const REQUEST_BYTES: usize = 8 << 10;
 /// The same for one that is only told that there is no room for it.
 const REFUSAL_BYTES: usize = 2 << 10;
-/// How long an HTTP/1.1 connection may go without completing a request's head.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a connection without a listed key stays open.
 const UNLISTED_LIFETIME: Duration = Duration::from_secs(30);
 /// How long the requests under way have to finish, once a connection is to close.
@@ -82,26 +73,8 @@ impl Connection {
         })
     }
 
-    pub(super) async fn serve(
-        self: Arc<Self>,
-        mut stream: TlsStream<Socket>,
-        is_http2: bool,
-    ) -> io::Result<()> {
-        stream.get_mut().0.adopt()?;
-        let serving = async {
-            match is_http2 {
-                true => Box::pin(http2::serve(self.clone(), stream)).await,
-                false => Box::pin(self.clone().http1(stream)).await,
-            }
-        };
-        tokio::select! {
-            biased;
-            served = serving => served,
-            () = self.overdue() => Ok(()),
-        }
-    }
-
-    async fn overdue(&self) {
+    /// Ends when the connection must be dropped, whatever it is doing.
+    pub(super) async fn overdue(&self) {
         let opened = Instant::now();
         let watch = async {
             while self.holder.is_some() || opened.elapsed() < UNLISTED_LIFETIME {
@@ -125,29 +98,6 @@ impl Connection {
             }
             Some(Err(_)) | None => self.holder.clone(),
         }
-    }
-
-    async fn http1(self: Arc<Self>, mut stream: TlsStream<Socket>) -> io::Result<()> {
-        stream.get_mut().1.set_buffer_limit(Some(MAX_HEAD_BYTES));
-        let service = service_fn(|request: Request<Incoming>| {
-            let (this, admitted) = (self.clone(), self.admit(request.map(Body::new)));
-            async move {
-                let admitted = admitted.ok_or_else(|| io::Error::other("no room for a request"))?;
-                io::Result::Ok(this.answer(admitted).await.map(Full::new))
-            }
-        });
-        let serving = http1::Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(IDLE_TIMEOUT)
-            .half_close(true)
-            .max_buf_size(MAX_HEAD_BYTES)
-            .serve_connection(TokioIo::new(stream), service);
-        tokio::pin!(serving);
-        if let Some(served) = self.closing.run_until_cancelled(serving.as_mut()).await {
-            return served.map_err(io::Error::other);
-        }
-        serving.as_mut().graceful_shutdown();
-        serving.await.map_err(io::Error::other)
     }
 
     /// `None` if the caller has not even read the refusals that it was sent.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use futures::FutureExt;
 use kedge_books::Principal;
 use kedge_trust::Fingerprint;
 use tokio::net::{TcpListener, TcpStream};
@@ -20,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::connection::Connection;
 use super::shares::Shares;
 use super::strangers::{Place, Strangers};
-use super::{Api, routes};
+use super::{Api, http1, http2, routes};
 use crate::descriptors::Budget;
 use crate::https_threads;
 use crate::service::{PeerStanding, Service};
@@ -143,7 +144,7 @@ impl Listener {
         let connection = Connection::new(self.api.clone(), self.router.clone(), key);
         let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
         let holder = connection.holder.clone();
-        let serving = retired.run_until_cancelled_owned(connection.serve(stream, is_http2));
+        let serving = retired.run_until_cancelled_owned(http(connection, stream, is_http2));
         let thread = https_threads::next()?;
         // What a socket counts against goes to its thread with it, and is dropped after it.
         let task = if holder.is_some() {
@@ -162,6 +163,23 @@ impl Listener {
 
     async fn move_to_unlisted(&self, _handshake: Place, from: IpAddr) -> Place {
         self.unlisted.join(Budget::now().unlisted, from).await
+    }
+}
+
+async fn http(
+    connection: Arc<Connection>,
+    mut stream: TlsStream<Socket>,
+    is_http2: bool,
+) -> io::Result<()> {
+    stream.get_mut().0.adopt()?;
+    let serving = match is_http2 {
+        true => http2::serve(connection.clone(), stream).boxed(),
+        false => http1::serve(connection.clone(), stream).boxed(),
+    };
+    tokio::select! {
+        biased;
+        served = serving => served,
+        () = connection.overdue() => Ok(()),
     }
 }
 

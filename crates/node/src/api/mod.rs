@@ -9,6 +9,7 @@ mod body;
 mod caller;
 mod connection;
 mod error;
+mod http1;
 mod http2;
 mod listener;
 mod metrics;

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::Api;
 use super::caller::Caller;
 use super::error::ApiError;
-use super::query::{Answer, HistoryQuery, PageQuery, Query, Start};
+use super::query::{Answer, Filter, HistoryQuery, PageQuery, Query, Start};
 use super::reads::{JSON, Parameters, Reply, ask, page_size, reply};
 
 /// The least time between two looks for one waiting caller. Without it, one whose payments are rare
@@ -65,5 +65,11 @@ fn page_query(parameters: PageParameters) -> Result<PageQuery, ApiError> {
     Ok(PageQuery {
         start,
         limit: page_size(parameters.limit)?,
+        filter: Filter {
+            account: parameters.account,
+            since: parameters.since,
+            until: parameters.until,
+            kinds: parameters.kinds,
+        },
     })
 }

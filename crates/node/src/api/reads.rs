@@ -11,8 +11,8 @@ use axum::response::{IntoResponse, Response};
 use kedge_books::Transaction;
 use kedge_trust::Seqno;
 use kedge_wire::{
-    Account, Accounts, AccountsParameters, ChannelPosition, Channels, Listing, MAX_PAGE,
-    Recoveries, Status,
+    Account, AccountParameters, Accounts, AccountsParameters, ChannelPosition, Channels, Listing,
+    MAX_PAGE, Recoveries, Status,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -20,7 +20,7 @@ use utoipa::IntoParams;
 use super::Api;
 use super::caller::{Caller, Observer};
 use super::error::ApiError;
-use super::query::{Answer, HistoryQuery, Query, StateQuery, only_bank};
+use super::query::{Answer, HistoryQuery, Moment, Query, StateQuery, only_bank};
 
 const DEFAULT_PAGE: usize = 1000;
 /// Room for a receipt or a sidecar, and for each transaction listed, until the size is known.
@@ -32,15 +32,24 @@ pub(super) const JSON: &str = "application/json";
 pub(super) type Reply = Result<Response, ApiError>;
 pub(super) type Parameters<T> = Result<extract::Query<T>, QueryRejection>;
 
-/// An account and its balance.
+/// An account and its balance, now or in the past.
 #[utoipa::path(get, path = "/v1/accounts/{id}", tag = "bank",
-    params(("id" = String, Path)), responses((status = 200, body = Account)))]
+    params(("id" = String, Path), AccountParameters), responses((status = 200, body = Account)))]
 pub(super) async fn account(
     State(api): State<Arc<Api>>,
     caller: Caller,
     id: Result<Path<String>, PathRejection>,
+    parameters: Parameters<AccountParameters>,
 ) -> Reply {
-    answer(&api, caller, Query::State(StateQuery::Account(id?.0))).await
+    let (id, AccountParameters { as_of, at }) = (id?.0, parameters?.0);
+    let query = match (as_of.map(Moment::After), at.map(Moment::Before)) {
+        (None, None) => Query::State(StateQuery::Account(id)),
+        (Some(_), Some(_)) => return Err(ApiError::malformed("give as_of or at, not both")),
+        (Some(moment), _) | (_, Some(moment)) => {
+            Query::History(HistoryQuery::PastAccount(id, moment))
+        }
+    };
+    answer(&api, caller, query).await
 }
 
 /// The last request applied on one of the bank's channels.

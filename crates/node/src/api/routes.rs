@@ -1,6 +1,6 @@
 //! The table of routes, and the OpenAPI description that is generated from their handlers.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use axum::extract::{MatchedPath, Request, State};
@@ -17,7 +17,8 @@ use utoipa::{Modify, OpenApi};
 
 use super::caller::Observer;
 use super::error::ApiError;
-use super::{Api, body, metrics, pages, parameters, reads, writes};
+use super::parameters::Described;
+use super::{Api, body, metrics, pages, reads, writes};
 
 pub(super) fn router(api: Arc<Api>) -> Router {
     Router::new()
@@ -44,10 +45,7 @@ pub(super) fn router(api: Arc<Api>) -> Router {
             post(writes::acknowledge),
         )
         .route("/v1/status", get(reads::status))
-        .route(
-            "/v1/openapi.json",
-            get(description),
-        )
+        .route("/v1/openapi.json", get(description))
         .route("/metrics", get(metrics::metrics))
         .route_layer(middleware::from_fn_with_state(api.clone(), check_and_time))
         .method_not_allowed_fallback(wrong_method)
@@ -61,8 +59,9 @@ async fn check_and_time(
     request: Request,
     next: Next,
 ) -> Response {
+    static PARAMETERS: LazyLock<Described> = LazyLock::new(|| Described::of(openapi()));
     let (started, route) = (Instant::now(), route.as_str());
-    let check = |query| parameters::check(request.method(), route, query);
+    let check = |query| PARAMETERS.check(request.method(), route, query);
     let response = match request.uri().query().map_or(Ok(()), check) {
         Ok(()) => next.run(request).await,
         Err(error) => {

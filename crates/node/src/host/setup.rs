@@ -18,6 +18,8 @@ pub struct Setup {
     /// That key's SubjectPublicKeyInfo, and the host that its HTTPS certificate names.
     pub spki: Vec<u8>,
     pub host: String,
+    /// A secret that follows from that key, with which the replica knows the files that it wrote.
+    pub secret: [u8; 32],
     /// The operator's key, which is trusted until a ledger says who the operator is.
     pub operator: Fingerprint,
     /// The other replicas, likewise.

@@ -25,16 +25,19 @@ impl query::ReadState for Engine {
 impl Running {
     /// Answers from state that reflects everything acknowledged before the call.
     pub(super) async fn answer(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
-        let applied = self.engine.catch_up().await?;
+        self.engine.catch_up().await?;
         match query {
             Query::State(query) => query::from_state(&*self.engine, &caller, query).await,
             Query::History(query) => {
                 let core = &self.engine.core;
+                let read = |view: &View| query::Committed::read(view, &caller, &query);
+                let committed = self.engine.view(read).await?;
                 let ledger = query::Ledger {
-                    directory: self.engine.view(|view| view.directory()).await,
-                    history: self.maintenance.history_to(applied.seqno).await?,
+                    history: self.maintenance.history_to(committed.seqno).await?,
+                    index: self.maintenance.index(),
                     signer: core.signer.clone(),
                     chain: core.chain.clone(),
+                    committed,
                 };
                 offload(move || ledger.answer(&caller, query)).await
             }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kedge_history::{
-    Coverage, History, Holdings, Maintenance, MaintenanceStatus, Pace, Settings, Worker,
+    AccountIndex, Coverage, History, Holdings, Maintenance, MaintenanceStatus, Pace, Settings,
+    Shape, Worker,
 };
 use kedge_restore::{Sources, own_log, write_sidecars};
 use kedge_store::ReplicaId;
@@ -43,6 +44,7 @@ pub struct MaintenanceHandle {
 struct Upkeep {
     history: History,
     maintenance: Maintenance,
+    index: AccountIndex,
     seal_progress: watch::Receiver<SealProgress>,
     status: watch::Sender<MaintenanceStatus>,
     began: Instant,
@@ -67,6 +69,7 @@ impl MaintenanceHandle {
         };
         let upkeep = Arc::new(Upkeep {
             maintenance: Maintenance::new(&history, settings),
+            index: AccountIndex::new(setup.secret, Shape::default()),
             history,
             seal_progress,
             status: watch::Sender::default(),
@@ -107,6 +110,10 @@ impl MaintenanceHandle {
             .map(drop);
         reached.map_err(|_| Refusal::catching_up("this replica is restarting; try another"))?;
         Ok(self.history())
+    }
+
+    pub fn index(&self) -> AccountIndex {
+        self.upkeep.index.clone()
     }
 
     pub fn status(&self) -> MaintenanceStatus {
@@ -189,7 +196,14 @@ struct MaintenanceTask {
 
 impl MaintenanceTask {
     async fn run(self, peers: Peers) {
-        let workers = self.upkeep.maintenance.workers(&self.upkeep.history);
+        let Upkeep {
+            history,
+            maintenance,
+            index,
+            ..
+        } = &*self.upkeep;
+        let mut workers = maintenance.workers(history);
+        workers.push(maintenance.indexer(index, self.replica.host.setup.disk_budget));
         let working = join_all(workers.into_iter().map(|worker| self.work(worker)));
         tokio::join!(biased; self.listen(peers), working, self.refresh_sidecars());
     }
@@ -235,6 +249,7 @@ impl MaintenanceTask {
             status,
             seal_progress,
             began,
+            ..
         } = &*self.upkeep;
         loop {
             let is_complete = status.borrow().coverage == Coverage::Complete;

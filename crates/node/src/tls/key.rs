@@ -15,6 +15,7 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 pub struct NodeKey {
     certified: Arc<CertifiedKey>,
     fingerprint: Fingerprint,
+    secret: [u8; 32],
 }
 
 /// Why a key and its certificate cannot be used.
@@ -61,16 +62,23 @@ impl NodeKey {
         let certificate = certificate_from_pem(certificate)?;
         let fingerprint = super::usable_key(&certificate)?;
         let key = PrivateKeyDer::from_pem_slice(kedge_wire::without_byte_order_mark(key))?;
+        let secret = blake3::derive_key("kedge node secret", key.secret_der());
         let provider = aws_lc_rs::default_provider();
         let certified = CertifiedKey::from_der(vec![certificate.into()], key, &provider)?;
         Ok(Self {
             certified: Arc::new(certified),
             fingerprint,
+            secret,
         })
     }
 
     pub fn fingerprint(&self) -> Fingerprint {
         self.fingerprint
+    }
+
+    /// A secret that only this key's holder can compute.
+    pub fn secret(&self) -> [u8; 32] {
+        self.secret
     }
 
     /// The DER SubjectPublicKeyInfo, for which the service key issues an HTTPS certificate.

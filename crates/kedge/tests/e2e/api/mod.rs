@@ -11,6 +11,7 @@ mod greedy;
 mod input;
 mod load;
 mod losses;
+mod statements;
 mod status;
 
 use std::process::Command;
@@ -29,18 +30,7 @@ struct Service {
 
 impl Service {
     fn up(flags: &str) -> Self {
-        let cluster = Cluster::up(&format!("--replicas 3 --banks 3 {flags}"));
-        let leader = cluster.leader().name;
-        let follower = cluster
-            .replicas()
-            .into_iter()
-            .find(|node| node.name != leader)
-            .unwrap();
-        let service = Self {
-            operator: cluster.operator(),
-            url: follower.url,
-            cluster,
-        };
+        let service = Self::on(Cluster::up(&format!("--replicas 3 --banks 3 {flags}")));
         let owners = [
             ("a1", "bank01"),
             ("a2", "bank01"),
@@ -49,6 +39,31 @@ impl Service {
         ];
         service.open(&owners.map(|(id, bank)| account(id, bank, "EUR", 100)));
         service
+    }
+
+    /// The same replicas, on a history that `kedge synth` made.
+    fn importing(history: &std::path::Path, flags: &str) -> Self {
+        let cluster = Cluster::empty();
+        let up = cluster.command("up --replicas 3").words(flags);
+        up.with("--from", history.join("data"))
+            .with("--identity", history.join("service.pem"))
+            .ok();
+        cluster.settle();
+        Self::on(cluster)
+    }
+
+    fn on(cluster: Cluster) -> Self {
+        let leader = cluster.leader().name;
+        let follower = cluster
+            .replicas()
+            .into_iter()
+            .find(|node| node.name != leader)
+            .unwrap();
+        Self {
+            operator: cluster.operator(),
+            url: follower.url,
+            cluster,
+        }
     }
 
     fn open(&self, accounts: &[Value]) -> Value {

@@ -11,11 +11,12 @@ mod state;
 
 use bytes::Bytes;
 use kedge_books::Principal;
-use kedge_trust::{Code, Seqno};
+use kedge_trust::{Code, Seqno, Time};
+use kedge_wire::Kinds;
 use serde::{Deserialize, Serialize};
 
 pub use self::cursor::{Cursor, Loss};
-pub use self::history::Ledger;
+pub use self::history::{Committed, Ledger};
 pub use self::state::{ReadState, from_state};
 use crate::Refusal;
 
@@ -39,6 +40,7 @@ pub enum StateQuery {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HistoryQuery {
     Page(PageQuery),
+    PastAccount(String, Moment),
     Transaction(Seqno),
     Receipt(Seqno),
     Sidecar(Seqno),
@@ -49,6 +51,22 @@ pub enum HistoryQuery {
 pub struct PageQuery {
     pub start: Start,
     pub limit: usize,
+    pub filter: Filter,
+}
+
+/// Which of the transactions that the caller may see a page holds.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filter {
+    pub account: Option<String>,
+    pub since: Option<Time>,
+    pub until: Option<Time>,
+    pub kinds: Option<Kinds>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Moment {
+    After(Seqno),
+    Before(Time),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,8 +78,12 @@ pub enum Start {
 impl Query {
     /// A page of all that the caller sees by default.
     pub fn page(from: Seqno, limit: usize) -> Self {
-        let start = Start::From(from);
-        Self::History(HistoryQuery::Page(PageQuery { start, limit }))
+        let (start, filter) = (Start::From(from), Filter::default());
+        Self::History(HistoryQuery::Page(PageQuery {
+            start,
+            limit,
+            filter,
+        }))
     }
 }
 

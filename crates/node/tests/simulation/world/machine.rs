@@ -130,6 +130,7 @@ impl Machine {
             Mutex::new(StdRng::from_rng(&mut self.random)),
         );
         Setup {
+            secret: [0; 32],
             name: self.member.name.clone(),
             key: self.member.key,
             spki: kedge_trust::ServiceKey::from_seed(self.member.key.0)

@@ -1,0 +1,122 @@
+//! An account's statement: its opening balance, each movement, and its closing balance.
+
+use kedge_books::{Outcome, Transaction};
+use kedge_trust::{Code, Seqno, Time};
+use kedge_wire::{Account, AccountParameters, MAX_PAGE, PageParameters};
+use serde::Serialize;
+
+use crate::{Client, Error};
+
+/// A statement that is read a page at a time.
+pub struct Statement {
+    /// The balance before the first movement. It is 0 if the account was not open yet.
+    pub opening_balance: i64,
+    /// The account after the last.
+    pub closing: Account,
+    client: Client,
+    balance: i64,
+    /// `None` after the last page.
+    pages: Option<PageParameters>,
+}
+
+/// A settled payment, as one of its two accounts sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Movement {
+    pub seqno: Seqno,
+    pub time: Option<Time>,
+    /// The other account.
+    pub counterparty: String,
+    /// Negative if the account paid.
+    pub amount: i64,
+    /// The balance afterwards.
+    pub balance: i64,
+    pub reference: String,
+}
+
+impl Client {
+    /// The statement from `since` to just before `until`: by default, from the start until now.
+    pub async fn statement(
+        &self,
+        id: &str,
+        since: Option<Time>,
+        until: Option<Time>,
+    ) -> Result<Statement, Error> {
+        if since.zip(until).is_some_and(|(since, until)| since > until) {
+            return Err(Error::Settings(
+                "the statement would end before it begins".into(),
+            ));
+        }
+        let at = async |at| {
+            self.account_then(id, &AccountParameters { as_of: None, at })
+                .await
+        };
+        let closing = at(until).await?;
+        let opening_balance = match since {
+            None => 0,
+            Some(_) => match at(since).await {
+                // No time has reached `since` yet, and the ledger has gone on since it was closed.
+                Ok(opening) if opening.as_of > closing.as_of => closing.balance,
+                Ok(opening) => opening.balance,
+                Err(error) if error.code() == Code::NotFound => 0,
+                Err(error) => return Err(error),
+            },
+        };
+        let pages = PageParameters {
+            account: Some(id.into()),
+            limit: Some(MAX_PAGE),
+            since,
+            until,
+            ..PageParameters::default()
+        };
+        Ok(Statement {
+            opening_balance,
+            closing,
+            client: self.clone(),
+            balance: opening_balance,
+            pages: Some(pages),
+        })
+    }
+}
+
+impl Statement {
+    /// The next movements, which may be none, or `None` once they have all been given and were
+    /// found to lead to the closing balance.
+    pub async fn next(&mut self) -> Result<Option<Vec<Movement>>, Error> {
+        let Some(pages) = &mut self.pages else {
+            return match self.balance == self.closing.balance {
+                true => Ok(None),
+                false => Err(Error::Unbalanced),
+            };
+        };
+        let (page, end) = (self.client.page(pages).await?, self.closing.as_of);
+        pages.go_on_from(page.cursor);
+        self.pages
+            .take_if(|_| page.next.is_none_or(|next| next > end));
+        let within = page
+            .transactions
+            .into_iter()
+            .take_while(|each| each.seqno <= end);
+        Ok(Some(
+            within.filter_map(|each| self.movement(&each)).collect(),
+        ))
+    }
+
+    fn movement(&mut self, transaction: &Transaction) -> Option<Movement> {
+        let payment = transaction
+            .payment()
+            .filter(|payment| payment.outcome == Outcome::Settled)?;
+        let (counterparty, amount) = match payment.from == self.closing.id {
+            true => (&payment.to, payment.amount.cast_signed().wrapping_neg()),
+            false => (&payment.from, payment.amount.cast_signed()),
+        };
+        self.balance = self.balance.wrapping_add(amount);
+        Some(Movement {
+            seqno: transaction.seqno,
+            time: transaction.time,
+            counterparty: counterparty.clone(),
+            amount,
+            balance: self.balance,
+            reference: payment.reference.clone(),
+        })
+    }
+}

@@ -1,0 +1,125 @@
+//! `kedge statement`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use kedge_client::Movement;
+use kedge_client::wire::parse_time;
+use kedge_trust::Time;
+use serde_json::json;
+use tempfile::NamedTempFile;
+
+use super::connection::Connection;
+use super::table::{layout, word};
+use crate::output::Output;
+
+const HEADER: [&str; 7] = [
+    "entry",
+    "seqno",
+    "time",
+    "counterparty",
+    "amount",
+    "balance",
+    "reference",
+];
+
+#[derive(clap::Args)]
+pub struct Statement {
+    /// The account's id
+    account: String,
+    /// Begin at this time, such as 2027-01-31T16:00:00+01:00, or at the start of a day in UTC
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<Time>,
+    /// End just before this one
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<Time>,
+    /// Write the statement to this file, and print only its totals
+    #[arg(long, value_name = "FILE")]
+    csv: Option<PathBuf>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Statement {
+    pub async fn run(self, out: Output) -> anyhow::Result<()> {
+        let client = self.connection.client()?;
+        let mut statement = client
+            .statement(&self.account, self.since, self.until)
+            .await?;
+        let (opening, closing) = (statement.opening_balance, statement.closing.clone());
+        let (first, last) = (
+            balance_row("opening", self.since, opening),
+            balance_row("closing", self.until, closing.balance),
+        );
+        let mut report = json!({
+            "account": closing.id, "currency": closing.currency, "since": self.since, "until": self.until,
+            "opening_balance": opening, "closing_balance": closing.balance, "as_of": closing.as_of,
+        });
+        let title = format!(
+            "{:?} in minor units of {}, up to seqno {}",
+            closing.id, closing.currency, closing.as_of
+        );
+        let Some(path) = &self.csv else {
+            let mut movements = Vec::new();
+            while let Some(more) = statement.next().await? {
+                movements.extend(more);
+            }
+            let rows = [first]
+                .into_iter()
+                .chain(movements.iter().map(movement_row))
+                .chain([last]);
+            report["movements"] = json!(movements);
+            return out.print(&report, format!("{title}\n\n{}", layout(HEADER, rows)));
+        };
+        let unwritable = || format!("cannot write {}", path.display());
+        // Only a whole statement that adds up ever has the name.
+        let draft = NamedTempFile::new_in(path.parent().unwrap_or(Path::new(".")));
+        let (mut file, mut count) = (csv::Writer::from_writer(draft.with_context(unwritable)?), 0);
+        file.write_record(HEADER)?;
+        file.write_record(first)?;
+        while let Some(movements) = statement.next().await? {
+            count += movements.len();
+            for movement in movements {
+                file.write_record(movement_row(&inert(movement)))
+                    .with_context(unwritable)?;
+            }
+        }
+        file.write_record(last)?;
+        let draft = file.into_inner().map_err(|error| error.into_error());
+        draft
+            .and_then(|draft| Ok(draft.persist(path)?))
+            .with_context(unwritable)?;
+        (report["file"], report["count"]) = (json!(path), count.into());
+        let totals = format!("{count} movements from {opening} to {}", closing.balance);
+        out.print(
+            &report,
+            format!("{title}: {totals}, saved as {}.", path.display()),
+        )
+    }
+}
+
+fn balance_row(entry: &str, time: Option<Time>, balance: i64) -> [String; 7] {
+    [entry, "", &word(time), "", "", &word(balance), ""].map(String::from)
+}
+
+fn movement_row(movement: &Movement) -> [String; 7] {
+    [
+        "payment".into(),
+        word(movement.seqno),
+        word(movement.time),
+        movement.counterparty.clone(),
+        word(movement.amount),
+        word(movement.balance),
+        movement.reference.clone(),
+    ]
+}
+
+/// Another bank writes the reference, and a spreadsheet would run one that looks like a formula.
+fn inert(mut movement: Movement) -> Movement {
+    for text in [&mut movement.reference, &mut movement.counterparty] {
+        if text.trim_start().starts_with(['=', '+', '-', '@']) {
+            text.insert(0, '\'');
+        }
+    }
+    movement
+}

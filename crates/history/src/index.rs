@@ -1,0 +1,179 @@
+//! Where in the ledger each account occurs.
+//!
+//! The ledger is divided into *runs* of tiles, and runs into a tree of fixed fan-out. Each whole
+//! node has a file that says, for a hash of an account's id, which of its children mention it. So
+//! finding an account's next transaction takes a few small reads however long ago it was.
+//!
+//! Invariants:
+//! - The index only says where to look. What is returned is read from verified leaves, so a false
+//!   index can add nothing.
+//! - It is made only from verified leaves, and each bucket of it carries a code that only this node
+//!   can compute, over its place and the identity that wrote those seqnos. A bucket that fails is
+//!   taken to say "anywhere", so a false, old or missing one can hide nothing.
+
+mod build;
+mod file;
+mod search;
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use kedge_books::{Mention, TILE, mention};
+use kedge_store::Disk;
+use kedge_trust::Seqno;
+use parking_lot::{Mutex, RwLock};
+
+pub(crate) use search::Search;
+
+use crate::Worker;
+
+/// Enough for 10^11 transactions under one node. A longer ledger has several.
+const LEVELS: u8 = 6;
+
+/// The size of the tree's nodes, as powers of two.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    /// Tiles in a run. At most 10.
+    pub run_bits: u8,
+    /// Children of any other node. At most 10.
+    pub fan_bits: u8,
+}
+
+impl Default for Shape {
+    /// A run is 131,072 transactions: little enough to index afresh at each start.
+    fn default() -> Self {
+        Self {
+            run_bits: 9,
+            fan_bits: 4,
+        }
+    }
+}
+
+/// One replica's index, for as long as one engine runs. Clones share it.
+#[derive(Clone)]
+pub struct AccountIndex(Arc<Shared>);
+
+struct Shared {
+    secret: [u8; 32],
+    shape: Shape,
+    recent: RwLock<Recent>,
+    /// Nodes that a reader could not use, each with the bucket that it wanted.
+    missed: Mutex<BTreeMap<Node, usize>>,
+    /// Whether a reader has had to do without the index since it was last whole.
+    is_wanted: AtomicBool,
+}
+
+/// The run that is not yet whole.
+#[derive(Default)]
+struct Recent {
+    /// The tiles that `postings` cover, from the start of a run.
+    tiles: Range<u64>,
+    postings: Vec<Posting>,
+}
+
+/// A hash of what is looked for. Two that collide cost a wasted read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Key(u32);
+
+/// A key occurs in that child of a node.
+type Posting = (Key, u16);
+
+/// What a leaf can do to an account.
+#[derive(Clone, Copy)]
+pub(crate) enum Topic {
+    /// Names it as payer or payee.
+    Payments,
+    /// Opens it, or changes its limit.
+    Terms,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Node {
+    /// 0 for a run.
+    level: u8,
+    position: u64,
+}
+
+impl AccountIndex {
+    /// `secret` must be this node's alone, and the same at each start. Reads and writes nothing yet.
+    pub fn new(secret: [u8; 32], shape: Shape) -> Self {
+        Self(Arc::new(Shared {
+            secret,
+            shape,
+            recent: RwLock::default(),
+            missed: Mutex::default(),
+            is_wanted: AtomicBool::new(false),
+        }))
+    }
+
+    /// The worker that writes the index to `disk`. Under a budget it keeps the files of only the
+    /// newest runs, which are most of its bytes.
+    pub fn worker(&self, disk: Arc<dyn Disk>, disk_budget: Option<u64>) -> Box<dyn Worker> {
+        Box::new(build::Builder::new(self.0.clone(), disk, disk_budget))
+    }
+}
+
+impl Shared {
+    /// Keyed, so that nobody can choose ids that fill one bucket.
+    fn key(&self, topic: Topic, id: &[u8]) -> Key {
+        let hash = blake3::keyed_hash(&self.secret, id);
+        Key(u32::from_le_bytes(
+            hash.as_bytes().as_chunks().0[topic as usize],
+        ))
+    }
+
+    fn each_key(&self, leaf: &[u8], mut found: impl FnMut(Key)) {
+        match mention(leaf) {
+            Some(Mention::Payment { from, to, .. }) => {
+                found(self.key(Topic::Payments, from));
+                found(self.key(Topic::Payments, to));
+            }
+            Some(Mention::Opening(id)) => found(self.key(Topic::Terms, id)),
+            Some(Mention::Change(change)) => found(self.key(Topic::Terms, change.id.as_bytes())),
+            None => {}
+        }
+    }
+}
+
+impl Shape {
+    /// How many bits number the children of a node at `level`.
+    fn child_bits(self, level: u8) -> u8 {
+        if level == 0 {
+            self.run_bits
+        } else {
+            self.fan_bits
+        }
+    }
+
+    /// The tiles under a node at `level`, as a power of two.
+    fn tile_bits(self, level: u8) -> u8 {
+        self.run_bits + level * self.fan_bits
+    }
+
+    fn node_over(self, tile: u64, level: u8) -> Node {
+        let position = tile >> self.tile_bits(level);
+        Node { level, position }
+    }
+
+    fn tiles(self, node: Node) -> Range<u64> {
+        let bits = self.tile_bits(node.level);
+        node.position << bits..(node.position + 1) << bits
+    }
+
+    /// Oldest first. `node` is not a run.
+    fn children(self, node: Node) -> impl Iterator<Item = Node> {
+        let positions = node.position << self.fan_bits..(node.position + 1) << self.fan_bits;
+        let level = node.level - 1;
+        positions.map(move |position| Node { level, position })
+    }
+}
+
+fn seqnos_of(tiles: Range<u64>) -> RangeInclusive<Seqno> {
+    Seqno(tiles.start * TILE + 1)..=Seqno(tiles.end * TILE)
+}
+
+fn tile_of(seqno: Seqno) -> u64 {
+    seqno.index() / TILE
+}

@@ -1,0 +1,296 @@
+//! The worker that makes the index: first the run that is growing, then whatever is missing of the
+//! rest, newest first.
+//!
+//! It lists nothing. A node whose file verifies stands for all below it, until a reader misses one.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use kedge_books::TILE;
+use kedge_store::{Disk, ThrottledDisk};
+
+use super::file::{BUCKETS, NodeFile};
+use super::{LEVELS, Node, Posting, Recent, Shared, seqnos_of, tile_of};
+use crate::{Error, History, Pace, Worker};
+
+/// The tiles that are read at a time.
+const STRETCH: u64 = 32;
+/// A replica that has just started has better things to do, unless a reader is waiting.
+const FIRST_DELAY: Duration = Duration::from_secs(10);
+/// How long to leave a part of the ledger that could not be read, or a disk that took no file.
+const RETRY_GAP: Duration = Duration::from_secs(30);
+/// What the budget must have for each run's file that is kept: eight times the largest.
+const BUDGET_PER_RUN: u64 = 8 << 20;
+
+pub(super) struct Builder {
+    shared: Arc<Shared>,
+    disk: ThrottledDisk,
+    kept_runs: u64,
+    /// Runs before this one have no files, if the last pass removed them.
+    oldest_kept: Option<u64>,
+    /// The last is next.
+    tasks: Vec<Task>,
+    /// How many runs were whole when the last pass began. `None` if another is due.
+    passed: Option<u64>,
+    follow_after: Duration,
+    pass_after: Duration,
+}
+
+/// Sees to it that one bucket of a node verifies, by making the node if it does not.
+#[derive(Clone, Copy)]
+struct Task {
+    node: Node,
+    bucket: usize,
+    /// How often its children have had their turn.
+    rounds: usize,
+}
+
+enum Failure {
+    /// That bucket of a child does not verify.
+    Child(Node, usize),
+    Other(String),
+}
+
+impl Worker for Builder {
+    fn step(&mut self, history: &History, now: Duration) -> Pace {
+        let is_wanted = self.is_urgent();
+        if now < FIRST_DELAY && !is_wanted {
+            return Pace::Idle;
+        }
+        if now >= self.follow_after {
+            match self.follow(history) {
+                Ok(true) => return Pace::Hurry,
+                Ok(false) => {}
+                Err(failure) => self.follow_after = failure.retry_time(now),
+            }
+        }
+        if self.tasks.is_empty() && now >= self.pass_after {
+            self.begin_pass(history);
+        }
+        let Some(task) = self.tasks.pop() else {
+            self.shared.is_wanted.store(false, Ordering::Relaxed);
+            return Pace::Idle;
+        };
+        if let Err(failure) = self.attempt(history, task) {
+            // Those that wait for it would only fail in turn.
+            let shape = self.shared.shape;
+            let first = shape.tiles(task.node).start;
+            self.tasks
+                .retain(|above| !shape.tiles(above.node).contains(&first));
+            (self.passed, self.pass_after) = (None, failure.retry_time(now));
+        }
+        if is_wanted { Pace::Hurry } else { Pace::Yield }
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.shared.is_wanted.load(Ordering::Relaxed)
+    }
+}
+
+impl Builder {
+    pub fn new(shared: Arc<Shared>, disk: Arc<dyn Disk>, disk_budget: Option<u64>) -> Self {
+        Self {
+            shared,
+            disk: ThrottledDisk(disk),
+            kept_runs: disk_budget.map_or(u64::MAX, |bytes| bytes / BUDGET_PER_RUN),
+            oldest_kept: None,
+            tasks: Vec::new(),
+            passed: None,
+            follow_after: Duration::ZERO,
+            pass_after: Duration::ZERO,
+        }
+    }
+
+    /// Takes the next stretch into the growing run, if it is whole yet.
+    fn follow(&self, history: &History) -> Result<bool, Failure> {
+        let (shared, whole) = (&*self.shared, history.seqno().0 / TILE);
+        let (shape, mut covered) = (shared.shape, shared.recent.read().tiles.clone());
+        let (mut run, newest) = (shape.node_over(covered.start, 0), shape.node_over(whole, 0));
+        if covered.is_empty() || run.position + 1 < newest.position {
+            run = newest;
+            covered = shape.tiles(run).start..shape.tiles(run).start;
+            *shared.recent.write() = Recent {
+                tiles: covered.clone(),
+                postings: Vec::new(),
+            };
+        }
+        let run_end = shape.tiles(run).end;
+        let next = covered.end..run_end.min(covered.end + STRETCH);
+        if next.end > whole {
+            return Ok(false);
+        }
+        let found = self.read(history, covered.start, next.clone())?;
+        let mut recent = shared.recent.write();
+        recent.postings.extend(found);
+        recent.tiles.end = next.end;
+        if next.end == run_end {
+            let postings = recent.postings.clone();
+            drop(recent);
+            let written = self.write_run(history, run, postings);
+            *shared.recent.write() = Recent::default();
+            written?;
+        }
+        Ok(true)
+    }
+
+    /// The postings of `tiles`, in the run that starts with the tile `first`.
+    fn read(
+        &self,
+        history: &History,
+        first: u64,
+        tiles: Range<u64>,
+    ) -> Result<Vec<Posting>, Error> {
+        let mut postings = Vec::new();
+        history.select(seqnos_of(tiles), |seqno, leaf| {
+            let tile = (tile_of(seqno) - first) as u16;
+            self.shared.each_key(leaf, |key| postings.push((key, tile)));
+            false
+        })?;
+        postings.sort_unstable();
+        postings.dedup();
+        Ok(postings)
+    }
+
+    fn write_run(
+        &self,
+        history: &History,
+        run: Node,
+        postings: Vec<Posting>,
+    ) -> Result<(), Failure> {
+        let mut buckets = vec![Vec::new(); BUCKETS];
+        for posting in postings {
+            buckets[posting.0.bucket()].push(posting);
+        }
+        let of_bucket = |bucket: usize| Ok(std::mem::take(&mut buckets[bucket]));
+        NodeFile::write(&self.shared, history, &self.disk, run, of_bucket)
+    }
+
+    /// Takes on the nodes that readers missed and, if the ledger has grown, those that cover it.
+    fn begin_pass(&mut self, history: &History) {
+        let shape = self.shared.shape;
+        let runs = shape.node_over(history.seqno().0 / TILE, 0).position;
+        // A run's file is needed until its parent is made.
+        let oldest_kept = runs.saturating_sub(self.kept_runs.max(2 << shape.fan_bits));
+        for position in self.oldest_kept.replace(oldest_kept).unwrap_or(oldest_kept)..oldest_kept {
+            self.remove(Node { level: 0, position });
+        }
+        if self.passed.replace(runs) != Some(runs) {
+            let (mut tile, end) = (0, runs << shape.run_bits);
+            while tile < end {
+                let mut nodes = (0..LEVELS).rev().map(|level| shape.node_over(tile, level));
+                let largest = nodes.find(|node| shape.tiles(*node).end <= end);
+                let node = largest.expect("the run at least is whole");
+                self.tasks.push(Task::new(node, BUCKETS - 1));
+                tile = shape.tiles(node).end;
+            }
+        }
+        let missed = std::mem::take(&mut *self.shared.missed.lock()).into_iter();
+        let missed = missed.filter(|(node, _)| node.level > 0 || node.position >= oldest_kept);
+        self.tasks
+            .extend(missed.map(|(node, bucket)| Task::new(node, bucket)));
+    }
+
+    fn attempt(&mut self, history: &History, task: Task) -> Result<(), Failure> {
+        let (Task { node, bucket, .. }, shape) = (task, self.shared.shape);
+        let file = NodeFile::open(&self.shared, history, node);
+        if file.is_some_and(|file| file.postings(&self.disk, bucket).is_some()) {
+            return Ok(());
+        }
+        if node.level == 0 {
+            let (tiles, mut postings) = (shape.tiles(node), Vec::new());
+            for start in tiles.clone().step_by(STRETCH as usize) {
+                let stretch = start..tiles.end.min(start + STRETCH);
+                postings.extend(self.read(history, tiles.start, stretch)?);
+            }
+            return self.write_run(history, node, postings);
+        }
+        let wanted = match (task.rounds > 0).then(|| self.merge(history, node)) {
+            None => Vec::from_iter(
+                shape
+                    .children(node)
+                    .map(|child| Task::new(child, BUCKETS - 1)),
+            ),
+            // Each child is made again at most once, so this ends even on a disk that keeps nothing.
+            Some(Err(Failure::Child(child, bucket))) if task.rounds <= 1 << shape.fan_bits => {
+                vec![Task::new(child, bucket)]
+            }
+            Some(merged) => return merged,
+        };
+        let rounds = task.rounds + 1;
+        self.tasks.push(Task { rounds, ..task });
+        self.tasks.extend(wanted);
+        Ok(())
+    }
+
+    fn merge(&self, history: &History, node: Node) -> Result<(), Failure> {
+        let shared = &*self.shared;
+        let open = |child| {
+            Ok((
+                child,
+                NodeFile::open(shared, history, child).ok_or(Failure::Child(child, 0))?,
+            ))
+        };
+        let children: Vec<_> = shared
+            .shape
+            .children(node)
+            .map(open)
+            .collect::<Result<_, Failure>>()?;
+        NodeFile::write(shared, history, &self.disk, node, |bucket| {
+            let mut merged = Vec::new();
+            for (number, (child, file)) in (0..).zip(&children) {
+                let postings = file.postings(&self.disk, bucket);
+                let mut postings = postings.ok_or(Failure::Child(*child, bucket))?;
+                postings.dedup_by_key(|(key, _)| *key);
+                merged.extend(postings.into_iter().map(|(key, _)| (key, number)));
+            }
+            Ok::<_, Failure>(merged)
+        })?;
+        let is_old = |child: &Node| child.level == 0 && Some(child.position) < self.oldest_kept;
+        shared
+            .shape
+            .children(node)
+            .filter(is_old)
+            .for_each(|child| self.remove(child));
+        Ok(())
+    }
+
+    fn remove(&self, node: Node) {
+        // One that stays only takes up room.
+        let _ = self.disk.remove(&node.name());
+    }
+}
+
+impl Task {
+    fn new(node: Node, bucket: usize) -> Self {
+        Self {
+            node,
+            bucket,
+            rounds: 0,
+        }
+    }
+}
+
+impl Failure {
+    fn retry_time(self, now: Duration) -> Duration {
+        match self {
+            Self::Child(child, _) => tracing::warn!("{} does not read back", child.name()),
+            Self::Other(cause) => tracing::debug!("the index of accounts must wait: {cause}"),
+        }
+        now + RETRY_GAP
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Other(error.to_string())
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Other(error.to_string())
+    }
+}

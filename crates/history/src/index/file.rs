@@ -1,0 +1,150 @@
+//! One node's file: its buckets in order, then where each ends.
+//!
+//! A bucket is its postings, sorted and as varint gaps, then their code. The table of ends is only
+//! a hint, since bytes from the wrong place fail their code. A file is written in place: a torn one
+//! fails like any other, and is made again.
+
+use std::io;
+
+use kedge_store::{Disk, FileSource};
+use kedge_trust::{Fingerprint, Link};
+
+use super::{Key, Node, Posting, Shared, seqnos_of};
+use crate::History;
+
+const BUCKET_BITS: u32 = 10;
+pub(super) const BUCKETS: usize = 1 << BUCKET_BITS;
+/// What is left of a key within its bucket.
+const KEY_BITS: u32 = u32::BITS - BUCKET_BITS;
+const CODE_BYTES: usize = 16;
+const TABLE_BYTES: u64 = (BUCKETS * size_of::<u64>()) as u64;
+/// A hundred times a bucket of ten million accounts.
+const LARGEST_BUCKET: u64 = 16 << 20;
+const WRITE_BYTES: usize = 256 << 10;
+const FILES_IN_A_FOLDER: u64 = 4096;
+
+/// A node of the history that one identity wrote, as this replica indexes it.
+pub(super) struct NodeFile<'a> {
+    shared: &'a Shared,
+    node: Node,
+    writer: Fingerprint,
+    ends: Vec<u64>,
+}
+
+impl Key {
+    pub(super) fn bucket(self) -> usize {
+        (self.0 >> KEY_BITS) as usize
+    }
+}
+
+impl Node {
+    pub(super) fn name(self) -> String {
+        let Self { level, position } = self;
+        format!(
+            "index/{level}-{}/{position}.accounts",
+            position / FILES_IN_A_FOLDER
+        )
+    }
+}
+
+impl<'a> NodeFile<'a> {
+    /// After an accepted loss the same seqnos hold other transactions, but under another identity.
+    fn new(shared: &'a Shared, history: &History, node: Node) -> Self {
+        let (chain, last) = (history.chain(), *seqnos_of(shared.shape.tiles(node)).end());
+        let is_kept = |link: &&Link| link.claims().lost_after().is_none_or(|after| last <= after);
+        let successor = chain.links_since(last).iter().find(is_kept);
+        let writer = successor.map_or(chain.anchor(), |link| link.claims().previous);
+        Self {
+            shared,
+            node,
+            writer: writer.fingerprint(),
+            ends: Vec::new(),
+        }
+    }
+
+    pub fn open(shared: &'a Shared, history: &History, node: Node) -> Option<Self> {
+        let (table, _) = history.disk().read_end(&node.name(), TABLE_BYTES).ok()?;
+        let ends = table
+            .as_chunks()
+            .0
+            .iter()
+            .map(|end| u64::from_le_bytes(*end));
+        Some(Self {
+            ends: ends.collect(),
+            ..Self::new(shared, history, node)
+        })
+    }
+
+    /// `None` unless they are what this node wrote there.
+    pub fn postings(&self, disk: &dyn FileSource, bucket: usize) -> Option<Vec<Posting>> {
+        let end = *self.ends.get(bucket)?;
+        let start = bucket.checked_sub(1).map_or(0, |before| self.ends[before]);
+        end.checked_sub(start)
+            .filter(|length| *length <= LARGEST_BUCKET)?;
+        let bytes = disk.read(&self.node.name(), start..end).ok()?;
+        let (packed, code) = bytes.split_last_chunk()?;
+        (self.code(bucket, packed) == *code).then_some(())?;
+        let gaps: Vec<u32> = postcard::from_bytes(packed).ok()?;
+        let (child_bits, mut value) = (self.shared.shape.child_bits(self.node.level), 0);
+        let posting = |gap| {
+            value += gap;
+            let key = ((bucket as u32) << KEY_BITS) | (value >> child_bits);
+            (Key(key), (value % (1 << child_bits)) as u16)
+        };
+        Some(gaps.into_iter().map(posting).collect())
+    }
+
+    /// Writes the postings that `of_bucket` gives for each bucket in turn, in any order.
+    pub fn write<E: From<io::Error>>(
+        shared: &'a Shared,
+        history: &History,
+        disk: &dyn Disk,
+        node: Node,
+        mut of_bucket: impl FnMut(usize) -> Result<Vec<Posting>, E>,
+    ) -> Result<(), E> {
+        let (this, mut file) = (Self::new(shared, history, node), disk.create(&node.name())?);
+        let (mut unwritten, mut table, mut end) = (Vec::new(), Vec::new(), 0);
+        for bucket in 0..BUCKETS {
+            let packed = this.pack(of_bucket(bucket)?);
+            unwritten.extend_from_slice(&packed);
+            unwritten.extend(this.code(bucket, &packed));
+            end += (packed.len() + CODE_BYTES) as u64;
+            table.extend(end.to_le_bytes());
+            if unwritten.len() >= WRITE_BYTES {
+                file.append(&std::mem::take(&mut unwritten))?;
+            }
+        }
+        Ok(file.append(&[unwritten, table].concat())?)
+    }
+
+    fn pack(&self, postings: Vec<Posting>) -> Vec<u8> {
+        let child_bits = self.shared.shape.child_bits(self.node.level);
+        let value =
+            |(key, child): Posting| ((key.0 % (1 << KEY_BITS)) << child_bits) | u32::from(child);
+        let mut values = Vec::from_iter(postings.into_iter().map(value));
+        values.sort_unstable();
+        values.dedup();
+        let mut before = 0;
+        for value in &mut values {
+            *value -= std::mem::replace(&mut before, *value);
+        }
+        postcard::to_stdvec(&values).expect("numbers have a postcard form")
+    }
+
+    fn code(&self, bucket: usize, packed: &[u8]) -> [u8; CODE_BYTES] {
+        let (shape, node) = (self.shared.shape, self.node);
+        let key = blake3::derive_key("kedge account index 1", &self.shared.secret);
+        let mut hasher = blake3::Hasher::new_keyed(&key);
+        hasher
+            .update(&self.writer.0)
+            .update(&[shape.run_bits, shape.fan_bits, node.level])
+            .update(&node.position.to_le_bytes())
+            .update(&(bucket as u64).to_le_bytes())
+            .update(packed);
+        *hasher
+            .finalize()
+            .as_bytes()
+            .first_chunk()
+            .expect("a hash is longer")
+    }
+}

@@ -1,0 +1,204 @@
+//! An account's transactions and past, against a plain scan, whatever has become of the index.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kedge_books::{Detail, Limit, Outcome, Transaction};
+use kedge_history::{AccountIndex, History, Pace, Past, Present, Shape, Vetted};
+use kedge_store::{Disk, FileSource, write_atomic};
+use kedge_trust::{Chain, Seqno};
+use rand::prelude::*;
+
+use crate::fixture::{FORGERY, LEDGER, Ledger, Probe, anchor};
+
+/// Runs of 512 transactions under nodes of four, so the ledger has four levels.
+const SHAPE: Shape = Shape {
+    run_bits: 1,
+    fan_bits: 2,
+};
+const ACCOUNTS: [&str; 6] = ["busy0", "busy1", "steady0", "steady1", "rare0", "rare1"];
+const LIMIT: Limit = Limit {
+    credit_limit: 1 << 40,
+    frozen: false,
+};
+
+struct Indexed {
+    disk: Arc<Probe>,
+    history: History,
+    index: AccountIndex,
+}
+
+impl Indexed {
+    fn new(ledger: &Ledger, secret: u8) -> Self {
+        let disk = ledger.disk(|_| true);
+        Self {
+            history: ledger.history(&disk, None),
+            index: AccountIndex::new([secret; 32], SHAPE),
+            disk,
+        }
+    }
+
+    fn build(&self, budget: Option<u64>) {
+        let mut worker = self.index.worker(self.disk.clone(), budget);
+        while worker.step(&self.history, Duration::from_secs(60)) != Pace::Idle {}
+    }
+
+    fn files(&self) -> Vec<(String, Bytes)> {
+        let names = (0..6).flat_map(|level| self.disk.list(&format!("index/{level}-0")).unwrap());
+        let read = |(name, length): (String, u64)| {
+            (name.clone(), self.disk.read(&name, 0..length).unwrap())
+        };
+        names.map(read).collect()
+    }
+
+    fn transactions(&self, id: &str, limit: usize) -> Vec<Bytes> {
+        let (mut all, mut next) = (Vec::new(), Some(Seqno(1)));
+        while let Some(from) = next {
+            let seqnos = from..=self.history.seqno();
+            let page = self
+                .history
+                .search(seqnos, limit, Some((&self.index, id)), |_| true)
+                .unwrap();
+            assert!(page.leaves.len() <= limit && page.next.is_none_or(|next| next > from));
+            all.extend(page.leaves);
+            next = page.next;
+        }
+        all
+    }
+
+    fn agrees_with_a_plain_scan(&self, seed: u64) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let all = Vec::from_iter(
+            LEDGER
+                .leaves
+                .iter()
+                .map(|leaf| Transaction::decode(leaf).unwrap()),
+        );
+        for (number, id) in ACCOUNTS.into_iter().enumerate() {
+            // Each account's state after each transaction, and the leaves that name it.
+            let (mut states, mut named) = (vec![Past::NotYetOpen], Vec::new());
+            for (transaction, leaf) in all.iter().zip(&LEDGER.leaves) {
+                let mut state = *states.last().unwrap();
+                match (&transaction.detail, &mut state) {
+                    (Detail::Account(opened), _) if opened.id == id => {
+                        state = Past::Open {
+                            balance: 0,
+                            limit: LIMIT,
+                        };
+                        named.push(leaf.clone());
+                    }
+                    (Detail::Payment(paid), Past::Open { balance, .. })
+                        if paid.from == id || paid.to == id =>
+                    {
+                        let moved =
+                            paid.amount as i64 * i64::from(paid.outcome == Outcome::Settled);
+                        *balance += if paid.to == id { moved } else { -moved };
+                        named.push(leaf.clone());
+                    }
+                    _ => {}
+                }
+                states.push(state);
+            }
+            let limit = *[97, 10_000].choose(random).unwrap();
+            assert!(self.transactions(id, limit) == named, "seed {seed}: {id}");
+
+            let Some(&Past::Open { balance, limit }) = states.last() else {
+                panic!("{id} is never opened");
+            };
+            let seqno = self.history.seqno();
+            let present = Present {
+                id,
+                number,
+                balance,
+                limit,
+                seqno,
+            };
+            let early = random.random_range(0..20);
+            for as_of in [early, seqno.0]
+                .into_iter()
+                .chain((0..12).map(|_| random.random_range(0..seqno.0)))
+            {
+                let past = self
+                    .history
+                    .past(&self.index, &present, Seqno(as_of))
+                    .unwrap();
+                assert_eq!(
+                    past, states[as_of as usize],
+                    "seed {seed}: {id} as of {as_of}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn statements_are_right_with_no_index_and_cheap_with_one() {
+    let indexed = Indexed::new(&LEDGER, 1);
+    indexed.agrees_with_a_plain_scan(0);
+    let cost = || {
+        indexed.disk.take_bytes_read();
+        indexed.transactions("rare0", 10_000);
+        indexed.disk.take_bytes_read()
+    };
+    let scanning = cost();
+    indexed.build(None);
+    assert!(cost() < scanning / 4, "{} against {scanning}", cost());
+    (1..4).for_each(|seed| indexed.agrees_with_a_plain_scan(seed));
+}
+
+#[test]
+fn a_false_index_neither_adds_a_payment_nor_hides_one_and_is_made_again() {
+    let files = |indexed: Indexed| {
+        indexed.build(None);
+        indexed.files()
+    };
+    let (sound, foreign) = (
+        files(Indexed::new(&LEDGER, 1)),
+        files(Indexed::new(&FORGERY, 2)),
+    );
+    // What this same replica made of these seqnos before a recovery gave them to other payments.
+    let mut lost = Indexed::new(&FORGERY, 1);
+    let (chain, open) = (Chain::genesis(&anchor(9)), FORGERY.open.clone());
+    lost.history = History::new(lost.disk.clone(), None, chain, open, Vetted::default());
+    let lost = files(lost);
+    for seed in 0..3 {
+        let (indexed, random) = (Indexed::new(&LEDGER, 1), &mut StdRng::seed_from_u64(seed));
+        for (number, (name, bytes)) in sound.iter().enumerate() {
+            let mut bytes = bytes.to_vec();
+            let (length, table) = (bytes.len(), bytes.len() - 8192);
+            match random.random_range(0..8) {
+                0 => bytes = foreign[number].1.to_vec(),
+                1 => bytes = sound.choose(random).unwrap().1.to_vec(),
+                2 => bytes.truncate(random.random_range(0..length)),
+                3 => bytes[..table - 17].fill(0),
+                4 => bytes[table..].rotate_left(8),
+                5 => continue,
+                6 => bytes = lost[number].1.to_vec(),
+                _ => {}
+            }
+            write_atomic(&*indexed.disk, name, &bytes).unwrap();
+        }
+        indexed.agrees_with_a_plain_scan(seed);
+
+        // Each round of reads shows the worker what the last had hidden from it.
+        for _ in 0..8 {
+            ACCOUNTS
+                .iter()
+                .for_each(|id| drop(indexed.transactions(id, 10_000)));
+            indexed.build(None);
+        }
+        assert!(indexed.files() == sound, "seed {seed}");
+    }
+}
+
+#[test]
+fn under_a_budget_only_the_newest_runs_keep_their_files() {
+    let indexed = Indexed::new(&LEDGER, 1);
+    indexed.build(Some(0));
+    indexed.agrees_with_a_plain_scan(0);
+    indexed.build(Some(0));
+    let runs = indexed.disk.list("index/0-0").unwrap().len();
+    assert!((1..=8).contains(&runs), "{runs}");
+    assert!(indexed.disk.length("index/3-0/0.accounts").is_ok());
+}
