@@ -4,13 +4,19 @@
 //! their numbers for ever; once there is an operator key, there is always one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use kedge_trust::{Epoch, Fingerprint, Format};
+use kedge_trust::{
+    Epoch, Fingerprint, Format, LineageRecords, Roster, RosterEntry, Signed, Succession,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::limits::{self, MAX_BANKS, MAX_KEYS, MAX_URL_BYTES};
 use crate::wire::{self, Malformed};
+
+/// A leaf's length must fit in two bytes.
+const MAX_CHANGE_BYTES: usize = 60_000;
 
 /// A replica or a mirror.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
@@ -20,6 +26,13 @@ pub struct Member {
     pub url: String,
     #[schema(value_type = String)]
     pub key: Fingerprint,
+}
+
+impl From<&Member> for RosterEntry {
+    fn from(member: &Member) -> Self {
+        let Member { name, url, key } = member.clone();
+        Self { name, url, key }
+    }
 }
 
 /// The role of a key.
@@ -89,13 +102,30 @@ pub enum Change {
         #[schema(value_type = u64)]
         epoch: Epoch,
     },
+    /// The replicas that speak for an identity from now on. Only the service itself records one.
+    #[schema(value_type = Object)]
+    Roster(Box<Signed<Roster>>),
+    /// The replicas' word for a recovery. Only the service itself records one.
+    #[schema(value_type = Object)]
+    Succession(Box<Signed<Succession>>),
 }
 
 impl Change {
+    /// Whether only the service itself may ask for it.
+    pub fn is_lineage(&self) -> bool {
+        matches!(self, Self::Roster(_) | Self::Succession(_))
+    }
+
+    /// Whether a leaf has room for it.
+    pub fn fits(&self) -> bool {
+        wire::pack(self).len() <= MAX_CHANGE_BYTES
+    }
+
     /// The first format that can record it.
     pub(crate) fn format(&self) -> Format {
         match self {
             Self::AddAuditor { .. } | Self::AcknowledgeLoss { .. } => Format::V2,
+            Self::Roster(_) | Self::Succession(_) => Format::V2,
             _ => Format::V1,
         }
     }
@@ -115,6 +145,8 @@ pub struct Directory {
     snapshot_every: u64,
     #[serde(skip)]
     additions: Additions,
+    #[serde(skip)]
+    lineage: Arc<LineageRecords>,
 }
 
 /// What format 2 adds. It is stored after the rest, and only if it holds anything, so a directory
@@ -123,6 +155,13 @@ pub struct Directory {
 struct Additions {
     /// Each bank's name, with an epoch whose accepted loss it has acknowledged.
     acknowledged: BTreeSet<(String, Epoch)>,
+}
+
+/// What may follow the [`Additions`]: each kind at most once, in this order, and only if it holds
+/// anything. The order of the variants is part of the ledger's format.
+#[derive(Serialize, Deserialize)]
+enum Section {
+    Lineage(LineageRecords),
 }
 
 impl Default for Directory {
@@ -134,6 +173,7 @@ impl Default for Directory {
             keys: BTreeMap::new(),
             snapshot_every: Self::DEFAULT_SNAPSHOT_EVERY,
             additions: Additions::default(),
+            lineage: Arc::default(),
         }
     }
 }
@@ -191,24 +231,45 @@ impl Directory {
         self.additions.acknowledged.contains(&(bank.into(), epoch))
     }
 
+    /// The rosters and successions so far.
+    pub fn lineage(&self) -> &LineageRecords {
+        &self.lineage
+    }
+
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let mut bytes = wire::pack(self);
-        if self.additions != Additions::default() {
-            bytes.extend(wire::pack(&self.additions));
+        [wire::pack(self), self.encode_additions()].concat()
+    }
+
+    fn encode_additions(&self) -> Vec<u8> {
+        let mut sections = Vec::new();
+        if *self.lineage != LineageRecords::default() {
+            sections.push(Section::Lineage((*self.lineage).clone()));
         }
+        if sections.is_empty() && self.additions == Additions::default() {
+            return Vec::new();
+        }
+        let mut bytes = wire::pack(&self.additions);
+        bytes.extend(sections.iter().flat_map(wire::pack));
         bytes
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         const UNREADABLE: &str = "the directory is unreadable";
         let (mut directory, rest): (Self, _) = wire::unpack_first(bytes, UNREADABLE)?;
+        let mut unread = rest;
         if !rest.is_empty() {
-            directory.additions = wire::unpack(rest, UNREADABLE)?;
-            if directory.additions == Additions::default() {
-                return Err(Malformed(UNREADABLE));
+            (directory.additions, unread) = wire::unpack_first(rest, UNREADABLE)?;
+        }
+        while !unread.is_empty() {
+            let section;
+            (section, unread) = wire::unpack_first(unread, UNREADABLE)?;
+            match section {
+                Section::Lineage(records) => directory.lineage = Arc::new(records),
             }
         }
-        Ok(directory)
+        (directory.encode_additions() == rest)
+            .then_some(directory)
+            .ok_or(Malformed(UNREADABLE))
     }
 
     /// Makes one change, and says whether it made a difference. An error changes nothing.
@@ -222,6 +283,11 @@ impl Directory {
                 Some(_) => Ok(self.additions.acknowledged.insert((bank.clone(), *epoch))),
                 None => Err(format!("there is no bank {bank:?}")),
             },
+            Change::Roster(_) | Change::Succession(_) if !change.fits() => {
+                Err(format!("a change takes at most {MAX_CHANGE_BYTES} bytes"))
+            }
+            Change::Roster(roster) => Arc::make_mut(&mut self.lineage).add_roster(roster),
+            Change::Succession(signed) => Arc::make_mut(&mut self.lineage).add_succession(signed),
             Change::AddReplica(member) => {
                 self.grant_node(member, Principal::Replica(member.name.clone()))?;
                 Ok(insert(&mut self.replicas, member))

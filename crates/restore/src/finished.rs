@@ -7,7 +7,7 @@
 use kedge_books::{Block, Change, Executor, Signer};
 use kedge_store::{Cut, Disk, Head, Membership, Sealer, SegmentName};
 use kedge_trust::leaf::{self, Kind};
-use kedge_trust::{Anchor, Chain, Completeness, Evidence};
+use kedge_trust::{Anchor, Chain, Completeness, Endorsement, Evidence};
 
 use crate::opening::{Succession, endorsement};
 use crate::{Error, FirstSegment, Report, tail};
@@ -52,12 +52,30 @@ impl Finished {
         membership: Membership,
         changes: Vec<Change>,
     ) -> Result<FirstSegment, Error> {
-        let succession = Succession {
+        self.succeed_by(signer, self.succession(completeness, membership, changes))
+    }
+
+    /// What [`Self::succeed`] would open with, for a caller that has more to say.
+    pub fn succession(
+        &self,
+        completeness: Completeness,
+        membership: Membership,
+        changes: Vec<Change>,
+    ) -> Succession {
+        Succession {
             completeness,
+            operators_replaced: false,
             membership,
             changes,
             evidence: self.unrecorded.clone(),
-        };
+        }
+    }
+
+    pub fn succeed_by(
+        &mut self,
+        signer: &Signer,
+        succession: Succession,
+    ) -> Result<FirstSegment, Error> {
         let last = self.sealer.open_part().head();
         FirstSegment::after(&mut self.executor, last, signer, succession)
     }
@@ -120,11 +138,14 @@ impl Finished {
             .as_ref()
             .zip(opening.block())
             .ok_or("it is malformed")?;
-        let due = endorsement(
-            &self.head,
-            self.executor.state(),
-            link.claims().completeness,
-        );
+        let due = Endorsement {
+            operators_replaced: link.claims().operators_replaced,
+            ..endorsement(
+                &self.head,
+                self.executor.state(),
+                link.claims().completeness,
+            )
+        };
         let (last, end) = (
             self.sealer.open_part().head(),
             self.executor.state().frontier(),

@@ -22,6 +22,7 @@ pub struct FirstSegment {
 #[derive(Clone, Debug)]
 pub struct Succession {
     pub completeness: Completeness,
+    pub operators_replaced: bool,
     pub membership: Membership,
     pub changes: Vec<Change>,
     /// For those of the parent's cuts that its own ledger has no evidence of.
@@ -68,10 +69,11 @@ impl FirstSegment {
         signer: &Signer,
         succession: Succession,
     ) -> Result<Self, Error> {
-        let link = Link::sign(
-            &endorsement(parent, executor.state(), succession.completeness),
-            &signer.key,
-        );
+        let claims = Endorsement {
+            operators_replaced: succession.operators_replaced,
+            ..endorsement(parent, executor.state(), succession.completeness)
+        };
+        let link = Link::sign(&claims, &signer.key);
         let mut requests = vec![
             Request::Endorsement(link.clone()),
             Request::Changes(succession.changes),
@@ -149,6 +151,7 @@ pub(crate) fn endorsement(parent: &Head, end: &State, completeness: Completeness
         root: end.frontier().root(),
         previous_link: parent.link.as_ref().map(Link::hash),
         completeness,
+        operators_replaced: false,
     }
 }
 

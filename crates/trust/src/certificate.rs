@@ -217,6 +217,14 @@ impl ServiceKey {
         }
     }
 
+    /// This identity as an anchor whose certificate names its first roster.
+    pub fn anchor_naming(&self, roster: &Roster, epoch: Epoch) -> Anchor {
+        Anchor {
+            key: self.public(),
+            pem: self.certificate_naming(roster, epoch).into(),
+        }
+    }
+
     /// A DER server certificate for a node's own key, which chains to [`ServiceKey::certificate`].
     /// Each host is a DNS name or an IP address.
     pub fn issue(&self, subject_spki_der: &[u8], hosts: &[String]) -> Result<Vec<u8>> {

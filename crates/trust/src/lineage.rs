@@ -83,7 +83,13 @@ impl Halt {
     fn claimed_by(link: &Link) -> Option<Self> {
         let (epoch, identity) = (link.claims().epoch, link.signer().fingerprint());
         match link.claims().completeness {
-            Completeness::Quorum { .. } | Completeness::MajorityRunning { .. } => None,
+            Completeness::Quorum { .. } | Completeness::MajorityRunning { .. } => {
+                link.claims().operators_replaced.then(|| {
+                    invalid(format!(
+                        "identity {identity} says that root on the replicas replaced the operators"
+                    ))
+                })
+            }
             Completeness::LossAccepted { after, .. } => Some(Self::LossAccepted {
                 epoch,
                 identity,
@@ -127,7 +133,7 @@ impl Lineage {
                 .find(|one| one.statement.link == *link);
             anchor = succession
                 .ok_or_else(|| "the replicas signed none".to_owned())
-                .and_then(|succession| succession.successor(&anchor, &rosters))
+                .and_then(|succession| succession.successor(anchor.fingerprint(), &rosters))
                 .map_err(|why| invalid(format!("for epoch {epoch}, {why}")))?;
             rosters = take_rosters(&anchor, rosters.last().copied(), &mut rest)?;
         }

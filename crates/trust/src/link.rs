@@ -15,6 +15,7 @@ use crate::{Epoch, Error, Hash, LedgerId, PublicKey, Result, Seqno, ServiceKey};
 
 const DOMAIN: &str = "application/kedge.endorsement.v1";
 const MAX_LEN: usize = 512;
+const OPERATORS_REPLACED: &str = "operators_replaced";
 
 /// What a new identity says of its parent's reign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +36,9 @@ pub struct Endorsement {
     pub previous_link: Option<Hash>,
     /// Why the recovery took the parent's ledger to be complete.
     pub completeness: Completeness,
+    /// No operator that the ledger lists asked for the recovery: root on the replicas named another.
+    #[serde(default)]
+    pub operators_replaced: bool,
 }
 
 /// How a recovery showed that it had every acknowledged transaction: `disks` of the last
@@ -117,7 +121,7 @@ impl Endorsement {
 
     fn envelope(&self, signer: &PublicKey) -> CoseSign1 {
         let previous_link = self.previous_link.map(|hash| envelope::bytes(&hash.0));
-        let fields = vec![
+        let mut fields = vec![
             envelope::bytes(&signer.0),
             envelope::bytes(&self.ledger.0),
             self.epoch.0.into(),
@@ -128,6 +132,7 @@ impl Endorsement {
             previous_link.unwrap_or(Value::Null),
             self.completeness.to_value(),
         ];
+        fields.extend(self.operators_replaced.then(|| OPERATORS_REPLACED.into()));
         envelope::attached(DOMAIN, fields)
     }
 }
@@ -173,6 +178,7 @@ impl Link {
             // Anything but a hash reads as none, and then only null encodes back to these bytes.
             previous_link: fields.fixed().map(Hash),
             completeness: Completeness::parse(fields.array()?)?,
+            operators_replaced: fields.text().is_some(),
         };
         envelope::is_encoding_of(bytes, claims.envelope(&signer), &found.signature)
             .then(|| Self::assemble(signer, claims, found.signature))

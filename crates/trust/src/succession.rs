@@ -43,7 +43,7 @@ impl Statement for Succession {
 
 impl Signed<Succession> {
     /// The successor of `parent`, whose rosters are `rosters`, oldest first. Otherwise, what is wrong.
-    pub(crate) fn successor(&self, parent: &Anchor, rosters: &[&Roster]) -> Result<Anchor, String> {
+    pub fn successor(&self, parent: Fingerprint, rosters: &[&Roster]) -> Result<Anchor, String> {
         let Succession {
             roster,
             mid_change,
@@ -66,8 +66,8 @@ impl Signed<Succession> {
             return Err("too few of its parent's replicas have signed it".into());
         }
         let successor = Anchor::from_pem(certificate.as_bytes()).map_err(|why| why.to_string())?;
-        let joins = self.statement.parent == parent.fingerprint()
-            && link.claims().previous == parent.key()
+        let joins = self.statement.parent == parent
+            && link.claims().previous.fingerprint() == parent
             && link.signer() == successor.key();
         joins
             .then_some(successor)

@@ -81,13 +81,14 @@ class Link:
     root: bytes
     previous_link: bytes | None
     completeness: list[Any]
+    remarks: list[str]
 
     @classmethod
     def read(cls, data: bytes) -> Self:
         _require(len(data) <= LONGEST_LINK, "a link is too long")
         _, _, payload, signature = cbor2.loads(data).value
         claims = cbor2.loads(payload)
-        signer, ledger, epoch, previous, first, last, root, previous_link, completeness = claims
+        signer, ledger, epoch, previous, first, last, root, previous_link, completeness = claims[:9]
         link = cls(
             data,
             _bytes(signer, 32),
@@ -99,9 +100,10 @@ class Link:
             _bytes(root, 32),
             None if previous_link is None else _bytes(previous_link, 32),
             _completeness(*completeness),
+            ["operators_replaced"] if claims[9:] else [],
         )
         fields = [signer, ledger, epoch, previous, first, last, root, previous_link]
-        payload = cbor2.dumps([*fields, link.completeness])
+        payload = cbor2.dumps([*fields, link.completeness, *link.remarks])
         _require_envelope(data, LINK_HEADER, {}, payload, signature)
         return link
 

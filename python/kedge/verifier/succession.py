@@ -69,9 +69,10 @@ def _check_links(links: list[Link], held: Anchor, claimed: Anchor) -> None:
         ("loss_accepted", "loss_accepted"),
         ("majority_attested", "disks_attested"),
         ("drill", "succession_invalid"),
+        ("operators_replaced", "succession_invalid"),
     ]:
         for link in links:
-            if link.completeness[0] == case:
+            if case in (link.completeness[0], *link.remarks):
                 identity = Anchor(link.signer).fingerprint
                 raise Rejected(code, f"identity {identity} says {case}, after seqno {link.last}")
 

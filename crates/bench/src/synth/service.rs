@@ -144,6 +144,7 @@ impl<'a> Service<'a> {
     fn succeed(&mut self, end: &End) -> anyhow::Result<(Signer, FirstSegment)> {
         let signer = mint(self.signer.ledger, self.signer.epoch.next());
         let succession = Succession {
+            operators_replaced: false,
             completeness: Completeness::Quorum { disks: 1, of: 1 },
             membership: self.membership.clone(),
             changes: Vec::new(),

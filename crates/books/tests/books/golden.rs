@@ -84,6 +84,7 @@ pub fn sample() -> Leader {
         root: leader.shadow.state().frontier().root(),
         previous_link: None,
         completeness: Completeness::Quorum { disks: 1, of: 1 },
+        operators_replaced: false,
     };
     let link = Link::sign(&endorsement, &ServiceKey::from_seed([3; 32]));
     leader.commit(&[

@@ -109,6 +109,7 @@ impl Writer {
         self.note(cut);
         self.executor.begin_epoch();
         let succession = Succession {
+            operators_replaced: false,
             completeness: Completeness::Quorum { disks: 1, of: 1 },
             membership: membership(),
             changes: Vec::new(),

@@ -130,6 +130,7 @@ pub(super) async fn change_directory(
                     host_and_port(&node.url).map_err(ApiError::malformed)?;
                 }
                 Change::AcknowledgeLoss { .. } => return Err(forbidden(caller, "that bank").into()),
+                _ if change.is_lineage() => return Err(forbidden(caller, "the replicas").into()),
                 _ => {}
             }
         }

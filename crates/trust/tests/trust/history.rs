@@ -67,6 +67,7 @@ impl History {
                 root: tree.root(),
                 previous_link: links.last().map(Link::hash),
                 completeness: completeness(epoch, tree.seqno()),
+                operators_replaced: false,
             };
             links.extend(keys.get(epoch + 1).map(|key| Link::sign(&claims, key)));
         }

@@ -91,6 +91,7 @@ impl Story {
             root: Hash([parent as u8; 32]),
             previous_link: self.0.links.last().map(Link::hash),
             completeness,
+            operators_replaced: false,
         };
         let (link, next) = (
             Link::sign(&claims, &key),
@@ -166,6 +167,18 @@ fn cases() -> Vec<Case> {
         let succession = lineage.successions[1].statement.clone();
         lineage.successions[1] = signed(succession, &[1, 2, 3, 100, 101, 102]);
     };
+    let by_root = |lineage: &mut Lineage| {
+        let claims = Endorsement {
+            operators_replaced: true,
+            ..*lineage.links[0].claims()
+        };
+        lineage.links[0] = Link::sign(&claims, &Story::key(1));
+        let succession = Succession {
+            link: lineage.links[0].clone(),
+            ..lineage.successions[0].statement.clone()
+        };
+        lineage.successions[0] = signed(succession, &SEVEN);
+    };
     let pinned = Some(moved().last_roster().clone());
     vec![
         follows("nothing-new", new()),
@@ -212,6 +225,10 @@ fn cases() -> Vec<Case> {
             new()
                 .recover(FULL, five)
                 .edit(|all| all.successions.clear()),
+        ),
+        invalid(
+            "operators-replaced",
+            new().recover(FULL, five).edit(by_root),
         ),
         invalid("too-few", new().recover(FULL, four)),
         invalid("too-few-running", new().recover(running, &[1, 2, 3])),
