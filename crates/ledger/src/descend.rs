@@ -5,14 +5,16 @@
 //! trusted frontier too. Each such step at least halves the node over the target, so a few
 //! summaries reach any segment. The nodes met on the way are what an inclusion proof needs.
 
-use kedge_store::Head;
+use std::mem;
+
+use kedge_store::{Head, SegmentName};
 use kedge_trust::merkle::{CompactRange, Nodes};
 use kedge_trust::{Seqno, TrustedRoot};
 
 use crate::copy::last_of;
 use crate::search::Wanted;
 use crate::tree::split;
-use crate::{Error, ProvenSegment, Reader, Tree};
+use crate::{Error, ProvenSegment, Reader, SegmentCopy, Tree};
 
 /// One step back from a tree: the segment in which one of its nodes ends.
 pub(crate) struct Step {
@@ -21,6 +23,7 @@ pub(crate) struct Step {
     pub range: CompactRange,
     /// Where the segment claims to end.
     pub last: Seqno,
+    pub copy: SegmentCopy,
 }
 
 impl Reader {
@@ -94,7 +97,7 @@ impl Reader {
     /// Steps back for as long as one of the frontier's nodes ends between `seqno` and its end, in a
     /// segment that starts no earlier than `seqno`.
     fn narrow(&self, mut tree: Tree, seqno: Seqno, nodes: &mut Nodes) -> Result<Tree, Error> {
-        let mut from = seqno;
+        let (mut from, mut has_foreseen) = (seqno, false);
         loop {
             nodes.add_frontier(tree.frontier());
             let end = tree.node_ends().find(|end| *end >= from);
@@ -102,11 +105,22 @@ impl Reader {
                 return Ok(tree);
             };
             // The segment that holds `seqno` is proved whole only from the start of a later one.
-            if let Some(last) = pointed_end(&tree, seqno).filter(|last| *last >= end) {
+            if let Some(last) = pointed(&tree, seqno)
+                .map(last_of)
+                .filter(|last| *last >= end)
+            {
                 from = last.next();
                 continue;
             }
+            let is_unread = pointed(&tree, end).is_some_and(|name| self.recall(name).is_none());
             let step = self.step(&tree, end)?;
+            if is_unread
+                && step.copy.source.is_object_store()
+                && !mem::replace(&mut has_foreseen, true)
+            {
+                let start = step.start.seqno();
+                self.foresee(&step.copy, step.last.0 - start.0, seqno, start);
+            }
             if step.start.seqno() >= seqno {
                 nodes.add_range(&step.range);
                 (tree, from) = (step.start, seqno);
@@ -122,16 +136,18 @@ impl Reader {
             let range = split(&description.range, end.0).0;
             let (start, _) = tree.rewind(&description.head, &range)?;
             let last = Seqno(description.range.end());
-            (range.end() == end.0).then_some(Step { start, range, last })
+            (range.end() == end.0).then(|| Step {
+                start,
+                range,
+                last,
+                copy: description.copy.clone(),
+            })
         })
     }
 }
 
-/// Where the segment that holds `seqno` ends, if one of `tree`'s pointers claims to know.
-fn pointed_end(tree: &Tree, seqno: Seqno) -> Option<Seqno> {
-    let mut pointers = tree.pointers().iter();
-    pointers
-        .find(|name| Wanted::holding(seqno).fits(name))
-        .copied()
-        .map(last_of)
+/// The segment that holds `seqno`, if one of `tree`'s pointers claims to know.
+fn pointed(tree: &Tree, seqno: Seqno) -> Option<SegmentName> {
+    let mut pointers = tree.pointers().iter().copied();
+    pointers.find(|name| Wanted::holding(seqno).fits(name))
 }

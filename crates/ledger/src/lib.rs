@@ -20,6 +20,7 @@ mod descend;
 mod description;
 mod error;
 mod excerpt;
+mod foresee;
 mod links;
 mod meter;
 mod names;

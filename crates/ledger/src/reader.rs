@@ -232,9 +232,14 @@ impl Reader {
 
     /// What any copy of the segment `name` says of it.
     pub(crate) fn describe_any(&self, name: SegmentName) -> Result<Arc<Description>, Error> {
-        let remembered = |copy| self.memory.descriptions.get(&copy, Derived::Stored);
         let read = || self.first_good_or_rebuilt(name, |copy, how| self.describe(copy, how));
-        self.copies(name).find_map(remembered).map_or_else(read, Ok)
+        self.recall(name).map_or_else(read, Ok)
+    }
+
+    /// The same, if it is in memory.
+    pub(crate) fn recall(&self, name: SegmentName) -> Option<Arc<Description>> {
+        let remembered = |copy| self.memory.descriptions.get(&copy, Derived::Stored);
+        self.copies(name).find_map(remembered)
     }
 }
 

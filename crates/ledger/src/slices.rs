@@ -29,10 +29,10 @@ impl Reader {
         })
     }
 
-    /// Chooses among this reader's sources for reads of about `bytes` in all.
-    pub fn spread(&self, bytes: u64) -> Spread {
+    /// Chooses among this reader's sources for reads of these `lengths`.
+    pub fn spread(&self, lengths: impl IntoIterator<Item = u64>) -> Spread {
         let sources = self.sources.iter().map(|source| source.files.clone());
-        Spread::new(sources.collect(), bytes)
+        Spread::new(sources.collect(), lengths)
     }
 
     /// What `extent` holds, from a copy that agrees with the manifest that names it.
@@ -58,7 +58,7 @@ impl Reader {
             .ok()?
             .links_extent()?;
         Some(
-            self.extent(&extent, &self.spread(0))
+            self.extent(&extent, &self.spread([]))
                 .ok()?
                 .links()?
                 .to_vec(),

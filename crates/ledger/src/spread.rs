@@ -13,7 +13,9 @@ use parking_lot::{Condvar, Mutex};
 use crate::Window;
 
 /// Less than this is read from the sources in their order.
-const WORTH_SPREADING: u64 = 16 << 20;
+const WORTH_SPREADING: u64 = 32 << 20;
+/// What a request costs besides its bytes, in bytes.
+const REQUEST_BYTES: u64 = 256 << 10;
 /// An object store has many servers, and is given this many reads for each that a peer gets.
 const STORE_SHARE: usize = 8;
 /// A source that has failed this many more reads than it has served is asked last.
@@ -45,8 +47,12 @@ pub struct Turns<'a> {
 }
 
 impl Spread {
-    /// For reads of about `bytes` in all from `sources`.
-    pub fn new(sources: Vec<Arc<dyn FileSource>>, bytes: u64) -> Self {
+    /// For reads of these `lengths` from `sources`.
+    pub fn new(sources: Vec<Arc<dyn FileSource>>, lengths: impl IntoIterator<Item = u64>) -> Self {
+        let bytes: u64 = lengths
+            .into_iter()
+            .map(|length| length + REQUEST_BYTES)
+            .sum();
         let loads = Mutex::new(vec![Load::default(); sources.len()]);
         Spread {
             is_large: bytes >= WORTH_SPREADING && sources.len() > 2,
@@ -179,7 +185,7 @@ mod tests {
             Arc::new(Stub("a", true, None)),
             Arc::new(Stub("b", true, None)),
         ];
-        let spread = Spread::new(sources, u64::MAX);
+        let spread = Spread::new(sources, [1 << 30]);
         assert!(spread.turns("file").nth(1).is_some());
         let unanswered = |loads: &mut Vec<Load>| loads[2..].iter().any(|it| it.probed.is_none());
         spread

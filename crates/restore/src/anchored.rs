@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, LazyLock};
+use std::thread;
 
 use kedge_books::State;
 use kedge_ledger::{ProvenSegment, Reader, Tree, Walk};
@@ -107,7 +108,14 @@ impl AnchoredLedger {
     /// another transaction there, or if the chain does not lead back to it.
     pub fn sidecar(&self, seqno: Seqno, leaf: &[u8]) -> Result<Option<Sidecar>, Error> {
         let leaf_hash = merkle::leaf_hash(leaf);
-        Ok(match self.chain.epoch_of(seqno) {
+        let epoch = thread::scope(|scope| {
+            // The way to the transaction is read meanwhile, since the proof will take it too.
+            if LazyLock::get(&self.chain).is_none() {
+                scope.spawn(|| self.reader.segment(&self.top, seqno));
+            }
+            self.chain.epoch_of(seqno)
+        });
+        Ok(match epoch {
             Some(epoch) if epoch == self.chain.epoch() => Some(Sidecar {
                 seqno,
                 leaf_hash,

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use kedge_ledger::{ProvenSegment, Reader, read_all};
 use kedge_store::snapshot::{self, SnapshotFile};
-use kedge_store::{Disk, FileSource, write_atomic};
-use kedge_trust::Seqno;
+use kedge_store::{Disk, FileSource, SegmentName, write_atomic};
 
 use crate::anchored::in_batches;
 use crate::progress::Phase;
@@ -19,75 +18,103 @@ impl Restored {
     /// Makes `disk` and `durable` enough to restore this state again, by copying to `disk` the
     /// snapshot and the sealed segments that were used, unless one of them holds those.
     pub fn keep(&self, disk: &dyn Disk, durable: &[Arc<dyn FileSource>]) -> Result<(), Error> {
+        self.keep_segments(disk, durable)?;
+        self.keep_snapshot(disk, durable)
+    }
+
+    /// [`Self::keep`] for the segments alone.
+    pub fn keep_segments(
+        &self,
+        disk: &dyn Disk,
+        durable: &[Arc<dyn FileSource>],
+    ) -> Result<(), Error> {
         let StateOrigin {
             ledger,
-            sources,
-            snapshot,
             options,
             jump,
             crossed_from,
             ..
         } = &self.origin;
         let (reader, progress) = (&ledger.reader, &options.progress);
-        let labels = durable.iter().map(|source| source.label());
-        let labels: Vec<String> = labels.chain([disk.label()]).collect();
-        let is_kept = |source: &dyn FileSource| labels.contains(&source.label());
-        let has_lent = reader.servers().iter().any(|source| !is_kept(&**source));
-        let copy = |segments: &[&ProvenSegment]| {
-            let holds = |source: &dyn FileSource, segment: &ProvenSegment| {
-                source.read_end(&segment.name().to_string(), 0).is_ok()
+        let servers = reader.servers();
+        if servers
+            .iter()
+            .all(|source| is_among(&**source, disk, durable))
+        {
+            return Ok(());
+        }
+        let lacking = |mut names: Vec<SegmentName>| {
+            let holds = |source: &dyn FileSource, name: &SegmentName| {
+                source.read_end(&name.to_string(), 0).is_ok()
             };
+            names.retain(|name| !holds(disk, name));
             // A few are sooner copied than asked about, should the archive hang.
-            let asked = if segments.len() > FEW { durable } else { &[] };
-            let fetch = |segment: &ProvenSegment| {
-                let is_held = is_kept(&*segment.copy().source)
-                    || asked.iter().any(|source| holds(&**source, segment));
-                (!is_held).then(|| best_file(reader, segment))
-            };
-            read_ahead(reader, segments, fetch, |files| {
+            let asked = if names.len() > FEW { durable } else { &[] };
+            let is_held = |name: &_| asked.iter().any(|source| holds(&**source, name));
+            let mut held = read_all(&names, is_held).into_iter();
+            names.retain(|_| held.next() == Some(false));
+            names
+        };
+        let copy = |segments: &[&ProvenSegment]| {
+            let read = |segment: &ProvenSegment| best_file(reader, segment);
+            read_ahead(reader, segments, read, |files| {
                 segments.iter().zip(files).try_for_each(|(segment, file)| {
-                    if let Some(file) = file {
-                        write_atomic(disk, &segment.name().to_string(), &file?)
-                            .map_err(|error| Error::storage(disk, error))?;
-                    }
+                    write_atomic(disk, &segment.name().to_string(), &file?)
+                        .map_err(|error| Error::storage(disk, error))?;
                     progress.advance(transactions(segment))
                 })
             })
         };
-        if has_lent {
-            let locate = |first: &Seqno| reader.segment(&ledger.top, *first);
-            let jumped = read_all(&Vec::from_iter(jump.segments.iter().copied()), locate);
-            // One that a gap hides has served its extent, but cannot be verified whole.
-            let jumped: Vec<_> = jumped.iter().flatten().collect();
-            let total = jumped.iter().copied().map(transactions).sum::<u64>();
-            progress.begin(
-                Phase::Keeping,
-                total + ledger.top.seqno().0 - crossed_from.0,
-            );
-            copy(&jumped)?;
-            in_batches(ledger.segments_after(*crossed_from), |batch| {
-                copy(&Vec::from_iter(batch.iter().map(|next| &next.segment)))
-            })?;
-        }
-        if let Some(Snapshot {
-            candidate, file, ..
-        }) = snapshot
-            && !is_kept(candidate.source())
-            && !durable.iter().any(|source| {
-                SnapshotFile::read(&**source, &file.name()).is_ok_and(|found| found == *file)
-            })
-        {
-            let sources = candidate.file_sources(sources);
-            snapshot::copy(
-                &Vec::from_iter(sources.iter().map(|source| &**source)),
-                file,
-                disk,
-            )
-            .map_err(|error| Error::storage(disk, error))?;
-        }
+        let locate = |name: &SegmentName| reader.segment(&ledger.top, name.first());
+        let jumped = read_all(&lacking(jump.segments.values().copied().collect()), locate);
+        // One that a gap hides has served its extent, but cannot be verified whole.
+        let jumped: Vec<_> = jumped.iter().flatten().collect();
+        let total = jumped.iter().copied().map(transactions).sum::<u64>();
+        progress.begin(
+            Phase::Keeping,
+            total + ledger.top.seqno().0 - crossed_from.0,
+        );
+        copy(&jumped)?;
+        in_batches(ledger.segments_after(*crossed_from), |batch| {
+            let mut segments = Vec::from_iter(batch.iter().map(|next| &next.segment));
+            segments.retain(|segment| !is_among(&*segment.copy().source, disk, durable));
+            let names = lacking(segments.iter().map(|segment| segment.name()).collect());
+            segments.retain(|segment| names.contains(&segment.name()));
+            copy(&segments)
+        })?;
         progress.begin(Phase::Done, 0);
         Ok(())
     }
+
+    /// [`Self::keep`] for the snapshot alone.
+    pub fn keep_snapshot(
+        &self,
+        disk: &dyn Disk,
+        durable: &[Arc<dyn FileSource>],
+    ) -> Result<(), Error> {
+        let Some(Snapshot {
+            candidate, file, ..
+        }) = &self.origin.snapshot
+        else {
+            return Ok(());
+        };
+        let holds = |source: &Arc<dyn FileSource>| {
+            SnapshotFile::read(&**source, &file.name()).is_ok_and(|found| found == *file)
+        };
+        if is_among(candidate.source(), disk, durable) || durable.iter().any(holds) {
+            return Ok(());
+        }
+        let sources = candidate.file_sources(&self.origin.sources);
+        let sources: Vec<_> = sources.iter().map(|source| &**source).collect();
+        snapshot::copy(&sources, file, disk).map_err(|error| Error::storage(disk, error))
+    }
+}
+
+fn is_among(source: &dyn FileSource, disk: &dyn Disk, durable: &[Arc<dyn FileSource>]) -> bool {
+    let labels = durable.iter().map(|source| source.label());
+    labels
+        .chain([disk.label()])
+        .any(|label| label == source.label())
 }
 
 /// A sound copy, or failing that one whose transactions are.

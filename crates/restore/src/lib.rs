@@ -41,6 +41,7 @@ mod signed;
 mod slices;
 mod sources;
 mod tail;
+mod timeline;
 
 pub use audit::{Audit, audit};
 pub use backup::{Backup, back_up};

@@ -112,7 +112,7 @@ impl<'a> Pieces<'a> {
         sources: &[Arc<dyn FileSource>],
         file: &SnapshotFile,
     ) -> kedge_store::Result<Outline> {
-        let (spread, packing) = (Spread::new(sources.to_vec(), 0), &file.packing);
+        let (spread, packing) = (Spread::new(sources.to_vec(), []), &file.packing);
         self.first_good(&spread, packing.outline, |source| {
             packing.read_outline(&[source])
         })
@@ -131,7 +131,7 @@ impl<'a> Pieces<'a> {
             .map(|entry| (entry.into(), Some(entry)));
         let deltas = file.packing.deltas.iter().map(|delta| (*delta, None));
         let files: Vec<(PieceFile, _)> = pieces.chain(deltas).collect();
-        let spread = Spread::new(sources, files.iter().map(|(file, _)| file.size()).sum());
+        let spread = Spread::new(sources, files.iter().map(|(file, _)| file.size()));
         let read = |(file, entry): &(PieceFile, Option<&PieceEntry>)| {
             self.first_good(&spread, *file, |source| match entry {
                 Some(entry) => snapshot::read_piece(&[source], entry).map(Part::Piece),

@@ -27,6 +27,7 @@ use crate::replay::{Mode, Replayed, Stopped, replay, transactions};
 use crate::report::Rejected;
 use crate::restored::{Restored, Snapshot, StateOrigin};
 use crate::slices::{Jump, Jumped, Older, Slices};
+use crate::timeline::Timeline;
 use crate::{Error, Sources};
 
 /// The operator's say in a restore.
@@ -55,6 +56,7 @@ pub fn restore(
         pieces: Pieces::new(sources),
         slices: Slices::new(ledger, &options.progress),
         progress: &options.progress,
+        timeline: &origin.timeline,
         rejected: Vec::new(),
         second_chances: Vec::new(),
         behind_gap: None,
@@ -64,6 +66,7 @@ pub fn restore(
         Some(path) => search.run([Candidate::at(path).metered(&origin.meter)].into_iter()),
         None => {
             let mut offered = Offered::new(ledger, sources);
+            origin.timeline.mark("snapshots listed");
             match search.run(&mut offered) {
                 Err(error) if error.code() == Code::LedgerDamaged && offered.insist() => {
                     search.run(offered)
@@ -84,6 +87,7 @@ struct Search<'a> {
     pieces: Pieces<'a>,
     slices: Slices<'a>,
     progress: &'a Progress,
+    timeline: &'a Timeline,
     rejected: Vec<Rejected>,
     /// The snapshots that were rejected for their sidecars, newest first.
     second_chances: Vec<Candidate>,
@@ -195,10 +199,14 @@ impl Search<'_> {
         });
         thread::scope(|scope| {
             if let Some((cut, full_chunks)) = claims.flatten() {
-                let in_vain = &in_vain;
-                scope.spawn(move || slices.read_ahead(cut, full_chunks, in_vain));
+                let (in_vain, timeline) = (&in_vain, self.timeline);
+                scope.spawn(move || {
+                    slices.read_ahead(cut, full_chunks, in_vain);
+                    timeline.mark("slices fetched");
+                });
             }
             let loaded = candidate.load(ledger, &mut self.pieces, sidecars, self.progress);
+            self.timeline.mark("snapshot judged");
             in_vain.store(loaded.is_err(), Relaxed);
             loaded
         })
@@ -208,6 +216,7 @@ impl Search<'_> {
         match self.slices.jump(Older::State(&state))? {
             Some(jumped) => {
                 drop(state);
+                self.timeline.mark("slices joined");
                 self.cross(
                     (jumped.state, jumped.to.manifest),
                     jumped.jump,

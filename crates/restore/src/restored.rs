@@ -15,6 +15,7 @@ use crate::progress::Phase;
 use crate::replay::Replayed;
 use crate::report::{Path, Rejected, SnapshotUsed, Warning};
 use crate::slices::Jump;
+use crate::timeline::Timeline;
 use crate::{Error, Finished, Loss, Options, Report, Sources, receipts, tail};
 
 /// The executor and the sealer both stand just before the tail's first entry.
@@ -38,6 +39,7 @@ pub(crate) struct StateOrigin {
     pub crossed_from: Seqno,
     pub options: Options,
     pub meter: Meter,
+    pub timeline: Timeline,
     pub started: Instant,
 }
 
@@ -57,9 +59,12 @@ impl StateOrigin {
     ) -> Result<Self, Error> {
         let (started, meter) = (Instant::now(), Meter::default());
         options.progress.begin(Phase::Starting, 0);
+        let timeline = Timeline::new(meter.clone());
         let sources = sources.metered(&meter);
         let ledger = AnchoredLedger::open(&sources, anchor, tail)?;
+        timeline.mark("tail");
         Ok(StateOrigin {
+            timeline,
             ledger,
             sources,
             snapshot: None,
@@ -69,6 +74,18 @@ impl StateOrigin {
             meter,
             started,
         })
+    }
+
+    /// Those of the first source, and if the log is not from there, of the second too: an imported
+    /// folder, or the replica that holds it.
+    fn open_segments(&self) -> Vec<SegmentName> {
+        let (identity, mut open) = (self.ledger.anchor.fingerprint(), Vec::<SegmentName>::new());
+        for source in self.sources.sources.iter().take(2) {
+            if !source.is_object_store() && !open.iter().any(|name| name.is_open_under(&identity)) {
+                open.extend(SegmentName::list_open(&**source).unwrap_or_default());
+            }
+        }
+        open
     }
 
     /// Hands over `replayed`, the state at the start of `tail`.
@@ -94,8 +111,7 @@ impl StateOrigin {
             .sources
             .first()
             .filter(|own| !own.is_object_store());
-        let open = own.and_then(|own| SegmentName::list_open(&**own).ok());
-        let dangling_ignored = ledger.dangling(&open.unwrap_or_default());
+        let dangling_ignored = ledger.dangling(&self.open_segments());
         let sealed_bytes = sealed_bytes(ledger, own, &replayed);
         let mut warnings = Warning::of_faults(&ledger.reader.take_faults());
         warnings.extend(self.jump.unread.as_ref().map(Warning::of_unread));
@@ -132,6 +148,8 @@ impl StateOrigin {
             packing,
         );
         self.options.progress.begin(Phase::Done, 0);
+        self.timeline.mark("indexed");
+        tracing::info!("restored seqno {}: {}", report.seqno, self.timeline);
         Restored {
             executor: replayed.executor,
             sealer,

@@ -3,7 +3,7 @@
 //! The manifest names every read, so all are made at once. If one has no good copy, the rotation
 //! that ends before that segment is tried, and the caller crosses the rest by deltas or execution.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -43,8 +43,8 @@ pub(crate) struct Jumped {
 pub(crate) struct Jump {
     pub deltas: u64,
     pub unread: Option<RangeInclusive<Seqno>>,
-    /// The first seqnos of the segments that it read from.
-    pub segments: BTreeSet<Seqno>,
+    /// The segments that it read from, by their first seqnos.
+    pub segments: BTreeMap<Seqno, SegmentName>,
 }
 
 /// What a jump starts from.
@@ -129,8 +129,12 @@ impl<'a> Slices<'a> {
     }
 
     /// Adds to `image` all that it wants, and gives the segments that it came from.
-    fn fill(&self, image: &mut Image, in_vain: &AtomicBool) -> Result<BTreeSet<Seqno>, Failed> {
-        let mut segments = BTreeSet::new();
+    fn fill(
+        &self,
+        image: &mut Image,
+        in_vain: &AtomicBool,
+    ) -> Result<BTreeMap<Seqno, SegmentName>, Failed> {
+        let mut segments = BTreeMap::new();
         loop {
             let wanted = image.wanted();
             if wanted.is_empty() {
@@ -144,7 +148,7 @@ impl<'a> Slices<'a> {
                     Some(good) => image.add(good.clone()),
                     None => oldest_bad = Some(first.min(oldest_bad.unwrap_or(first))),
                 }
-                segments.insert(first);
+                segments.insert(first, extent.name);
             }
             oldest_bad.map_or(Ok(()), |first| Err(Failed::At(first)))?;
         }
@@ -156,7 +160,7 @@ impl<'a> Slices<'a> {
         // The longest first, so that none is left to run alone at the end.
         new.sort_by_key(|extent| std::cmp::Reverse(length(extent)));
         let reader = &self.ledger.reader;
-        let spread = reader.spread(new.iter().copied().map(length).sum());
+        let spread = reader.spread(new.iter().copied().map(length));
         let read = |extent: &&Extent| {
             if !in_vain.load(Relaxed) && self.progress.advance(0).is_ok() {
                 let fetched = reader.extent(extent, &spread).ok();

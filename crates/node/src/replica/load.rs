@@ -81,7 +81,15 @@ impl Supply {
             .collect();
         let restored = restore(&Sources { sources }, anchor, tail, options)?;
         check_descent(&restored.chain, host.durable_state.get().opened)?;
-        restored.keep(&*self.keep_on, archive.as_slice())?;
+        restored.keep_segments(&*self.keep_on, archive.as_slice())?;
+        // An imported folder stays where it is, and the opening's snapshot is written within seconds.
+        // Until then the archive alone would do, by a full replay, so payments need not wait for a copy.
+        let ends_in_a_cut = tail.last_seqno() > tail.head().start.seqno();
+        let lasting = match archive.is_some() && ends_in_a_cut {
+            true => &self.near[..],
+            false => archive.as_slice(),
+        };
+        restored.keep_snapshot(&*self.keep_on, lasting)?;
         Ok(restored)
     }
 

@@ -15,7 +15,7 @@ use std::{
 
 use bytes::Bytes;
 
-use self::tail_note::TailNote;
+use self::tail_note::{LastListing, TailNote};
 use super::{Disk, DiskFile};
 use crate::source::{self, FileSource, LEDGER};
 
@@ -24,6 +24,7 @@ use crate::source::{self, FileSource, LEDGER};
 pub struct LocalDisk {
     root: PathBuf,
     tail_note: Option<Arc<TailNote>>,
+    last_listing: Arc<LastListing>,
 }
 
 impl LocalDisk {
@@ -32,6 +33,7 @@ impl LocalDisk {
         Self {
             root: root.into(),
             tail_note: None,
+            last_listing: Arc::default(),
         }
     }
 
@@ -41,6 +43,7 @@ impl LocalDisk {
         let root = root.into();
         Self {
             tail_note: Some(Arc::new(TailNote::new(root.clone()))),
+            last_listing: Arc::default(),
             root,
         }
     }
@@ -179,7 +182,7 @@ impl FileSource for LocalDisk {
         };
         let mut names = match &self.tail_note {
             Some(note) => note.names(list)?,
-            None => tail_note::read(&self.root).map_or_else(list, Ok)?,
+            None => self.last_listing.names(&self.root, list)?,
         };
         // A file that cannot be looked at stays, so that reading it says why.
         names.retain(|name| match fs::metadata(self.path(name)) {

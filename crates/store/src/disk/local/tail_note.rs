@@ -53,9 +53,38 @@ impl Note {
     }
 }
 
-/// The names in the note of the data directory at `root`, unless it is void.
-pub(super) fn read(root: &Path) -> Option<Vec<String>> {
-    Note::read(root).map(|note| Vec::from_iter(note.names))
+/// What a mere reader of a data directory listed last, for as long as the folder stays the same.
+#[derive(Debug, Default)]
+pub(super) struct LastListing(Mutex<Option<Note>>);
+
+impl LastListing {
+    /// The names, from `list` if both this and the directory's own note are void.
+    pub fn names(
+        &self,
+        root: &Path,
+        list: impl Fn() -> io::Result<Vec<String>>,
+    ) -> io::Result<Vec<String>> {
+        let mut held = self.0.lock();
+        *held = held
+            .take()
+            .filter(|note| note.is_current(root))
+            .or_else(|| Note::read(root));
+        if let Some(note) = &*held {
+            return Ok(note.names.iter().cloned().collect());
+        }
+        // A folder that has only just changed may change again within the same tick of its clock.
+        let settled = (SystemTime::now() - BACKDATED).duration_since(SystemTime::UNIX_EPOCH);
+        let is_settled = |folder: &Metadata| {
+            (settled.as_ref()).is_ok_and(|settled| folder.ctime() < settled.as_secs() as i64)
+        };
+        let folder = fs::metadata(root.join(LEDGER)).ok().filter(is_settled);
+        let listed = list()?;
+        *held = folder.map(|folder| Note {
+            stamp: stamp(&folder),
+            names: listed.iter().cloned().collect(),
+        });
+        Ok(listed)
+    }
 }
 
 /// The one writer of a data directory's note.
