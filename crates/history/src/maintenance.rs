@@ -42,7 +42,7 @@ pub use status::{Coverage, MaintenanceStatus};
 
 use crate::{AccountIndex, History};
 use released::Releasable;
-use state::State;
+use state::{ArchiveState, Recognition, State};
 
 /// What a replica brings to its maintenance.
 #[derive(Clone, Copy, Debug)]
@@ -129,8 +129,12 @@ impl Maintenance {
         leader: Option<ReplicaId>,
         now: Duration,
     ) {
-        history.set_peers(peers.iter().map(|peer| peer.files.clone()).collect());
-        self.state.lock().hear(peers, leader, now);
+        let mut state = self.state.lock();
+        let is_failing =
+            |archive: &ArchiveState| matches!(archive.recognition(now), Recognition::Failing(_));
+        let files = peers.iter().map(|peer| peer.files.clone()).collect();
+        history.set_sources(files, state.archive.as_ref().is_some_and(is_failing));
+        state.hear(peers, leader, now);
     }
 
     /// Notes the newest snapshot that this replica has published or verified.

@@ -81,10 +81,23 @@ impl History {
 
     /// Replaces the peers and backups that all views read when the disk and the archive fail them.
     pub fn set_peers(&self, peers: Vec<Arc<dyn FileSource>>) {
-        let disk: Arc<dyn FileSource> = self.disk().clone();
-        let archive = self.archive().map(|archive| archive.clone() as _);
+        self.set_sources(peers, false);
+    }
+
+    pub(crate) fn set_sources(
+        &self,
+        mut others: Vec<Arc<dyn FileSource>>,
+        is_archive_failing: bool,
+    ) {
+        if let Some(archive) = self.archive() {
+            others.insert(
+                if is_archive_failing { others.len() } else { 0 },
+                archive.clone(),
+            );
+        }
+        others.insert(0, self.disk().clone());
         let mut reader = self.files.reader.write();
-        *reader = reader.over([disk].into_iter().chain(archive).chain(peers).collect());
+        *reader = reader.over(others);
     }
 
     /// A later view, up to the end of `open`.
