@@ -207,6 +207,20 @@ impl Tail {
         self.last_id().is_some_and(|id| id.term.0 >= 1)
     }
 
+    /// Adds the `entries` that follow the last. The files stay as they are.
+    pub fn extend(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        for entry in entries {
+            let last = &self.segments[self.segments.len() - 1];
+            let closed = last.entries.last().is_some_and(Entry::closes);
+            if let Some(head) = closed.then(|| last.next_head()).flatten() {
+                let entries = Vec::new();
+                self.segments.push(OpenSegment { head, entries });
+            }
+            let last = self.segments.len() - 1;
+            self.segments[last].entries.push(entry);
+        }
+    }
+
     /// Forgets the entries after `last`. The files stay as they are.
     pub fn truncate_after(&mut self, last: EntryId) {
         let begins_later = |segment: &OpenSegment| {

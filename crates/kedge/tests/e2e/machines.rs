@@ -113,8 +113,10 @@ fn a_service_is_recovered_onto_new_machines_and_outlives_the_old_ones() {
     witness.pay(100);
     witness.pay(5);
 
-    site.destroy(0);
-    assert_eq!(site.stop(1, Signal::TERM), Some(0));
+    assert_eq!(site.stop(0, Signal::TERM), Some(0));
+    fs::remove_dir_all(site.machine(0)).unwrap();
+    // After a planned stop it could be cleared again, and the two would be enough.
+    site.stop(1, Signal::KILL);
     site.start(1);
     site.prepare("--add", 3..6);
     assert_eq!(

@@ -42,6 +42,13 @@ impl Engine {
         self.estate.sealer_task.lock().is_some() && self.core.refuted().is_none()
     }
 
+    /// Whether the log in memory has this entry, or begins right after it.
+    pub fn holds(&self, id: Option<EntryId>) -> bool {
+        let window = self.core.log.window.read();
+        let found = id.and_then(|id| window.get(id.index)).map(|entry| entry.id);
+        id == window.base() || (id.is_some() && id == found)
+    }
+
     /// Takes the state out of a stopped engine, with the last entry committed in it. There is none
     /// if the engine stopped between committing an entry and passing it on.
     pub async fn vacate(&self) -> Option<(Held, Option<EntryId>)> {

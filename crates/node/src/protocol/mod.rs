@@ -20,7 +20,7 @@ pub use connection::{Connection, Connections};
 pub use consensus::{Append, Appended, Reading, Vote, VoteAsked, VoteGiven};
 pub use request::{Request, TypedCall};
 pub use service::*;
-pub use steps::{Choices, DiskReport, Minted, Prepare, RecoveryStep, Successor};
+pub use steps::{Choices, DiskReport, FetchEntries, Minted, Prepare, RecoveryStep, Successor};
 
 use self::request::requests;
 use crate::Refusal;
@@ -89,10 +89,6 @@ pub struct FetchKey;
 /// Asks who the identity's operators are, by the replica's note and log.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AskOperators;
-
-/// Asks a replica that a recovery has stopped for the entries of its log after this one.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct FetchEntries(pub Option<EntryId>);
 
 /// Tells a replica to stop under this identity.
 #[derive(Debug, Serialize, Deserialize)]

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use kedge_books::{Change, Member};
 use kedge_restore::{FirstSegment, Report, Warning};
-use kedge_store::EntryId;
-use kedge_trust::{Code, Completeness, Seqno, Term};
+use kedge_store::{Entry, EntryId};
+use kedge_trust::{Code, Completeness, Hash, Seqno, Term};
 use kedge_wire::Progress;
 use serde::{Deserialize, Serialize};
 
@@ -189,12 +189,49 @@ pub struct Prepare {
     pub choices: Choices,
 }
 
+/// Asks a replica that a recovery has stopped for the entries of its log that the caller lacks.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FetchEntries {
+    pub previous: Option<EntryId>,
+    /// How many entries the caller has after `previous`, and their [`outline`].
+    known: (usize, Hash),
+}
+
+impl FetchEntries {
+    pub fn beyond(previous: Option<EntryId>, known: &[Entry]) -> Self {
+        let known = (known.len(), outline(known));
+        Self { previous, known }
+    }
+
+    /// Those of the `entries` after `previous` that the caller lacks, if it has the others alike.
+    pub fn lacking<'a>(&self, entries: &'a [Entry]) -> Option<&'a [Entry]> {
+        let (known, lacking) = entries.split_at_checked(self.known.0)?;
+        (outline(known) == self.known.1).then_some(lacking)
+    }
+}
+
+/// A digest of the entries' ids and lengths. Ids alone would do between true logs, but a planted
+/// one can have a blank entry in a block's place.
+fn outline(entries: &[Entry]) -> Hash {
+    let shapes = Vec::from_iter(entries.iter().map(|entry| (entry.id, entry.encoded_len())));
+    Hash::sha256(&postcard::to_stdvec(&shapes).expect("they have a postcard form"))
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Prepared {
     pub report: Report,
     /// The replicas that the recovered directory lists.
     pub replicas: Vec<Member>,
+    /// The hash of the last cut's manifest, which also covers the log's unsigned entries.
+    pub manifest: Option<Hash>,
     pub has_archive: bool,
+}
+
+impl Prepared {
+    /// What replicas must agree on to open together.
+    pub fn digests(&self) -> (Hash, Option<Hash>) {
+        (self.report.state_digest, self.manifest)
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

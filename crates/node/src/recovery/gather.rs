@@ -32,7 +32,8 @@ impl<T> Gathered<T> {
 
     /// Explains why too few replicas did a step, under the code of the most telling refusal.
     pub fn shortfall(&self, step: &str) -> Refusal {
-        if let Some(refusal) = self.refusals.values().find(|refusal| !refusal.is_silence()) {
+        let is_telling = |why: &&Refusal| !why.is_silence() && !why.is(Code::Interrupted);
+        if let Some(refusal) = self.refusals.values().find(is_telling) {
             return refusal.clone();
         }
         let reasons = Vec::from_iter(self.refusals.values().map(Refusal::to_string));

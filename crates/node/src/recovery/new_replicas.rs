@@ -78,7 +78,7 @@ impl<'a> NewReplicas<'a> {
             lists.flat_map(|members| listed(&members)).collect()
         };
         let agreed = |got: &Gathered<Prepared>| {
-            let digest = |id: &ReplicaId| got.answers.get(id).map(|one| one.report.state_digest);
+            let digest = |id: &ReplicaId| got.answers.get(id).map(Prepared::digests);
             let is_agreed = |(this, one): &(&ReplicaId, &Prepared)| {
                 let members = members(roster, &one.replicas);
                 listed(&members).contains(this)
@@ -97,7 +97,7 @@ impl<'a> NewReplicas<'a> {
             fresh = &named(&self.restores.got) - &asked;
         }
         let got = &self.restores.got;
-        let id = agreed(got).ok_or_else(|| got.shortfall("restore the same state"))?;
+        let id = agreed(got).ok_or_else(|| super::refusals::disagreement(roster, got))?;
         self.members = members(roster, &got.answers[&id].replicas);
         Ok(id)
     }

@@ -8,11 +8,12 @@ use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Code, Seqno};
 
 use super::choose_log::{Choice, Reports, log_summaries};
+use super::gather::Gathered;
 use super::roster::{Roster, id_of};
 use super::{Plan, new_replicas};
 use crate::Refusal;
 use crate::protocol::Successor;
-use crate::protocol::steps::Found;
+use crate::protocol::steps::{Found, Prepared};
 use crate::rules::choice;
 use crate::rules::disks::LogSummaries;
 
@@ -258,6 +259,27 @@ pub fn successor_lost(plan: &Plan, successor: &Successor, last: Seqno) -> Refusa
         mismatch(plan)
     );
     Refusal::new(Code::TooFewLedgers, message)
+}
+
+/// Too few of the new replicas have restored the same state.
+pub fn disagreement(roster: &Roster<'_>, got: &Gathered<Prepared>) -> Refusal {
+    let different = BTreeSet::from_iter(got.answers.values().map(Prepared::digests));
+    if different.len() < 2 {
+        return got.shortfall("restore the same state");
+    }
+    let describe = |(id, one): (&ReplicaId, &Prepared)| {
+        let (state, manifest) = one.digests();
+        let log = manifest
+            .map(|hash| format!(", log {hash:.16}"))
+            .unwrap_or_default();
+        (roster.name(id), format!("state {state:.16}{log}"))
+    };
+    let message = format!(
+        "the replicas restored different things ({}). Run the command again; if it recurs, move the \
+         odd one's data directory aside, and test its memory",
+        grouped(got.answers.iter().map(describe))
+    );
+    Refusal::new(Code::OpeningInvalid, message)
 }
 
 /// The operator expects to keep more than the disks hold.

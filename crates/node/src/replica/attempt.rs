@@ -8,16 +8,15 @@ use backon::{ExponentialBuilder, Retryable};
 use futures::FutureExt;
 use futures::future::select_ok;
 use kedge_books::Member;
-use kedge_restore::{Finished, FirstSegment, Options, Sources, furthest, verify_blocks};
-use kedge_store::{FileSource, Tail};
+use kedge_restore::{Finished, FirstSegment};
+use kedge_store::Manifest;
 use kedge_trust::{Anchor, Chain, Code, Fingerprint};
 use tokio::time::sleep;
 
 use super::Replica;
 use super::job::{Handover, SupervisorJob};
-use super::load::{Chosen, Supply};
 use super::steps::{admit, change_fence, interrupted};
-use super::succession;
+use super::{chosen_log, succession};
 use crate::Refusal;
 use crate::host::Host;
 use crate::protocol::steps::{Install, LogEnd, Mint, Open, Prepared, RaiseFence};
@@ -32,8 +31,6 @@ const KEY_RETRY: Duration = Duration::from_millis(100);
 pub struct Attempt {
     /// The anchor that the replica had when it was fenced.
     anchor_then: Option<Fingerprint>,
-    /// The log as it was verified behind the fence, after which nothing appends to it.
-    fenced_log: Option<Tail>,
     restored: Option<RestoredLog>,
     /// The opening that is durable on this disk, and its identity's chain.
     installed: Option<(FirstSegment, Chain)>,
@@ -93,9 +90,7 @@ impl Attempt {
             replica.release();
             Ok::<_, Refusal>(replica.disk_report(&anchor))
         });
-        let report;
-        (report, self.fenced_log) = fencing.await?;
-        Ok(report)
+        fencing.await
     }
 
     async fn prepare(
@@ -107,15 +102,19 @@ impl Attempt {
         let anchor = Anchor::from_pem(step.anchor.as_bytes())?;
         let (ballot, log) = (step.ballot, (anchor.fingerprint(), step.log));
         replica.wait_because(Refusal::recovering("a recovery is restoring the state"));
+        // The key's handover and the new epoch's roll call then need no handshakes.
+        let others = (step.sources.iter()).filter(|source| source.key != replica.host.setup.key);
+        others.for_each(|other| replica.host.connection(other).warm());
         let finished = match self.restored.take().filter(|earlier| earlier.log == log) {
             Some(earlier) => earlier.finished,
             None => match replica.reuse(&log.0, &step).await {
                 Some(finished) => finished,
-                None => restore(replica, anchor, self.fenced_log.take(), step, job).await?,
+                None => chosen_log::restore(replica, anchor, step, job).await?,
             },
         };
         let prepared = Prepared {
             report: finished.report.clone(),
+            manifest: finished.sealer.manifest().map(Manifest::hash),
             has_archive: replica.host.setup.archive.is_some(),
             replicas: (finished
                 .executor
@@ -218,20 +217,18 @@ async fn fetch_key(
 ) -> Result<(), Refusal> {
     let mut others = replica.contacts();
     others.retain(|other| other.key != minter.key);
-    let minter = [minter];
-    let from_others = async {
-        sleep(KEY_RETRY).await;
-        let fetch = || replica.service_key(identity, &others, job);
+    let from = async |holders: Vec<Member>, delay| {
+        sleep(delay).await;
+        let fetch = || replica.service_key(identity, &holders, job);
         let fetching = fetch.retry(ExponentialBuilder::new().with_min_delay(KEY_RETRY));
         (fetching
             .sleep(sleep)
             .when(|_| !job.cancelled.is_cancelled()))
         .await
     };
-    let from_minter = replica.service_key(identity, &minter, job);
-    let fetched = select_ok([from_minter.boxed(), from_others.boxed()]).await;
-    // The command takes this for silence, and begins again with another minter.
-    (fetched.map(drop)).map_err(|why| Refusal::new(Code::NoReply, why.message))
+    let from_minter = from(vec![minter], Duration::ZERO);
+    let fetched = select_ok([from_minter.boxed(), from(others, KEY_RETRY).boxed()]).await;
+    (fetched.map(drop)).map_err(|why| Refusal::new(Code::Interrupted, why.message))
 }
 
 /// Lets the replicas of `opening`, and nobody else, fetch its key from this one.
@@ -239,81 +236,4 @@ fn grant_key(replica: &Replica, opening: &FirstSegment) {
     let (successor, membership) = (opening.head.key.fingerprint(), opening.tail().membership());
     let members = (membership.into_iter()).flat_map(|(_, all)| all.members.into_values());
     *replica.new_replicas.lock() = members.map(|member| (successor, member.key)).collect();
-}
-
-/// Restores the chosen log from whoever has it.
-async fn restore(
-    replica: &Replica,
-    anchor: Anchor,
-    fenced_log: Option<Tail>,
-    step: Prepare,
-    job: &SupervisorJob,
-) -> Result<Finished, Refusal> {
-    let host = replica.host.clone();
-    let is_peer = |source: &&Member| source.key != host.setup.key;
-    let peers = step.sources.iter().filter(is_peer);
-    let mut supply = Supply {
-        near: (host
-            .own_sources()
-            .into_iter()
-            .chain(replica.import.lock().clone()))
-        .collect(),
-        peers: (peers.map(|peer| replica.source_of(peer, &job.cancelled))).collect(),
-        needs_peer: false,
-        keep_on: host.setup.disk.clone(),
-    };
-    let options = Options {
-        progress: job.progress.clone(),
-        ..step.choices.into_options()
-    };
-    let (own, log) = (replica.offered(), step.log);
-    offload(move || {
-        let at_hand = match log {
-            // A replica that has restarted since its fence must read its log again.
-            LogEnd::Entry(..) => match fenced_log {
-                Some(tail) => Some(tail).filter(|tail| ends_in(tail, &anchor, log)),
-                None => read_log(&*own, &anchor, log),
-            },
-            LogEnd::Signed(..) => find_history(supply.near.clone(), &anchor, log),
-        };
-        supply.needs_peer = at_hand.is_none();
-        let from_peer = |peer: &Arc<dyn FileSource>| match log {
-            LogEnd::Entry(..) => read_log(&**peer, &anchor, log),
-            LogEnd::Signed(..) => {
-                let sources = supply.near.iter().chain([peer]).cloned().collect();
-                find_history(sources, &anchor, log)
-            }
-        };
-        let tail = at_hand.or_else(|| supply.peers.iter().find_map(from_peer));
-        let tail = tail.ok_or_else(|| {
-            let (name, holder) = (&host.setup.name, &step.holder.name);
-            Refusal::new(
-                Code::NoReply,
-                format!("{name} cannot read the log of {holder}"),
-            )
-        })?;
-        let chosen = Chosen {
-            tail,
-            holder: step.holder,
-            shared: step.shared,
-        };
-        supply.finish(&host, &anchor, chosen, &options)
-    })
-    .await
-}
-
-fn ends_in(tail: &Tail, anchor: &Anchor, log: LogEnd) -> bool {
-    tail.head().key == anchor.key() && LogEnd::Entry(tail.last_id(), tail.last_seqno()) == log
-}
-
-/// A source's copy of the chosen log, unless it has another or a false one.
-fn read_log(source: &dyn FileSource, anchor: &Anchor, log: LogEnd) -> Option<Tail> {
-    let mut tail = Tail::read(source, &anchor.fingerprint()).ok()??;
-    tail.damage = None;
-    (ends_in(&tail, anchor, log) && verify_blocks(anchor, &tail).is_ok()).then_some(tail)
-}
-
-fn find_history(sources: Vec<Arc<dyn FileSource>>, anchor: &Anchor, log: LogEnd) -> Option<Tail> {
-    let found = furthest(&Sources { sources }, anchor).ok()?;
-    (LogEnd::Signed(found.end.0, found.end.1) == log).then_some(found.tail)
 }

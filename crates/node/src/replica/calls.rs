@@ -63,9 +63,13 @@ impl Replica {
             Call::Replica(identity, ReplicaCall::Holdings(_)) => self
                 .peer(caller)
                 .map(|peer| self.send_holdings(peer, &identity)),
-            Call::Replica(identity, ReplicaCall::Entries(FetchEntries(after))) => self
-                .file_reader(caller)
-                .map(|_| done(FetchEntries::reply(Ok(self.entries_for(&identity, after))))),
+            Call::Replica(identity, ReplicaCall::Entries(wanted)) => {
+                self.file_reader(caller).map(|_| {
+                    done(FetchEntries::reply(Ok(self
+                        .at_hand
+                        .entries(&identity, &wanted))))
+                })
+            }
             Call::Files(call) => self
                 .file_reader(caller)
                 .map(|reader| self.send_file(reader, call)),

@@ -40,11 +40,8 @@ impl Choices {
 impl Replica {
     /// The report before a fence, which also finds out whether the disk could take one. Blocks.
     pub(super) fn look(&self, anchor: &Anchor) -> DiskReport {
-        let files = self.open_files();
-        let (report, log) = self.disk_report(anchor);
-        if let Some(log) = log {
-            self.at_hand.keep_log(files, log);
-        }
+        self.at_hand.forget_log();
+        let report = self.disk_report(anchor);
         match kedge_store::check_writable(&*self.host.setup.disk) {
             Err(error) if !report.saw_replaced => {
                 let place = self.host.setup.disk.label();
@@ -59,8 +56,8 @@ impl Replica {
         }
     }
 
-    /// Also gives the log, if it was read from the disk and verified. Blocks.
-    pub(super) fn disk_report(&self, anchor: &Anchor) -> (DiskReport, Option<Tail>) {
+    /// Blocks.
+    pub(super) fn disk_report(&self, anchor: &Anchor) -> DiskReport {
         let (identity, durable_state) = (anchor.fingerprint(), self.host.durable_state.get());
         let vote = durable_state.vote.filter(|(under, _)| *under == identity);
         let trouble = durable_state.check_current(&identity).err();
@@ -75,31 +72,29 @@ impl Replica {
             trouble,
         };
         if report.saw_replaced {
-            return (report, None);
+            return report;
         }
         let stopped = || (self.at_hand.engine(&identity)).filter(|engine| engine.is_intact());
         if let Some(engine) = self.engine(&identity).or_else(stopped) {
             describe_running(&engine, &mut report);
-            return (report, None);
+            return report;
         }
         match self.read_log(anchor) {
             Ok(tail) => {
                 let found = self.describe(&identity, &tail);
                 report.log_summary = Some(found.log);
                 (report.members, report.replicas) = (found.members, found.replicas);
-                (report, Some(tail))
             }
-            Err(trouble) => {
-                report.trouble = Some(trouble);
-                (report, None)
-            }
+            Err(trouble) => report.trouble = Some(trouble),
         }
+        report
     }
 
     /// The disk's log, if it is whole and the anchor signed all of it.
-    fn read_log(&self, anchor: &Anchor) -> Result<Tail, Refusal> {
+    pub(super) fn read_log(&self, anchor: &Anchor) -> Result<Tail, Refusal> {
         let (source, identity) = (self.offered(), anchor.fingerprint());
-        if let Some(verified) = self.at_hand.take_log(&identity, &self.open_files()) {
+        let files = self.open_files();
+        if let Some(verified) = self.at_hand.log(&identity, &files) {
             return Ok(verified);
         }
         // A replica that still serves under the anchor knows better than a file that says otherwise.
@@ -110,6 +105,7 @@ impl Replica {
             false => own_log(&*source, anchor)?,
         };
         verify_blocks(anchor, &tail)?;
+        self.at_hand.keep_log(files, tail.clone());
         Ok(tail)
     }
 

@@ -25,7 +25,7 @@ use crate::engine::Loaded;
 use crate::host::Host;
 use crate::host::durable_state::stale;
 use crate::pool::Pool;
-use crate::protocol::{Connection, FetchKey, Request};
+use crate::protocol::{FetchKey, Request};
 use crate::recovery::gather;
 use crate::rules::clearance::Clearance;
 use crate::rules::discard::{self, Trouble};
@@ -203,8 +203,7 @@ impl Replica {
             return Ok(key);
         }
         let ask = async |holder: &Member| {
-            // A recovery asks only once, and an older connection may have been turned away.
-            let connection = Connection::new(self.host.setup.network.clone(), holder.clone());
+            let connection = self.host.connection(holder);
             let pem = connection
                 .ask(&FetchKey.under(*identity), KEY_TIMEOUT)
                 .await;

@@ -8,6 +8,7 @@ mod access;
 mod attempt;
 mod calls;
 mod campaign;
+mod chosen_log;
 mod clearing;
 mod disk_report;
 mod files;

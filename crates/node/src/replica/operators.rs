@@ -92,6 +92,10 @@ impl Replica {
         if self.may_recover(key) {
             return true;
         }
+        // Two nodes that are strangers to each other would otherwise ask about each other for ever.
+        if self.contacts().iter().any(|node| node.key == *key) {
+            return false;
+        }
         let mut consulted = self.admission.consulted.lock().await;
         if consulted.is_none_or(|began| began < arrived) && !self.may_recover(key) {
             *consulted = Some(Instant::now());

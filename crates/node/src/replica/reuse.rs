@@ -1,12 +1,13 @@
 //! What a replica holds already when a recovery reaches it, so that it need not read it again: the
 //! engine that the fence stopped, or the log that the look verified.
 
+use std::iter::once;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Member;
 use kedge_restore::Finished;
-use kedge_store::{Entry, EntryId, Tail};
+use kedge_store::{Entry, Tail};
 use kedge_trust::{Fingerprint, Seqno};
 use parking_lot::Mutex;
 
@@ -44,15 +45,40 @@ impl AtHand {
         *self.verified.lock() = Some((files, tail));
     }
 
-    /// The log that was verified, if its `files` are as they were. It is given once.
-    pub fn take_log(&self, identity: &Fingerprint, files: &[(String, u64)]) -> Option<Tail> {
-        let (then, tail) = self.verified.lock().take()?;
-        (then == files && tail.head().key.fingerprint() == *identity).then_some(tail)
+    /// The log that was verified, if its `files` are as they were.
+    pub fn log(&self, identity: &Fingerprint, files: &FileLengths) -> Option<Tail> {
+        let verified = self.verified.lock();
+        let (then, tail) = verified.as_ref()?;
+        (then == files && tail.head().key.fingerprint() == *identity).then(|| tail.clone())
+    }
+
+    pub fn forget_log(&self) {
+        self.verified.lock().take();
+    }
+
+    /// The entries that a peer lacks, if the log at hand goes on from the peer's.
+    pub fn entries(&self, identity: &Fingerprint, wanted: &FetchEntries) -> Option<Vec<Entry>> {
+        let after = wanted.previous;
+        let entries: Vec<_> = match self.engine(identity) {
+            Some(engine) => engine.holds(after).then(|| engine.entries_after(after))?,
+            None => {
+                let verified = self.verified.lock();
+                let (_, tail) = verified.as_ref()?;
+                let ids =
+                    once(tail.head().previous).chain(tail.entries().map(|entry| Some(entry.id)));
+                let skipped = Vec::from_iter(ids).iter().rposition(|id| *id == after)?;
+                (tail.head().key.fingerprint() == *identity).then_some(())?;
+                tail.entries().skip(skipped).cloned().collect()
+            }
+        };
+        let entries = wanted.lacking(&entries)?;
+        let bytes: usize = entries.iter().map(Entry::encoded_len).sum();
+        (bytes <= MOST_ENTRY_BYTES).then(|| entries.to_vec())
     }
 
     pub fn forget(&self) {
-        let forgotten = (self.stopped.lock().take(), self.verified.lock().take());
-        drop(forgotten);
+        self.stopped.lock().take();
+        self.forget_log();
     }
 }
 
@@ -64,17 +90,6 @@ impl Choices {
 }
 
 impl Replica {
-    /// The stopped engine's entries after `after`, for a peer whose log ends sooner.
-    pub(super) fn entries_for(
-        &self,
-        identity: &Fingerprint,
-        after: Option<EntryId>,
-    ) -> Option<Vec<Entry>> {
-        let entries = self.at_hand.engine(identity)?.entries_after(after);
-        let bytes: usize = entries.iter().map(Entry::encoded_len).sum();
-        (bytes <= MOST_ENTRY_BYTES).then_some(entries)
-    }
-
     /// Brings the stopped engine's state to the end of the chosen log, if that can be done and is
     /// worth it. Otherwise the state is let go, to make room for a restore.
     pub(super) async fn reuse(&self, identity: &Fingerprint, step: &Prepare) -> Option<Finished> {
@@ -94,24 +109,23 @@ impl Replica {
         let mut rest = engine.entries_after(committed);
         rest.retain(|entry| Some(entry.id.index) <= last.map(|last| last.index));
         if !ends_there(&rest) {
-            rest =
-                (self.fetch_entries(identity, &step.holder, committed).await).filter(ends_there)?;
+            rest = (self
+                .fetch_entries(identity, &step.holder, FetchEntries::beyond(committed, &[]))
+                .await)
+                .filter(ends_there)?;
         }
         let finished = offload(move || held.finish(&rest)).await;
         let note = |error: &_| tracing::warn!("{error}; restoring from the files instead");
         finished.inspect_err(note).ok()
     }
 
-    async fn fetch_entries(
+    pub(super) async fn fetch_entries(
         &self,
         identity: &Fingerprint,
         holder: &Member,
-        after: Option<EntryId>,
+        wanted: FetchEntries,
     ) -> Option<Vec<Entry>> {
-        let (connection, call) = (
-            self.host.connection(holder),
-            FetchEntries(after).under(*identity),
-        );
+        let (connection, call) = (self.host.connection(holder), wanted.under(*identity));
         connection.ask(&call, FETCH_TIMEOUT).await.ok()?
     }
 }

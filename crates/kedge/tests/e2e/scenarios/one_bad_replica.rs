@@ -54,13 +54,17 @@ fn rewrite_log(cluster: &Cluster, node: &Node, change: impl FnOnce(&mut Vec<Entr
 #[test]
 fn a_log_that_is_cut_and_padded_with_unsigned_entries_wins_nothing() {
     let (cluster, witness) = busy_cluster(5);
-    for later_term in [0, 50] {
+    for (later_term, payments_cut) in [(0, 0), (0, 1), (50, 1)] {
         witness.pay(1);
         witness.pay(1);
         cluster.settle();
         cluster.command("down").ok();
         rewrite_log(&cluster, &cluster.replicas()[0], |entries| {
-            let cut = entries.iter().rposition(|entry| entry.block().is_some());
+            let cut = entries.iter().rposition(|entry| {
+                entry
+                    .block()
+                    .is_some_and(|block| block.count >= payments_cut)
+            });
             let first = entries.split_off(cut.unwrap())[0].id;
             entries.extend((0..20).map(|n| Entry {
                 id: EntryId {

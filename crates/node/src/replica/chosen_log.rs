@@ -1,0 +1,100 @@
+//! Gets the log that a recovery has chosen, from whoever has it, and restores it from files.
+
+use std::sync::Arc;
+
+use kedge_books::Member;
+use kedge_restore::{Finished, Options, Sources, furthest, verify_blocks};
+use kedge_store::{FileSource, Tail};
+use kedge_trust::{Anchor, Code};
+
+use super::Replica;
+use super::job::SupervisorJob;
+use super::load::{Chosen, Supply};
+use crate::Refusal;
+use crate::protocol::steps::LogEnd;
+use crate::protocol::{FetchEntries, Prepare};
+use crate::tasks::offload;
+
+pub async fn restore(
+    replica: &Arc<Replica>,
+    anchor: Anchor,
+    step: Prepare,
+    job: &SupervisorJob,
+) -> Result<Finished, Refusal> {
+    let (host, log) = (replica.host.clone(), step.log);
+    let own = from_own_log(replica, &anchor, &step).await;
+    let is_peer = |source: &&Member| source.key != host.setup.key;
+    let peers = step.sources.iter().filter(is_peer);
+    let import = replica.import.lock().clone();
+    let mut supply = Supply {
+        near: host.own_sources().into_iter().chain(import).collect(),
+        peers: (peers.map(|peer| replica.source_of(peer, &job.cancelled))).collect(),
+        needs_peer: false,
+        keep_on: host.setup.disk.clone(),
+    };
+    let options = Options {
+        progress: job.progress.clone(),
+        ..step.choices.into_options()
+    };
+    offload(move || {
+        let find_with = |peer: Option<&Arc<dyn FileSource>>| match log {
+            LogEnd::Entry(..) => read_log(&**peer?, &anchor, log),
+            LogEnd::Signed(..) => {
+                let sources = supply.near.iter().chain(peer).cloned().collect();
+                let found = furthest(&Sources { sources }, &anchor).ok()?;
+                (LogEnd::Signed(found.end.0, found.end.1) == log).then_some(found.tail)
+            }
+        };
+        let near = own.or_else(|| find_with(None));
+        let needs_peer = near.is_none();
+        let tail = near.or_else(|| supply.peers.iter().map(Some).find_map(find_with));
+        let tail = tail.ok_or_else(|| {
+            let (name, holder) = (&host.setup.name, &step.holder.name);
+            Refusal::new(
+                Code::Interrupted,
+                format!("{name} cannot read the log of {holder}"),
+            )
+        })?;
+        supply.needs_peer = needs_peer;
+        let chosen = Chosen {
+            tail,
+            holder: step.holder,
+            shared: step.shared,
+        };
+        supply.finish(&host, &anchor, chosen, &options)
+    })
+    .await
+}
+
+/// The replica's own log, cut or extended to end where the chosen one does.
+///
+/// After a crash under load the logs differ by a few entries. Those are all that cross the network,
+/// where the holder's open segment may be tens of megabytes.
+async fn from_own_log(replica: &Arc<Replica>, anchor: &Anchor, step: &Prepare) -> Option<Tail> {
+    let LogEnd::Entry(last, _) = step.log else {
+        return None;
+    };
+    let (reader, own_anchor) = (replica.clone(), anchor.clone());
+    let mut tail = offload(move || reader.read_log(&own_anchor)).await.ok()?;
+    if tail.last_id() < last {
+        let identity = anchor.fingerprint();
+        let open = &tail.segments[tail.segments.len() - 1];
+        let wanted = FetchEntries::beyond(open.head.previous, &open.entries);
+        let fetching = replica.fetch_entries(&identity, &step.holder, wanted);
+        tail.extend(fetching.await?);
+    } else {
+        tail.truncate_after(last?);
+    }
+    ends_in(&tail, anchor, step.log).then_some(tail)
+}
+
+fn ends_in(tail: &Tail, anchor: &Anchor, log: LogEnd) -> bool {
+    tail.head().key == anchor.key() && LogEnd::Entry(tail.last_id(), tail.last_seqno()) == log
+}
+
+/// A source's copy of the chosen log, unless it has another or a false one.
+fn read_log(source: &dyn FileSource, anchor: &Anchor, log: LogEnd) -> Option<Tail> {
+    let mut tail = Tail::read(source, &anchor.fingerprint()).ok()??;
+    tail.damage = None;
+    (ends_in(&tail, anchor, log) && verify_blocks(anchor, &tail).is_ok()).then_some(tail)
+}
