@@ -29,9 +29,9 @@ const REST: Duration = Duration::from_secs(2);
 enum Job {
     /// Copies that failed a read.
     Doubted,
+    Drop,
     /// Under a budget: the copies that must stand in for the disk's.
     Lean,
-    Drop,
     /// What no replica has verified there.
     Fill,
     Scrub,
@@ -109,8 +109,11 @@ impl ArchiveWorker {
         };
         let backlog = &mut self.backlogs[job as usize];
         let batch = backlog.next((history, &reader), &wanted, share, batch, now)?;
-        let unproved = backlog.failed.clone();
-        if matches!(job, Job::Doubted | Job::Scrub) {
+        let unproved = backlog.lasting_gaps();
+        if matches!(job, Job::Doubted | Job::Scrub)
+            && !unproved.is_empty()
+            && self.archive.confirm().is_ok()
+        {
             self.archive.state().disown_archived(&unproved);
         }
         let archive = self.archive.clone();

@@ -47,6 +47,8 @@ pub(super) struct Backlog {
     /// What has failed and is still wanted, and the part of that which is not to be tried just now.
     pub failed: Seqnos,
     put_off: Seqnos,
+    /// The part of that which could not even be proved.
+    gaps: Seqnos,
     pub problem: Option<String>,
     wait: Duration,
     retry_at: Option<Duration>,
@@ -88,7 +90,7 @@ impl Backlog {
         self.failed = std::mem::take(&mut self.failed) & wanted;
         if self.failed.is_empty() {
             (self.problem, self.wait, self.retry_at) = (None, Duration::ZERO, None);
-            self.put_off = Seqnos::default();
+            (self.put_off, self.gaps) = Default::default();
         }
         let due = wanted.clone() - &self.put_off;
         if !due.is_empty() {
@@ -100,7 +102,7 @@ impl Backlog {
             return None;
         }
         self.wait = (self.wait * 2).clamp(FIRST_WAIT, LONGEST_WAIT);
-        (self.retry_at, self.put_off) = (None, Seqnos::default());
+        (self.retry_at, self.put_off, self.gaps) = Default::default();
         Some(wanted.clone())
     }
 
@@ -118,8 +120,19 @@ impl Backlog {
         {
             match next {
                 Ok(segment) => self.ahead.push_back(segment),
-                Err(gap) => self.put_off(gap.first..=gap.last, &gap.error),
+                Err(gap) => {
+                    self.gaps.insert(gap.first..=gap.last);
+                    self.put_off(gap.first..=gap.last, &gap.error);
+                }
             }
+        }
+    }
+
+    /// What could not be proved even at a later try. One failed read can leave a gap of any size.
+    pub fn lasting_gaps(&self) -> Seqnos {
+        match self.wait.is_zero() {
+            true => Seqnos::default(),
+            false => self.gaps.clone() & &self.failed,
         }
     }
 

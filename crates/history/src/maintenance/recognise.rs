@@ -41,8 +41,8 @@ impl GuardedArchive {
         self.maintenance.state.lock()
     }
 
-    /// Looks at the marker, writing it at the archive's first use. Returns whether all is well.
-    pub fn look(&self, history: &History, now: Duration) -> bool {
+    /// Looks at the marker, writing it at the archive's first use.
+    pub fn look(&self, history: &History, now: Duration) -> Recognition {
         self.state().archive().asked_at = Some(now);
         let recognition = match self.recognise() {
             Ok(None) => self.adopt(history),
@@ -55,8 +55,8 @@ impl GuardedArchive {
         }
         let mut state = self.state();
         state.archive().has_answered = true;
-        (state.archive().recognition, state.archive().asked_at) = (recognition, None);
-        is_recognised
+        (state.archive().recognition, state.archive().asked_at) = (recognition.clone(), None);
+        recognition
     }
 
     /// Fails unless the archive is the known one at this moment.

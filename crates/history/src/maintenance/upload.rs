@@ -42,12 +42,12 @@ impl Worker for Uploader {
             return Pace::Idle;
         }
         if now >= self.next_look {
-            let is_recognised = self.archive.look(history, now);
             self.next_look = now
-                + if is_recognised {
-                    LOOK_INTERVAL
-                } else {
-                    RETRY_INTERVAL
+                + match self.archive.look(history, now) {
+                    Recognition::Recognised | Recognition::Refused(_) => LOOK_INTERVAL,
+                    Recognition::Failing(_) => RETRY_INTERVAL,
+                    // It waits to hear from its peers.
+                    Recognition::Unknown => RETRY_INTERVAL.min(now / 2),
                 };
         }
         let Some(with_entries) = self.due(history, now).filter(|_| now >= self.retry_at) else {

@@ -230,3 +230,21 @@ fn replicas_share_the_uploads_and_cover_for_one_that_cannot() {
         "each replica read it all"
     );
 }
+
+#[test]
+fn an_outage_in_mid_scrub_takes_nothing_away_from_what_was_verified() {
+    let (disk, archive) = (LEDGER.disk(|number| number >= 35), LEDGER.disk(|_| true));
+    Rig::new(&disk, Some(&archive), Some(u64::MAX)).settle();
+    for steps in 1..6 {
+        let mut rig = Rig::new(&disk, Some(&archive), Some(u64::MAX));
+        (0..steps).for_each(|_| rig.step(Vec::new()));
+        archive.down.store(true, Ordering::Relaxed);
+        let status = rig.settle();
+        assert!(
+            status.missing.is_empty() && status.damage_alarm.is_none(),
+            "{status:?}"
+        );
+        archive.down.store(false, Ordering::Relaxed);
+        assert_eq!(rig.settle().scrub, None);
+    }
+}

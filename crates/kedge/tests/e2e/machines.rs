@@ -1,5 +1,6 @@
 //! `kedge init`, `node` and `recover`, used as the runbook says. Each folder stands for a machine.
 
+mod archive;
 mod recovery;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,8 @@ use crate::harness::{Backup, Cluster, Kedge, Witness, eventually, kedge, scratch
 struct Site {
     nodes: BTreeMap<usize, Child>,
     urls: Vec<String>,
+    /// More lines for the description of the cluster.
+    settings: String,
     /// Lends its folder, its turn, and the ports that its stopped nodes were given.
     lender: Cluster,
 }
@@ -27,6 +30,7 @@ impl Site {
         Self {
             nodes: BTreeMap::new(),
             urls,
+            settings: String::new(),
             lender,
         }
     }
@@ -41,7 +45,8 @@ impl Site {
 
     /// Runs `kedge init` for the machines `numbers`, moves their folders there, and starts them.
     fn prepare(&mut self, flags: &str, numbers: std::ops::Range<usize>) {
-        let mut text = "\u{feff}banks = ['bank01']\r\nsnapshot_every = 40\r\n".to_owned();
+        let mut text =
+            "\u{feff}banks = ['bank01']\r\nsnapshot_every = 40\r\n".to_owned() + &self.settings;
         for number in numbers.clone() {
             let url = &self.urls[number];
             let listen = url.trim_start_matches("https://");

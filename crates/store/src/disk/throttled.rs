@@ -1,16 +1,25 @@
 //! A disk for bulk writes that run beside a log.
 //!
 //! A log's sync waits for whatever the device was given before it. So each small step is synced
-//! before the next is written, and the log never waits for more than one.
+//! before the next is written, and the log never waits for more than one. Steps grow while the
+//! disk is quick and shrink when it is busy, so they take what it has to spare.
 
-use std::{io, ops::Range, sync::Arc};
+use std::{
+    io,
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 
 use super::{Disk, DiskFile};
 use crate::source::FileSource;
 
-const STEP: usize = 512 << 10;
+const LEAST_STEP: usize = 512 << 10;
+const MOST_STEP: usize = 8 << 20;
+/// What a step should take, and so the most that it should add to a payment.
+const STEP_TIME: Duration = Duration::from_millis(5);
 
 /// The same files as another disk's, with new ones written in small synced steps.
 pub struct ThrottledDisk(pub Arc<dyn Disk>);
@@ -78,11 +87,17 @@ impl Disk for ThrottledDisk {
 struct Stepped(Box<dyn DiskFile>);
 
 impl DiskFile for Stepped {
-    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        bytes.chunks(STEP).try_for_each(|step| {
+    fn append(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        let mut size = LEAST_STEP;
+        while !bytes.is_empty() {
+            let (step, began);
+            ((step, bytes), began) = (bytes.split_at(size.min(bytes.len())), Instant::now());
             self.0.append(step)?;
-            self.0.sync()
-        })
+            self.0.sync()?;
+            let scale = STEP_TIME.div_duration_f64(began.elapsed()).min(2.0);
+            size = ((size as f64 * scale) as usize).clamp(LEAST_STEP, MOST_STEP);
+        }
+        Ok(())
     }
 
     fn truncate(&mut self, length: u64) -> io::Result<()> {
