@@ -15,8 +15,8 @@ pub mod recovery;
 mod refusal;
 pub mod replica;
 pub mod rules;
-pub mod service;
 pub mod tasks;
 pub mod tls;
 
+pub use api::service;
 pub use refusal::Refusal;

@@ -19,12 +19,12 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::connection::Connection;
+use super::service::{PeerStanding, Service};
 use super::shares::Shares;
 use super::strangers::{Place, Strangers};
 use super::{Api, http1, http2, routes};
 use crate::descriptors::Budget;
 use crate::https_threads;
-use crate::service::{PeerStanding, Service};
 use crate::tls::{Accepted, Acceptor, NodeKey, Socket};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);

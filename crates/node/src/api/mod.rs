@@ -18,6 +18,7 @@ mod parameters;
 pub mod query;
 mod reads;
 mod routes;
+pub mod service;
 mod shares;
 mod strangers;
 mod turns;
@@ -33,9 +34,9 @@ pub use listener::serve;
 pub use routes::openapi;
 
 use self::metrics::Metrics;
+use self::service::Service;
 use self::shares::Shares;
 use self::turns::Turns;
-use crate::service::Service;
 
 /// The bytes of requests and replies that a node holds at once, for all callers together.
 const MEMORY: usize = 256 << 20;

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use kedge_books::Member;
-use kedge_store::FileSource;
 use kedge_trust::Fingerprint;
 use parking_lot::Mutex;
 
@@ -101,7 +100,11 @@ impl Network for AddressBook {
         Err(io::Error::new(kind, failures.join("; ")))
     }
 
-    fn source(&self, peer: &Member) -> Option<Arc<dyn FileSource>> {
-        self.network.source(peer)
+    fn call_in_place(
+        &self,
+        peer: &Member,
+        call: &dyn Fn() -> Vec<u8>,
+    ) -> Option<io::Result<Vec<u8>>> {
+        self.network.call_in_place(peer, call)
     }
 }

@@ -142,6 +142,14 @@ impl<C: Serialize + Sync, R: DeserializeOwned> Dialer<C, R> {
         pending.reply(patience).await
     }
 
+    /// See [`Network::call_in_place`].
+    pub fn call_in_place(&self, call: &C) -> Option<Result<R, CallError>> {
+        let encode = || postcard::to_stdvec(call).expect("messages have a postcard form");
+        let reply = self.network.call_in_place(&self.peer, &encode)?;
+        let decode = |reply: Vec<u8>| postcard::from_bytes(&reply).map_err(|_| CallError::NoReply);
+        Some(reply.map_err(CallError::NotSent).and_then(decode))
+    }
+
     /// Queues a call behind those sent before it.
     pub async fn send(&self, call: &C) -> Result<Pending<R>, CallError> {
         let connection = self.connect().await.map_err(CallError::NotSent)?;

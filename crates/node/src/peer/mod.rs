@@ -7,11 +7,9 @@ mod race;
 mod serve;
 
 use std::io;
-use std::sync::Arc;
 
 use async_trait::async_trait;
 use kedge_books::Member;
-use kedge_store::FileSource;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use addresses::AddressBook;
@@ -32,9 +30,13 @@ pub trait Network: Send + Sync + 'static {
     /// Connects to `peer.url`, and fails unless the other end holds `peer.key`.
     async fn connect(&self, peer: &Member) -> io::Result<Stream>;
 
-    /// A direct way to a peer's files. Without one they are read by calls, which block a thread;
-    /// a single-threaded simulation has none to spare.
-    fn source(&self, _peer: &Member) -> Option<Arc<dyn FileSource>> {
+    /// Has `peer` answer an encoded call on this very thread, if the network works that way. Reading
+    /// a peer's files blocks a thread, and a simulation has only one.
+    fn call_in_place(
+        &self,
+        _peer: &Member,
+        _call: &dyn Fn() -> Vec<u8>,
+    ) -> Option<io::Result<Vec<u8>>> {
         None
     }
 }

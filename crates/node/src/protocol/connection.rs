@@ -44,6 +44,14 @@ impl Connection {
         open(&self.peer().name, self.0.call(&call.0, patience).await)
     }
 
+    /// See [`Network::call_in_place`].
+    pub fn ask_in_place<T: DeserializeOwned>(
+        &self,
+        call: &TypedCall<T>,
+    ) -> Option<Result<T, Refusal>> {
+        Some(open(&self.peer().name, self.0.call_in_place(&call.0)?))
+    }
+
     /// Queues a call behind those sent before it, and returns the wait for its reply.
     pub async fn send<T: DeserializeOwned>(
         &self,

@@ -8,11 +8,10 @@ use crate::rules::rights::{self, FileReader, KeyHolder, Peer};
 
 impl Replica {
     pub(super) fn peer(&self, key: Fingerprint) -> Option<Peer> {
-        let is_in_own_log = self
-            .phase
-            .load()
-            .running()
-            .is_some_and(|running| running.engine.is_member(&key));
+        let is_in_own_log = match self.phase.load().running() {
+            Some(running) => running.engine.is_member(&key),
+            None => (self.outlook.lock().restoring.iter()).any(|log| log.members.contains(&key)),
+        };
         self.host.peers.lock().listing().peer(key, is_in_own_log)
     }
 

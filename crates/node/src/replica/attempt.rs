@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use super::Replica;
 use super::job::{Handover, SupervisorJob};
 use super::steps::{admit, change_fence, interrupted};
-use super::{chosen_log, succession};
+use super::{chosen_log, key, succession};
 use crate::Refusal;
 use crate::host::Host;
 use crate::protocol::steps::{Install, LogEnd, Mint, Open, Prepared, RaiseFence};
@@ -219,7 +219,7 @@ async fn fetch_key(
     others.retain(|other| other.key != minter.key);
     let from = async |holders: Vec<Member>, delay| {
         sleep(delay).await;
-        let fetch = || replica.service_key(identity, &holders, job);
+        let fetch = || key::fetch(&replica.host, identity, &holders, job);
         let fetching = fetch.retry(ExponentialBuilder::new().with_min_delay(KEY_RETRY));
         (fetching
             .sleep(sleep)

@@ -11,9 +11,8 @@ use super::{Replica, Running, files, loss, planned_stop};
 use crate::Refusal;
 use crate::protocol::{
     Append, AskHoldings, AskOperators, Call, CallRoll, Compare, Confirm, FetchEntries, FetchKey,
-    FileCall, LeaveToken, ListFiles, OwnEvidence, Permit, PreVote, Promise, Reach, ReadFile,
-    Redeem, ReplicaCall, Reply, ReportLoss, Request, Roll, ServiceCall, Submit, TakeOver,
-    VoteAsked, Vouch,
+    FileCall, LeaveToken, OwnEvidence, Permit, PreVote, Promise, Reach, Redeem, ReplicaCall, Reply,
+    ReportLoss, Request, Roll, ServiceCall, Submit, TakeOver, VoteAsked, Vouch,
 };
 use crate::rules::clearance::Clearance;
 use crate::rules::planned_stop::Deposit;
@@ -104,19 +103,18 @@ impl Replica {
         ))
     }
 
-    fn send_file(&self, _: FileReader, call: FileCall) -> Work {
+    fn send_file(&self, reader: FileReader, call: FileCall) -> Work {
         let source = self.offered();
-        match call {
-            FileCall::List(ListFiles(folder)) => {
-                offload(move || ListFiles::reply(files::list(&*source, &folder))).boxed()
-            }
-            FileCall::Read(ReadFile { name, start, end }) => {
-                offload(move || ReadFile::reply(files::read(&*source, &name, start..end))).boxed()
-            }
-            FileCall::Page(call) => offload(move || files::page(&*source, call)).boxed(),
-            FileCall::Unsealed(_) => offload(move || files::unsealed(&*source)).boxed(),
-            FileCall::End(call) => offload(move || files::end(&*source, call)).boxed(),
-        }
+        offload(move || files::answer(reader, &*source, call)).boxed()
+    }
+
+    /// Answers a call for files on the caller's thread: see [`crate::peer::Network::call_in_place`].
+    #[cfg(feature = "faults")]
+    pub fn answer_in_place(&self, caller: Fingerprint, call: FileCall) -> Reply {
+        let reader = self
+            .file_reader(caller)
+            .ok_or_else(|| self.stranger(&caller))?;
+        files::answer(reader, &*self.offered(), call)
     }
 
     /// A loss under any other identity is one that a recovery has accepted, or none of this service's.

@@ -7,9 +7,9 @@ use kedge_restore::{Finished, Options, Sources, furthest, verify_blocks};
 use kedge_store::{FileSource, Tail};
 use kedge_trust::{Anchor, Code};
 
-use super::Replica;
 use super::job::SupervisorJob;
-use super::load::{Chosen, Supply};
+use super::supply::{Chosen, Supply};
+use super::{Replica, files};
 use crate::Refusal;
 use crate::protocol::steps::LogEnd;
 use crate::protocol::{FetchEntries, Prepare};
@@ -28,7 +28,7 @@ pub async fn restore(
     let import = replica.import.lock().clone();
     let mut supply = Supply {
         near: host.own_sources().into_iter().chain(import).collect(),
-        peers: (peers.map(|peer| replica.source_of(peer, &job.cancelled))).collect(),
+        peers: (peers.map(|peer| files::of_peer(&replica.host, peer, &job.cancelled))).collect(),
         needs_peer: false,
         keep_on: host.setup.disk.clone(),
     };

@@ -14,12 +14,13 @@ use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::Replica;
 use crate::Refusal;
+use crate::host::Host;
 use crate::protocol::{
     Connection, FileCall, ListFiles, ListPage, ListUnsealed, ReadEnd, ReadFile, Reply, Request,
     TypedCall,
 };
+use crate::rules::rights::FileReader;
 
 /// The most that one call reads.
 const CHUNK: u64 = 4 << 20;
@@ -36,30 +37,26 @@ fn check_folder(folder: &str) -> Result<(), Refusal> {
         .ok_or_else(|| Refusal::new(Code::NotFound, format!("{folder} is not shared")))
 }
 
-pub fn list(source: &dyn FileSource, folder: &str) -> Result<Vec<(String, u64)>, Refusal> {
+fn list(source: &dyn FileSource, folder: &str) -> Result<Vec<(String, u64)>, Refusal> {
     check_folder(folder)?;
     Ok(source.list(folder)?)
 }
 
-pub fn page(source: &dyn FileSource, call: ListPage) -> Reply {
+fn page(source: &dyn FileSource, call: ListPage) -> Reply {
     let list = |()| Ok(source.list_after(&call.folder, &call.after, call.limit.min(PAGE))?);
     ListPage::reply(check_folder(&call.folder).and_then(list))
 }
 
-pub fn unsealed(source: &dyn FileSource) -> Reply {
+fn unsealed(source: &dyn FileSource) -> Reply {
     ListUnsealed::reply(source.list_unsealed().map_err(Refusal::from))
 }
 
-pub fn read(
-    source: &dyn FileSource,
-    name: &str,
-    range: Range<u64>,
-) -> Result<Option<Bytes>, Refusal> {
+fn read(source: &dyn FileSource, name: &str, range: Range<u64>) -> Result<Option<Bytes>, Refusal> {
     let end = (range.end).clamp(range.start, range.start.saturating_add(CHUNK));
     if_shared(name, || source.read(name, range.start..end))
 }
 
-pub fn end(source: &dyn FileSource, ReadEnd { name, count }: ReadEnd) -> Reply {
+fn end(source: &dyn FileSource, ReadEnd { name, count }: ReadEnd) -> Reply {
     ReadEnd::reply(if_shared(&name, || {
         source.read_end(&name, count.min(CHUNK))
     }))
@@ -76,31 +73,27 @@ fn if_shared<T>(name: &str, read: impl FnOnce() -> io::Result<T>) -> Result<Opti
     }
 }
 
-impl Replica {
-    /// The files that this replica offers to the others and to a recovery.
-    pub(super) fn offered(&self) -> Arc<dyn FileSource> {
-        self.import
-            .lock()
-            .clone()
-            .unwrap_or_else(|| self.host.setup.disk.clone())
+/// Answers another node's call for the files of `source`. Blocks.
+pub fn answer(_: FileReader, source: &dyn FileSource, call: FileCall) -> Reply {
+    match call {
+        FileCall::List(ListFiles(folder)) => ListFiles::reply(list(source, &folder)),
+        FileCall::Read(ReadFile { name, start, end }) => {
+            ReadFile::reply(read(source, &name, start..end))
+        }
+        FileCall::Page(call) => page(source, call),
+        FileCall::Unsealed(_) => unsealed(source),
+        FileCall::End(call) => end(source, call),
     }
+}
 
-    /// A peer's files, over a connection of their own. Reads fail once `cancelled`.
-    pub(super) fn source_of(
-        &self,
-        peer: &Member,
-        cancelled: &CancellationToken,
-    ) -> Arc<dyn FileSource> {
-        let (network, peer) = (&self.host.setup.network, peer.clone());
-        network.source(&peer).unwrap_or_else(|| {
-            Arc::new(PeerSource {
-                connection: Connection::new(network.clone(), peer),
-                runtime: Handle::current(),
-                cancelled: cancelled.clone(),
-                silent_since: Mutex::default(),
-            })
-        })
-    }
+/// A peer's files, over a connection of their own. Reads fail once `cancelled`.
+pub fn of_peer(host: &Host, peer: &Member, cancelled: &CancellationToken) -> Arc<dyn FileSource> {
+    Arc::new(PeerSource {
+        connection: Connection::new(host.setup.network.clone(), peer.clone()),
+        runtime: Handle::current(),
+        cancelled: cancelled.clone(),
+        silent_since: Mutex::default(),
+    })
 }
 
 struct PeerSource {
@@ -123,13 +116,13 @@ impl PeerSource {
             )));
         }
         let call = TypedCall::for_files(request);
-        let asking = self
-            .cancelled
-            .run_until_cancelled(self.connection.ask(&call, READ_TIMEOUT));
-        let answer = self
-            .runtime
-            .block_on(asking)
-            .ok_or_else(|| io::Error::other("the read was called off"))?;
+        let asking = || {
+            let asking = self.connection.ask(&call, READ_TIMEOUT);
+            self.runtime
+                .block_on(self.cancelled.run_until_cancelled(asking))
+        };
+        let answer = self.connection.ask_in_place(&call).or_else(asking);
+        let answer = answer.ok_or_else(|| io::Error::other("the read was called off"))?;
         if answer.as_ref().is_err_and(Refusal::is_silence) {
             *self.silent_since.lock() = Some(Instant::now());
         }

@@ -14,6 +14,7 @@ mod disk_report;
 mod files;
 mod front;
 mod job;
+mod key;
 mod load;
 mod loss;
 mod maintenance;
@@ -26,6 +27,7 @@ mod seeding;
 mod steps;
 mod succession;
 mod supervisor;
+mod supply;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -34,7 +36,7 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use kedge_books::Member;
 use kedge_restore::FirstSegment;
 use kedge_store::{Disk, FileSource};
-use kedge_trust::{Anchor, Fingerprint, Seqno, ServiceKey};
+use kedge_trust::{Anchor, Fingerprint, ServiceKey};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -47,7 +49,7 @@ use crate::feed::Served;
 use crate::host::durable_state::DurableStateFile;
 use crate::host::{Host, Setup, Vault};
 use job::{Order, SupervisorJob};
-use phase::{Phase, Running};
+use phase::{Phase, Restoring, Running};
 
 /// What a replica shows in every phase.
 #[derive(Default)]
@@ -58,8 +60,7 @@ struct Lasting {
     served: Served,
     /// When it began to serve under the anchor.
     serving_since: Option<Instant>,
-    /// The commit point in the log that it is restoring, if its disk counts.
-    restoring: Option<(Fingerprint, Seqno)>,
+    restoring: Option<Restoring>,
 }
 
 pub struct Replica {
@@ -174,6 +175,12 @@ impl Replica {
         let phase = self.phase.load();
         let engine = &phase.running()?.engine;
         (engine.core.identity == *identity).then(|| engine.clone())
+    }
+
+    /// The files that this replica offers to the others and to a recovery.
+    fn offered(&self) -> Arc<dyn FileSource> {
+        let import = self.import.lock().clone();
+        import.unwrap_or_else(|| self.host.setup.disk.clone())
     }
 
     /// Every other replica that this one has heard of.

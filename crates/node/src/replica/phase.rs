@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kedge_trust::Code;
+use kedge_trust::{Code, Fingerprint, Seqno};
 
 use super::maintenance::MaintenanceHandle;
 use crate::Refusal;
@@ -13,6 +13,14 @@ use crate::rules::clearance::Clearance;
 pub struct Running {
     pub engine: Arc<Engine>,
     pub maintenance: MaintenanceHandle,
+}
+
+/// What a replica's own log says, while its state is being restored.
+pub struct Restoring {
+    pub identity: Fingerprint,
+    /// The signed commit point, if the disk counts.
+    pub committed: Option<Seqno>,
+    pub members: Vec<Fingerprint>,
 }
 
 #[derive(Clone)]

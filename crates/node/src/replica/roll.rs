@@ -164,15 +164,16 @@ impl Replica {
             }
         };
         let outlook = self.outlook.lock();
+        let restoring = outlook
+            .restoring
+            .as_ref()
+            .filter(|log| log.identity == *identity);
         Roll {
             start: self.host.start,
             presence: Presence {
                 term: engine.map_or(Term(0), Engine::term),
                 fenced: durable_state.is_fenced(identity),
-                restoring: outlook
-                    .restoring
-                    .filter(|(under, _)| under == identity && engine.is_none())
-                    .map(|(_, committed)| committed),
+                restoring: restoring.and_then(|log| log.committed),
                 log_summary,
             },
             leading: engine.is_some_and(Engine::has_majority),

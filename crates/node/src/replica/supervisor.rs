@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use super::attempt::Attempt;
 use super::job::{Handover, Order, SupervisorJob};
+use super::load::Loader;
 use super::maintenance::MaintenanceHandle;
 use super::{Phase, Replica, Running, clearing, loss, planned_stop};
 use crate::Refusal;
@@ -91,6 +92,7 @@ impl Replica {
     pub(super) fn set_anchor(&self, anchor: Anchor) {
         let key = self.host.setup.vault.get(&anchor.fingerprint());
         self.certify(key.as_ref());
+        self.outlook.lock().restoring = None;
         self.host.set_anchor(&anchor);
         self.anchor.store(Arc::new(anchor));
     }
@@ -112,8 +114,7 @@ impl Replica {
             self.set_anchor(anchor.clone());
         }
         self.outlook.lock().serving_since = Some(Instant::now());
-        let (mut is_behind, mut wait) = (false, INTERVAL);
-        let mut unreadable_since = None;
+        let (mut loader, mut wait) = (Loader::new(self, anchor, job), INTERVAL);
         while !job.cancelled.is_cancelled() {
             job.cancelled
                 .run_until_cancelled(self.idle(anchor.fingerprint()))
@@ -122,17 +123,13 @@ impl Replica {
                 return;
             }
             match self
-                .run_engine(
-                    anchor,
-                    job,
-                    std::mem::take(&mut handover),
-                    is_behind,
-                    &mut unreadable_since,
-                )
+                .run_engine(&mut loader, job, std::mem::take(&mut handover))
                 .await
             {
                 _ if self.host.has_failed() => job.cancel(),
-                Ok(ending) => (is_behind, wait) = (self.note_ending(anchor, ending), INTERVAL),
+                Ok(ending) => {
+                    (loader.is_behind, wait) = (self.note_ending(anchor, ending), INTERVAL)
+                }
                 Err(_) if job.cancelled.is_cancelled() => {}
                 Err(refusal) => {
                     let was_cheap = refusal.is(Code::CatchingUp);
@@ -185,20 +182,18 @@ impl Replica {
     /// Returns why the engine ended, unless it was only called off.
     async fn run_engine(
         self: &Arc<Self>,
-        anchor: &Anchor,
+        loader: &mut Loader<'_>,
         job: &SupervisorJob,
         handover: Handover,
-        is_behind: bool,
-        unreadable_since: &mut Option<Instant>,
     ) -> Result<Option<Ending>, Refusal> {
         self.at_hand.forget();
-        let key = self.own_service_key(anchor.fingerprint(), job).await?;
+        let key = loader.key().await?;
         if self.outlook.lock().certificate.is_none() {
             self.certify(Some(&key));
         }
         let loaded = match handover.loaded {
             Some(loaded) => loaded,
-            None => self.load(anchor, job, is_behind, unreadable_since).await?,
+            None => loader.load().await?,
         };
         let engine = Engine::start(self.host.clone(), loaded, Arc::new(key)).await?;
         let running = Arc::new(Running {
@@ -206,6 +201,7 @@ impl Replica {
             maintenance: MaintenanceHandle::start(self, &engine),
         });
         self.enter(Phase::of(running.clone()));
+        self.outlook.lock().restoring = None;
         let ending = tokio::select! {
             biased;
             () = job.cancelled.cancelled() => None,

@@ -1,5 +1,6 @@
 //! Searches that mix more faults, for when the rules change:
-//! `cargo test -p kedge-node --test model -- --ignored --nocapture`.
+//! `cargo test -p kedge-node --test model -- --ignored --nocapture`. `KEDGE_SEARCH=token` runs only
+//! those with that word in their names.
 
 use crate::goals::*;
 use crate::model::Scenario;
@@ -40,6 +41,12 @@ fn searches() -> Vec<(&'static str, Scenario)> {
             unled(skipping(&[3], safe(7, Budget { campaigns: 2, restarts: 3, rollbacks: 1, ..none }, &[ROLL_CALL])))),
         ("five replicas restart during a replacement",
             live(6, Budget { campaigns: 1, changes: 2, restarts: 2, rollbacks: 1, ..none }, &[REPLACED, ROLL_CALL])),
+        ("a token beside a second leader",
+            safe(5, Budget { campaigns: 2, entries: 2, planned_stops: 1, relapses: 1, ..none }, &[REDEEMED, SECOND_LEADER])),
+        ("a token beside a roll call",
+            safe(5, Budget { campaigns: 2, restarts: 2, planned_stops: 1, relapses: 1, ..none }, &[REDEEMED, ROLL_CALL])),
+        ("a token beside a recovery",
+            safe(3, Budget { campaigns: 1, entries: 2, planned_stops: 1, relapses: 1, recoveries: 1, ..none }, &[REDEEMED, RECOVERED])),
         ("five replicas with rivals and lost disks",
             safe(5, Budget { entries: 1, rollbacks: 1, emptyings: 1, recoveries: 2, ..none }, &[ADOPTED])),
     ]
@@ -48,7 +55,11 @@ fn searches() -> Vec<(&'static str, Scenario)> {
 #[test]
 #[ignore = "takes about 20 minutes"]
 fn mixed_faults_break_no_promise() {
-    for (name, scenario) in searches() {
+    let only = std::env::var("KEDGE_SEARCH").unwrap_or_default();
+    for (name, scenario) in searches()
+        .into_iter()
+        .filter(|(name, _)| name.contains(&only))
+    {
         print!("{name}: ");
         check(scenario, &[]);
     }

@@ -73,6 +73,10 @@ fn check(scenario: Scenario, needed: &[(Safeguard, &'static str)]) {
     }
     sound.assert_properties();
     println!("{} states keep the promises", sound.unique_state_count());
+    check_needed(&scenario, needed);
+}
+
+fn check_needed(scenario: &Scenario, needed: &[(Safeguard, &'static str)]) {
     for &(safeguard, promise) in needed {
         let weakened = Scenario {
             protocol: Protocol {
@@ -316,26 +320,22 @@ fn a_planned_stops_token_is_good_for_one_return() {
 
 #[test]
 fn a_planned_stops_token_is_void_once_the_replica_has_returned_without_it() {
-    let budget = Budget {
-        campaigns: 2,
-        entries: 2,
-        planned_stops: 1,
-        relapses: 1,
-        ..Budget::default()
-    };
-    check(
-        Scenario {
-            budget,
-            replicas: 5,
-            seeks_dead_ends: false,
-            goals: &[REDEEMED, SECOND_LEADER],
-            ..quiet()
+    let with = |entries| Scenario {
+        budget: Budget {
+            campaigns: 2,
+            entries,
+            planned_stops: 1,
+            relapses: 1,
+            ..Budget::default()
         },
-        &[
-            (VouchingVoidsTheToken, ONE_SERVICE),
-            (TokenNeedsConfirming, NOTHING_LOST),
-        ],
-    );
+        replicas: 5,
+        seeks_dead_ends: false,
+        goals: &[REDEEMED, SECOND_LEADER],
+        ..quiet()
+    };
+    check(with(1), &[(VouchingVoidsTheToken, ONE_SERVICE)]);
+    // With every safeguard, this is one of the deeper searches.
+    check_needed(&with(2), &[(TokenNeedsConfirming, NOTHING_LOST)]);
 }
 
 #[test]

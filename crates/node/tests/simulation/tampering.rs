@@ -69,7 +69,7 @@ pub fn spoil_slices(disk: &MemoryDisk, random: &mut StdRng) {
     disk.tamper(victim.name(), spoil).unwrap();
 }
 
-/// Removes or damages one sealed segment.
+/// Removes, damages or falsifies one sealed segment, or puts another in its place.
 pub fn spoil_history(disk: &MemoryDisk, random: &mut StdRng) {
     let mut names = files(disk, LEDGER);
     names.retain(|name| matches!(SegmentName::parse(name), Some(SegmentName::Sealed { .. })));
@@ -114,11 +114,37 @@ fn spoil(disk: &MemoryDisk, names: &[String], random: &mut StdRng) {
     tracing::info!("spoiling {name}");
     let at = random.random_range(0..disk.length(name).unwrap().max(1));
     // A disk that is doomed or full may refuse, which leaves the file as it was.
-    let _ = match random.random_range(0..3) {
+    let _ = match random.random_range(0..5) {
         0 if at > 0 => disk.flip_bit(name, at * 8),
         1 => disk.tamper(name, |bytes| bytes.truncate(at as usize)),
+        2 => disk.tamper(name, |bytes| falsify(bytes, at as usize, random)),
+        3 => {
+            let other = disk.read(names.choose(random).unwrap(), 0..u64::MAX);
+            other.and_then(|other| disk.tamper(name, |bytes| *bytes = other.to_vec()))
+        }
         _ => disk.remove(name),
     };
+}
+
+/// Changes a bit in the body of the frame around byte `at`, and mends that frame's checksums. Only a
+/// hash or a signature can then tell. The layout is that of docs/formats/data-directory.md.
+fn falsify(bytes: &mut [u8], at: usize, random: &mut StdRng) {
+    const HEADER: usize = 16;
+    let frame_at = |start: usize| {
+        let header = bytes.get(start..start + HEADER)?;
+        let length = u32::from_be_bytes(header[4..8].try_into().unwrap()) as usize;
+        let is_frame = header[12..] == crc32fast::hash(&header[..12]).to_be_bytes();
+        Some(start..start + HEADER + length)
+            .filter(|frame| is_frame && length > 0 && frame.end <= bytes.len())
+    };
+    let Some(frame) = (0..=at).rev().find_map(frame_at) else {
+        return;
+    };
+    let (header, body) = bytes[frame].split_at_mut(HEADER);
+    body[random.random_range(0..body.len())] ^= 1 << random.random_range(0..8);
+    header[8..12].copy_from_slice(&crc32fast::hash(body).to_be_bytes());
+    let check = crc32fast::hash(&header[..12]);
+    header[12..].copy_from_slice(&check.to_be_bytes());
 }
 
 /// Leaves a sidecar well-formed, but with one link signed by a stranger.

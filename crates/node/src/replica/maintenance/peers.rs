@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::protocol::{AskHoldings, Connection, Request};
-use crate::replica::Replica;
+use crate::replica::{Replica, files};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Replicas that start together, as after a recovery, must soon know whose turn it is to upload.
@@ -66,7 +66,7 @@ impl Peers {
         wanted.retain(|id, _| !self.contacts.contains_key(id));
         for (id, (member, is_member)) in wanted {
             let contact = Contact {
-                files: self.replica.source_of(&member, &self.stopping),
+                files: files::of_peer(&self.replica.host, &member, &self.stopping),
                 answers: is_member.then(|| self.keep_asking(&member)),
                 member,
             };

@@ -84,6 +84,8 @@ impl Machine {
     pub fn start(&mut self) {
         let _span = self.span();
         if let Some(running) = &mut self.running {
+            (self.surroundings.net)
+                .answer_for_files(self.member.key, Some(running.replica.clone()));
             return running
                 .paused
                 .take()
@@ -93,8 +95,13 @@ impl Machine {
         let (process, setup) = (Process::new(self.random.random()), self.setup());
         let replica = process.call(|| Replica::start(setup)).expect("it starts");
         let (accept, mut callers) = mpsc::unbounded_channel();
-        let files = Arc::new(self.disk.clone());
-        (self.surroundings.net).listen(self.member.key, Some(Listener { accept, files }));
+        (self.surroundings.net).listen(
+            self.member.key,
+            Some(Listener {
+                accept,
+                replica: Some(replica.clone()),
+            }),
+        );
         let (serving, failing) = (replica.clone(), replica.clone());
         process.spawn(async move {
             while let Some((key, stream)) = callers.recv().await {
@@ -176,8 +183,13 @@ impl Machine {
             Process::new(self.random.random()),
             mpsc::unbounded_channel(),
         );
-        let files = Arc::new(self.disk.clone());
-        (self.surroundings.net).listen(self.member.key, Some(Listener { accept, files }));
+        (self.surroundings.net).listen(
+            self.member.key,
+            Some(Listener {
+                accept,
+                replica: None,
+            }),
+        );
         process.spawn(work);
         process.spawn(async move {
             while let Some((_, stream)) = callers.recv().await {
@@ -215,6 +227,9 @@ impl Machine {
     pub fn pause(&mut self) {
         if let Some(running) = &mut self.running {
             running.paused.get_or_insert_default();
+            self.surroundings
+                .net
+                .answer_for_files(self.member.key, None);
         }
     }
 

@@ -6,17 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
-use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use bytes::Bytes;
 use kedge_books::Member;
 use kedge_node::peer::{Network, Stream};
-use kedge_store::FileSource;
+use kedge_node::protocol::Call;
+use kedge_node::replica::Replica;
 use kedge_trust::Fingerprint;
 use parking_lot::Mutex;
 use rand::rngs::{SmallRng, StdRng};
@@ -30,7 +29,8 @@ pub type Route = (Fingerprint, Fingerprint);
 /// A running node, as the network sees it.
 pub struct Listener {
     pub accept: mpsc::UnboundedSender<(Fingerprint, Stream)>,
-    pub files: Arc<dyn FileSource>,
+    /// Who answers calls for files: nobody, while the process is paused.
+    pub replica: Option<Arc<Replica>>,
 }
 
 #[derive(Clone)]
@@ -90,6 +90,12 @@ impl Net {
             Some(listener) => listeners.insert(key, listener),
             None => listeners.remove(&key),
         };
+    }
+
+    pub fn answer_for_files(&self, key: Fingerprint, replica: Option<Arc<Replica>>) {
+        if let Some(listener) = self.0.lock().listeners.get_mut(&key) {
+            listener.replica = replica;
+        }
     }
 
     pub fn block(&self, routes: impl IntoIterator<Item = Route>) {
@@ -219,12 +225,24 @@ impl Network for Port {
         Ok(end(number))
     }
 
-    fn source(&self, peer: &Member) -> Option<Arc<dyn FileSource>> {
-        Some(Arc::new(PeerFiles {
-            net: self.net.clone(),
-            route: (self.key, peer.key),
-            name: peer.name.clone(),
-        }))
+    /// One call in 500 is lost, as when a connection breaks in the middle of a restore.
+    fn call_in_place(
+        &self,
+        peer: &Member,
+        call: &dyn Fn() -> Vec<u8>,
+    ) -> Option<io::Result<Vec<u8>>> {
+        let replica = {
+            let wires = &mut *self.net.0.lock();
+            let arrives = wires.is_open((self.key, peer.key)) && !wires.random.random_ratio(1, 500);
+            let listener = wires.listeners.get(&peer.key).filter(|_| arrives);
+            listener.and_then(|listener| listener.replica.clone())
+        };
+        let Ok(Call::Files(call)) = postcard::from_bytes(&call()) else {
+            panic!("only files are read in place");
+        };
+        let reply = replica.map(|replica| replica.answer_in_place(self.key, call));
+        let reply = reply.map(|reply| postcard::to_stdvec(&reply).unwrap());
+        Some(reply.ok_or(io::ErrorKind::HostUnreachable.into()))
     }
 }
 
@@ -286,42 +304,5 @@ impl Drop for End {
         let mut wires = self.net.0.lock();
         wires.pipes.remove(&self.reads());
         wires.send(self.writes, None);
-    }
-}
-
-/// A peer's files, readable for as long as the peer runs and can be reached.
-struct PeerFiles {
-    net: Net,
-    route: Route,
-    name: String,
-}
-
-impl PeerFiles {
-    fn reach(&self) -> io::Result<Arc<dyn FileSource>> {
-        let wires = self.net.0.lock();
-        let listener = wires.listeners.get(&self.route.1);
-        let listener = listener.filter(|_| wires.is_open(self.route));
-        Ok(listener
-            .ok_or(io::ErrorKind::HostUnreachable)?
-            .files
-            .clone())
-    }
-}
-
-impl FileSource for PeerFiles {
-    fn label(&self) -> String {
-        self.name.clone()
-    }
-
-    fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
-        self.reach()?.list(folder)
-    }
-
-    fn read_end(&self, name: &str, count: u64) -> io::Result<(Bytes, u64)> {
-        self.reach()?.read_end(name, count)
-    }
-
-    fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        self.reach()?.read(name, range)
     }
 }

@@ -5,8 +5,8 @@ use kedge_books::{Principal, Reply, Request};
 use kedge_trust::{Fingerprint, Seqno};
 pub use kedge_wire::{Progress, Readiness, Role, Status};
 
+use super::query::{Answer, Query};
 use crate::Refusal;
-use crate::api::query::{Answer, Query};
 use crate::peer::Stream;
 
 /// What a node takes the other end of a peer connection for. It decides what the connection counts
