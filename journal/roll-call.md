@@ -25,3 +25,21 @@ The wrong guess was that a healthy replica needs no restriction because it has f
 - "A majority say that they are suspect" deadlocks with 2 or 4 replicas, where half being suspect already blocks every commit. The rule is that the rest are no majority.
 - A healthy replica that is reloading from a snapshot has no log to report. It declines to answer the roll, so that it is not counted as suspect.
 - A new epoch's first election was to be a special case, standing in for the roll call. It is simply a roll call among equal logs. That costs two more round trips and a sync, and removes a second way to become leader.
+
+## A restart with a dark site
+
+With two of seven replicas dark, a restart paid three fixed waits: each round of the roll waited 500 ms for the silent ones, the candidate waited a second for stragglers, and every loop slept 50 ms.
+
+Seconds from the last process listening to the first replica open, after killing all seven. The ledger had 24 payments and a few snapshots, so this is the protocol alone. The dark replicas' ports accepted connections and said nothing. All on one machine, with a load of about 100 on 32 cores; five runs each.
+
+| | release build of 0.1.0 | test build with this change |
+| --- | --- | --- |
+| two dark | 2.22 to 2.77 | 0.54 to 0.57 |
+| none dark, no payments | 0.09 to 0.20 | 0.22 to 0.32 |
+
+The second row compares unlike builds, and we did not find out how much of it is that. The changes were not timed one by one.
+
+- Each peer is asked in a loop of its own, so a silent one delays no other's answer. Waiting only for those that answered the last round was the other option, but a peer slower than a round would never have been heard.
+- Dropping the wait for stragglers altogether would have been a loss: with two rolled-back disks and all seven starting together, the old wait let the good disks win. So the wait now runs from each process's start, beside its restore, and a restoring replica reports its signed commit point. The roll call waits for it only if that is beyond the best log. Half a second of the first row is this wait; a restore that takes longer hides it.
+- The first measurement gave 3.1 s. A ledger too young for any snapshot asked the dark peers for theirs. A log that starts the ledger now asks nobody.
+- We considered no longer presuming silent replicas healthy after some seconds, which would end the wait when two are cleared, two suspect and one silent. It would also let three rolled-back disks and two laggards call the roll while the two holders are merely cut off. So the wait stays, and the status explains it.

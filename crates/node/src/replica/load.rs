@@ -100,6 +100,14 @@ impl<'a> Loader<'a> {
             let members = membership.members.into_values();
             peers.extend(members.filter(|member| member.key != replica.host.setup.key));
         }
+        // A log that starts the ledger is all of it, and a search for snapshots could wait for a dark site.
+        if donor.is_none()
+            && own
+                .as_ref()
+                .is_some_and(|tail| tail.head().start.size() == 0)
+        {
+            peers.clear();
+        }
         peers.sort_by_key(|peer| (Some(peer.key) != donor, peer.key));
         peers.dedup_by_key(|peer| peer.key);
         let supply = Supply {

@@ -1,0 +1,30 @@
+# Coming back from a planned stop
+
+## The problem
+
+Every start is suspect, and a barrier must commit without the suspect replica. With three of seven down, a clean restart of a fourth closed the service until all three were back.
+
+## The options
+
+| option | why not |
+| --- | --- |
+| A "stopped cleanly" mark on the disk | It is rolled back with the disk. |
+| The leader remembers the vote and last entry, and the disk stores nothing | The message can arrive after the replica has restarted and acknowledged more. So the replica stores its run's number once the leader has answered, and shows that. |
+| The token clears the replica at once | It would be open while behind, and needs a new state. |
+| **The token stands in for the barrier** | Chosen. The leader answers with its last entry, and the replica is vouched for as usual. It may acknowledge at once, which restores the majority, and votes when it holds that entry. |
+
+## What the model said
+
+We guessed that a token must be good once because of forgotten acknowledgements. The replica catches up with the leader before it votes, so the counterexample that the model found is a forgotten *vote*: two leaders in one term, with three replicas.
+
+| left out | found with | what breaks |
+| --- | --- | --- |
+| the token is good once | 3 replicas, 259,269 states when sound | two leaders in a term |
+| a barrier voids the token | 5 replicas, 1,101,145 | two leaders in a term |
+| cleared replicas confirm the leader | 5 replicas and two entries, 7,981,998 | an acknowledged entry is overwritten |
+
+The last needs five replicas: with three, the leader alone is the confirmation. With one entry its removal went unnoticed.
+
+## What it does not do
+
+Two replicas that are stopped together, with three down, cannot confirm each other. A token dies with its leader, which is why a leader hands over before it stops.
