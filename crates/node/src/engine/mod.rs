@@ -52,6 +52,7 @@ pub use start::Loaded;
 use crate::feed::Subscriber;
 use crate::host::Host;
 use crate::rules::clearance::{Candidacy, Clearance};
+use crate::rules::discard;
 use crate::rules::disks::LogSummary;
 use crate::rules::planned_stop::Deposit;
 use crate::tasks::Batched;
@@ -147,8 +148,8 @@ impl Core {
     fn refuted(&self) -> Option<EntryId> {
         let Dispute { entry, against, .. } = self.dispute.lock().clone()?;
         let quorum = self.log.window.read().quorum();
-        let may_commit = quorum.may_commit(|id| !against.contains(id));
-        (self.is_uncommitted(entry) && !may_commit).then_some(entry)
+
+        (self.is_uncommitted(entry) && discard::is_refuted(&quorum, &against)).then_some(entry)
     }
 
     fn is_uncommitted(&self, entry: EntryId) -> bool {

@@ -9,9 +9,13 @@
 //! So a disk that counts keeps what it knows to be committed, until the leader shows that it has the
 //! same. If the leader does not, the replica reports a [`Loss`], and all stop until a recovery.
 
-use kedge_store::{Entry, EntryId, Index};
+use std::collections::BTreeSet;
+
+use kedge_store::{Entry, EntryId, Index, ReplicaId};
 use kedge_trust::{BlockHeader, PublicKey, Seqno, Term};
 use serde::{Deserialize, Serialize};
+
+use super::quorum::Quorum;
 
 /// A replica that lags by more transactions than this restores instead of following the log.
 const FAR_BEHIND: u64 = 4_000_000;
@@ -118,6 +122,11 @@ pub fn before_false_block<'a>(
         .map(|earlier| earlier.id)
         .take_while(|id| *id < entry.id);
     (is_uncommitted && first <= seqno && entry.id > shared).then(|| earlier.last().or(previous))?
+}
+
+/// Whether a leader may drop its own block, because so many cannot reproduce it that it never commits.
+pub fn is_refuted(quorum: &Quorum, against: &BTreeSet<ReplicaId>) -> bool {
+    !quorum.may_commit(|id| !against.contains(id))
 }
 
 /// What is wrong with a replica's own log as it starts.

@@ -151,3 +151,54 @@ pub fn is_final(
         fenced.keys().all(|id| recorded.contains(id))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kedge_store::Index;
+    use kedge_trust::Term;
+
+    use super::*;
+
+    fn log(term: u64, seqno: u64) -> LogSummary {
+        LogSummary {
+            last: Some(EntryId {
+                term: Term(term),
+                index: Index(seqno),
+            }),
+            seqno: Seqno(seqno),
+            committed: Seqno(seqno),
+            loss: None,
+            quorum: Quorum::new([(0..3).map(ReplicaId).collect()]),
+            counts: true,
+            cleared: true,
+        }
+    }
+
+    #[test]
+    fn a_commit_point_beyond_the_chosen_log_is_a_loss_only_on_a_disk_that_counts() {
+        let mut logs: LogSummaries = (0..)
+            .map(ReplicaId)
+            .zip([log(4, 10), log(4, 10), log(2, 50)])
+            .collect();
+        let judge = |logs: &LogSummaries, accepted: Option<u64>| {
+            let attested = Attestation {
+                disks_intact: true,
+                accept_loss_after: accepted.map(Seqno),
+            };
+            completeness(logs, best(logs).unwrap().1, attested)
+        };
+        assert_eq!(
+            judge(&logs, None).unwrap_err().lost_through,
+            Some(Seqno(50))
+        );
+        assert!(matches!(
+            judge(&logs, Some(10)),
+            Ok(Completeness::LossAccepted { .. })
+        ));
+        logs.get_mut(&ReplicaId(2)).unwrap().counts = false;
+        assert!(matches!(
+            judge(&logs, None),
+            Ok(Completeness::MajorityRunning { .. })
+        ));
+    }
+}
