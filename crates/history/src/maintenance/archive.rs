@@ -7,7 +7,7 @@ use kedge_store::{Disk, InFile, LEDGER, snapshot};
 use kedge_trust::Seqno;
 
 use super::backlog::{Backlog, Batch, Wanted};
-use super::check::{Found, examine};
+use super::check::{Found, examine_own};
 use super::recognise::GuardedArchive;
 use super::scrub::{self, Scrub};
 use super::snapshots::Snapshots;
@@ -209,7 +209,11 @@ impl ArchiveWorker {
         let name = wanted.segment.name();
         if job == Job::Drop {
             // No signature covers entries' ids, so only the very same bytes stand in for the disk's.
-            match (examine(history, wanted, history.disk().clone())?, &found) {
+            let mut own = examine_own(history, wanted, false)?;
+            if matches!((&own, &found), (Found::Good(own), Found::Good(theirs)) if own != theirs) {
+                own = examine_own(history, wanted, true)?;
+            }
+            match (own, &found) {
                 (Found::Good(own), Found::Good(theirs)) if own != theirs => found = Found::Damaged,
                 (Found::Good(_) | Found::Absent, _) => {}
                 (Found::Damaged, _) => {

@@ -32,7 +32,32 @@ pub(super) fn examine(
     source: Arc<dyn FileSource>,
 ) -> Result<Found, Error> {
     let name = wanted.segment.name();
-    match read_checked(history, wanted, &SegmentCopy { source, name }) {
+    found(read_checked(
+        history,
+        wanted,
+        &SegmentCopy { source, name },
+        true,
+    ))
+}
+
+/// Reads and checks the disk's own copy. Rot forges no signature, so those are checked only if it
+/// `is_doubted`; and always before it is copied anywhere, or preferred to another copy.
+pub(super) fn examine_own(
+    history: &History,
+    wanted: &Wanted,
+    is_doubted: bool,
+) -> Result<Found, Error> {
+    let (source, name) = (history.disk().clone() as _, wanted.segment.name());
+    found(read_checked(
+        history,
+        wanted,
+        &SegmentCopy { source, name },
+        is_doubted,
+    ))
+}
+
+fn found(read: Result<Bytes, Error>) -> Result<Found, Error> {
+    match read {
         Ok(bytes) => Ok(Found::Good(bytes)),
         Err(error) if error.is_absent() => Ok(Found::Absent),
         Err(error @ Error::Storage { .. }) => Err(error),
@@ -51,26 +76,27 @@ pub(super) fn fetch(
 ) -> Result<Bytes, Error> {
     let reader = history.reader().over(sources);
     reader.first_good(wanted.segment.name(), |copy| {
-        read_checked(history, wanted, copy)
+        read_checked(history, wanted, copy, true)
     })
 }
 
-fn read_checked(history: &History, wanted: &Wanted, copy: &SegmentCopy) -> Result<Bytes, Error> {
+fn read_checked(
+    history: &History,
+    wanted: &Wanted,
+    copy: &SegmentCopy,
+    with_signatures: bool,
+) -> Result<Bytes, Error> {
     let WholeFile {
         bytes,
         sealed,
         parts,
     } = wanted.segment.read_unhashed(copy)?;
-    // The node's own disk may rot, which the checksums catch, but it does not forge signatures.
-    let (chain, is_own) = (
-        history.chain(),
-        std::ptr::addr_eq(&*copy.source, &**history.disk()),
-    );
+    let chain = history.chain();
     let signer = chain
         .epoch_of(sealed.first())
         .and_then(|epoch| chain.key_of(epoch));
     check_head(&sealed, chain)
-        .and_then(|()| check_blocks(&sealed, &parts, signer.filter(|_| !is_own)))
+        .and_then(|()| check_blocks(&sealed, &parts, signer.filter(|_| with_signatures)))
         .and_then(|()| check_stripes(&sealed, &parts))
         .and_then(|()| check_derived(&sealed, &parts, wanted.evidence.as_ref()))
         .map_err(|(seqno, problem)| copy.damaged(seqno, problem))?;

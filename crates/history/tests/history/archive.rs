@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use kedge_store::{
-    Archive, Disk, FileSource, Index, Marker, UNSEALED, Unsealed, UnsealedName, write_atomic,
+    Archive, Disk, FileSource, Index, Marker, Payload, UNSEALED, Unsealed, UnsealedName,
+    write_atomic,
 };
 use kedge_trust::LedgerId;
 
@@ -247,4 +248,33 @@ fn an_outage_in_mid_scrub_takes_nothing_away_from_what_was_verified() {
         archive.down.store(false, Ordering::Relaxed);
         assert_eq!(rig.settle().scrub, None);
     }
+}
+
+/// Segment `number` with one block's signature changed, under right checksums.
+fn with_a_false_signature(number: usize) -> Vec<u8> {
+    let (sealed, bytes) = (LEDGER.sealed(number), LEDGER.files[number].1.to_vec());
+    let mut entries = sealed.split(&bytes.into()).unwrap().entries;
+    let first = entries
+        .iter_mut()
+        .find_map(|entry| match &mut entry.payload {
+            Payload::Block(block) => Some(block),
+            _ => None,
+        });
+    let block = first.unwrap();
+    let mut signature = block.signature.to_vec();
+    *signature.last_mut().unwrap() ^= 1;
+    block.signature = signature.into();
+    let mut body = Vec::new();
+    entries.iter().for_each(|entry| entry.encode(&mut body));
+    LEDGER.spliced(number, sealed.body(), &body)
+}
+
+#[test]
+fn a_false_copy_on_the_disk_never_replaces_the_archives_true_one() {
+    let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|_| true));
+    write_atomic(&*disk, &LEDGER.files[2].0, &with_a_false_signature(2)).unwrap();
+    has_snapshot_at(&disk, 30);
+    let mut rig = Rig::new(&disk, Some(&archive), Some(1));
+    assert_eq!(rig.settle().damage_alarm, None);
+    assert!(archive.files() == LEDGER.files && disk.files() == LEDGER.files[30..]);
 }
