@@ -105,6 +105,8 @@ struct PeerSource {
 
 impl PeerSource {
     fn ask<R: Request<Family = FileCall>>(&self, request: R) -> io::Result<R::Reply> {
+        // Reads come from threads of their own, and a simulation's clock is its runtime's.
+        let _clock = self.runtime.enter();
         if self
             .silent_since
             .lock()

@@ -160,7 +160,10 @@ impl Chaos {
             Fault::PowerLoss => machine.lose_power(),
             Fault::PowerLossInMidWrite => machine.disk.fail_after(random.random_range(0..80)),
             Fault::Pause => machine.pause(),
-            Fault::BreakConnections => self.world.net.sever(machine.member.key, Duration::ZERO),
+            Fault::BreakConnections => {
+                self.world.net.sever(machine.member.key, Duration::ZERO);
+                self.world.net.lose_calls();
+            }
             Fault::FillDisk => {
                 (machine.disk).set_capacity(machine.disk.used() + random.random_range(0..5000))
             }

@@ -42,6 +42,7 @@ struct Wires {
     /// The longest that bytes are usually under way.
     latency: Duration,
     blocked: BTreeSet<Route>,
+    loses_calls: bool,
     listeners: BTreeMap<Fingerprint, Listener>,
     /// Pipes `2n` and `2n + 1` are the two directions of one connection.
     pipes: BTreeMap<u64, Pipe>,
@@ -70,6 +71,7 @@ impl Net {
             random: StdRng::seed_from_u64(seed),
             latency,
             blocked,
+            loses_calls: false,
             listeners,
             pipes,
             connections: 0,
@@ -102,8 +104,15 @@ impl Net {
         self.0.lock().blocked.extend(routes);
     }
 
+    /// Until the network heals, one call for files in 50 is lost.
+    pub fn lose_calls(&self) {
+        self.0.lock().loses_calls = true;
+    }
+
     pub fn heal(&self) {
-        self.0.lock().blocked.clear();
+        let mut wires = self.0.lock();
+        wires.blocked.clear();
+        wires.loses_calls = false;
     }
 
     /// Breaks the connections of `key`. Some of what is under way is lost, and the other ends find
@@ -225,19 +234,23 @@ impl Network for Port {
         Ok(end(number))
     }
 
-    /// One call in 500 is lost, as when a connection breaks in the middle of a restore.
     fn call_in_place(
         &self,
         peer: &Member,
         call: &dyn Fn() -> Vec<u8>,
     ) -> Option<io::Result<Vec<u8>>> {
+        let call = call();
         let replica = {
-            let wires = &mut *self.net.0.lock();
-            let arrives = wires.is_open((self.key, peer.key)) && !wires.random.random_ratio(1, 500);
+            let wires = self.net.0.lock();
+            // Calls come from several threads, so the dice may not depend on their order.
+            let mut dice = DefaultHasher::new();
+            (wires.now, self.key, peer.key, &call).hash(&mut dice);
+            let is_lost = wires.loses_calls && dice.finish().is_multiple_of(50);
+            let arrives = wires.is_open((self.key, peer.key)) && !is_lost;
             let listener = wires.listeners.get(&peer.key).filter(|_| arrives);
             listener.and_then(|listener| listener.replica.clone())
         };
-        let Ok(Call::Files(call)) = postcard::from_bytes(&call()) else {
+        let Ok(Call::Files(call)) = postcard::from_bytes(&call) else {
             panic!("only files are read in place");
         };
         let reply = replica.map(|replica| replica.answer_in_place(self.key, call));
