@@ -5,7 +5,7 @@
 //! open files stay as they are.
 
 use kedge_books::{Block, Change, Executor, Signer};
-use kedge_store::{Cut, Disk, Head, Membership, Sealer, SegmentName};
+use kedge_store::{Cut, Disk, Draft, Head, Membership, Sealer, SegmentName};
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, Chain, Completeness, Endorsement, Evidence};
 
@@ -20,6 +20,8 @@ pub struct Finished {
     pub report: Report,
     /// The tail, cut into the segments that are still to be sealed.
     pub cuts: Vec<Cut>,
+    /// The start of one of their sealed copies, if that was written meanwhile.
+    pub draft: Option<Draft>,
     /// The head of the tail's first segment.
     pub(crate) head: Head,
     pub(crate) unrecorded: Vec<Evidence>,
@@ -102,10 +104,14 @@ impl Finished {
     ) -> Result<Chain, Error> {
         let chain = self.check(successor, opening).map_err(Error::BadOpening)?;
         let storage = |error| Error::storage(disk, error);
-        self.cuts
-            .iter()
-            .try_for_each(|cut| cut.write_copy(disk))
-            .map_err(storage)?;
+        for cut in &self.cuts {
+            let written = match self.draft.take_if(|draft| draft.begins(cut)) {
+                Some(draft) => draft.complete(cut),
+                None => cut.write_copy(disk),
+            };
+            written.map_err(storage)?;
+        }
+        self.draft = None;
         let open = SegmentName::list_open(disk).map_err(storage)?;
         if !open
             .iter()

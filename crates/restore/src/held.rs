@@ -80,6 +80,7 @@ impl Held {
             chain: self.chain,
             report,
             cuts,
+            draft: None,
             head,
             unrecorded,
         })

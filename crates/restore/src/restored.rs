@@ -208,6 +208,7 @@ impl Restored {
             chain: self.chain,
             report,
             cuts,
+            draft: None,
             head: tail.head().clone(),
             unrecorded,
         })

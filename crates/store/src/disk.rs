@@ -139,7 +139,7 @@ pub(crate) fn exists(disk: &dyn Disk, name: &str) -> Result<bool> {
 
 /// A hidden name beside `name`, since another folder may lie on another file system. No two
 /// writers get the same one.
-fn partial_name(name: &str) -> String {
+pub(crate) fn partial_name(name: &str) -> String {
     static WRITES: AtomicU64 = AtomicU64::new(0);
     let (folder, file) = source::split(name);
     let (process, write) = (std::process::id(), WRITES.fetch_add(1, Ordering::Relaxed));

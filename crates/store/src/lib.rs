@@ -15,6 +15,7 @@
 mod archive;
 mod cut;
 mod disk;
+mod draft;
 mod entry;
 mod error;
 mod format;
@@ -38,6 +39,7 @@ pub use disk::{
     Disk, DiskFile, InterruptibleDisk, LocalDisk, ThrottledDisk, check_writable,
     remove_partial_files, write_all_atomic, write_atomic,
 };
+pub use draft::Draft;
 pub use entry::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
 pub use error::{Error, InFile, Result};
 pub use frame::FrameError;

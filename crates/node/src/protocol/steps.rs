@@ -83,6 +83,8 @@ pub struct RaiseFence {
     pub anchor: String,
     pub ballot: Ballot,
     pub everyone: Vec<Member>,
+    /// A log on disk counts only once all its signatures are checked, which takes a while.
+    pub verify: bool,
 }
 
 /// Asks how far the restore has come. Changes nothing.

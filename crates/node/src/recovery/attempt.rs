@@ -82,7 +82,7 @@ impl<'a> Attempt<'a> {
         self.published.check_replaceable()?;
         self.stopwatch.lap("look");
 
-        let (early, mut fences) = fence(roster, &seen).await?;
+        let (early, mut fences) = fence(roster, &seen, self.stalls > 0).await?;
         self.pass(Milestone::Fence, "fence");
         if let Some(successor) = early.choice.adopts.clone() {
             info!("finishing an earlier recovery, which stopped after recording its identity");
@@ -100,8 +100,12 @@ impl<'a> Attempt<'a> {
                 && !new_replicas::are_enough(&guess, |id| restoring.contains(id))
         };
         let restoring = self.unless_stalled(&early, &guess, lacks_log, new.prepare(&early));
-        let (minter, ()) =
-            (fences.beside(try_join(restoring, self.confirm(&early, &guess)))).await?;
+        let restored = (fences.beside(try_join(restoring, self.confirm(&early, &guess)))).await;
+        // The chosen log may be a false one, which only a second, slower fence will not count.
+        if restored.is_err() && self.stalls == 0 && new.lacked_a_true_log() {
+            return Err(Setback::Stalled);
+        }
+        let (minter, ()) = restored?;
         self.pass(Milestone::Choose, "restore");
 
         refusals::check_late(roster, &fences.got, &early.choice)?;
@@ -196,12 +200,14 @@ impl<'a> Attempt<'a> {
 async fn fence<'a>(
     roster: &'a Roster<'a>,
     seen: &Seen,
+    verify: bool,
 ) -> Result<(Fenced, Round<'a, DiskReport>), Refusal> {
     let ballot = seen.ballot(roster.plan.attempt);
     let step = RaiseFence {
         anchor: roster.anchor(),
         ballot,
         everyone: roster.listed().values().cloned().collect(),
+        verify,
     };
     let mut fences = roster.round(roster.listed().keys().copied(), step);
     // A replica that was silent a moment ago is not waited for a second time.

@@ -98,7 +98,7 @@ pub async fn recover(
                 plan.anchor = Anchor::from_pem(successor.certificate.as_bytes())?;
             }
             Conclusion::Stalled => {
-                tracing::info!("a replica has fallen silent; going on without it");
+                tracing::info!("a replica has fallen silent or has a false log; beginning again");
                 stalls += 1;
             }
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use kedge_books::Member;
 use kedge_store::ReplicaId;
-use kedge_trust::Anchor;
+use kedge_trust::{Anchor, Code};
 
 use super::fenced::Fenced;
 use super::gather::{Asking, Gathered};
@@ -56,6 +56,11 @@ impl<'a> NewReplicas<'a> {
     /// What each replica that has finished its restore says of it.
     pub fn restored(&self) -> &BTreeMap<ReplicaId, Prepared> {
         &self.restores.got.answers
+    }
+
+    /// Whether some replica could get no true copy of the chosen log.
+    pub fn lacked_a_true_log(&self) -> bool {
+        (self.restores.got.refusals.values()).any(|why| why.is(Code::Interrupted))
     }
 
     /// Lets the slower replicas finish their steps for as long as `work` takes.

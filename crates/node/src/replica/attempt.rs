@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use backon::{ExponentialBuilder, Retryable};
 use futures::FutureExt;
-use futures::future::select_ok;
+use futures::future::{OptionFuture, select_ok};
 use kedge_books::Member;
 use kedge_restore::{Finished, FirstSegment};
-use kedge_store::Manifest;
+use kedge_store::{Draft, Manifest};
 use kedge_trust::{Anchor, Chain, Code, Fingerprint};
+use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use super::Replica;
@@ -32,6 +33,8 @@ pub struct Attempt {
     /// The anchor that the replica had when it was fenced.
     anchor_then: Option<Fingerprint>,
     restored: Option<RestoredLog>,
+    /// Writes most of the old epoch's sealed copy while the state is restored.
+    drafting: Option<JoinHandle<Option<Draft>>>,
     /// The opening that is durable on this disk, and its identity's chain.
     installed: Option<(FirstSegment, Chain)>,
 }
@@ -84,6 +87,9 @@ impl Attempt {
             ..Self::default()
         };
         replica.host.introduce(step.everyone);
+        if step.verify {
+            replica.at_hand.distrust_log();
+        }
         let replica = replica.clone();
         let fencing = offload(move || {
             change_fence(&replica.host, identity, |fence| fence.raise(ballot))?;
@@ -105,6 +111,7 @@ impl Attempt {
         // The key's handover and the new epoch's roll call then need no handshakes.
         let others = (step.sources.iter()).filter(|source| source.key != replica.host.setup.key);
         others.for_each(|other| replica.host.connection(other).warm());
+        self.drafting = replica.begin_draft(&log.0, step.log);
         let finished = match self.restored.take().filter(|earlier| earlier.log == log) {
             Some(earlier) => earlier.finished,
             None => match replica.reuse(&log.0, &step).await {
@@ -158,7 +165,9 @@ impl Attempt {
         self.restored.as_ref().ok_or_else(|| interrupted(&host))?;
         let successor = minted.opening.head.key.fingerprint();
         fetch_key(replica, &successor, step.minter, job).await?;
+        let draft = OptionFuture::from(self.drafting.take()).await;
         let installing = self.with_restored(&replica.host, step.ballot, move |finished| {
+            finished.draft = draft.and_then(Result::ok).flatten();
             let chain = succession::install(&host, finished, &minted)?;
             Ok((minted.opening, chain))
         });

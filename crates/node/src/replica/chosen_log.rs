@@ -15,14 +15,36 @@ use crate::protocol::steps::LogEnd;
 use crate::protocol::{FetchEntries, Prepare};
 use crate::tasks::offload;
 
+/// Starts from the replica's own log if it can, and from a peer's if that proves false.
 pub async fn restore(
     replica: &Arc<Replica>,
     anchor: Anchor,
     step: Prepare,
     job: &SupervisorJob,
 ) -> Result<Finished, Refusal> {
-    let (host, log) = (replica.host.clone(), step.log);
     let own = from_own_log(replica, &anchor, &step).await;
+    let restored = restore_from(replica, anchor.clone(), own.clone(), step.clone(), job).await;
+    let Some(own) = own.filter(|_| restored.is_err()) else {
+        return restored;
+    };
+    let signer = anchor.clone();
+    let Err(falsehood) = offload(move || verify_blocks(&signer, &own)).await else {
+        return restored;
+    };
+    replica
+        .host
+        .alarm(format!("{falsehood}; asking the other replicas"));
+    restore_from(replica, anchor, None, step, job).await
+}
+
+async fn restore_from(
+    replica: &Arc<Replica>,
+    anchor: Anchor,
+    own: Option<Tail>,
+    step: Prepare,
+    job: &SupervisorJob,
+) -> Result<Finished, Refusal> {
+    let (host, log) = (replica.host.clone(), step.log);
     let is_peer = |source: &&Member| source.key != host.setup.key;
     let peers = step.sources.iter().filter(is_peer);
     let import = replica.import.lock().clone();

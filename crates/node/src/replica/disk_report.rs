@@ -40,7 +40,6 @@ impl Choices {
 impl Replica {
     /// The report before a fence, which also finds out whether the disk could take one. Blocks.
     pub(super) fn look(&self, anchor: &Anchor) -> DiskReport {
-        self.at_hand.forget_log();
         let report = self.disk_report(anchor);
         match kedge_store::check_writable(&*self.host.setup.disk) {
             Err(error) if !report.saw_replaced => {
@@ -90,12 +89,12 @@ impl Replica {
         report
     }
 
-    /// The disk's log, if it is whole and the anchor signed all of it.
+    /// The disk's log, if it is whole. Its signatures are left to the restore, unless one has failed.
     pub(super) fn read_log(&self, anchor: &Anchor) -> Result<Tail, Refusal> {
         let (source, identity) = (self.offered(), anchor.fingerprint());
         let files = self.open_files();
-        if let Some(verified) = self.at_hand.log(&identity, &files) {
-            return Ok(verified);
+        if let Some(read) = self.at_hand.log(&identity, &files) {
+            return Ok(read);
         }
         // A replica that still serves under the anchor knows better than a file that says otherwise.
         let is_current = **self.anchor.load() == *anchor
@@ -104,7 +103,9 @@ impl Replica {
             true => intact_log(&*source, anchor)?,
             false => own_log(&*source, anchor)?,
         };
-        verify_blocks(anchor, &tail)?;
+        if self.at_hand.is_log_distrusted() {
+            verify_blocks(anchor, &tail)?;
+        }
         self.at_hand.keep_log(files, tail.clone());
         Ok(tail)
     }

@@ -210,7 +210,11 @@ impl Replica {
     /// Blocks.
     fn view_of_disk(&self, anchor: &Anchor) -> OperatorsView {
         let identity = anchor.fingerprint();
-        let tail = Tail::read(&*self.host.setup.disk, &identity).ok().flatten();
+        // The look will want the whole log too. Of a damaged one, the part before the damage will do.
+        let damaged = || Tail::read(&*self.host.setup.disk, &identity).ok().flatten();
+        let is_own = self.import.lock().is_none();
+        let whole = is_own.then(|| self.read_log(anchor).ok());
+        let tail = whole.flatten().or_else(damaged);
         let changes = |tail: &Tail| changes_in(tail.entries());
         // A planted file must not name an operator, so a log with any change is verified.
         let tail =

@@ -1,15 +1,17 @@
 //! What a replica holds already when a recovery reaches it, so that it need not read it again: the
-//! engine that the fence stopped, or the log that the look verified.
+//! engine that the fence stopped, or the log that the look read.
 
 use std::iter::once;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kedge_books::Member;
 use kedge_restore::Finished;
-use kedge_store::{Entry, Tail};
+use kedge_store::{Draft, Entry, Head, Tail};
 use kedge_trust::{Fingerprint, Seqno};
 use parking_lot::Mutex;
+use tokio::task::JoinHandle;
 
 use super::Replica;
 use crate::engine::Engine;
@@ -28,8 +30,9 @@ pub type FileLengths = Vec<(String, u64)>;
 pub struct AtHand {
     /// The engine that was last called off, with nothing wrong with it.
     stopped: Mutex<Option<Arc<Engine>>>,
-    /// A log that was verified, with the lengths that its files had.
-    verified: Mutex<Option<(FileLengths, Tail)>>,
+    /// A log that was read, with the lengths that its files had.
+    read: Mutex<Option<(FileLengths, Tail)>>,
+    is_distrusted: AtomicBool,
 }
 
 impl AtHand {
@@ -42,18 +45,36 @@ impl AtHand {
     }
 
     pub fn keep_log(&self, files: FileLengths, tail: Tail) {
-        *self.verified.lock() = Some((files, tail));
+        *self.read.lock() = Some((files, tail));
     }
 
-    /// The log that was verified, if its `files` are as they were.
+    /// The log that was read, if its `files` are as they were.
     pub fn log(&self, identity: &Fingerprint, files: &FileLengths) -> Option<Tail> {
-        let verified = self.verified.lock();
-        let (then, tail) = verified.as_ref()?;
+        let read = self.read.lock();
+        let (then, tail) = read.as_ref()?;
         (then == files && tail.head().key.fingerprint() == *identity).then(|| tail.clone())
     }
 
-    pub fn forget_log(&self) {
-        self.verified.lock().take();
+    /// Makes every later read of the log verify it, where otherwise only its restore would.
+    pub fn distrust_log(&self) {
+        self.is_distrusted.store(true, Ordering::Relaxed);
+        self.read.lock().take();
+    }
+
+    pub fn is_log_distrusted(&self) -> bool {
+        self.is_distrusted.load(Ordering::Relaxed)
+    }
+
+    /// The head of the first open segment, and all the entries from there on.
+    fn open_part(&self, identity: &Fingerprint) -> Option<(Head, Vec<Entry>)> {
+        if let Some(engine) = self.engine(identity) {
+            let head = engine.seal_progress.borrow().open.head().clone();
+            let entries = engine.entries_after(head.previous);
+            return Some((head, entries));
+        }
+        let read = self.read.lock();
+        let (_, tail) = read.as_ref()?;
+        Some((tail.head().clone(), tail.entries().cloned().collect()))
     }
 
     /// The entries that a peer lacks, if the log at hand goes on from the peer's.
@@ -62,8 +83,8 @@ impl AtHand {
         let entries: Vec<_> = match self.engine(identity) {
             Some(engine) => engine.holds(after).then(|| engine.entries_after(after))?,
             None => {
-                let verified = self.verified.lock();
-                let (_, tail) = verified.as_ref()?;
+                let read = self.read.lock();
+                let (_, tail) = read.as_ref()?;
                 let ids =
                     once(tail.head().previous).chain(tail.entries().map(|entry| Some(entry.id)));
                 let skipped = Vec::from_iter(ids).iter().rposition(|id| *id == after)?;
@@ -78,7 +99,8 @@ impl AtHand {
 
     pub fn forget(&self) {
         self.stopped.lock().take();
-        self.forget_log();
+        self.read.lock().take();
+        self.is_distrusted.store(false, Ordering::Relaxed);
     }
 }
 
@@ -90,6 +112,30 @@ impl Choices {
 }
 
 impl Replica {
+    /// Starts on the sealed copy of the open segment at hand, as far as the chosen `log` goes.
+    pub(super) fn begin_draft(
+        &self,
+        identity: &Fingerprint,
+        log: LogEnd,
+    ) -> Option<JoinHandle<Option<Draft>>> {
+        let LogEnd::Entry(Some(last), _) = log else {
+            return None;
+        };
+        let (head, mut entries) = self.at_hand.open_part(identity)?;
+        entries.retain(|entry| entry.id <= last);
+        entries.truncate(
+            entries
+                .iter()
+                .position(Entry::closes)
+                .map_or(usize::MAX, |at| at + 1),
+        );
+        let disk = self.host.setup.disk.clone();
+        // If it fails, the installation writes the whole copy, and reports what is wrong.
+        Some(tokio::spawn(offload(move || {
+            Draft::write(disk, head, entries).ok()
+        })))
+    }
+
     /// Brings the stopped engine's state to the end of the chosen log, if that can be done and is
     /// worth it. Otherwise the state is let go, to make room for a restore.
     pub(super) async fn reuse(&self, identity: &Fingerprint, step: &Prepare) -> Option<Finished> {

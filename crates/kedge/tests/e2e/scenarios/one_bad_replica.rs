@@ -116,3 +116,27 @@ fn the_files_of_a_successor_that_never_was_veto_nothing() {
     witness.pay(1);
     witness.check();
 }
+
+#[test]
+fn a_log_that_goes_on_with_a_forged_block_is_named_and_passed_over() {
+    let (cluster, witness) = busy_cluster(5);
+    let last = witness.pay(2);
+    cluster.settle();
+    cluster.command("down").ok();
+    rewrite_log(&cluster, &cluster.replicas()[0], |entries| {
+        let mut blocks = entries.iter().filter_map(Entry::block);
+        let mut block = blocks.rfind(|block| block.count > 0).unwrap().clone();
+        block.first = block.last().next();
+        let EntryId { term, index } = entries[entries.len() - 1].id;
+        let (index, payload) = (Index(index.0 + 1), Payload::Block(block));
+        let id = EntryId { term, index };
+        entries.push(Entry { id, payload });
+    });
+    let report = cluster.command("recover").ok();
+    assert_eq!(report["seqno"], last);
+    assert!(
+        report["warnings"].to_string().contains("replica1: "),
+        "{report}"
+    );
+    witness.check();
+}
