@@ -32,7 +32,7 @@ pub use batch::Batch;
 pub use block::{Block, Records, TILE};
 pub use directory::{Change, Directory, Member, Principal};
 pub use effects::Effects;
-pub use executor::{AccountIds, Committed, Divergence, Executor, Signer, View};
+pub use executor::{AccountIds, BORDER, Committed, Divergence, Executor, Signer, View};
 pub use limits::Invalid;
 pub use payment::{Outcome, Payment, PaymentRef, Reason};
 pub use record::{Mention, Parties, RecordedAccountChange, changes_bank, mention, parties};

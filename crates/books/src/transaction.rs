@@ -156,6 +156,11 @@ impl RecordedEndorsement {
 }
 
 impl Transaction {
+    /// Whether `leaf` is in format 2.
+    pub fn is_salted(leaf: &[u8]) -> bool {
+        leaf::is_marked(leaf) || record::open_leaf(leaf).is_ok_and(|(_, _, time)| time.is_some())
+    }
+
     pub fn decode(leaf: &[u8]) -> Result<Self, Malformed> {
         let seqno = leaf::seqno(leaf).ok_or(Malformed("a leaf has no seqno"))?;
         let (kind, body, time) = record::open_leaf(leaf)?;

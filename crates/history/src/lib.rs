@@ -14,4 +14,4 @@ pub use maintenance::{
     Arrival, Coverage, Holdings, Maintenance, MaintenanceStatus, Pace, Peer, Settings, Worker,
 };
 pub use seqnos::Seqnos;
-pub use view::{History, Page, Past, Present, Vetted};
+pub use view::{Consistency, History, Page, Past, Present, Vetted};

@@ -7,6 +7,7 @@
 //! - A read costs what it returns, plus a few summaries for each doubling of the ledger.
 
 mod blocks;
+mod consistency;
 mod page;
 mod select;
 mod statement;
@@ -22,6 +23,7 @@ use kedge_trust::merkle::{self, Frontier, Nodes};
 use kedge_trust::{Chain, Hash, Link, Receipt, Seqno, Sidecar};
 use parking_lot::RwLock;
 
+pub use consistency::Consistency;
 pub use page::Page;
 pub use statement::{Past, Present};
 pub use vetted::Vetted;

@@ -8,11 +8,13 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
-use kedge_books::{Principal, Reply, Request};
+use kedge_books::{Principal, Request};
 use kedge_node::Refusal;
 use kedge_node::api::query::{Answer, Query, from_state};
 use kedge_node::peer::Stream;
-use kedge_node::service::{PeerStanding, Progress, Readiness, Role, Service, Status};
+use kedge_node::service::{
+    Acknowledgement, PeerStanding, Progress, Readiness, Role, Service, Status,
+};
 use kedge_trust::{Code, Fingerprint, Seqno};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -201,7 +203,11 @@ impl Service for Mirror {
         issued.map(|(_, certificate)| certificate)
     }
 
-    async fn submit(&self, _key: Fingerprint, _request: Request) -> Result<Reply, Refusal> {
+    async fn submit(
+        &self,
+        _key: Fingerprint,
+        _request: Request,
+    ) -> Result<Acknowledgement, Refusal> {
         Err(Refusal::new(
             Code::ReadOnly,
             "this node is a mirror; send writes to a replica",

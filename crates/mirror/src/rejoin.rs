@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use async_trait::async_trait;
-use kedge_books::{Principal, Reply, Request};
+use kedge_books::{Principal, Request};
 use kedge_node::Refusal;
 use kedge_node::api::query::{Answer, Query};
 use kedge_node::peer::Stream;
 use kedge_node::recovery::AnchorFile;
-use kedge_node::service::{PeerStanding, Service, Status};
+use kedge_node::service::{Acknowledgement, PeerStanding, Service, Status};
 use kedge_trust::Fingerprint;
 use kedge_trust::Seqno;
 use tokio_util::sync::CancellationToken;
@@ -80,7 +80,7 @@ impl Service for MirrorNode {
         self.mirror.load().certificate()
     }
 
-    async fn submit(&self, key: Fingerprint, request: Request) -> Result<Reply, Refusal> {
+    async fn submit(&self, key: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {
         self.mirror.load_full().submit(key, request).await
     }
 

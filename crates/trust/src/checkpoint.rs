@@ -8,7 +8,7 @@ use coset::CoseSign1;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{self, Fields};
-use crate::merkle::verify_consistency;
+use crate::merkle::{Frontier, verify_consistency};
 use crate::{Anchor, Epoch, Error, Halt, Hash, LedgerId, Result, Seqno, ServiceKey};
 
 const DOMAIN: &str = "application/kedge.checkpoint.v1";
@@ -22,6 +22,14 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// The checkpoint of a tree that is committed.
+    pub fn of(tree: &Frontier) -> Self {
+        Self {
+            seqno: tree.seqno(),
+            root: tree.root(),
+        }
+    }
+
     /// The signed checkpoint, a `COSE_Sign1`. Unlike a block's header, it says that all is committed.
     pub fn sign(&self, key: &ServiceKey, ledger: LedgerId, epoch: Epoch) -> Bytes {
         envelope::sign(self.envelope(ledger, epoch), key).into()

@@ -3,12 +3,14 @@
 //! Requests refuse unknown fields, so that a misspelt one is an error rather than a default.
 //! Replies allow them, so that a client keeps working with a later node.
 
+mod checkpoint;
 mod gathered;
 mod parameters;
 mod replies;
 mod requests;
 mod status;
 
+pub use checkpoint::*;
 pub use gathered::Gathered;
 pub use kedge_books::limits::MAX_ITEMS;
 pub use kedge_trust::without_byte_order_mark;

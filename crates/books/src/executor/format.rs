@@ -17,7 +17,7 @@ use crate::state::State;
 /// Without that, the path of the first salted payment could hold the hash of the last one or two
 /// unsalted ones, and give them away. With it, each hash in a later path or consistency proof covers
 /// a salt, or at least this many transactions.
-const BORDER: u64 = 64;
+pub const BORDER: u64 = 64;
 
 /// How many records an upgrade holds if it begins at `first`, and brings in that many links.
 pub(super) fn upgrade_records(first: Seqno, links: usize) -> u64 {

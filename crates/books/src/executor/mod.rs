@@ -24,6 +24,7 @@ use kedge_trust::{BlockHeader, Epoch, Hash, LedgerId, Receipt, Seqno, ServiceKey
 pub use self::ids::AccountIds;
 pub use self::replay::Divergence;
 pub use self::view::View;
+pub use format::BORDER;
 
 use self::rules::IndexedState;
 use crate::block::Block;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use kedge_trust::merkle::Frontier;
-use kedge_trust::{Format, Seqno};
+use kedge_trust::{Checkpoint, Format, Seqno};
 
 use super::rules::IndexedState;
 use super::{AccountIds, Committed};
@@ -30,6 +30,11 @@ impl<'a> View<'a> {
     pub fn frontier(&self) -> &'a Frontier {
         self.before()
             .map_or(&self.books.state.frontier, |before| &before.frontier)
+    }
+
+    /// `None` in format 1, from which no proof is given.
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        (self.format() >= Format::V2).then(|| Checkpoint::of(self.frontier()))
     }
 
     pub fn format(&self) -> Format {

@@ -11,7 +11,7 @@ use kedge_client::{Client, Settings};
 use kedge_node::api::query::{Answer, Query};
 use kedge_node::peer::Stream;
 use kedge_node::service::PeerStanding;
-use kedge_node::service::{Readiness, Role, Service, Status};
+use kedge_node::service::{Acknowledgement, Readiness, Role, Service, Status};
 use kedge_node::tls::NodeKey;
 use kedge_node::{Refusal, api};
 use kedge_trust::{Epoch, Fingerprint, LedgerId, Seqno, ServiceKey, generate_credentials};
@@ -172,7 +172,7 @@ impl Service for Node {
         self.script.lock().certificate.clone()
     }
 
-    async fn submit(&self, _: Fingerprint, request: Request) -> Result<Reply, Refusal> {
+    async fn submit(&self, _: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {
         let Request::Payments(batch) = request else {
             unimplemented!("only banks call")
         };
@@ -187,11 +187,13 @@ impl Service for Node {
             first: Seqno(1),
             outcomes: vec![Outcome::Settled; batch.count()],
         };
-        self.script
-            .lock()
-            .refusals
-            .pop_front()
-            .map_or(Ok(settled), Err)
+        self.script.lock().refusals.pop_front().map_or(
+            Ok(Acknowledgement {
+                reply: settled,
+                checkpoint: None,
+            }),
+            Err,
+        )
     }
 
     /// Like a node that learns, while it confirms the read, that every key was revoked.

@@ -100,6 +100,20 @@ fn wait_for_format_2(cluster: &Cluster) {
     }
 }
 
+/// A proof from format 1, or from within the upgrade, would hold hashes that can be guessed.
+fn check_that_proofs_begin_where_the_upgrade_ends(cluster: &Cluster, ledger: &[Value]) {
+    let upgrade = ledger.iter().rfind(|found| found["kind"] == "upgrade");
+    let end = upgrade.unwrap()["seqno"].as_u64().unwrap();
+    let (bank, url) = (cluster.bank("bank01"), cluster.leader().url);
+    for from in end - 70..=end {
+        let reply = eventually("a definite answer", || {
+            let reply = bank.get(&url, &format!("/v1/checkpoint?from={from}"));
+            reply.ok().filter(|reply| reply.status != 503)
+        });
+        assert_eq!(reply.status, if from < end { 400 } else { 200 }, "{from}");
+    }
+}
+
 fn fill_segments(witness: &Witness) {
     (0..8).for_each(|_| _ = witness.pay(25));
 }
@@ -160,6 +174,7 @@ fn a_released_service_opens_whole_goes_on_in_format_2_and_recovers_from_a_format
     };
     fill_segments(&witness);
     check();
+    check_that_proofs_begin_where_the_upgrade_ends(&cluster, &witness.check());
     let request = witness.request(3);
     let results = witness.send(&request);
     let page = format!("/v1/transactions?from={}&limit=1", results[0]["seqno"]);

@@ -43,7 +43,9 @@ impl ApiError {
             Code::NotFound => StatusCode::NOT_FOUND,
             Code::ReadOnly | Code::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Code::BodyTooSlow => StatusCode::REQUEST_TIMEOUT,
-            Code::SequenceConflict | Code::HistoryLost => StatusCode::CONFLICT,
+            Code::SequenceConflict | Code::HistoryLost | Code::HistoryDiverged => {
+                StatusCode::CONFLICT
+            }
             Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Code::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
             // Whatever else a node refuses is its own trouble, which another may not share.

@@ -33,7 +33,11 @@ pub(super) async fn transactions(
         let looked = Instant::now();
         let query = Query::History(HistoryQuery::Page(page.clone()));
         let answer = ask(&api, &mut caller, query).await?;
-        let Answer::NothingYet(_, cursor) = answer else {
+        let Answer::Checkpointed {
+            nothing_yet: Some(cursor),
+            ..
+        } = answer
+        else {
             return reply(JSON, answer);
         };
         let more = async {

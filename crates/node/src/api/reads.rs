@@ -9,10 +9,11 @@ use axum::extract::{self, Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use kedge_books::Transaction;
-use kedge_trust::Seqno;
+use kedge_trust::{Checkpoint, Seqno};
 use kedge_wire::{
-    Account, AccountParameters, Accounts, AccountsParameters, ChannelPosition, Channels, Listing,
-    MAX_PAGE, Recoveries, Status,
+    Account, AccountParameters, Accounts, AccountsParameters, CHECKPOINT_HEADER, ChannelPosition,
+    Channels, CheckpointParameters, Listing, MAX_PAGE, Recoveries, SignedCheckpoint, Status,
+    checkpoint_to_header,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -99,6 +100,19 @@ pub(super) async fn recoveries(State(api): State<Arc<Api>>, caller: Caller) -> R
     answer(&api, caller, Query::History(HistoryQuery::Recoveries)).await
 }
 
+/// The committed tree's signed size and root, with a proof that it holds an earlier one. For any
+/// listed key.
+#[utoipa::path(get, path = "/v1/checkpoint", tag = "bank",
+    params(CheckpointParameters), responses((status = 200, body = SignedCheckpoint)))]
+pub(super) async fn checkpoint(
+    State(api): State<Arc<Api>>,
+    caller: Caller,
+    parameters: Parameters<CheckpointParameters>,
+) -> Reply {
+    let query = HistoryQuery::Checkpoint(parameters?.from);
+    answer(&api, caller, Query::History(query)).await
+}
+
 /// One transaction.
 #[utoipa::path(get, path = "/v1/transactions/{seqno}", tag = "bank", params(("seqno" = u64, Path)),
     responses((status = 200, body = Transaction)))]
@@ -175,12 +189,26 @@ async fn answer(api: &Api, mut caller: Caller, query: Query) -> Reply {
 }
 
 pub(super) fn reply(content_type: &'static str, answer: Answer) -> Reply {
-    Ok(([(CONTENT_TYPE, content_type)], answer.into_body()?).into_response())
+    let checkpoint = answer.checkpoint();
+    let reply = ([(CONTENT_TYPE, content_type)], answer.into_body()?);
+    Ok(with_checkpoint(reply, checkpoint))
+}
+
+pub(super) fn with_checkpoint(
+    reply: impl IntoResponse,
+    checkpoint: Option<Checkpoint>,
+) -> Response {
+    let header =
+        checkpoint.map(|checkpoint| [(CHECKPOINT_HEADER, checkpoint_to_header(checkpoint))]);
+    (header, reply).into_response()
 }
 
 /// Asks the node, within the caller's share of memory and of its time.
 pub(super) async fn ask(api: &Api, caller: &mut Caller, query: Query) -> Result<Answer, ApiError> {
-    if query != Query::History(HistoryQuery::Recoveries) {
+    if !matches!(
+        query,
+        Query::History(HistoryQuery::Recoveries | HistoryQuery::Checkpoint(_))
+    ) {
         only_bank(&caller.principal)?;
     }
     let items = match &query {

@@ -39,6 +39,7 @@ pub(super) fn router(api: Arc<Api>) -> Router {
             "/v1/directory",
             get(reads::directory).post(writes::change_directory),
         )
+        .route("/v1/checkpoint", get(reads::checkpoint))
         .route("/v1/recoveries", get(reads::recoveries))
         .route(
             "/v1/recoveries/{epoch}/acknowledge",
@@ -116,6 +117,7 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
         pages::transactions,
         reads::transaction,
         reads::recoveries,
+        reads::checkpoint,
         reads::receipt,
         reads::chain,
         reads::directory,

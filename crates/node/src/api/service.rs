@@ -1,13 +1,14 @@
 //! What a replica or a mirror offers to its listener.
 
 use async_trait::async_trait;
-use kedge_books::{Principal, Reply, Request};
+use kedge_books::{Principal, Request};
 use kedge_trust::{Fingerprint, Seqno};
 pub use kedge_wire::{Progress, Readiness, Role, Status};
 
 use super::query::{Answer, Query};
 use crate::Refusal;
 use crate::peer::Stream;
+pub use crate::protocol::Acknowledgement;
 
 /// What a node takes the other end of a peer connection for. It decides what the connection counts
 /// against, and grants nothing.
@@ -35,7 +36,7 @@ pub trait Service: Send + Sync + 'static {
     /// Applies a request. `Ok` is the acknowledgement. After `outcome_unknown` it may have been
     /// applied; after any other refusal it never will be. The leader refuses with `unknown_key`
     /// if its directory no longer lists `key`, the caller's.
-    async fn submit(&self, key: Fingerprint, request: Request) -> Result<Reply, Refusal>;
+    async fn submit(&self, key: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal>;
 
     /// Answers from committed state that reflects everything acknowledged before the call.
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal>;

@@ -22,7 +22,7 @@ use kedge_wire::{
 use super::caller::Caller;
 use super::error::ApiError;
 use super::query::{HistoryQuery, Query, forbidden};
-use super::reads::ask;
+use super::reads::{ask, with_checkpoint};
 use super::{Api, body};
 use crate::tasks::offload;
 use crate::tls::host_and_port;
@@ -97,7 +97,7 @@ pub(super) async fn acknowledge(
     State(api): State<Arc<Api>>,
     epoch: Result<Path<u64>, PathRejection>,
     http: extract::Request,
-) -> Result<Json<Acknowledged>, ApiError> {
+) -> Result<Response, ApiError> {
     let (mut caller, _) = receive(&api, http, Writer::Bank).await?;
     let epoch = Epoch(epoch?.0);
     let listed = ask(&api, &mut caller, Query::History(HistoryQuery::Recoveries)).await?;
@@ -106,13 +106,17 @@ pub(super) async fn acknowledge(
         let message = format!("no recovery began epoch {epoch}; /v1/recoveries lists them");
         return Err(ApiError::new(Code::NotFound, message));
     };
+    let mut checkpoint = None;
     if let (Some(false), Principal::Bank(bank)) = (recovery.acknowledged, caller.principal) {
         let change = Request::Changes(vec![Change::AcknowledgeLoss { bank, epoch }]);
-        respond(&api, api.service.submit(caller.key, change).await?, 1)?;
+        let done = api.service.submit(caller.key, change).await?;
+        respond(&api, done.reply, 1)?;
+        checkpoint = done.checkpoint;
     }
-    Ok(Json(Acknowledged {
+    let body = Json(Acknowledged {
         acknowledged: epoch,
-    }))
+    });
+    Ok(with_checkpoint(body, checkpoint))
 }
 
 /// Adds and revokes keys and nodes: all of the changes, or none. Repeating a change is harmless.
@@ -153,8 +157,11 @@ async fn write(
         offload(move || parse(&principal, &json)).await?
     };
     let items = request.items();
-    let reply = api.service.submit(caller.key, request).await?;
-    respond(api, reply, items)
+    let done = api.service.submit(caller.key, request).await?;
+    Ok(with_checkpoint(
+        respond(api, done.reply, items)?,
+        done.checkpoint,
+    ))
 }
 
 /// The caller and the body, if this is a write that the caller may make.

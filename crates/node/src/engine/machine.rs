@@ -14,12 +14,13 @@ use tokio::sync::{RwLock, oneshot};
 
 use crate::Refusal;
 use crate::pool::Pool;
+use crate::protocol::Acknowledgement;
 
 /// Below this many bytes, executing takes less time than handing the work to another thread.
 const INLINE_BYTES: usize = 32 << 10;
 
 /// Where a request's reply goes once its entry is committed. Dropping it leaves the outcome unknown.
-pub type Responder = oneshot::Sender<Result<(Reply, EntryId), Refusal>>;
+pub type Responder = oneshot::Sender<Result<(Acknowledgement, EntryId), Refusal>>;
 
 struct Executed {
     entry: Entry,
@@ -171,8 +172,12 @@ impl Machine {
         );
         let committed = entry.block().map(|_| self.executor.commit());
         self.committed = Some(entry.id);
+        if executed.replies.is_empty() {
+            return Ok(committed);
+        }
+        let checkpoint = self.executor.committed().checkpoint();
         for (responder, reply) in executed.replies {
-            let _ = responder.send(Ok((reply, entry.id)));
+            let _ = responder.send(Ok((Acknowledgement { reply, checkpoint }, entry.id)));
         }
         Ok(committed)
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::host::Host;
-use kedge_books::{Member, Reply, Request};
+use kedge_books::{Member, Request};
 use kedge_store::EntryId;
 use kedge_trust::{Code, Fingerprint};
 use openraft::ReadPolicy;
@@ -16,7 +16,7 @@ use super::machine::Responder;
 use super::sequencer::Proposal;
 use super::{Applied, Engine, types};
 use crate::Refusal;
-use crate::protocol::{self, Confirm, Connection, ServiceCall, Submit};
+use crate::protocol::{self, Acknowledgement, Confirm, Connection, ServiceCall, Submit};
 
 /// How long a request waits for its commit before its outcome is declared unknown.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,7 +25,11 @@ const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Engine {
     /// Applies a request, through the leader if that is another replica.
-    pub async fn submit(&self, key: Fingerprint, request: Request) -> Result<Reply, Refusal> {
+    pub async fn submit(
+        &self,
+        key: Fingerprint,
+        request: Request,
+    ) -> Result<Acknowledgement, Refusal> {
         if self.is_leading() {
             return self.propose(Some(key), request).await;
         }
@@ -47,7 +51,7 @@ impl Engine {
         &self,
         key: Option<Fingerprint>,
         request: Request,
-    ) -> Result<Reply, Refusal> {
+    ) -> Result<Acknowledgement, Refusal> {
         if let Request::Payments(batch) = &request {
             let wait = self
                 .pace
@@ -72,7 +76,7 @@ impl Engine {
     async fn enqueue(
         &self,
         proposal: impl FnOnce(Responder) -> Proposal,
-    ) -> Result<(Reply, EntryId), Refusal> {
+    ) -> Result<(Acknowledgement, EntryId), Refusal> {
         if !self.has_majority() {
             return Err(Refusal::no_leader());
         }

@@ -1,7 +1,8 @@
 //! Calls to a replica's running service.
 
 use kedge_store::{EntryId, ReplicaId};
-use kedge_trust::{Evidence, Fingerprint, Hash, Seqno, Term};
+pub use kedge_trust::Checkpoint;
+use kedge_trust::{Evidence, Fingerprint, Seqno, Term};
 use serde::{Deserialize, Serialize};
 
 use super::request::requests;
@@ -23,7 +24,7 @@ requests! {
         TakeOver(TakeOver) -> (),
         LeaveToken(LeaveToken) -> (),
         Redeem(Redeem) -> EntryId,
-        Submit(Submit) -> kedge_books::Reply,
+        Submit(Submit) -> Acknowledgement,
         Confirm(Confirm) -> EntryId,
         Evidence(OwnEvidence) -> Option<Evidence>,
     }
@@ -59,13 +60,6 @@ pub struct Permit {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Vouch;
 
-/// A ledger's size and root at the end of a block.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Checkpoint {
-    pub seqno: Seqno,
-    pub root: Hash,
-}
-
 /// Asks the leader whether it holds what was `committed` by `term`.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Compare {
@@ -95,6 +89,14 @@ pub struct Redeem {
 /// A request from the holder of this key.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Submit(pub Fingerprint, pub kedge_books::Request);
+
+/// The reply to a request that is committed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acknowledgement {
+    pub reply: kedge_books::Reply,
+    /// The tree with the request's block in it. `None` in format 1.
+    pub checkpoint: Option<Checkpoint>,
+}
 
 /// Asks for a commit point that covers everything acknowledged before this call.
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use kedge_books::{Directory, Principal, Reply, Request, View};
+use kedge_books::{Directory, Principal, Request, View};
 use kedge_restore::Phase;
 use kedge_trust::{Code, Fingerprint, Seqno};
 
@@ -13,7 +13,7 @@ use crate::api::query::{self, Answer, Query};
 use crate::engine::Engine;
 use crate::peer::{self, Stream};
 use crate::protocol;
-use crate::service::{PeerStanding, Progress, Readiness, Role, Service, Status};
+use crate::service::{Acknowledgement, PeerStanding, Progress, Readiness, Role, Service, Status};
 use crate::tasks::offload;
 
 impl query::ReadState for Engine {
@@ -147,7 +147,7 @@ impl Service for Replica {
         self.outlook.lock().certificate.clone()
     }
 
-    async fn submit(&self, key: Fingerprint, request: Request) -> Result<Reply, Refusal> {
+    async fn submit(&self, key: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {
         self.open()?.engine.submit(key, request).await
     }
 

@@ -228,7 +228,8 @@ impl Payer {
             &self.payments,
         );
         let (key, request) = (bank_key(self.bank), Request::Payments(batch.unwrap()));
-        let task = machine.request(|replica| async move { replica.submit(key, request).await });
+        let task =
+            machine.request(|replica| async move { Ok(replica.submit(key, request).await?.reply) });
         self.line.begin(now, task);
     }
 

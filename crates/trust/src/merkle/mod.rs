@@ -10,7 +10,9 @@ mod range;
 use sha2::{Digest, Sha256};
 
 pub use nodes::{Missing, Nodes};
-pub use proof::{RangeProof, root_from_inclusion, verify_consistency, verify_inclusion};
+pub use proof::{
+    RangeProof, consistency_proof, root_from_inclusion, verify_consistency, verify_inclusion,
+};
 pub use range::{CompactRange, Frontier, NotAdjacent};
 
 use crate::Hash;

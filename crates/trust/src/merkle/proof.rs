@@ -53,6 +53,18 @@ pub fn verify_inclusion(
     root_from_inclusion(leaf_hash, index, size, path) == Some(*root)
 }
 
+/// The consistency proof from size `old` to `new`, given the inclusion `path` in `new` of the last
+/// leaf of `old`. The two differ only below the largest node that ends with that leaf.
+pub fn consistency_proof(last_leaf_hash: Hash, old: u64, new: u64, path: &[Hash]) -> Vec<Hash> {
+    if old == new {
+        return Vec::new();
+    }
+    let (below, above) = path.split_at(old.trailing_zeros() as usize);
+    let node = (below.iter()).fold(last_leaf_hash, |right, left| node_hash(left, &right));
+    let unknown = (!old.is_power_of_two()).then_some(node);
+    unknown.into_iter().chain(above.iter().copied()).collect()
+}
+
 /// Whether `proof` shows that the tree `old` is a prefix of `new`, each given as `(size, root)`.
 /// As in RFC 9162, there are no proofs about the empty tree.
 #[must_use]

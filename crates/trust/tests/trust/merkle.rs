@@ -2,8 +2,8 @@
 
 use kedge_trust::Hash;
 use kedge_trust::merkle::{
-    CompactRange, Frontier, Nodes, RangeProof, leaf_hash, root_of, verify_consistency,
-    verify_inclusion,
+    CompactRange, Frontier, Nodes, RangeProof, consistency_proof, leaf_hash, root_of,
+    verify_consistency, verify_inclusion,
 };
 use rand::prelude::*;
 use tlog_tiles as tlog;
@@ -101,9 +101,15 @@ fn inclusion_proofs_agree_and_prove_only_their_own_leaf() {
 #[test]
 fn consistency_proofs_verify_only_between_their_own_roots() {
     let reference = Reference::new();
+    let leaves = hashes();
     let tree = |size| (size, reference.root(size));
     for (new, old) in (1..=70).flat_map(|new| (1..=new).map(move |old| (new, old))) {
         let proof = ours(tlog::prove_tree(new, old, &reference).unwrap());
+        let path = ours(tlog::prove_record(new, old - 1, &reference).unwrap());
+        assert_eq!(
+            consistency_proof(leaves[old as usize - 1], old, new, &path),
+            proof
+        );
         assert!(
             verify_consistency(tree(old), tree(new), &proof),
             "{old} to {new}"

@@ -13,6 +13,7 @@ fn send(service: &Service, bank: &Caller, body: impl AsRef<[u8]>) -> Reply {
             .body(body.as_ref().to_vec())
             .send()?;
         Ok(Reply {
+            checkpoint: None,
             status: response.status().as_u16(),
             body: response.bytes()?,
         })

@@ -3,6 +3,7 @@
 mod access;
 mod capped;
 mod certificates;
+mod checkpoints;
 mod commands;
 mod contract;
 mod day;

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
+use kedge_trust::Checkpoint;
 use reqwest::blocking::{Client, RequestBuilder};
 use reqwest::{Certificate, Identity};
 use serde_json::Value;
@@ -13,6 +14,7 @@ pub struct Caller(pub Client);
 #[derive(Debug)]
 pub struct Reply {
     pub status: u16,
+    pub checkpoint: Option<Checkpoint>,
     pub body: bytes::Bytes,
 }
 
@@ -52,6 +54,8 @@ fn send(request: RequestBuilder) -> reqwest::Result<Reply> {
     let response = request.send()?;
     Ok(Reply {
         status: response.status().as_u16(),
+        checkpoint: (response.headers().get("Kedge-Checkpoint"))
+            .and_then(|value| kedge_wire::checkpoint_from_header(value.as_bytes())),
         body: response.bytes()?,
     })
 }

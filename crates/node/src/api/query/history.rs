@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kedge_books::{Directory, Limit, Principal, Signer, Transaction, View, changes_bank, parties};
 use kedge_history::{AccountIndex, History, Past, Present};
-use kedge_trust::{Chain, Code, Epoch, Link, Seqno, Time, leaf};
+use kedge_trust::{Chain, Code, Epoch, Format, Link, Seqno, Time, leaf};
 use kedge_wire::{Account, Kinds, MAX_PAGE, Page, Recoveries, Recovery};
 
 use super::cursor::{Lineage, Loss};
@@ -27,6 +27,7 @@ pub struct Ledger {
 /// What a query needs of the committed state.
 pub struct Committed {
     pub seqno: Seqno,
+    pub(super) format: Format,
     directory: Arc<Directory>,
     /// The account that it names, with its number.
     account: Option<(Account, usize)>,
@@ -44,6 +45,7 @@ impl Committed {
         let account = account.transpose()?;
         Ok(Self {
             seqno: view.seqno(),
+            format: view.format(),
             directory: view.directory(),
             account: account.zip(id.and_then(|id| view.account_number(id))),
         })
@@ -56,6 +58,7 @@ impl Ledger {
         let (history, reader) = (&self.history, only_bank(caller));
         let (seqno, body) = match query {
             HistoryQuery::Recoveries => return self.recoveries(reader.unwrap_or_default()),
+            HistoryQuery::Checkpoint(from) => return self.checkpoint(from),
             HistoryQuery::Page(page) => return self.page(reader?, &page),
             HistoryQuery::PastAccount(_, moment) => return self.past_account(moment),
             HistoryQuery::Transaction(seqno) => {
@@ -107,9 +110,10 @@ impl Ledger {
             next: page.next,
             cursor: cursor.to_string(),
         });
-        Ok(match page.leaves.is_empty() && !is_over {
-            true => Answer::NothingYet(body, cursor),
-            false => Answer::Body(body),
+        Ok(Answer::Checkpointed {
+            body,
+            checkpoint: self.checkpoint_to_keep(),
+            nothing_yet: (page.leaves.is_empty() && !is_over).then_some(cursor),
         })
     }
 

@@ -5,13 +5,14 @@
 //! accounts and channels, the payments that it sent, the settled payments to it, and the changes to
 //! its keys and accounts; anything else is `not_found`, in the same words as if it did not exist.
 
+mod checkpoint;
 mod cursor;
 mod history;
 mod state;
 
 use bytes::Bytes;
 use kedge_books::Principal;
-use kedge_trust::{Code, Seqno, Time};
+use kedge_trust::{Checkpoint, Code, Seqno, Time};
 use kedge_wire::Kinds;
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,8 @@ pub enum HistoryQuery {
     Receipt(Seqno),
     Sidecar(Seqno),
     Recoveries,
+    /// With a proof from this size.
+    Checkpoint(Option<Seqno>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,8 +94,12 @@ impl Query {
 pub enum Answer {
     /// The body of the HTTP reply.
     Body(Bytes),
-    /// The same for a page that holds nothing, though a later one from that cursor may.
-    NothingYet(Bytes, Cursor),
+    Checkpointed {
+        body: Bytes,
+        checkpoint: Option<Checkpoint>,
+        /// Set for a page that holds nothing, though a later one from this cursor may.
+        nothing_yet: Option<Cursor>,
+    },
     HistoryLost(Loss),
 }
 
@@ -101,9 +108,16 @@ impl Answer {
         Self::Body(json(body))
     }
 
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        match self {
+            Self::Checkpointed { checkpoint, .. } => *checkpoint,
+            Self::Body(_) | Self::HistoryLost(_) => None,
+        }
+    }
+
     pub fn into_body(self) -> Result<Bytes, Loss> {
         match self {
-            Self::Body(body) | Self::NothingYet(body, _) => Ok(body),
+            Self::Body(body) | Self::Checkpointed { body, .. } => Ok(body),
             Self::HistoryLost(loss) => Err(loss),
         }
     }

@@ -15,7 +15,8 @@ impl World {
     fn change_and_cut_power(&mut self, changes: Vec<Change>) {
         let leader = self.by_rank()[0];
         let submit = async |replica: std::sync::Arc<kedge_node::replica::Replica>| {
-            replica.submit(OPERATOR, Request::Changes(changes)).await
+            let done = replica.submit(OPERATOR, Request::Changes(changes)).await;
+            done.map(|done| done.reply)
         };
         let mut task = self.machines[leader].request(submit).unwrap();
         while !task.is_finished() {

@@ -1,0 +1,44 @@
+//! Proofs that this history holds an earlier checkpoint.
+//!
+//! Invariant: each hash in a proof covers a salt, or at least [`BORDER`] transactions. A caller
+//! chooses where a proof starts, so one from format 1 would give it any leaf's hash to guess at.
+
+use kedge_books::{BORDER, Transaction};
+use kedge_trust::{Checkpoint, Hash, Seqno, merkle};
+
+use super::History;
+use crate::Error;
+
+/// What a view can show about an earlier size of its tree.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Consistency {
+    /// An RFC 9162 consistency proof.
+    Proof(Vec<Hash>),
+    /// The tree has not been that large.
+    Beyond,
+    /// The size lies in format 1, or too close to it.
+    Unsalted,
+}
+
+impl History {
+    pub fn checkpoint(&self) -> Checkpoint {
+        Checkpoint::of(&self.open.frontier())
+    }
+
+    /// What joins the tree of `from` transactions to [`History::checkpoint`].
+    pub fn consistency(&self, from: Seqno) -> Result<Consistency, Error> {
+        if from > self.seqno() {
+            return Ok(Consistency::Beyond);
+        }
+        let Some(last) = self.inclusion(from)? else {
+            return Ok(Consistency::Unsalted);
+        };
+        let border = self.leaf(Seqno((from.0 - from.0 % BORDER).max(1)))?;
+        if !border.is_some_and(|leaf| Transaction::is_salted(&leaf)) {
+            return Ok(Consistency::Unsalted);
+        }
+        let leaf_hash = merkle::leaf_hash(&last.leaf);
+        let proof = merkle::consistency_proof(leaf_hash, from.0, last.size.0, &last.path);
+        Ok(Consistency::Proof(proof))
+    }
+}
