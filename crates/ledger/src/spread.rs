@@ -21,6 +21,10 @@ const STORE_SHARE: usize = 8;
 /// A source that has failed this many more reads than it has served is asked last.
 const MOST_MISSES: i64 = 2;
 
+/// Reads at once. A cold store answers each in tens of milliseconds, on one of many servers.
+const FAR_READS: usize = 96;
+const NEAR_READS: usize = 16;
+
 /// Chooses sources for one batch of reads.
 pub struct Spread {
     sources: Vec<Arc<dyn FileSource>>,
@@ -64,7 +68,8 @@ impl Spread {
 
     /// How many reads to make at once, if all their results are kept.
     pub fn window(&self) -> Window {
-        crate::Windows::of(self.sources.iter().map(|source| &**source)).summaries
+        let is_far = self.sources.iter().any(|source| source.is_object_store());
+        Window::new(if is_far { FAR_READS } else { NEAR_READS }, u64::MAX)
     }
 
     pub fn turns(&self, name: impl ToString) -> Turns<'_> {

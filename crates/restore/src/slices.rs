@@ -102,19 +102,26 @@ impl<'a> Slices<'a> {
             self.progress.begin(Phase::ReadingSlices, 0);
             let filled = self.fill(&mut image, &AtomicBool::new(false));
             self.progress.advance(0)?;
-            let segments = match filled {
-                Ok(segments) => segments,
+            let extents = match filled {
+                Ok(extents) => extents,
                 Err(Failed::At(first)) => {
                     next = self.ledger.checkpoint_before(floor, first)?;
                     continue;
                 }
                 Err(Failed::Wholly) => break,
             };
-            self.fetched.lock().clear();
+            let mut fetched = std::mem::take(&mut *self.fetched.lock());
+            let parts = extents
+                .iter()
+                .filter_map(|extent| fetched.remove(&key(extent))?);
+            parts.for_each(|part| image.add(part));
+            let names = extents
+                .iter()
+                .map(|extent| (extent.name.first(), extent.name));
             let jump = Jump {
                 deltas: image.deltas() as u64,
                 unread: image.unread(),
-                segments,
+                segments: names.collect(),
             };
             let (older, end) = ((state.cloned(), terms.cloned()), to.tree.frontier().clone());
             return Ok(match image.finish(older, end, &to.evidence) {
@@ -128,27 +135,23 @@ impl<'a> Slices<'a> {
         Ok(None)
     }
 
-    /// Adds to `image` all that it wants, and gives the segments that it came from.
-    fn fill(
-        &self,
-        image: &mut Image,
-        in_vain: &AtomicBool,
-    ) -> Result<BTreeMap<Seqno, SegmentName>, Failed> {
-        let mut segments = BTreeMap::new();
+    /// Fetches all that `image` wants, and gives the extents that it has yet to be given.
+    fn fill(&self, image: &mut Image, in_vain: &AtomicBool) -> Result<Vec<Extent>, Failed> {
+        let mut extents = Vec::new();
         loop {
             let wanted = image.wanted();
             if wanted.is_empty() {
-                return Ok(segments);
+                return Ok(extents);
             }
             self.fetch(&wanted, in_vain);
             let (fetched, mut oldest_bad) = (self.fetched.lock(), None);
-            for extent in &wanted {
+            for extent in wanted {
                 let first = extent.name.first();
-                match fetched.get(&key(extent)).ok_or(Failed::Wholly)? {
-                    Some(good) => image.add(good.clone()),
+                match fetched.get(&key(&extent)).ok_or(Failed::Wholly)? {
+                    Some(page) if extent.names_others() => image.add(page.clone()),
+                    Some(_) => extents.push(extent),
                     None => oldest_bad = Some(first.min(oldest_bad.unwrap_or(first))),
                 }
-                segments.insert(first, extent.name);
             }
             oldest_bad.map_or(Ok(()), |first| Err(Failed::At(first)))?;
         }

@@ -180,6 +180,11 @@ impl Extent {
         }
     }
 
+    /// Whether [`Image::add`] learns of more reads from it, and takes nothing else.
+    pub fn names_others(&self) -> bool {
+        matches!(self.holds, Holds::Manifest)
+    }
+
     /// Parses what was read, and checks it against the manifest. After an error, try another copy.
     /// This is most of the work of loading, so do it on the threads that fetch.
     pub fn decode(&self, bytes: Bytes) -> Result<Fetched> {

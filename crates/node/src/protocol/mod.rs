@@ -101,6 +101,7 @@ requests! {
         Page(ListPage) -> Vec<String>,
         Unsealed(ListUnsealed) -> Vec<String>,
         End(ReadEnd) -> Option<(Bytes, u64)>,
+        Archived(ReadArchive) -> Option<Chunk>,
     }
 }
 
@@ -125,6 +126,35 @@ pub struct ListUnsealed;
 pub struct ReadEnd {
     pub name: String,
     pub count: u64,
+}
+
+/// Asks a replica for what its archive gives for `read`, from the byte `from` of that on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadArchive {
+    pub read: ArchiveRead,
+    pub from: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    /// The length of all that the read gave.
+    pub total: usize,
+    /// The file's length, if the read was of its end.
+    pub file_length: u64,
+    pub bytes: Bytes,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ArchiveRead {
+    pub name: String,
+    pub part: FilePart,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FilePart {
+    Range(std::ops::Range<u64>),
+    /// The last so many bytes.
+    End(u64),
 }
 
 /// Asks for part of a file, unless there is no such file.

@@ -105,7 +105,10 @@ impl Replica {
 
     fn send_file(&self, reader: FileReader, call: FileCall) -> Work {
         let source = self.offered();
-        offload(move || files::answer(reader, &*source, call)).boxed()
+        match call {
+            FileCall::Archived(call) => offload(self.relay(call)).boxed(),
+            call => offload(move || files::answer(reader, &*source, call)).boxed(),
+        }
     }
 
     /// Answers a call for files on the caller's thread: see [`crate::peer::Network::call_in_place`].

@@ -51,6 +51,7 @@ async fn restore_from(
     let mut supply = Supply {
         near: host.own_sources().into_iter().chain(import).collect(),
         peers: (peers.map(|peer| files::of_peer(&replica.host, peer, &job.cancelled))).collect(),
+        archive: replica.shared_archive(&step.sources, &job.cancelled),
         needs_peer: false,
         keep_on: host.setup.disk.clone(),
     };

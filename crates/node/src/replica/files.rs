@@ -17,8 +17,8 @@ use tokio_util::sync::CancellationToken;
 use crate::Refusal;
 use crate::host::Host;
 use crate::protocol::{
-    Connection, FileCall, ListFiles, ListPage, ListUnsealed, ReadEnd, ReadFile, Reply, Request,
-    TypedCall,
+    Connection, FileCall, ListFiles, ListPage, ListUnsealed, ReadArchive, ReadEnd, ReadFile, Reply,
+    Request, TypedCall,
 };
 use crate::rules::rights::FileReader;
 
@@ -62,10 +62,22 @@ fn end(source: &dyn FileSource, ReadEnd { name, count }: ReadEnd) -> Reply {
     }))
 }
 
+/// Whether `name` is in one of the folders that peers may read.
+pub fn is_shared(name: &str) -> bool {
+    check_folder(folder_of(name)).is_ok()
+}
+
+fn folder_of(name: &str) -> &str {
+    name.rsplit_once('/').map_or("", |(folder, _)| folder)
+}
+
 /// `None` if there is no such file.
-fn if_shared<T>(name: &str, read: impl FnOnce() -> io::Result<T>) -> Result<Option<T>, Refusal> {
+pub fn if_shared<T>(
+    name: &str,
+    read: impl FnOnce() -> io::Result<T>,
+) -> Result<Option<T>, Refusal> {
     if name != HighWaterMark::FILE {
-        check_folder(name.rsplit_once('/').map_or("", |(folder, _)| folder))?;
+        check_folder(folder_of(name))?;
     }
     match read() {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
@@ -83,6 +95,8 @@ pub fn answer(_: FileReader, source: &dyn FileSource, call: FileCall) -> Reply {
         FileCall::Page(call) => page(source, call),
         FileCall::Unsealed(_) => unsealed(source),
         FileCall::End(call) => end(source, call),
+        // Only a replica relays the archive. Without one, the caller reads it itself.
+        FileCall::Archived(_) => ReadArchive::reply(Ok(None)),
     }
 }
 

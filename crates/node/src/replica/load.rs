@@ -112,6 +112,7 @@ impl<'a> Loader<'a> {
         peers.dedup_by_key(|peer| peer.key);
         let supply = Supply {
             near: replica.host.own_sources(),
+            archive: replica.host.archive_source(),
             peers: peers
                 .iter()
                 .map(|peer| files::of_peer(&replica.host, peer, &job.cancelled))

@@ -24,6 +24,7 @@ mod planned_stop;
 mod reuse;
 mod roll;
 mod seeding;
+mod shared_archive;
 mod steps;
 mod succession;
 mod supervisor;
@@ -74,6 +75,7 @@ pub struct Replica {
     import: Mutex<Option<Arc<dyn FileSource>>>,
     /// The identity that this replica last minted or installed, with the key of each of its replicas.
     new_replicas: Mutex<Vec<(Fingerprint, Fingerprint)>>,
+    archive_cache: Mutex<Weak<shared_archive::ArchiveCache>>,
     /// Who may recover this replica.
     admission: operators::Admission,
     at_hand: reuse::AtHand,
@@ -102,6 +104,7 @@ impl Replica {
             directory: ArcSwapOption::empty(),
             import: Mutex::new(host.setup.import.clone()),
             new_replicas: Mutex::default(),
+            archive_cache: Mutex::default(),
             admission: Default::default(),
             at_hand: Default::default(),
             outlook: Mutex::default(),

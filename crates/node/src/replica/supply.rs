@@ -16,6 +16,8 @@ use crate::rules::discard;
 pub struct Supply {
     /// The replica's own files and the archive.
     pub near: Vec<Arc<dyn FileSource>>,
+    /// The way to read that archive while restoring.
+    pub archive: Option<Arc<dyn FileSource>>,
     /// Other replicas, the most useful first.
     pub peers: Vec<Arc<dyn FileSource>>,
     /// Whether the first peer is asked before the archive.
@@ -52,7 +54,7 @@ impl Supply {
             (self.peers).split_at(usize::from(self.needs_peer).min(self.peers.len()));
         let sources = own
             .chain(needed)
-            .chain(&archive)
+            .chain(&self.archive)
             .chain(others)
             .cloned()
             .collect();

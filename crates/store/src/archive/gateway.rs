@@ -124,8 +124,8 @@ impl Gateway {
             .map(drop)
     }
 
-    /// The chunks of `range`, cut short where the file ends, and the file's length.
-    pub(super) async fn read(&self, path: &Path, range: GetRange) -> io::Result<(Vec<Bytes>, u64)> {
+    /// The bytes of `range`, cut short where the file ends, and the file's length.
+    pub(super) async fn read(&self, path: &Path, range: GetRange) -> io::Result<(Vec<u8>, u64)> {
         let options = GetOptions::new().with_range(Some(range.clone()));
         match within(self.stall, self.store.get_opts(path, options)).await {
             Ok(reply) => {
@@ -148,21 +148,23 @@ impl Gateway {
         }
     }
 
-    async fn receive(&self, reply: GetResult, expected: u64) -> io::Result<Vec<Bytes>> {
+    /// Copies each chunk as it comes, so that the connection's buffer is used again.
+    async fn receive(&self, reply: GetResult, expected: u64) -> io::Result<Vec<u8>> {
         let mut body = reply.into_stream();
-        let (mut chunks, mut received) = (Vec::new(), 0);
+        let (mut bytes, mut received) = (Vec::new(), 0);
+        bytes.try_reserve_exact(usize::try_from(expected).map_err(io::Error::other)?)?;
         while received <= expected
             && let Some(chunk) = within(self.stall, async { body.next().await.transpose() }).await?
         {
             received += chunk.len() as u64;
-            chunks.push(chunk);
+            bytes.extend_from_slice(&chunk);
         }
         if received != expected {
             return Err(io::Error::other(format!(
                 "it sent {received} bytes instead of {expected}"
             )));
         }
-        Ok(chunks)
+        Ok(bytes)
     }
 }
 

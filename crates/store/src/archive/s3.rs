@@ -113,12 +113,12 @@ impl Bucket {
 
     pub(super) fn read_end(self: &Arc<Self>, name: &str, count: u64) -> io::Result<(Bytes, u64)> {
         let (bucket, path) = (self.clone(), self.path(name)?);
-        let (chunks, length) = wait(async move {
+        let (bytes, length) = wait(async move {
             // S3 refuses a range of no bytes.
             let read = |gateway| Gateway::read(gateway, &path, GetRange::Suffix(count.max(1)));
             bucket.retry(&path, ATTEMPTS, read).await
         })?;
-        let bytes = Bytes::from(chunks.concat());
+        let bytes = Bytes::from(bytes);
         Ok((if count == 0 { Bytes::new() } else { bytes }, length))
     }
 
@@ -146,25 +146,19 @@ impl Bucket {
                 gateway.read(path, part.clone().into())
             })
         };
-        let (first, length) = part(range.start).await?;
+        let (mut bytes, length) = part(range.start).await?;
         let end = range.end.min(length);
-        let mut bytes = Vec::new();
         let wanted = usize::try_from(end.saturating_sub(range.start)).map_err(io::Error::other)?;
-        bytes.try_reserve_exact(wanted)?;
-        first
-            .into_iter()
-            .for_each(|chunk| bytes.extend_from_slice(&chunk));
+        bytes.try_reserve_exact(wanted.saturating_sub(bytes.len()))?;
         let starts = (range.start..end).step_by(PART as usize).skip(1);
         let mut parts = stream::iter(starts).map(part).buffered(PARTS_AT_ONCE);
-        while let Some((chunks, length_now)) = parts.try_next().await? {
+        while let Some((part, length_now)) = parts.try_next().await? {
             if length_now != length {
                 return Err(io::Error::other(format!(
                     "{path} changed while it was read"
                 )));
             }
-            chunks
-                .into_iter()
-                .for_each(|chunk| bytes.extend_from_slice(&chunk));
+            bytes.extend_from_slice(&part);
         }
         Ok(bytes.into())
     }

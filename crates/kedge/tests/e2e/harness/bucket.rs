@@ -22,6 +22,8 @@ pub struct State {
     pub objects: BTreeMap<String, Vec<u8>>,
     /// The prefixes that have been listed.
     pub listed: Vec<String>,
+    /// How often each range of each object has been asked for.
+    pub read: BTreeMap<(String, String), usize>,
 }
 
 /// A status, further headers and a body.
@@ -97,9 +99,15 @@ fn serve(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
             (200, String::new(), Vec::new())
         }
         _ if target.contains("list-type=2") => state.list(&target),
-        _ => (state.objects.get(name)).map_or(error(404, "NoSuchKey"), |object| {
-            part_of(object, header("range"))
-        }),
+        _ => {
+            let range = header("range");
+            *(state
+                .read
+                .entry((name.into(), range.unwrap_or_default().into())))
+            .or_default() += 1;
+            (state.objects.get(name))
+                .map_or(error(404, "NoSuchKey"), |object| part_of(object, range))
+        }
     };
     drop(state);
     write!(

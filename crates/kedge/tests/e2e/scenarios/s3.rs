@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::Value;
 
 use super::{SNAPSHOT_EVERY, pay_past_a_snapshot};
-use crate::harness::{Bucket, Cluster, Kedge, Witness, eventually};
+use crate::harness::{Bucket, Cluster, Kedge, Witness, eventually, files_under};
 
 struct Site {
     cluster: Cluster,
@@ -129,4 +129,35 @@ fn a_restart_uploads_without_listing_the_archives_segments() {
     site.until_all("all is archived", is_level);
     let listed = site.bucket.state().listed.clone();
     assert!(!listed.contains(&"ledger/".into()), "{listed:?}");
+}
+
+#[test]
+fn replicas_that_recover_together_read_each_section_of_the_archive_once() {
+    let (site, witness) = Site::new();
+    site.command("down").ok();
+    for node in site.cluster.replicas() {
+        node.snapshots()[1..]
+            .iter()
+            .for_each(|later| fs::remove_file(later).unwrap());
+        let mut sealed = files_under(&node.data.join("ledger"));
+        sealed.retain(|file| !file.to_str().unwrap().contains("-open-"));
+        sealed
+            .iter()
+            .for_each(|file| fs::remove_file(file).unwrap());
+    }
+    let mut bucket = site.bucket.state();
+    bucket
+        .objects
+        .retain(|name, _| !name.ends_with(".snapshot"));
+    bucket.read.clear();
+    drop(bucket);
+    assert_eq!(site.command("recover").ok()["path"], "snapshot");
+
+    // Whole files and their ends are what the upkeep reads afterwards.
+    let mut read = site.bucket.state().read.clone();
+    read.retain(|(_, range), _| !range.starts_with("bytes=0-") && !range.starts_with("bytes=-"));
+    read.retain(|(name, _), _| name.ends_with(".segment"));
+    let shared = read.values().filter(|count| **count == 1).count();
+    assert!(shared > read.len() / 2, "{read:?}");
+    witness.check();
 }
