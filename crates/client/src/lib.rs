@@ -21,6 +21,7 @@
 //! # Ok(()) }
 //! ```
 
+mod batcher;
 mod calls;
 mod channel;
 mod coalesce;
@@ -35,6 +36,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use batcher::{Batcher, Paid};
 pub use channel::Channel;
 pub use error::Error;
 pub use feed::Feed;
@@ -58,6 +60,13 @@ pub struct Settings {
     pub key: PathBuf,
     /// How long a call goes on trying. With zero, it makes one attempt.
     pub patience: Duration,
+    /// Call a follower rather than the leader: the one of this number among those that work,
+    /// counting round. Give each busy caller another number.
+    ///
+    /// At 30,000 single payments a second this more than halves the leader's work. It is off because
+    /// it adds a hop, of 2 ms or more, to every payment. Turn it on when the leader's machine is
+    /// short of cores, and a [`Batcher`] is not enough (journal/single-payments.md).
+    pub follower: Option<usize>,
 }
 
 impl Settings {
@@ -74,6 +83,7 @@ impl Settings {
             certificate: certificate.into(),
             key: key.into(),
             patience: Duration::from_secs(60),
+            follower: None,
         }
     }
 }
@@ -88,7 +98,7 @@ pub struct Client {
 impl Client {
     /// Reads the three files. Connections are made when the first call needs them.
     pub fn new(settings: Settings) -> Result<Self, Error> {
-        let route = Route::new(&settings.urls, Transport::new(&settings)?)?;
+        let route = Route::new(&settings, Transport::new(&settings)?)?;
         Ok(Self {
             route: Arc::new(route),
             patience: settings.patience,

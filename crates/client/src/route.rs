@@ -1,7 +1,9 @@
-//! Which node to call: the leader when it is known, and otherwise any that answers.
+//! Which node to call: the leader or the chosen follower when it is known, and otherwise any that
+//! answers.
 //!
 //! Any replica takes any request, so a wrong choice costs a hop or a retry, never a wrong answer.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,8 +13,8 @@ use kedge_trust::Epoch;
 use kedge_wire::{Role, Status};
 use parking_lot::Mutex;
 
-use crate::Error;
 use crate::transport::Transport;
+use crate::{Error, Settings};
 
 /// The least time between two questions to one node about its status.
 const PROBE_GAP: Duration = Duration::from_millis(40);
@@ -21,12 +23,13 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const SURVEY_LIFETIME: Duration = Duration::from_secs(5);
 
 /// A place in the list of URLs.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Node(usize);
 
 pub(crate) struct Route {
     pub(crate) transport: Transport,
     urls: Vec<Authority>,
+    follower: Option<usize>,
     belief: Mutex<Belief>,
 }
 
@@ -36,10 +39,13 @@ struct Belief {
     newest_claim: (Option<Epoch>, u64),
     surveyed_at: Option<Instant>,
     probing: Vec<bool>,
+    /// The followers that could commit when they were last asked, and have not failed since.
+    followers: BTreeSet<Node>,
 }
 
 impl Route {
-    pub(crate) fn new(urls: &[String], transport: Transport) -> Result<Self, Error> {
+    pub(crate) fn new(settings: &Settings, transport: Transport) -> Result<Self, Error> {
+        let urls = &settings.urls;
         if urls.is_empty() {
             return Err(Error::Settings("give the URL of at least one node".into()));
         }
@@ -48,6 +54,7 @@ impl Route {
             newest_claim: (None, 0),
             surveyed_at: None,
             probing: vec![false; urls.len()],
+            followers: BTreeSet::new(),
         });
         let urls = urls
             .iter()
@@ -56,6 +63,7 @@ impl Route {
         Ok(Self {
             transport,
             urls,
+            follower: settings.follower,
             belief,
         })
     }
@@ -88,6 +96,7 @@ impl Route {
 
     fn pass_over(&self, node: Node) {
         let mut belief = self.belief.lock();
+        belief.followers.remove(&node);
         if belief.preferred == node {
             belief.preferred = Node((node.0 + 1) % self.urls.len());
         }
@@ -105,7 +114,9 @@ impl Route {
                 }
             }
         }
-        belief.preferred
+        let chosen = (self.follower).and_then(|number| number.checked_rem(belief.followers.len()));
+        let chosen = chosen.and_then(|number| belief.followers.iter().nth(number));
+        *chosen.unwrap_or(&belief.preferred)
     }
 
     async fn probe(self: Arc<Self>, node: Node) {
@@ -120,6 +131,12 @@ impl Route {
             .and_then(|body| serde_json::from_slice::<Status>(&body).ok());
         let mut belief = self.belief.lock();
         belief.probing[node.0] = false;
+        match &status {
+            Some(status) if status.role == Role::Follower && status.can_commit => {
+                belief.followers.insert(node)
+            }
+            _ => belief.followers.remove(&node),
+        };
         if let Some(status) = status
             && status.role == Role::Leader
             && status.serves()

@@ -50,9 +50,9 @@ fn framed<T: DeserializeOwned>(frame: &[u8]) {
     let _ = peer::decode::<T>(frame);
 }
 
-/// Whatever request a leader takes from a follower, every replica can replay the block it makes.
+/// Whatever requests a leader takes from a follower, every replica can replay the block it makes.
 fn call(frame: &[u8]) {
-    let Ok((_, Call::Service(_, ServiceCall::Submit(Submit(_, request))))) = peer::decode(frame)
+    let Ok((_, Call::Service(_, ServiceCall::Submit(Submit(_, requests))))) = peer::decode(frame)
     else {
         return;
     };
@@ -63,7 +63,7 @@ fn call(frame: &[u8]) {
     };
     let (before, _) = &SAMPLE.blocks[SAMPLE.blocks.len() - 1];
     let (mut leader, mut follower) = (before.clone(), before.clone());
-    let (block, _) = leader.execute(&[request], &signer, Term(1));
+    let (block, _) = leader.execute(&requests, &signer, Term(1));
     follower.replay(&block).unwrap();
     follower.commit();
     leader.commit();
@@ -90,7 +90,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     };
     let service = requests()
         .into_iter()
-        .map(|request| Submit(key, request).into());
+        .map(|request| Submit(key, vec![request]).into());
     let calls = service
         .chain([ServiceCall::Append(append)])
         .map(|call| Call::Service(key, call));

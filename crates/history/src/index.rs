@@ -18,7 +18,7 @@ mod search;
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use kedge_books::{Mention, TILE, mention};
 use kedge_store::Disk;
@@ -63,6 +63,9 @@ struct Shared {
     missed: Mutex<BTreeMap<Node, usize>>,
     /// Whether a reader has had to do without the index since it was last whole.
     is_wanted: AtomicBool,
+    /// Whether old history may be read for the index although nobody has asked for it.
+    is_at_hand: AtomicBool,
+    is_complete: AtomicBool,
 }
 
 /// The run that is not yet whole.
@@ -105,7 +108,20 @@ impl AccountIndex {
             recent: RwLock::default(),
             missed: Mutex::default(),
             is_wanted: AtomicBool::new(false),
+            is_at_hand: AtomicBool::new(false),
+            is_complete: AtomicBool::new(false),
         }))
+    }
+
+    /// Notes that the disk holds the whole ledger. Until then old history is indexed only once a
+    /// reader needs it, or every replica would fetch all of the archive for nothing.
+    pub fn note_ledger_at_hand(&self) {
+        self.0.is_at_hand.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether the worker's last pass over the ledger found or made all that it looked for.
+    pub fn is_complete(&self) -> bool {
+        self.0.is_complete.load(Ordering::Relaxed)
     }
 
     /// The worker that writes the index to `disk`. Under a budget it keeps the files of only the

@@ -77,6 +77,9 @@ pub struct Status {
     /// Whether the archive fails, refuses, or is not the known one. `alarms` says which.
     #[serde(default)]
     pub archive_failing: bool,
+    /// Whether this replica has indexed the whole ledger by account, so that statements are quick.
+    #[serde(default)]
+    pub index_complete: bool,
     /// The newest snapshot that this node has published or verified.
     #[schema(value_type = Option<u64>)]
     pub snapshot_seqno: Option<Seqno>,
@@ -123,6 +126,7 @@ impl Status {
             unarchived: 0,
             opening_archived: false,
             archive_failing: false,
+            index_complete: false,
             snapshot_seqno: None,
             snapshot_digest: None,
             snapshot_bytes: 0,

@@ -2,6 +2,7 @@
 
 mod payments;
 mod reopen;
+mod statements;
 mod storm;
 
 use kedge_commands::output::Output;
@@ -12,6 +13,8 @@ pub enum Command {
     Reopen(reopen::Arguments),
     #[command(flatten)]
     Payments(payments::Command),
+    /// Time past balances and statements, for a busy and a dormant account
+    Statements(statements::Arguments),
     /// Time many mirrors starting at once, and check each one's state
     Storm(storm::Arguments),
 }
@@ -21,6 +24,7 @@ impl Command {
         match self {
             Self::Reopen(arguments) => kedge_commands::block_on(arguments.run(out)),
             Self::Payments(command) => command.run(out),
+            Self::Statements(arguments) => kedge_commands::block_on(arguments.run(out)),
             Self::Storm(arguments) => kedge_commands::block_on(arguments.run(out)),
         }
     }

@@ -33,8 +33,10 @@ pub(super) struct Builder {
     oldest_kept: Option<u64>,
     /// The last is next.
     tasks: Vec<Task>,
-    /// How many runs were whole when the last pass began. `None` if another is due.
-    passed: Option<u64>,
+    /// The tile from which passes cover the ledger, once the first has begun.
+    first_tile: Option<u64>,
+    /// The tiles that the last pass covered. `None` if another is due.
+    passed: Option<Range<u64>>,
     follow_after: Duration,
     pass_after: Duration,
 }
@@ -71,7 +73,9 @@ impl Worker for Builder {
             self.begin_pass(history);
         }
         let Some(task) = self.tasks.pop() else {
+            let is_whole = self.passed.as_ref().is_some_and(|tiles| tiles.start == 0);
             self.shared.is_wanted.store(false, Ordering::Relaxed);
+            self.shared.is_complete.store(is_whole, Ordering::Relaxed);
             return Pace::Idle;
         };
         if let Err(failure) = self.attempt(history, task) {
@@ -98,6 +102,7 @@ impl Builder {
             kept_runs: disk_budget.map_or(u64::MAX, |bytes| bytes / BUDGET_PER_RUN),
             oldest_kept: None,
             tasks: Vec::new(),
+            first_tile: None,
             passed: None,
             follow_after: Duration::ZERO,
             pass_after: Duration::ZERO,
@@ -177,11 +182,16 @@ impl Builder {
         for position in self.oldest_kept.replace(oldest_kept).unwrap_or(oldest_kept)..oldest_kept {
             self.remove(Node { level: 0, position });
         }
-        if self.passed.replace(runs) != Some(runs) {
-            let (mut tile, end) = (0, runs << shape.run_bits);
+        let end = runs << shape.run_bits;
+        if self.is_urgent() || self.shared.is_at_hand.load(Ordering::Relaxed) {
+            self.first_tile = Some(0);
+        }
+        let mut tile = *self.first_tile.get_or_insert(end);
+        if self.passed.replace(tile..end) != Some(tile..end) {
             while tile < end {
                 let mut nodes = (0..LEVELS).rev().map(|level| shape.node_over(tile, level));
-                let largest = nodes.find(|node| shape.tiles(*node).end <= end);
+                let largest = nodes
+                    .find(|node| shape.tiles(*node).start == tile && shape.tiles(*node).end <= end);
                 let node = largest.expect("the run at least is whole");
                 self.tasks.push(Task::new(node, BUCKETS - 1));
                 tile = shape.tiles(node).end;

@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use kedge_books::{Limit, Mention, mention};
 use kedge_ledger::ProvenSegment;
 use kedge_trust::Seqno;
+use rayon::prelude::*;
 
 use super::{History, Page};
 use crate::index::{Search, Topic};
@@ -22,6 +23,8 @@ const PAGE_WORK: u64 = 1 << 16;
 const EMPTY_PAGE_WORK: u64 = 1 << 19;
 /// More than a past account needs with an index, even in the largest segments.
 const PAST_WORK: u64 = 1 << 22;
+/// A busy account is in every tile, and verifying half a segment takes one thread too long.
+const THREADS: usize = 3;
 
 /// An account as it stands at `seqno`.
 pub struct Present<'a> {
@@ -142,6 +145,7 @@ impl<'a> Reckoning<'a> {
         while found.is_none()
             && let Some(stretch) = search.first_in(next..=end)
         {
+            self.count(&stretch)?;
             next = stretch.end().next();
             self.read(stretch, |mention| match mention {
                 Mention::Opening(opened) if opened == id.as_bytes() => {
@@ -214,33 +218,51 @@ impl<'a> Reckoning<'a> {
 
     /// What the account received in `seqnos`, less what it paid.
     fn net(&mut self, search: &mut Search, seqnos: RangeInclusive<Seqno>) -> Result<i64, Stop> {
-        let ((mut next, last), id, mut net) =
-            (seqnos.into_inner(), self.present.id.as_bytes(), 0i64);
+        let ((mut next, last), mut stretches) = (seqnos.into_inner(), Vec::new());
         while let Some(stretch) = search.first_in(next..=last) {
+            self.count(&stretch)?;
             next = stretch.end().next();
-            self.read(stretch, |mention| {
-                if let Mention::Payment { from, to, moved } = mention {
-                    net = net.wrapping_add(moved * (i64::from(to == id) - i64::from(from == id)));
-                }
-            })?;
+            stretches.push(stretch);
         }
-        Ok(net)
+        let id = self.present.id.as_bytes();
+        let net_of = |stretches: &[RangeInclusive<Seqno>]| {
+            let mut net = 0i64;
+            for stretch in stretches {
+                self.read(stretch.clone(), |mention| {
+                    if let Mention::Payment { from, to, moved } = mention {
+                        net =
+                            net.wrapping_add(moved * (i64::from(to == id) - i64::from(from == id)));
+                    }
+                })?;
+            }
+            Ok::<_, Error>(net)
+        };
+        if stretches.len() <= 2 {
+            return Ok(net_of(&stretches)?);
+        }
+        let shares = stretches.par_chunks(stretches.len().div_ceil(THREADS));
+        Ok(shares
+            .map(net_of)
+            .try_reduce(|| 0, |a, b| Ok(a.wrapping_add(b)))?)
+    }
+
+    fn count(&mut self, stretch: &RangeInclusive<Seqno>) -> Result<(), Stop> {
+        self.work += work_of(stretch);
+        (self.work <= PAST_WORK)
+            .then_some(())
+            .ok_or(Stop::Unindexed)
     }
 
     fn read(
-        &mut self,
+        &self,
         stretch: RangeInclusive<Seqno>,
         mut note: impl FnMut(Mention),
-    ) -> Result<(), Stop> {
-        self.work += work_of(&stretch);
-        if self.work > PAST_WORK {
-            return Err(Stop::Unindexed);
-        }
-        self.history.select(stretch, |_, leaf| {
+    ) -> Result<(), Error> {
+        let noted = self.history.select(stretch, |_, leaf| {
             mention(leaf).map(&mut note);
             false
-        })?;
-        Ok(())
+        });
+        noted.map(drop)
     }
 
     fn search(&self, topic: Topic) -> Search<'a> {

@@ -40,6 +40,12 @@ impl Indexed {
     }
 
     fn build(&self, budget: Option<u64>) {
+        self.index.note_ledger_at_hand();
+        self.work(budget);
+        assert!(self.index.is_complete());
+    }
+
+    fn work(&self, budget: Option<u64>) {
         let mut worker = self.index.worker(self.disk.clone(), budget);
         while worker.step(&self.history, Duration::from_secs(60)) != Pace::Idle {}
     }
@@ -190,6 +196,16 @@ fn a_false_index_neither_adds_a_payment_nor_hides_one_and_is_made_again() {
         }
         assert!(indexed.files() == sound, "seed {seed}");
     }
+}
+
+#[test]
+fn old_history_that_may_be_far_away_is_indexed_only_once_a_reader_needs_it() {
+    let indexed = Indexed::new(&LEDGER, 1);
+    indexed.work(None);
+    assert!(indexed.files().is_empty() && !indexed.index.is_complete());
+    indexed.transactions("rare0", 10_000);
+    indexed.work(None);
+    assert!(indexed.index.is_complete());
 }
 
 #[test]

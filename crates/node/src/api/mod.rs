@@ -17,6 +17,7 @@ mod pages;
 mod parameters;
 pub mod query;
 mod reads;
+mod rounds;
 mod routes;
 pub mod service;
 mod shares;
@@ -34,6 +35,7 @@ pub use listener::serve;
 pub use routes::openapi;
 
 use self::metrics::Metrics;
+use self::rounds::Rounds;
 use self::service::Service;
 use self::shares::Shares;
 use self::turns::Turns;
@@ -52,6 +54,7 @@ struct Api {
     memory: Shares,
     refusals: Shares,
     history_reads: Turns,
+    feeds: Rounds,
     metrics: Metrics,
 }
 
@@ -63,6 +66,7 @@ impl Api {
             memory: Shares::new(MEMORY),
             refusals: Shares::new(REFUSALS),
             history_reads: Turns::default(),
+            feeds: Rounds::new(),
             metrics: Metrics::new(),
         }
     }

@@ -14,10 +14,6 @@ use super::error::ApiError;
 use super::query::{Answer, Filter, HistoryQuery, PageQuery, Query, Start};
 use super::reads::{JSON, Parameters, Reply, ask, page_size, reply};
 
-/// The least time between two looks for one waiting caller. Without it, one whose payments are rare
-/// would cost a read for every block of everybody else's.
-const LOOK_GAP: Duration = Duration::from_millis(10);
-
 /// A page of the transactions that the caller may see, in ledger order.
 #[utoipa::path(get, path = "/v1/transactions", tag = "bank",
     params(PageParameters), responses((status = 200, description = "The page", body = Page)))]
@@ -27,10 +23,12 @@ pub(super) async fn transactions(
     parameters: Parameters<PageParameters>,
 ) -> Reply {
     let parameters = parameters?.0;
-    let deadline = Instant::now() + wait(parameters.wait)?;
-    let mut page = page_query(parameters)?;
+    let wait = wait(parameters.wait)?;
+    let (deadline, mut page) = (Instant::now() + wait, page_query(parameters)?);
     loop {
-        let looked = Instant::now();
+        if !wait.is_zero() {
+            sleep_until(api.feeds.next()).await;
+        }
         let query = Query::History(HistoryQuery::Page(page.clone()));
         let answer = ask(&api, &mut caller, query).await?;
         let Answer::Checkpointed {
@@ -40,10 +38,7 @@ pub(super) async fn transactions(
         else {
             return reply(JSON, answer);
         };
-        let more = async {
-            api.service.committed_beyond(cursor.position()).await;
-            sleep_until(looked + LOOK_GAP).await;
-        };
+        let more = api.service.committed_beyond(cursor.position());
         if Instant::now() >= deadline || timeout_at(deadline, more).await.is_err() {
             return reply(JSON, answer);
         }

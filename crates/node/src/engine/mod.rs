@@ -10,6 +10,7 @@
 
 mod apply;
 mod attest;
+mod forward;
 mod gate;
 mod guard;
 mod listing;
@@ -168,6 +169,7 @@ pub struct Engine {
     proposals: mpsc::Sender<sequencer::Proposal>,
     /// Tells the sequencer that a request is waiting which is worth a block by itself.
     bulk_proposed: Notify,
+    forwarded: mpsc::Sender<forward::Forwarded>,
     pace: Mutex<pace::Pace>,
     commit_points: Batched<EntryId>,
     /// Held from the check of the clearance until Raft has taken the vote.

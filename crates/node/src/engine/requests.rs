@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::machine::Responder;
 use super::sequencer::Proposal;
-use super::{Applied, Engine, types};
+use super::{Applied, Engine, forward, types};
 use crate::Refusal;
 use crate::protocol::{self, Acknowledgement, Confirm, Connection, ServiceCall, Submit};
 
@@ -33,17 +33,37 @@ impl Engine {
         if self.is_leading() {
             return self.propose(Some(key), request).await;
         }
-        self.ask_leader(
-            Submit(key, request),
-            Host::forwarding_connection,
-            COMMIT_TIMEOUT,
-        )
-        .await
-        .map_err(|refusal| match refusal.code {
+        let reply = if request.weight() < forward::SMALL_BYTES {
+            let (responder, reply) = oneshot::channel();
+            let queued = self.forwarded.try_send((key, request, responder));
+            queued.map_err(not_queued)?;
+            reply.await.ok()
+        } else {
+            self.forward(key, vec![request]).await.pop()
+        };
+        reply.unwrap_or_else(|| Err(Refusal::outcome_unknown()))
+    }
+
+    /// Passes requests to the leader in one call, and gives the answer to each.
+    pub(super) async fn forward(
+        &self,
+        key: Fingerprint,
+        requests: Vec<Request>,
+    ) -> Vec<Result<Acknowledgement, Refusal>> {
+        let (count, call) = (requests.len(), Submit(key, requests));
+        let replies = self
+            .ask_leader(call, Host::forwarding_connection, COMMIT_TIMEOUT)
+            .await;
+        let replies = replies.unwrap_or_else(|refusal| vec![Err(refusal); count]);
+        let for_the_caller = |refusal: Refusal| match refusal.code {
             Code::NoReply => Refusal::outcome_unknown(),
             Code::OutcomeUnknown | Code::Overloaded | Code::UnknownKey => refusal,
             _ => Refusal::no_leader(),
-        })
+        };
+        replies
+            .into_iter()
+            .map(|reply| reply.map_err(for_the_caller))
+            .collect()
     }
 
     /// Applies a request here, as the leader.
@@ -83,12 +103,7 @@ impl Engine {
         let (responder, reply) = oneshot::channel();
         let proposal = proposal(responder);
         let is_bulk = proposal.is_bulk();
-        self.proposals
-            .try_send(proposal)
-            .map_err(|error| match error {
-                mpsc::error::TrySendError::Full(_) => Refusal::overloaded(),
-                mpsc::error::TrySendError::Closed(_) => Refusal::no_leader(),
-            })?;
+        self.proposals.try_send(proposal).map_err(not_queued)?;
         if is_bulk {
             self.bulk_proposed.notify_waiters();
         }
@@ -150,5 +165,12 @@ impl Engine {
             reply = connection.ask(&call, patience) => reply,
             () = self.until_leader(|now| now != Some(connection.id())) => Err(Refusal::outcome_unknown()),
         }
+    }
+}
+
+fn not_queued<T>(error: mpsc::error::TrySendError<T>) -> Refusal {
+    match error {
+        mpsc::error::TrySendError::Full(_) => Refusal::overloaded(),
+        mpsc::error::TrySendError::Closed(_) => Refusal::no_leader(),
     }
 }

@@ -22,7 +22,7 @@ use super::stamps::Stamps;
 use super::types::{Raft, Seeded};
 use super::window::Window;
 use super::writer::Writer;
-use super::{Applied, Core, Ending, Engine, attest, listing, members, sequencer};
+use super::{Applied, Core, Ending, Engine, attest, forward, listing, members, sequencer};
 use crate::Refusal;
 use crate::host::Host;
 use crate::protocol::Vote;
@@ -131,6 +131,7 @@ impl Engine {
         let estate = super::vacate::Estate::new(writing.spawn(sealer_task.run(cut)), report);
         let (proposals, proposed) = mpsc::channel(PROPOSALS);
         let mut tasks = tokio::task::JoinSet::new();
+        let (forwarded, waiting) = mpsc::channel(forward::WAITING);
         let engine = Arc::new_cyclic(|engine: &Weak<Self>| {
             let engine = engine.clone();
             let (commit_points, confirming) = Batched::new(move || {
@@ -149,12 +150,14 @@ impl Engine {
                 bulk_proposed: Default::default(),
                 pace: Default::default(),
                 commit_points,
+                forwarded,
                 voting: Default::default(),
                 tasks: Default::default(),
                 writing,
                 estate,
             }
         });
+        tasks.spawn(forward::run(engine.clone(), waiting));
         tasks.spawn(sequencer::run(engine.clone(), proposed));
         tasks.spawn(listing::run(engine.clone()));
         tasks.spawn(members::run(engine.clone()));

@@ -24,7 +24,7 @@ requests! {
         TakeOver(TakeOver) -> (),
         LeaveToken(LeaveToken) -> (),
         Redeem(Redeem) -> EntryId,
-        Submit(Submit) -> Acknowledgement,
+        Submit(Submit) -> Vec<Result<Acknowledgement, crate::Refusal>>,
         Confirm(Confirm) -> EntryId,
         Evidence(OwnEvidence) -> Option<Evidence>,
     }
@@ -86,9 +86,9 @@ pub struct Redeem {
     pub start: Start,
 }
 
-/// A request from the holder of this key.
+/// Requests from the holder of this key, each of which has an answer of its own.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Submit(pub Fingerprint, pub kedge_books::Request);
+pub struct Submit(pub Fingerprint, pub Vec<kedge_books::Request>);
 
 /// The reply to a request that is committed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -214,8 +214,12 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
         ServiceCall::Redeem(asked) => {
             Redeem::reply(planned_stop::honour(replica, engine, caller, asked).await)
         }
-        ServiceCall::Submit(Submit(key, request)) => {
-            Submit::reply(engine.propose(Some(key), request).await)
+        ServiceCall::Submit(Submit(key, requests)) => {
+            let propose = |request| engine.propose(Some(key), request);
+            Submit::reply(Ok(futures::future::join_all(
+                requests.into_iter().map(propose),
+            )
+            .await))
         }
         ServiceCall::Confirm(_) => Confirm::reply(engine.confirm().await),
         ServiceCall::Evidence(OwnEvidence(seqno)) => OwnEvidence::reply(Ok(engine

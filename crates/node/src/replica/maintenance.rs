@@ -128,6 +128,7 @@ impl MaintenanceHandle {
     pub fn describe(&self, status: &mut Status) {
         let own = self.status();
         // Until it has caught up, a replica does not know how much history there is.
+        status.index_complete = self.upkeep.index.is_complete();
         status.history_complete =
             own.coverage == Coverage::Complete && status.state == Readiness::Open;
         (status.history_copies, status.unarchived) = (own.copies, own.unarchived);
@@ -284,6 +285,9 @@ impl MaintenanceTask {
             .is_some_and(|arrival| may_say_open(arrival, now.coverage))
         {
             maintenance.note_open();
+        }
+        if now.coverage == Coverage::Complete && self.replica.host.setup.disk_budget.is_none() {
+            self.upkeep.index.note_ledger_at_hand();
         }
         let before = status.send_replace(now.clone());
         if now.repaired > before.repaired {

@@ -5,7 +5,10 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use kedge_client::{Channel, Client, Payment};
+use futures::future::try_join_all;
+use kedge_client::wire::{PaymentResult, PaymentStatus};
+use kedge_client::{Batcher, Channel, Client, Payment};
+use kedge_trust::Seqno;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -16,7 +19,7 @@ use tokio::task::{JoinHandle, JoinSet};
 
 use super::audit::Checksum;
 use super::batch::Batch;
-use super::tally::Tally;
+use super::tally::{Tally, is_sampled};
 use crate::synth::workload::{Traffic, bank_name};
 
 const ORDERS_AHEAD: usize = 256;
@@ -36,6 +39,8 @@ pub struct Sender {
     thread: &'static Handle,
     idle: Mutex<Vec<Channel>>,
     turns: Semaphore,
+    /// Takes the place of the channels.
+    batcher: Option<Batcher>,
 }
 
 impl Sender {
@@ -67,7 +72,16 @@ impl Sender {
             thread,
             turns: Semaphore::new(channels.len()),
             idle: Mutex::new(channels),
+            batcher: None,
         }
+    }
+
+    pub async fn batching(self, client: Client) -> anyhow::Result<Self> {
+        let batcher = self
+            .thread
+            .spawn(async move { client.batcher("batcher").await });
+        let batcher = Some(batcher.await??);
+        Ok(Self { batcher, ..self })
     }
 }
 
@@ -232,35 +246,65 @@ impl Load {
 
     async fn send(self: Arc<Self>, order: Order) -> anyhow::Result<()> {
         let sender = &self.senders[order.sender];
+        if let Some(batcher) = &sender.batcher {
+            let each = order
+                .payments
+                .iter()
+                .map(|payment| batcher.pay(payment.clone()));
+            let paid = try_join_all(each).await?;
+            self.record(
+                &order,
+                paid.iter()
+                    .map(|paid| (&*paid.channel, paid.sequence, paid.result)),
+            );
+            return Ok(());
+        }
         let _turn = sender.turns.acquire().await?;
         let mut channel = sender
             .idle
             .lock()
             .pop()
             .expect("a turn stands for an idle channel");
-        let result = self.pay(&mut channel, sender.bank, &order).await;
+        let result = self.pay(&mut channel, &order).await;
         sender.idle.lock().push(channel);
         result
     }
 
-    async fn pay(&self, channel: &mut Channel, bank: usize, order: &Order) -> anyhow::Result<()> {
+    async fn pay(&self, channel: &mut Channel, order: &Order) -> anyhow::Result<()> {
         let payments = &order.payments;
         let results = channel.pay(payments).await?;
-        let answered = Instant::now();
         let in_order = results.windows(2).all(|pair| pair[0].seqno < pair[1].seqno);
         ensure!(
             results.len() == payments.len() && in_order,
             "a wrong answer: {results:?}"
         );
-        let (name, first) = (bank_name(bank), results[0].seqno);
-        let origin = (name.as_str(), channel.name(), channel.sequence());
-        let mut checksum = Checksum::default();
-        for (payment, result) in payments.iter().zip(results) {
-            checksum += Checksum::of(origin, payment.borrowed(), result);
+        let (name, sequence) = (channel.name(), channel.sequence());
+        self.record(
+            order,
+            results.into_iter().map(|result| (name, sequence, result)),
+        );
+        Ok(())
+    }
+
+    /// Takes each payment's channel, sequence number and result.
+    fn record<'a>(
+        &self,
+        order: &Order,
+        results: impl Iterator<Item = (&'a str, u64, PaymentResult)>,
+    ) {
+        let (answered, bank) = (Instant::now(), self.senders[order.sender].bank);
+        let (name, mut first) = (bank_name(bank), Seqno(u64::MAX));
+        let (mut checksum, mut samples) = (Checksum::default(), Vec::new());
+        for (payment, (channel, sequence, result)) in order.payments.iter().zip(results) {
+            checksum += Checksum::of((&name, channel, sequence), payment.borrowed(), result);
+            first = first.min(result.seqno);
+            if is_sampled(result.seqno) && result.status == PaymentStatus::Settled {
+                samples.push((result.seqno, answered));
+            }
         }
         let mut tally = self.tally.lock();
         tally.record(bank, order.due, answered, checksum);
         tally.first_seqno = tally.first_seqno.min(first);
-        Ok(())
+        tally.samples.extend(samples);
     }
 }

@@ -5,16 +5,18 @@ mod audit;
 mod batch;
 mod disaster;
 mod faults;
+mod feeds;
 mod load;
-mod memory;
 mod reads;
 mod service;
 mod tally;
+mod usage;
 
 use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use kedge_commands::cluster::{Cluster, Shape};
 use kedge_commands::output::Output;
 use serde::Serialize;
@@ -45,6 +47,9 @@ pub struct Arguments {
     /// After a quiet stretch, measure another with this fault
     #[arg(long)]
     fault: Option<Fault>,
+    /// After a quiet stretch, measure another while every bank follows its feed on such nodes
+    #[arg(long, value_name = "NODES", conflicts_with = "fault")]
+    follow: Option<feeds::Source>,
     /// Load the running service in this operator's folder rather than a temporary cluster. The
     /// made-up accounts and payments stay in its ledger for ever
     #[arg(long, value_name = "DIR", conflicts_with = "Shape")]
@@ -63,10 +68,15 @@ struct Report {
     faulty: Option<Figures>,
     /// What the fault itself did, in words.
     fault: Option<String>,
+    /// The payments while every bank followed its feed, and how long they took to arrive there.
+    followed: Option<Figures>,
+    feed: Option<feeds::Delays>,
     /// The longest time in which nothing was acknowledged.
     longest_silence_ms: u128,
     /// The largest replica's resident memory as each quarter of the quiet stretch ended.
     replica_memory_mib: Vec<u64>,
+    /// The cores that each replica kept busy in the quiet stretch, the busiest first.
+    replica_cores: Vec<f64>,
     reads: Vec<reads::Timing>,
     payments_audited: u64,
     timeline: Vec<Figures>,
@@ -111,17 +121,24 @@ impl Arguments {
             .start(self.fault.map_or(0, Fault::banks_taken))
             .await?;
         let at = |second: f64| running.started() + Duration::from_secs_f64(second);
+        sleep_until(at(WARM_UP as f64).into()).await;
+        let idle = usage::processor_seconds(cluster);
         let mut replica_memory_mib = Vec::new();
         for quarter in 1..=4 {
             sleep_until(at(WARM_UP as f64 + (seconds * quarter) as f64 / 4.0).into()).await;
-            replica_memory_mib.extend(memory::largest_replica_mib(cluster));
+            replica_memory_mib.extend(usage::largest_replica_mib(cluster));
         }
+        let used = usage::processor_seconds(cluster).into_iter().zip(idle);
+        let mut replica_cores =
+            Vec::from_iter(used.map(|(now, then)| (now - then) / seconds as f64));
+        replica_cores.sort_by(|a, b| b.total_cmp(a));
+        let end = at(faulty.end as f64);
+        let following = self
+            .follow
+            .map(|source| feeds::follow(cluster, &service, source, end));
+        let arrivals = OptionFuture::from(following).await.transpose()?;
         let effect = match self.fault {
-            Some(fault) => Some(
-                fault
-                    .inflict(cluster, &service, at(faulty.end as f64))
-                    .await?,
-            ),
+            Some(fault) => Some(fault.inflict(cluster, &service, end).await?),
             None => None,
         };
         let tally = running.stop().await?;
@@ -137,10 +154,15 @@ impl Arguments {
         Ok(Report {
             accounts: self.traffic.accounts,
             quiet: tally.figures(quiet),
-            faulty: effect.as_ref().map(|_| tally.figures(faulty)),
+            faulty: effect.as_ref().map(|_| tally.figures(faulty.clone())),
+            followed: arrivals.as_ref().map(|_| tally.figures(faulty)),
+            feed: arrivals
+                .map(|arrivals| arrivals.delays(&tally.samples, end))
+                .transpose()?,
             fault: effect.map(|effect| effect.story),
             longest_silence_ms: tally.longest_silence.as_millis(),
             replica_memory_mib,
+            replica_cores,
             reads,
             payments_audited: acknowledged.count,
             timeline: tally.timeline(),
@@ -162,8 +184,15 @@ impl fmt::Display for Report {
             "largest replica, MiB, by quarter: {:?}",
             self.replica_memory_mib
         )?;
+        writeln!(f, "cores busy on each replica: {:.2?}", self.replica_cores)?;
         writeln!(f, "longest silence: {} ms", self.longest_silence_ms)?;
         writeln!(f, "quiet: {}", self.quiet)?;
+        if let (Some(figures), Some(feed)) = (&self.followed, &self.feed) {
+            writeln!(
+                f,
+                "followed: {figures}\nfrom acknowledgement to feed: {feed}"
+            )?;
+        }
         if let (Some(fault), Some(figures)) = (&self.fault, &self.faulty) {
             writeln!(f, "fault: {fault}\nfaulty: {figures}")?;
         }

@@ -45,6 +45,12 @@ pub struct Traffic {
     /// Channels for each bank [default: 256, or 1 with --peak]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=2048))]
     pub channels: Option<u16>,
+    /// Each bank calls a follower, not the leader
+    #[arg(long)]
+    pub spread: bool,
+    /// Each bank hands its payments one by one to the client's batcher; use with --batch 1
+    #[arg(long, conflicts_with_all = ["peak", "channels"])]
+    pub batcher: bool,
     /// Fixes the payments [default: a new one each time]
     #[arg(long)]
     pub seed: Option<u64>,
@@ -80,6 +86,7 @@ impl Service {
         let client = |bank| {
             let mut settings = from_folder(&cluster.folder, Some(&bank_name(bank)))?;
             settings.patience = LONGEST_OUTAGE;
+            settings.follower = traffic.spread.then_some(bank);
             Ok(Client::new(settings)?)
         };
         let banks = (0..BANKS).map(client).collect::<anyhow::Result<Vec<_>>>();
@@ -108,7 +115,11 @@ impl Service {
         let channels = channels.unwrap_or(if peak { 1 } else { 256 });
         let mut senders = Vec::new();
         for bank in skipped..self.banks.len() {
-            senders.push(self.sender(bank, channels.into()).await?);
+            let sender = self.sender(bank, channels.into()).await?;
+            senders.push(match self.traffic.batcher {
+                true => sender.batching(self.banks[bank].clone()).await?,
+                false => sender,
+            });
         }
         let pace = match peak {
             true => Pace::UpTo(f64::INFINITY),

@@ -26,6 +26,8 @@ pub struct Tally {
     banks: BTreeMap<usize, Range<Instant>>,
     pub first_seqno: Seqno,
     pub checksum: Checksum,
+    /// When each settled payment that [`is_sampled`] was acknowledged.
+    pub samples: Vec<(Seqno, Instant)>,
 }
 
 #[derive(Clone)]
@@ -61,6 +63,7 @@ impl Tally {
             banks: BTreeMap::new(),
             first_seqno: Seqno(u64::MAX),
             checksum: Checksum::default(),
+            samples: Vec::new(),
         }
     }
 
@@ -131,6 +134,11 @@ impl Tally {
             .map(|second| self.figures(second..second + 1))
             .collect()
     }
+}
+
+/// Whether a payment is one of those that are timed into their payees' feeds.
+pub fn is_sampled(seqno: Seqno) -> bool {
+    seqno.0.is_multiple_of(31)
 }
 
 pub fn histogram() -> Histogram<u64> {

@@ -20,7 +20,8 @@ use kedge_restore::Report;
 use serde::Serialize;
 use tempfile::TempDir;
 
-use history::{History, Recipe};
+use history::History;
+pub(super) use history::Recipe;
 
 #[derive(clap::Args)]
 pub struct Arguments {

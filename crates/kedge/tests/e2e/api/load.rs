@@ -1,14 +1,17 @@
 //! The benchmark as a test: whatever the speed, its audit must pass.
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, kedge};
+
+fn audited(flags: &str) -> serde_json::Value {
+    let cluster = Cluster::up("--replicas 3 --snapshot-every 2000");
+    let bench = kedge("bench payments --accounts 500 --rate 700 --seconds 2 --seed 1");
+    let report = bench.words(flags).with("--dir", cluster.dir()).ok();
+    assert!(report["payments_audited"].as_u64() > Some(1000), "{report}");
+    report
+}
 
 fn audited_under(fault: &str) {
-    let cluster = Cluster::up("--replicas 3 --snapshot-every 2000");
-    let bench = crate::harness::kedge(
-        "bench payments --accounts 500 --rate 700 --seconds 2 --seed 1 --fault",
-    );
-    let report = bench.arg(fault).with("--dir", cluster.dir()).ok();
-    assert!(report["payments_audited"].as_u64() > Some(1000), "{report}");
+    audited(&format!("--fault {fault}"));
 }
 
 #[test]
@@ -25,4 +28,24 @@ fn nothing_is_lost_or_doubled_when_every_bank_resends_after_a_recovery() {
 #[test]
 fn every_bank_is_served_beside_one_at_a_hundred_times_its_share() {
     audited_under("greedy-bank");
+}
+
+#[test]
+fn nothing_is_lost_or_doubled_by_batchers_that_call_followers_when_the_leader_dies() {
+    audited("--batch 1 --batcher --spread --fault kill-leader");
+}
+
+#[test]
+fn every_payment_reaches_its_payees_feed() {
+    assert!(audited("--batch 1 --follow replica")["feed"]["payments"].as_u64() > Some(0));
+}
+
+#[test]
+fn timed_statements_add_up() {
+    let report = kedge("bench statements --size 8MB --accounts 500 --recoveries 2 --crashed 0");
+    let report = report.words("--snapshot-every 3000 --samples 10").ok();
+    assert!(
+        report["accounts"][0]["mean_rows"].as_u64() > Some(0),
+        "{report}"
+    );
 }
