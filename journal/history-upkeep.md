@@ -59,7 +59,8 @@ All are from a 32-core machine whose load stood at 90 to 145 from other jobs, so
 processor time is the better guide. `docs/performance/history.md` has the tables.
 
 The scrub is linear: 1.23 ms of processor time for each segment, on the disk and in the archive,
-at 10,040 segments and at 64,854.
+at 10,040 segments and at 64,854, and 1.40 ms at 407,447. Its effect on payments' p99.9 was not
+measured, nor a refill's: at that load the tail belongs to the other jobs.
 
 Refilling 1.5 GB on four replicas, three runs each:
 

@@ -1,5 +1,7 @@
 //! New machines that lean on an archive.
 
+use std::path::PathBuf;
+
 use super::Site;
 use crate::harness::{Caller, Witness, alter, eventually, files_under, scratch};
 
@@ -36,8 +38,12 @@ fn old_machines_retired_once_history_is_complete_leave_no_damaged_copy_as_the_on
     site.prepare("", 0..3);
     let witness = Witness::at(&site.office(), site.urls[..3].to_vec());
     (0..30).for_each(|_| _ = witness.pay(40));
-    site.until_all_say(0..3, "unarchived", 0.into());
-    for path in &files_under(&archive.path().join("ledger"))[..25] {
+    let is_segment = |path: &PathBuf| path.extension().unwrap() == "segment";
+    let old = eventually("the old segments are archived", || {
+        let files = files_under(&archive.path().join("ledger")).into_iter();
+        Some(Vec::from_iter(files.filter(is_segment).take(20))).filter(|old| old.len() == 20)
+    });
+    for path in &old {
         alter(path, |bytes| bytes[2000] ^= 1);
     }
 

@@ -27,7 +27,9 @@ fn until_archived(cluster: &Cluster) {
 fn disks_emptied_three_three_and_one_at_a_time_lose_no_payment() {
     let cluster = Cluster::up("--replicas 7 --banks 1 --snapshot-every 20");
     let witness = Witness::of(&cluster);
-    (0..600).for_each(|_| _ = witness.pay(20));
+    while sealed(&cluster.node("replica1").data).len() < 600 {
+        (0..20).for_each(|_| _ = witness.pay(20));
+    }
     cluster.settle();
     let names = |data: &Path| {
         Vec::from_iter(
@@ -37,7 +39,6 @@ fn disks_emptied_three_three_and_one_at_a_time_lose_no_payment() {
         )
     };
     let history = names(&cluster.node("replica1").data);
-    assert!(history.len() >= 590, "{} segments", history.len());
     for wave in cluster.replicas().chunks(3) {
         wave.iter().for_each(|node| node.kill());
         wave.iter().for_each(|node| node.empty_disk());
