@@ -25,6 +25,8 @@ We guessed that a token must be good once because of forgotten acknowledgements.
 
 The last needs five replicas: with three, the leader alone is the confirmation. With one entry its removal went unnoticed.
 
+A search that mixed a token with a recovery then found a hole in the first design. A replica stops, returns, and is fenced as one of a bare majority that the operator attests. Afterwards it is rolled back to its stop, forgets the fence, and redeems its token with a leader that the recovery never reached. Refusing to count such disks would have broken `--disks-intact` after every clean stop. So the token is also noted outside the data directory, where a fence clears it. Rolling back a whole machine, keys and certificate too, still undoes that.
+
 ## What it does not do
 
 Two replicas that are stopped together, with three down, cannot confirm each other. A token dies with its leader, which is why a leader hands over before it stops.

@@ -109,3 +109,9 @@ Bugs planted one at a time, each against the first 50 seeds:
 The zero is fair: one log that is cut short unnoticed is one rolled-back disk, which the protocol
 survives. The random faults were afterwards given one that aims a forgetful disk at a bare majority;
 the row for the restarted replica was measured with it, and the others without.
+
+## Well-formed false copies
+
+Once damage could mend its checksums, one seed in 250 lost a segment for good. A replica did not check the signatures in its own copy, since rot forges none. Before dropping that copy it found the archive's different, took its own for the true one, and overwrote the only other. Signatures are now checked before a copy goes anywhere or is preferred to another.
+
+Reading peers' files through their handlers broke replay at first: reads come from several threads, which drew on the network's dice in no fixed order and could read the real clock.

@@ -13,36 +13,13 @@ use openraft::ChangeMembers;
 use tokio::time::sleep;
 
 use super::Engine;
+use super::edit::Edit;
 use super::sequencer::Proposal;
 use crate::protocol::{CallRoll, Request as _};
 use crate::rules::quorum::Quorum;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const ROLL_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// One change, and the membership that it was worked out from.
-pub struct Edit {
-    from: Membership,
-    change: ChangeMembers<u64, Member>,
-}
-
-impl Edit {
-    /// Returns once the change is committed, or this replica no longer leads.
-    pub async fn apply(self, engine: &Engine) {
-        if engine.core.log.window.read().membership() != self.from {
-            return;
-        }
-        let deposed = engine.until_leader(|leader| leader != Some(engine.core.host.id));
-        tokio::select! {
-            biased;
-            changed = engine.raft.change_membership(self.change, false) => match changed {
-                Ok(_) => tracing::info!("changed the membership"),
-                Err(error) => tracing::debug!("the membership is not changed yet: {error}"),
-            },
-            () = deposed => {}
-        }
-    }
-}
 
 pub async fn run(engine: Arc<Engine>) {
     loop {

@@ -10,6 +10,7 @@
 
 mod apply;
 mod attest;
+mod edit;
 mod forward;
 mod gate;
 mod guard;
@@ -64,6 +65,8 @@ const MAJORITY_SILENCE: Duration = Duration::from_secs(1);
 
 /// A leader whose block is disputed and uncommitted for this long rebuilds its state.
 const LONGEST_DISPUTE: Duration = Duration::from_secs(3);
+
+type Raft = openraft::Raft<types::Types, apply::Applier>;
 
 /// How far the committed log has been applied.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -163,7 +166,7 @@ pub struct Engine {
     pub seal_progress: watch::Receiver<SealProgress>,
     /// The tokens of replicas that stopped while this one led.
     pub deposits: Mutex<BTreeMap<ReplicaId, Deposit>>,
-    raft: types::Raft,
+    raft: Raft,
     guard: guard::Guard,
     promised_at: Mutex<Option<Instant>>,
     proposals: mpsc::Sender<sequencer::Proposal>,

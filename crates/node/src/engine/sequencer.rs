@@ -21,8 +21,8 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Engine;
+use super::edit::Edit;
 use super::machine::{self, Machine, Responder, next_index};
-use super::members::Edit;
 use super::types::{self, RaftBlock};
 use crate::Refusal;
 

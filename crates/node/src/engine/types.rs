@@ -28,7 +28,6 @@ openraft::declare_raft_types!(
 /// simulation replays. Whatever makes Raft spawn a task must run inside [`Seeded::scope`].
 pub type Seeded = DeterministicRng<TokioRuntime>;
 
-pub type Raft = openraft::Raft<Types, super::apply::Applier>;
 pub type LogId = LogIdOf<Types>;
 pub type RaftEntry = EntryOf<Types>;
 pub type RaftVote = VoteOf<Types>;

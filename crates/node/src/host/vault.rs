@@ -32,6 +32,11 @@ pub trait Vault: Send + Sync {
 
     /// Stores the note durably.
     fn put_operators(&self, note: &OperatorsNote) -> Result<(), Refusal>;
+
+    /// The run whose planned stop no fence has followed, unless that is not known.
+    fn planned_stop(&self) -> Option<u64>;
+
+    fn put_planned_stop(&self, run: Option<u64>) -> Result<(), Refusal>;
 }
 
 /// A [`Vault`] of files named `service-<fingerprint>.key`, in a folder that no other node uses.
@@ -39,6 +44,7 @@ pub struct KeyFolder(pub PathBuf);
 
 const PREFIX: &str = "service-";
 const OPERATORS: &str = "operators";
+const PLANNED_STOP: &str = "planned-stop";
 
 impl KeyFolder {
     fn path(&self, identity: &Fingerprint) -> PathBuf {
@@ -85,6 +91,14 @@ impl Vault for KeyFolder {
 
     fn put_operators(&self, note: &OperatorsNote) -> Result<(), Refusal> {
         Ok(write_note(&LocalDisk::new(&self.0), OPERATORS, note)?)
+    }
+
+    fn planned_stop(&self) -> Option<u64> {
+        read_note(&LocalDisk::new(&self.0), PLANNED_STOP).ok()??
+    }
+
+    fn put_planned_stop(&self, run: Option<u64>) -> Result<(), Refusal> {
+        Ok(write_note(&LocalDisk::new(&self.0), PLANNED_STOP, &run)?)
     }
 }
 

@@ -6,8 +6,7 @@ use std::time::Duration;
 use kedge_store::ReplicaId;
 use kedge_trust::Term;
 
-use super::clearing::SYNC_TIMEOUT;
-use super::roll::Rolls;
+use super::roll::{Rolls, SYNC_TIMEOUT};
 use crate::engine::Engine;
 use crate::protocol::{Permit, Promise, Request, TypedCall};
 use crate::recovery::gather;

@@ -10,7 +10,7 @@ use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::Fingerprint;
 use tokio::time::{Instant, sleep};
 
-use super::roll::{self, ROLL_TIMEOUT, RollWatch, Rolls};
+use super::roll::{self, ROLL_TIMEOUT, RollWatch, Rolls, SYNC_TIMEOUT};
 use super::{Phase, Replica, Running, campaign, loss, planned_stop};
 use crate::Refusal;
 use crate::engine::{Ending, Engine};
@@ -28,8 +28,6 @@ const SILENCE: Duration = Duration::from_secs(2);
 const START_SPREAD: Duration = Duration::from_millis(500);
 /// No roll call begins this soon after a promise to another, which is probably still under way.
 const ROLL_CALL_TIME: Duration = Duration::from_millis(500);
-/// For a call that ends in a sync.
-pub const SYNC_TIMEOUT: Duration = Duration::from_secs(3);
 
 const WAY_ON: &str = "Start them; if their disks are lost, run a recovery";
 

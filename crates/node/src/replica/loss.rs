@@ -10,7 +10,7 @@ use kedge_store::ReplicaId;
 use kedge_trust::{BlockHeader, Fingerprint, Seqno, Term};
 use tokio::time::{sleep, timeout};
 
-use super::clearing::SYNC_TIMEOUT;
+use super::roll::SYNC_TIMEOUT;
 use super::{Replica, Running};
 use crate::Refusal;
 use crate::protocol::{Checkpoint, Compare, ReportLoss, Request};

@@ -10,10 +10,10 @@ use kedge_store::{EntryId, ReplicaId};
 use tokio::time::timeout;
 
 use super::Replica;
-use super::clearing::SYNC_TIMEOUT;
-use super::roll::{self, ROLL_TIMEOUT, RollWatch, Rolls};
+use super::roll::{self, ROLL_TIMEOUT, RollWatch, Rolls, SYNC_TIMEOUT};
 use crate::Refusal;
 use crate::engine::Engine;
+use crate::host::Host;
 use crate::protocol::{LeaveToken, Redeem, Request};
 use crate::rules::clearance::Clearance;
 use crate::rules::planned_stop::{self, Token};
@@ -72,11 +72,24 @@ pub async fn leave(engine: &Engine) -> Option<()> {
         leader.name
     );
     offload(move || {
+        host.setup.vault.put_planned_stop(Some(token.run)).ok()?;
         host.durable_state
             .update(|state| state.planned_stop = Some(token.run))
             .ok()
     })
     .await
+}
+
+/// Makes any token useless, outside the data directory, before a fence is raised. Blocks.
+///
+/// A replica stops, returns, and is fenced as one of a bare majority of disks. It is rolled back to
+/// its stop, and redeems its token. The old service then acknowledges what the recovery lacks.
+pub fn void(host: &Host) -> Result<(), Refusal> {
+    let vault = &host.setup.vault;
+    match vault.planned_stop().is_some() {
+        true => vault.put_planned_stop(None),
+        false => Ok(()),
+    }
 }
 
 /// Shows the leader this disk's token, if it has one. Gives the entry that will clear the replica.
@@ -87,6 +100,10 @@ pub async fn redeem(engine: &Engine, leader: &Member) -> Option<EntryId> {
         .get()
         .planned_stop
         .filter(|_| engine.log_summary().counts)?;
+    let vault = host.setup.vault.clone();
+    offload(move || vault.planned_stop())
+        .await
+        .filter(|unfenced| *unfenced == run)?;
     let call = Redeem {
         token: token(engine, run),
         start: host.start,

@@ -22,6 +22,8 @@ use crate::protocol::{CallRoll, Request, Roll};
 use crate::rules::roll_call::Presence;
 
 pub const ROLL_TIMEOUT: Duration = Duration::from_millis(500);
+/// For a call that ends in a sync.
+pub const SYNC_TIMEOUT: Duration = Duration::from_secs(3);
 /// The pause before a replica is asked again grows from one to the other as a wait goes on.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);

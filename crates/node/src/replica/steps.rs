@@ -61,6 +61,7 @@ pub fn change_fence(
     identity: Fingerprint,
     change: impl FnOnce(&mut Fence<Successor>) -> Result<(), Outbid>,
 ) -> Result<(), Refusal> {
+    super::planned_stop::void(host)?;
     host.durable_state.update(|durable_state| {
         durable_state.check_current(&identity)?;
         Ok(change(durable_state.fences.entry(identity).or_default())?)

@@ -339,6 +339,25 @@ fn a_planned_stops_token_is_void_once_the_replica_has_returned_without_it() {
 }
 
 #[test]
+fn a_planned_stops_token_does_not_outlive_a_fence() {
+    let budget = Budget {
+        entries: 1,
+        planned_stops: 1,
+        relapses: 1,
+        recoveries: 1,
+        ..Budget::default()
+    };
+    check(
+        Scenario {
+            budget,
+            goals: &[REDEEMED, RECOVERED],
+            ..quiet()
+        },
+        &[(FencingVoidsTheToken, NOTHING_LOST)],
+    );
+}
+
+#[test]
 fn beyond_the_promises_no_good_disk_drops_a_committed_entry_in_silence() {
     let budget = Budget {
         campaigns: 1,

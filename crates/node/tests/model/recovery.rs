@@ -93,6 +93,13 @@ impl Protocol {
         require(replica.surveys[attempt].is_none())?;
         let store = &mut replica.disk[anchor];
         store.fence = Some(self.raised(store, ballot)?);
+        if let Some(stop) = replica
+            .stop
+            .as_mut()
+            .filter(|_| self.keeps(FencingVoidsTheToken))
+        {
+            stop.deposit = None;
+        }
         replica.surveys[attempt] = Some(DiskReport {
             store: Store {
                 vote: Store::empty().vote,

@@ -19,6 +19,8 @@ pub enum Safeguard {
     TokenIsGoodOnce,
     /// A leader that vouches in the usual way drops the token.
     VouchingVoidsTheToken,
+    /// A fence voids the token, in a place that is not rolled back with the disk.
+    FencingVoidsTheToken,
     /// Cleared replicas confirm that the leader who holds a token still leads.
     TokenNeedsConfirming,
     /// A disk that counts keeps what it knows to be committed.

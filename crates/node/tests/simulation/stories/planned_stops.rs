@@ -1,5 +1,7 @@
 //! Three of seven replicas are down, and a fourth restarts.
 
+use kedge_node::recovery::Milestone;
+
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;
 use crate::world::{SECOND, World};
@@ -65,6 +67,43 @@ fn a_disk_that_is_rolled_back_to_its_stop_cannot_use_its_token_again() {
         world.assert_closed();
         assert!(!world.is_open(left[1]));
         world.finish();
+    });
+}
+
+#[test]
+fn a_disk_that_is_rolled_back_past_its_fence_has_no_token() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = busy(seed, 3);
+        let ranks = world.by_rank();
+        let (leader, returning) = (ranks[0], ranks[1]);
+        world.stop_cleanly(returning);
+        let stopped = world.machines[returning].disk.backup();
+        world.isolate(&[leader]);
+        world.start([returning]);
+        world.run_for(SECOND);
+        let mut plan = world.operator.plan();
+        plan.attestation.disks_intact = true;
+        plan.replicas = Some(
+            ranks[1..]
+                .iter()
+                .map(|place| world.machines[*place].member.clone())
+                .collect(),
+        );
+        world.operator.begin(plan, Some(Milestone::Fence));
+        world.expect("the command dies", |world| !world.operator.is_busy());
+        assert!(
+            world
+                .status(returning)
+                .message
+                .unwrap()
+                .contains("recovery")
+        );
+
+        world.machines[returning].swap_disk(stopped);
+        world.net.heal();
+        world.isolate(&[leader, returning]);
+        world.start([returning]);
+        world.assert_closed();
     });
 }
 

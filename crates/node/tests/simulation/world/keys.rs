@@ -15,6 +15,7 @@ pub struct MemoryVault {
     random: Mutex<StdRng>,
     keys: Mutex<BTreeMap<Fingerprint, String>>,
     operators: Mutex<Option<OperatorsNote>>,
+    planned_stop: Mutex<Option<u64>>,
 }
 
 impl MemoryVault {
@@ -23,6 +24,7 @@ impl MemoryVault {
             random: StdRng::seed_from_u64(seed).into(),
             keys: Mutex::default(),
             operators: Mutex::default(),
+            planned_stop: Mutex::default(),
         }
     }
 
@@ -54,6 +56,15 @@ impl Vault for MemoryVault {
 
     fn operators(&self) -> Result<Option<OperatorsNote>, Refusal> {
         Ok(self.operators.lock().clone())
+    }
+
+    fn planned_stop(&self) -> Option<u64> {
+        *self.planned_stop.lock()
+    }
+
+    fn put_planned_stop(&self, run: Option<u64>) -> Result<(), Refusal> {
+        *self.planned_stop.lock() = run;
+        Ok(())
     }
 
     fn put_operators(&self, note: &OperatorsNote) -> Result<(), Refusal> {
