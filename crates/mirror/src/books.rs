@@ -45,6 +45,10 @@ impl ReadState for Applied {
 }
 
 impl Applied {
+    pub fn links(&self) -> Vec<kedge_trust::Link> {
+        self.executor.read().state().links().to_vec()
+    }
+
     /// The only nodes whose word on a commit point counts, once the books are the anchor's own.
     pub fn replicas(&self) -> Option<Vec<Member>> {
         self.own.map(|own| own.confirmers(&self.directory))

@@ -203,6 +203,17 @@ impl Service for Mirror {
         issued.map(|(_, certificate)| certificate)
     }
 
+    fn lineage(&self, from: Option<Fingerprint>) -> Result<kedge_trust::Lineage, Refusal> {
+        let (anchor, applied) = (&self.swarm.anchor, self.books.applied());
+        let applied = applied.filter(|applied| applied.replicas().is_some());
+        let (applied, own) = (applied.ok_or_else(not_ready)?, anchor.fingerprint());
+        let (from, links) = (from.unwrap_or(own), applied.links());
+        match kedge_trust::links_between(&links, from, anchor) {
+            Some(links) => Ok(applied.directory.lineage().lineage(anchor, links)),
+            None => Err(kedge_node::service::no_ancestor(from, own)),
+        }
+    }
+
     async fn submit(
         &self,
         _key: Fingerprint,

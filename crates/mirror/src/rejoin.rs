@@ -80,6 +80,10 @@ impl Service for MirrorNode {
         self.mirror.load().certificate()
     }
 
+    fn lineage(&self, from: Option<Fingerprint>) -> Result<kedge_trust::Lineage, Refusal> {
+        self.mirror.load().lineage(from)
+    }
+
     async fn submit(&self, key: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {
         self.mirror.load_full().submit(key, request).await
     }

@@ -67,6 +67,7 @@ pub enum Code {
     HistoryIncomplete,
     NotChecked,
     NotArchived,
+    HandOutCertificate,
 
     // Following a recovery.
     LossAccepted,

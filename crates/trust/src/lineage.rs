@@ -7,6 +7,8 @@
 //! Any node may supply the [`Lineage`], and none is trusted. Endorsements prove nothing forwards,
 //! since anyone can mint one: here they only say why a person must decide.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -165,6 +167,39 @@ impl Lineage {
             Ok(claimed)
         } else {
             Err(invalid(foreign()))
+        }
+    }
+
+    /// The part from the identity `from` on, if that is in it.
+    pub fn since(&self, from: Fingerprint) -> Option<Self> {
+        let anchor = Anchor::from_pem(self.certificate.as_bytes()).ok()?;
+        let links = crate::links_between(&self.links, from, &anchor)?;
+        Some(Self::along(
+            &anchor,
+            links,
+            &self.rosters,
+            &self.successions,
+        ))
+    }
+
+    /// Picks out what belongs to `links`, which are oldest first and lead to `anchor`.
+    pub(crate) fn along(
+        anchor: &Anchor,
+        links: &[Link],
+        rosters: &[Signed<Roster>],
+        successions: &[Signed<Succession>],
+    ) -> Self {
+        let parents = links
+            .iter()
+            .map(|link| link.claims().previous.fingerprint());
+        let identities = BTreeSet::from_iter(parents.chain([anchor.fingerprint()]));
+        let is_of_one = |roster: &&Signed<Roster>| identities.contains(&roster.statement.identity);
+        let is_by_one = |signed: &&Signed<Succession>| links.contains(&signed.statement.link);
+        Self {
+            certificate: anchor.pem().into(),
+            links: links.to_vec(),
+            rosters: rosters.iter().filter(is_of_one).cloned().collect(),
+            successions: successions.iter().filter(is_by_one).cloned().collect(),
         }
     }
 

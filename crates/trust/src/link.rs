@@ -43,7 +43,7 @@ pub struct Endorsement {
 
 /// How a recovery showed that it had every acknowledged transaction: `disks` of the last
 /// membership's `of` took part.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Completeness {
     /// One more than a majority, or all.
@@ -108,6 +108,13 @@ impl Completeness {
 }
 
 impl Endorsement {
+    /// Whether it admits nothing that a person must decide on.
+    pub fn may_be_followed(&self) -> bool {
+        use Completeness::{MajorityRunning, Quorum};
+        matches!(self.completeness, Quorum { .. } | MajorityRunning { .. })
+            && !self.operators_replaced
+    }
+
     /// If transactions of the parent were lost: the last seqno up to which none was. A drill's copy
     /// ends wherever its backup did, which to a reader is a loss like any other.
     pub fn lost_after(&self) -> Option<Seqno> {

@@ -95,18 +95,7 @@ impl LineageRecords {
 
     /// What leads to `anchor` along `links`, which are oldest first and end in its own.
     pub fn lineage(&self, anchor: &Anchor, links: &[Link]) -> Lineage {
-        let parents = links
-            .iter()
-            .map(|link| link.claims().previous.fingerprint());
-        let identities = Vec::from_iter(parents.chain([anchor.fingerprint()]));
-        let is_wanted = |roster: &&Signed<Roster>| identities.contains(&roster.statement.identity);
-        let successions = links.iter().filter_map(|link| self.succession_by(link));
-        Lineage {
-            certificate: anchor.pem().into(),
-            links: links.to_vec(),
-            rosters: self.rosters.iter().filter(is_wanted).cloned().collect(),
-            successions: successions.cloned().collect(),
-        }
+        Lineage::along(anchor, links, &self.rosters, &self.successions)
     }
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use ciborium::Value;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fingerprint, Hash, LedgerId, Signed, Statement, envelope};
+use crate::{Completeness, Fingerprint, Hash, LedgerId, Signed, Statement, envelope};
 
 /// The replicas of one identity, from one change to the next.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -100,6 +100,15 @@ impl Roster {
     /// Whether `signers` are one more than a majority, or all.
     pub fn has_spare_majority(&self, signers: &BTreeSet<Fingerprint>) -> bool {
         self.reaches(signers, spare_majority)
+    }
+
+    /// Whether `signers` are enough for a succession whose link claims `completeness`.
+    pub fn makes_final(&self, completeness: Completeness, signers: &BTreeSet<Fingerprint>) -> bool {
+        match completeness {
+            Completeness::Quorum { .. } => self.has_spare_majority(signers),
+            Completeness::MajorityRunning { .. } => self.has_majority(signers),
+            _ => false,
+        }
     }
 
     fn reaches(&self, signers: &BTreeSet<Fingerprint>, needed: fn(usize) -> usize) -> bool {

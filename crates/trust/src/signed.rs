@@ -140,6 +140,13 @@ impl<T: Statement> Signed<T> {
         }
     }
 
+    pub fn by(key: &OwnKey, statement: T) -> Self {
+        Self {
+            signatures: vec![key.sign(&statement)],
+            statement,
+        }
+    }
+
     /// The different keys that have signed it.
     pub fn signers(&self) -> BTreeSet<Fingerprint> {
         let signatures = self.signatures.iter().take(MOST_SIGNATURES);

@@ -6,7 +6,7 @@
 use ciborium::Value;
 use serde::{Deserialize, Serialize};
 
-use crate::{Anchor, Completeness, Fingerprint, Hash, Link, Roster, Signed, Statement, envelope};
+use crate::{Anchor, Fingerprint, Hash, Link, Roster, Signed, Statement, envelope};
 
 /// What each of the parent's replicas signs when it records a successor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,11 +57,7 @@ impl Signed<Succession> {
         let first_counted = rosters.len().checked_sub(1 + usize::from(*mid_change));
         let counted = &rosters[first_counted.ok_or("it names a change that there was not")?..];
         let signers = self.signers();
-        let is_final = |roster: &&Roster| match link.claims().completeness {
-            Completeness::Quorum { .. } => roster.has_spare_majority(&signers),
-            Completeness::MajorityRunning { .. } => roster.has_majority(&signers),
-            _ => false,
-        };
+        let is_final = |roster: &&Roster| roster.makes_final(link.claims().completeness, &signers);
         if !counted.iter().all(is_final) {
             return Err("too few of its parent's replicas have signed it".into());
         }

@@ -172,6 +172,10 @@ impl Service for Node {
         self.script.lock().certificate.clone()
     }
 
+    fn lineage(&self, _: Option<Fingerprint>) -> Result<kedge_trust::Lineage, Refusal> {
+        Err(Refusal::catching_up("it keeps no ledger"))
+    }
+
     async fn submit(&self, _: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {
         let Request::Payments(batch) = request else {
             unimplemented!("only banks call")

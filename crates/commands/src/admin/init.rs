@@ -11,8 +11,7 @@ use kedge_books::{Change, Member, Signer};
 use kedge_node::config::{ClusterConfig, Machine, NodeConfig, NodeRole, OperatorConfig};
 use kedge_node::host::KeyFolder;
 use kedge_node::replica;
-use kedge_restore::FirstSegment;
-use kedge_store::{LocalDisk, Membership};
+use kedge_store::LocalDisk;
 use kedge_trust::{Anchor, Code, Epoch, LedgerId, ServiceKey};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -138,10 +137,8 @@ pub fn found(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<()> {
         ledger: LedgerId::generate(),
         epoch: Epoch(0),
     };
-    let membership = Membership::of(operator.replicas.iter().cloned());
-    let mut changes = admissions(folder, cluster)?;
-    changes.extend(operator.replicas.iter().cloned().map(Change::AddReplica));
-    let opening = FirstSegment::genesis(&signer, membership, changes)?;
+    let changes = admissions(folder, cluster)?;
+    let (opening, anchor) = replica::genesis(&signer, &operator.replicas, changes)?;
     operator.replicas.par_iter().try_for_each(|member| {
         let node = folder.node(&member.name);
         let (disk, vault) = (
@@ -151,7 +148,6 @@ pub fn found(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<()> {
         replica::found(disk, &vault, member.key, &signer.key, &opening)
             .with_context(|| format!("cannot write the genesis record of {}", member.name))
     })?;
-    let anchor = signer.key.anchor(signer.ledger, signer.epoch);
     hand_out(
         folder,
         &[operator.replicas, operator.mirrors].concat(),

@@ -141,6 +141,7 @@ impl Node {
         Ok(Self::Replica(Replica::start(host::Setup {
             name,
             key: key.fingerprint(),
+            own_key: kedge_trust::OwnKey::from_pem(folder::read(&config.key)?.as_ref())?,
             spki: key.spki(),
             secret: key.secret(),
             host: host_and_port(&config.url)?.0,

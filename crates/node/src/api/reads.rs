@@ -9,7 +9,7 @@ use axum::extract::{self, Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use kedge_books::Transaction;
-use kedge_trust::{Checkpoint, Seqno};
+use kedge_trust::{Checkpoint, Fingerprint, Lineage, Seqno};
 use kedge_wire::{
     Account, AccountParameters, Accounts, AccountsParameters, CHECKPOINT_HEADER, ChannelPosition,
     Channels, CheckpointParameters, Listing, MAX_PAGE, Recoveries, SignedCheckpoint, Status,
@@ -162,6 +162,26 @@ pub(super) async fn chain(
         Query::History(HistoryQuery::Sidecar(Seqno(parameters?.seqno))),
     )
     .await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct SuccessionParameters {
+    /// The fingerprint of the certificate that the caller holds; by default, this node's own.
+    #[param(value_type = Option<String>)]
+    from: Option<Fingerprint>,
+}
+
+/// The rosters and successions from that identity to this node's. They prove themselves, so the
+/// caller need not verify this node's certificate first.
+#[utoipa::path(get, path = "/v1/succession", tag = "node", params(SuccessionParameters),
+    responses((status = 200, body = Object, description = "As in docs/formats/succession.md")))]
+pub(super) async fn succession(
+    State(api): State<Arc<Api>>,
+    _: Observer,
+    parameters: Parameters<SuccessionParameters>,
+) -> Result<Json<Lineage>, ApiError> {
+    Ok(Json(api.service.lineage(parameters?.from)?))
 }
 
 /// How this node is. It answers even while it serves nothing else.

@@ -45,6 +45,7 @@ pub(super) fn router(api: Arc<Api>) -> Router {
             "/v1/recoveries/{epoch}/acknowledge",
             post(writes::acknowledge),
         )
+        .route("/v1/succession", get(reads::succession))
         .route("/v1/status", get(reads::status))
         .route("/v1/openapi.json", get(description))
         .route("/metrics", get(metrics::metrics))
@@ -121,6 +122,7 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
         reads::receipt,
         reads::chain,
         reads::directory,
+        reads::succession,
         reads::status,
         description,
         metrics::metrics,

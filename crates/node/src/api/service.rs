@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use kedge_books::{Principal, Request};
-use kedge_trust::{Fingerprint, Seqno};
+use kedge_trust::{Code, Fingerprint, Lineage, Seqno};
 pub use kedge_wire::{Progress, Readiness, Role, Status};
 
 use super::query::{Answer, Query};
@@ -19,6 +19,15 @@ pub enum PeerStanding {
     Unknown,
 }
 
+/// The answer to a caller who asks for the lineage from an identity that is not in it.
+pub fn no_ancestor(from: Fingerprint, own: Fingerprint) -> Refusal {
+    let message = format!(
+        "identity {from} is not among those that led to this node's, {own}; check the certificate, \
+         or ask another node"
+    );
+    Refusal::new(Code::NotFound, message)
+}
+
 /// A running node, apart from its sockets.
 #[async_trait]
 pub trait Service: Send + Sync + 'static {
@@ -32,6 +41,10 @@ pub trait Service: Send + Sync + 'static {
 
     /// The DER certificate that the anchor's key issued for this node's own key, once it has one.
     fn certificate(&self) -> Option<Vec<u8>>;
+
+    /// The rosters and successions from the identity `from`, or else this node's own, to this node's.
+    /// It may lag, and the caller verifies all of it.
+    fn lineage(&self, from: Option<Fingerprint>) -> Result<Lineage, Refusal>;
 
     /// Applies a request. `Ok` is the acknowledgement. After `outcome_unknown` it may have been
     /// applied; after any other refusal it never will be. The leader refuses with `unknown_key`

@@ -2,6 +2,7 @@
 //!
 //! Any leader can pick this up at any point, since each step is worked out afresh from the two. A
 //! new replica first only listens, and votes once it is cleared, so its disk counts from the start.
+//! The voters change only once a majority of the roster has signed the next, and that is committed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use kedge_books::Member;
 use kedge_store::{Membership, ReplicaId};
+use kedge_trust::{Roster, RosterEntry};
 use openraft::ChangeMembers;
 use tokio::time::sleep;
 
@@ -66,10 +68,12 @@ async fn next_change(engine: &Engine, now: &Membership) -> Option<ChangeMembers<
             next.insert(*id);
         }
     }
+    if next != *voters && !would_work(engine, &next, &wanted).await {
+        return None;
+    }
+    let has_roster = record_roster(engine, voters, next.iter().map(|id| wanted[id])).await;
     if next != *voters {
-        return would_work(engine, &next, &wanted)
-            .await
-            .then(|| ChangeMembers::ReplaceAllVoters(raw(&next)));
+        return has_roster.then(|| ChangeMembers::ReplaceAllVoters(raw(&next)));
     }
     let unwanted: BTreeSet<_> = now
         .members
@@ -78,6 +82,24 @@ async fn next_change(engine: &Engine, now: &Membership) -> Option<ChangeMembers<
         .filter(|id| !wanted.contains_key(id))
         .collect();
     (!unwanted.is_empty()).then(|| ChangeMembers::RemoveNodes(raw(&unwanted)))
+}
+
+/// Makes `next` the roster. Says whether the voters may now change to it.
+///
+/// Voters that are not the roster already, as after changes in format 1, do not wait for signatures
+/// that may never come. Until the two agree again, no replica signs a succession.
+async fn record_roster<'a>(
+    engine: &Engine,
+    voters: &BTreeSet<ReplicaId>,
+    next: impl Iterator<Item = &'a Member>,
+) -> bool {
+    let Some(current) = engine.roster() else {
+        return true;
+    };
+    let entries = next.map(RosterEntry::from).collect();
+    let next = Roster::after(Some(&current), current.ledger, current.identity, entries);
+    let are_in_step = *voters == current.keys().iter().map(ReplicaId::of).collect();
+    next.replicas == current.replicas || engine.change_roster(&current, next).await || !are_in_step
 }
 
 /// A change to voters of whom no majority is at work would stop the service, so it waits.

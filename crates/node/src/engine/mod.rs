@@ -14,6 +14,7 @@ mod edit;
 mod forward;
 mod gate;
 mod guard;
+mod lineage;
 mod listing;
 mod log;
 mod machine;
@@ -48,6 +49,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
+pub use lineage::changes_between;
 pub use sealer_task::SealProgress;
 pub use start::Loaded;
 
@@ -308,6 +310,12 @@ impl Engine {
         let first = applied.map_or(0, |applied| applied.index.0 + 1);
         let window = self.core.log.window.read();
         window.range(first..u64::MAX).cloned().collect()
+    }
+
+    /// The tree's root at the end of the log.
+    pub fn last_root(&self) -> Option<kedge_trust::Hash> {
+        let window = self.core.log.window.read();
+        Some(window.checkpoint_at(window.last_seqno())?.root)
     }
 
     pub fn sealed_end(&self) -> Option<(EntryId, Seqno)> {

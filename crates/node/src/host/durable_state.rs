@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use kedge_store::{Disk, SET_ASIDE, read_doubled_note, write_doubled_note};
-use kedge_trust::{Code, Fingerprint};
+use kedge_trust::{Anchor, Code, Fingerprint, Lineage};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +22,7 @@ use crate::Refusal;
 use crate::protocol::Successor;
 use crate::rules::clearance::Candidacy;
 use crate::rules::discard::Loss;
-use crate::rules::fence::Fence;
+use crate::rules::fence::{Ballot, Fence};
 
 const FILE: &str = "standing";
 
@@ -47,6 +47,12 @@ pub struct DurableState {
     /// A loss under this identity, which only a recovery gets past.
     #[serde(default)]
     pub loss: Option<(Fingerprint, Loss)>,
+    /// For an identity, the ballot of its last record that this replica had no doubt of.
+    #[serde(default)]
+    pub checked: BTreeMap<Fingerprint, Ballot>,
+    /// The last steps that lead to an identity, as they stood when it began.
+    #[serde(default)]
+    pub lineages: BTreeMap<Fingerprint, Lineage>,
 }
 
 impl DurableState {
@@ -62,7 +68,33 @@ impl DurableState {
             peers: None,
             planned_stop: None,
             loss: None,
+            checked: BTreeMap::new(),
+            lineages: BTreeMap::new(),
         }
+    }
+
+    /// Keeps `lineage`, unless one with more successions is known for its identity.
+    pub fn note_lineage(&mut self, lineage: Lineage) {
+        let Ok(anchor) = Anchor::from_pem(lineage.certificate.as_bytes()) else {
+            return;
+        };
+        let known = self.lineages.get(&anchor.fingerprint());
+        if known.is_none_or(|known| known.successions.len() < lineage.successions.len()) {
+            self.lineages.insert(anchor.fingerprint(), lineage);
+        }
+    }
+
+    /// Where the service has gone from `identity`, if it has gone on without the replica `own`.
+    /// One that goes with it says nothing until it has the new anchor.
+    pub fn onward(&self, identity: &Fingerprint, own: &Fingerprint) -> Option<&Lineage> {
+        let leads_away = |lineage: &&Lineage| {
+            let last = lineage.successions.last().map(|last| &last.statement.link);
+            last == lineage.links.last()
+                && descends(lineage, identity)
+                && (lineage.rosters.last()).is_some_and(|last| !last.statement.keys().contains(own))
+        };
+        let epoch = |lineage: &&Lineage| lineage.links.last().map(|link| link.claims().epoch);
+        self.lineages.values().filter(leads_away).max_by_key(epoch)
     }
 
     pub fn loss(&self, identity: &Fingerprint) -> Option<&Loss> {
@@ -96,7 +128,15 @@ impl DurableState {
             .retain(|earlier| !self.retired.contains(earlier));
         self.fences
             .retain(|earlier, _| !self.retired.contains(earlier));
+        self.checked
+            .retain(|under, _| self.fences.contains_key(under));
+        self.lineages
+            .retain(|of, lineage| *of == identity || descends(lineage, &identity));
     }
+}
+
+fn descends(lineage: &Lineage, from: &Fingerprint) -> bool {
+    (lineage.links.iter()).any(|link| link.claims().previous.fingerprint() == *from)
 }
 
 pub fn stale(supplied: &Fingerprint, found: &Fingerprint) -> Refusal {
@@ -190,7 +230,6 @@ mod tests {
     use kedge_trust::Term;
 
     use super::*;
-    use crate::rules::fence::Ballot;
 
     const GOLDEN: &[u8] = include_bytes!("../../tests/golden/v1/standing");
     const GOLDEN_2: &[u8] = include_bytes!("../../tests/golden/v2/standing");
@@ -215,6 +254,8 @@ mod tests {
         let successor = Successor {
             certificate: "a certificate".into(),
             replicas: vec![replica],
+            lineage: None,
+            grounds: None,
         };
         let fence = durable_state.fences.entry(IDENTITY).or_default();
         fence

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kedge_books::Member;
 use kedge_store::{Archive, Disk, FileSource};
-use kedge_trust::{Fingerprint, Time};
+use kedge_trust::{Fingerprint, OwnKey, Time};
 
 use super::Vault;
 use crate::feed::Subscriber;
@@ -15,6 +15,8 @@ pub struct Setup {
     pub name: String,
     /// The fingerprint of the node's own key.
     pub key: Fingerprint,
+    /// That key, for statements that only this replica can make.
+    pub own_key: OwnKey,
     /// That key's SubjectPublicKeyInfo, and the host that its HTTPS certificate names.
     pub spki: Vec<u8>,
     pub host: String,

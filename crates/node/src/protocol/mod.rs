@@ -6,6 +6,7 @@ mod connection;
 mod consensus;
 mod request;
 mod service;
+pub mod statements;
 pub mod steps;
 
 use std::time::Duration;

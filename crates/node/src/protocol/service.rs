@@ -2,7 +2,7 @@
 
 use kedge_store::{EntryId, ReplicaId};
 pub use kedge_trust::Checkpoint;
-use kedge_trust::{Evidence, Fingerprint, Seqno, Term};
+use kedge_trust::{Evidence, Fingerprint, Roster, Seqno, Signature, Term};
 use serde::{Deserialize, Serialize};
 
 use super::request::requests;
@@ -27,6 +27,7 @@ requests! {
         Submit(Submit) -> Vec<Result<Acknowledgement, crate::Refusal>>,
         Confirm(Confirm) -> EntryId,
         Evidence(OwnEvidence) -> Option<Evidence>,
+        SignRoster(SignRoster) -> Signature,
     }
 }
 
@@ -101,6 +102,10 @@ pub struct Acknowledgement {
 /// Asks for a commit point that covers everything acknowledged before this call.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Confirm;
+
+/// Asks the replica to sign the next roster with its own key.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SignRoster(pub Roster);
 
 /// Asks what the replica itself computed for the cut at this seqno.
 #[derive(Debug, Serialize, Deserialize)]

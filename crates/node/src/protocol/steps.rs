@@ -6,12 +6,13 @@ use bytes::Bytes;
 use kedge_books::{Change, Member};
 use kedge_restore::{FirstSegment, Report, Warning};
 use kedge_store::{Entry, EntryId};
-use kedge_trust::{Code, Completeness, Hash, Seqno, Term};
+use kedge_trust::{Code, Completeness, Hash, Lineage, Seqno, Signature, Signed, Term};
 use kedge_wire::Progress;
 use serde::{Deserialize, Serialize};
 
 use super::Start;
 use super::request::requests;
+use super::statements::{FencedDisk, Grounds, Installation};
 use crate::Refusal;
 use crate::rules::disks::LogSummary;
 use crate::rules::fence::{Ballot, Fence};
@@ -27,8 +28,9 @@ requests! {
         Prepare(Prepare) -> Prepared,
         Watch(Watch) -> Vitals,
         Mint(Mint) -> Minted,
-        Install(Install) -> (),
-        Record(Record) -> (),
+        Install(Install) -> Option<Signature>,
+        Record(Record) -> Verdict,
+        Deliver(Deliver) -> (),
         Open(Open) -> (),
         AwaitOpen(AwaitOpen) -> (),
         AwaitArchive(AwaitArchive) -> (),
@@ -105,9 +107,12 @@ pub struct Mint {
     pub changes: Vec<Change>,
     /// The opening block revokes every older operator and bank key.
     pub replace_keys: bool,
+    /// What the fenced replicas have noted, which the ledger may lack.
+    pub lineages: Vec<Lineage>,
 }
 
-/// Answered once the new epoch is durable on this disk, and still closed.
+/// Answered once the new epoch is durable on this disk, and still closed. The answer signs the
+/// [`Installation`], if its minter has.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Install {
     pub ballot: Ballot,
@@ -121,7 +126,16 @@ pub struct Record {
     pub ballot: Ballot,
     pub start: Start,
     pub successor: Successor,
+    /// Those of this attempt's fences.
+    pub reports: Vec<Signed<FencedDisk>>,
 }
+
+/// A replica's signature on the succession, or why it gives none.
+pub type Verdict = Result<Signature, String>;
+
+/// Hands over the lineage of a successor that is final. Answered once it is durable.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Deliver(pub Lineage);
 
 /// The operator has published this certificate, and supplies it as the replica's anchor.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -129,6 +143,8 @@ pub struct Open {
     pub certificate: String,
     /// This replica calls the roll without waiting for stragglers.
     pub first: bool,
+    /// For a replica that was too slow for the delivery.
+    pub lineage: Option<Lineage>,
 }
 
 /// Answered once the replica has applied a committed entry of this identity. Changes nothing.
@@ -156,6 +172,8 @@ pub struct Choices {
 pub struct DiskReport {
     pub start: Start,
     pub log_summary: Option<LogSummary>,
+    /// The tree's root at the log's end.
+    pub root: Option<Hash>,
     /// The log's newest membership.
     pub members: Vec<Member>,
     /// The replicas that the directory lists at the log's end, as far as shows without a restore.
@@ -167,6 +185,9 @@ pub struct DiskReport {
     pub saw_replaced: bool,
     /// What is wrong with this disk, or with this identity.
     pub trouble: Option<Refusal>,
+    /// Behind a fence only: the replica's word on all this, and what it has noted of the lineage.
+    pub signed: Option<Signed<FencedDisk>>,
+    pub lineage: Option<Lineage>,
 }
 
 impl DiskReport {
@@ -240,6 +261,10 @@ impl Prepared {
 pub struct Minted {
     pub certificate: String,
     pub opening: FirstSegment,
+    /// The last steps that lead to it, but for its own succession.
+    pub lineage: Lineage,
+    /// Signed by the minter.
+    pub installation: Signed<Installation>,
 }
 
 /// The identity that follows a fenced one, and where its disks are.
@@ -247,6 +272,11 @@ pub struct Minted {
 pub struct Successor {
     pub certificate: String,
     pub replicas: Vec<Member>,
+    /// As minted. No signature on its own succession is ever stored with a record.
+    #[serde(default)]
+    pub lineage: Option<Lineage>,
+    #[serde(default)]
+    pub grounds: Option<Grounds>,
 }
 
 impl RecoveryStep {
@@ -262,6 +292,7 @@ impl RecoveryStep {
             | Self::Search(_)
             | Self::Rehearse(_)
             | Self::Watch(_)
+            | Self::Deliver(_)
             | Self::Open(_)
             | Self::AwaitOpen(_)
             | Self::AwaitArchive(_) => None,

@@ -5,20 +5,22 @@ use std::collections::BTreeSet;
 use futures::future::try_join;
 use kedge_books::Member;
 use kedge_store::ReplicaId;
-use kedge_trust::Anchor;
+use kedge_trust::{Anchor, Lineage};
 use tokio::time::{Instant, sleep};
 use tracing::info;
 
 use super::choose_log::{self, Reports};
 use super::fenced::Fenced;
+use super::gather::{Asking, Gathered};
 use super::look::{self, LONGEST_GRACE, Seen};
 use super::new_replicas::{self, NewReplicas};
 use super::outcome::{Outcome, Stopwatch};
-use super::roster::{Roster, Round, STALL_TIMEOUT, WATCH_INTERVAL};
-use super::{AnchorFile, Milestone, refusals};
+use super::roster::{Roster, Round, STALL_TIMEOUT, WATCH_INTERVAL, id_of};
+use super::{AnchorFile, Milestone, refusals, succession};
 use crate::Refusal;
-use crate::protocol::steps::RaiseFence;
+use crate::protocol::steps::{Deliver, RaiseFence, Verdict};
 use crate::protocol::{DiskReport, Successor};
+use crate::rules::quorum::Quorum;
 
 /// Each new attempt doubles the stall timeout, so that a slow network cannot keep it from ending.
 const MOST_STALLS: u32 = 4;
@@ -26,9 +28,18 @@ const MOST_STALLS: u32 = 4;
 pub enum Conclusion {
     Opened(Box<Outcome>),
     /// An earlier attempt's successor is now published, and must be recovered in turn.
-    Adopted(Successor),
+    Adopted(Anchor),
     /// A replica fell silent, and a new attempt can do without it.
     Stalled,
+}
+
+/// A successor that is final and published.
+struct Concluded {
+    anchor: Anchor,
+    /// With its succession, if enough replicas signed that.
+    lineage: Option<Lineage>,
+    /// Why one did not.
+    doubt: Option<String>,
 }
 
 enum Setback {
@@ -44,6 +55,8 @@ impl From<Refusal> for Setback {
 
 pub struct Attempt<'a> {
     roster: &'a Roster<'a>,
+    /// The certificate with which the command began.
+    held: &'a Anchor,
     published: &'a dyn AnchorFile,
     stopwatch: &'a mut Stopwatch,
     /// How many attempts before this one have stalled.
@@ -53,12 +66,14 @@ pub struct Attempt<'a> {
 impl<'a> Attempt<'a> {
     pub fn new(
         roster: &'a Roster<'a>,
+        held: &'a Anchor,
         published: &'a dyn AnchorFile,
         stopwatch: &'a mut Stopwatch,
         stalls: u32,
     ) -> Self {
         Self {
             roster,
+            held,
             published,
             stopwatch,
             stalls,
@@ -88,8 +103,8 @@ impl<'a> Attempt<'a> {
             info!("finishing an earlier recovery, which stopped after recording its identity");
             let members = &successor.replicas;
             fences.beside(self.confirm(&early, members)).await?;
-            fences.beside(self.conclude(&early, &successor)).await?;
-            return Ok(Conclusion::Adopted(successor));
+            let concluded = fences.beside(self.conclude(&early, &successor)).await?;
+            return Ok(Conclusion::Adopted(concluded.anchor));
         }
 
         let mut new = NewReplicas::new(roster, &early);
@@ -121,12 +136,24 @@ impl<'a> Attempt<'a> {
         let successor = Successor {
             certificate: minted.certificate.clone(),
             replicas: members,
+            lineage: Some(minted.lineage.clone()),
+            grounds: succession::grounds(&fenced, &minted, new.attested()),
         };
         let concluding = new.beside(self.conclude(&fenced, &successor));
-        let anchor = fences.beside(concluding).await?;
-        fences.beside(new.open(&anchor, self.stopwatch)).await?;
+        let Concluded {
+            anchor,
+            lineage,
+            doubt,
+        } = fences.beside(concluding).await?;
+        // Callers know only the old addresses, so the replicas that stay behind point the way.
+        let behind = &fences.got.ids() - &successor.replicas.iter().map(id_of).collect();
+        let mut told = deliver(roster, behind, lineage.as_ref());
+        let opening = new.open(&anchor, lineage.as_ref(), self.stopwatch);
+        told.beside(fences.beside(opening)).await?;
         let stopped = fences.got.ids();
-        let outcome = Outcome::new(roster, &fenced.choice, &minted, &new, minter, &stopped);
+        let mut outcome = Outcome::new(roster, &fenced.choice, &minted, &new, minter, &stopped);
+        let lineage = lineage.as_ref().unwrap_or(&minted.lineage);
+        outcome.note_following(succession::warning(self.held, lineage, doubt.as_ref()));
         let is_archived = outcome.completeness.is_drill() || new.is_archived(&anchor).await;
         Ok(Conclusion::Opened(Box::new(
             outcome.opened(is_archived, self.stopwatch),
@@ -144,25 +171,43 @@ impl<'a> Attempt<'a> {
         (self.unless_stalled(fenced, members, lacks_disks, confirming)).await
     }
 
-    /// Records the successor until it is final, and only then publishes it.
+    /// Records the successor until it is final, has its replicas store the succession, and only then
+    /// publishes it.
     async fn conclude(
         &mut self,
         fenced: &Fenced,
         successor: &Successor,
-    ) -> Result<Anchor, Setback> {
+    ) -> Result<Concluded, Setback> {
         let (roster, members) = (self.roster, &successor.replicas);
+        let mut verdicts = Default::default();
         // A drill succeeds nothing, so a real recovery that meets its machines must find no record.
         if !roster.plan.drill {
             let lacks_disks = |live: &BTreeSet<_>| !fenced.is_final(live);
             let recording = fenced.record(roster, successor);
-            (self.unless_stalled(fenced, members, lacks_disks, recording)).await?;
+            verdicts = (self.unless_stalled(fenced, members, lacks_disks, recording)).await?;
         }
         self.pass(Milestone::Record, "record");
+        let lineage = succession::signed(fenced, successor, &verdicts);
+        let mut delivered = deliver(roster, members.iter().map(id_of), lineage.as_ref());
+        let voters = Quorum::new([members.iter().map(id_of).collect()]);
+        let is_kept = |got: &Gathered<()>| voters.may_commit(|id| got.answers.contains_key(id));
+        delivered.until(is_kept).await;
         let anchor = Anchor::from_pem(successor.certificate.as_bytes()).map_err(Refusal::from)?;
         (self.published).replace(&[roster.plan.anchor.fingerprint()], &anchor)?;
         info!("recorded and published identity {}", anchor.fingerprint());
         self.pass(Milestone::Publish, "publish");
-        Ok(anchor)
+        let doubt = |(id, verdict): (_, &Verdict)| {
+            Some(format!(
+                "{} says: {}",
+                roster.name(id),
+                verdict.as_ref().err()?
+            ))
+        };
+        Ok(Concluded {
+            doubt: (verdicts.iter().find_map(doubt)).filter(|_| successor.grounds.is_some()),
+            anchor,
+            lineage,
+        })
     }
 
     /// Does `work`, unless it `is_stuck` with the replicas that are live while a new attempt with
@@ -193,6 +238,15 @@ impl<'a> Attempt<'a> {
             () = stall => Err(Setback::Stalled),
         }
     }
+}
+
+fn deliver<'a>(
+    roster: &'a Roster<'a>,
+    to: impl IntoIterator<Item = ReplicaId>,
+    lineage: Option<&Lineage>,
+) -> Round<'a, ()> {
+    let round = |lineage: &Lineage| roster.round(to, Deliver(lineage.clone()));
+    lineage.map_or_else(|| Asking::new([]), round)
 }
 
 /// Fences every listed replica, and chooses as soon as enough have answered. Also gives the round,

@@ -4,16 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kedge_store::ReplicaId;
-use kedge_trust::{Code, Completeness};
+use kedge_trust::{Code, Completeness, Lineage, Signed};
 
 use super::choose_log::{self, Choice, Reports};
-use super::gather::gather;
+use super::gather::{Answered, Asking, Gathered};
 use super::roster::Roster;
+use super::succession;
 use crate::Refusal;
-use crate::protocol::steps::Record;
+use crate::protocol::statements::FencedDisk;
+use crate::protocol::steps::{Record, Verdict};
 use crate::protocol::{CallRoll, DiskReport, Request, Successor};
 use crate::rules::disks;
 use crate::rules::fence::Ballot;
+
+/// In mid-change a record can be final before the new voters have signed. They get this much longer.
+const SIGNATURE_GRACE: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Fenced {
@@ -70,32 +75,55 @@ impl Fenced {
             (id, answer)
         };
         let asked = Vec::from_iter(self.reports.keys().copied().map(confirm));
-        self.until_final(asked, "confirm their fences").await
+        self.until_final(&mut Asking::new(asked), "confirm their fences")
+            .await
+    }
+
+    pub fn signed_reports(&self) -> Vec<Signed<FencedDisk>> {
+        let signed = self.reports.values().filter_map(|one| one.signed.clone());
+        signed.collect()
+    }
+
+    /// What the replicas have noted of the lineage, each version once.
+    pub fn lineages(&self) -> Vec<Lineage> {
+        let mut noted = Vec::from_iter(self.reports.values().filter_map(|one| one.lineage.clone()));
+        noted.dedup();
+        noted
     }
 
     /// Records the successor until it is final. The fences must have been confirmed.
-    pub async fn record(&self, roster: &Roster<'_>, successor: &Successor) -> Result<(), Refusal> {
-        let asked = Vec::from_iter(self.reports.iter().map(|(id, report)| {
+    pub async fn record(
+        &self,
+        roster: &Roster<'_>,
+        successor: &Successor,
+    ) -> Result<BTreeMap<ReplicaId, Verdict>, Refusal> {
+        let reports = self.signed_reports();
+        let mut asked = Asking::new(Vec::from_iter(self.reports.iter().map(|(id, report)| {
             let step = Record {
                 ballot: self.ballot,
                 start: report.start,
                 successor: successor.clone(),
+                reports: reports.clone(),
             };
             roster.ask(*id, step)
-        }));
-        self.until_final(asked, "record the new identity").await
+        })));
+        self.until_final(&mut asked, "record the new identity")
+            .await?;
+        let is_settled = |got: &Gathered<_>| succession::is_settled(successor, &got.answers);
+        asked.linger(SIGNATURE_GRACE, is_settled).await;
+        Ok(asked.got.answers)
     }
 
-    async fn until_final(
+    async fn until_final<T>(
         &self,
-        asked: Vec<impl Future<Output = (ReplicaId, Result<(), Refusal>)>>,
+        asked: &mut Asking<impl Future<Output = Answered<T>>, T>,
         step: &str,
     ) -> Result<(), Refusal> {
-        let is_final = |done: &BTreeMap<_, ()>| self.is_final(&done.keys().copied().collect());
-        let done = gather(asked, is_final, Duration::ZERO).await;
-        match is_final(&done.answers) {
+        let is_final = |done: &Gathered<T>| !done.answers.is_empty() && self.is_final(&done.ids());
+        asked.until(is_final).await;
+        match is_final(&asked.got) {
             true => Ok(()),
-            false => Err(done.shortfall(step)),
+            false => Err(asked.got.shortfall(step)),
         }
     }
 }

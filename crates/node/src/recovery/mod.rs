@@ -9,8 +9,8 @@
 //! 3. Restore the best log, mint a key, and install its epoch on the new replicas, still closed.
 //!    Meanwhile confirm that the fenced replicas have not restarted.
 //! 4. Record the new certificate on the fenced disks. It is final once as many hold it as were
-//!    needed to go ahead.
-//! 5. Publish it to the operator's file.
+//!    needed to go ahead. Each replica checks for itself, and answers with its signature.
+//! 5. Have the new replicas store those signatures, and publish the certificate to the operator's file.
 //! 6. Open.
 //!
 //! No step waits for more replicas than it needs. If one that it does need falls silent while
@@ -26,6 +26,7 @@ mod new_replicas;
 mod outcome;
 mod refusals;
 mod roster;
+mod succession;
 mod successor;
 
 use std::sync::Arc;
@@ -89,14 +90,13 @@ pub async fn recover(
     published: &dyn AnchorFile,
 ) -> Result<Outcome, Refusal> {
     let (mut stopwatch, mut stalls) = (Stopwatch::start(), 0);
+    let held = plan.anchor.clone();
     loop {
         let roster = Roster::new(&plan, network.clone());
-        let attempt = Attempt::new(&roster, published, &mut stopwatch, stalls);
+        let attempt = Attempt::new(&roster, &held, published, &mut stopwatch, stalls);
         match roster.watching(attempt.run()).await? {
             Conclusion::Opened(outcome) => return Ok(*outcome),
-            Conclusion::Adopted(successor) => {
-                plan.anchor = Anchor::from_pem(successor.certificate.as_bytes())?;
-            }
+            Conclusion::Adopted(successor) => plan.anchor = successor,
             Conclusion::Stalled => {
                 tracing::info!("a replica has fallen silent or has a false log; beginning again");
                 stalls += 1;

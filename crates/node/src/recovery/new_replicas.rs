@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use kedge_books::Member;
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Code};
+use kedge_trust::{Anchor, Code, Lineage, Signature};
 
 use super::fenced::Fenced;
 use super::gather::{Asking, Gathered};
@@ -40,7 +40,7 @@ pub struct NewReplicas<'a> {
     /// A guess, until they have restored the directory.
     pub members: Vec<Member>,
     restores: Round<'a, Prepared>,
-    installs: Round<'a, ()>,
+    installs: Round<'a, Option<Signature>>,
 }
 
 impl<'a> NewReplicas<'a> {
@@ -61,6 +61,17 @@ impl<'a> NewReplicas<'a> {
     /// Whether some replica could get no true copy of the chosen log.
     pub fn lacked_a_true_log(&self) -> bool {
         (self.restores.got.refusals.values()).any(|why| why.is(Code::Interrupted))
+    }
+
+    /// The word of each replica that has stored the new identity.
+    pub fn attested(&self) -> Vec<Signature> {
+        self.installs
+            .got
+            .answers
+            .values()
+            .flatten()
+            .cloned()
+            .collect()
     }
 
     /// Lets the slower replicas finish their steps for as long as `work` takes.
@@ -116,6 +127,7 @@ impl<'a> NewReplicas<'a> {
             replicas: self.members.clone(),
             changes: roster.plan.import.clone().unwrap_or_default(),
             replace_keys: roster.plan.import.is_some(),
+            lineages: fenced.lineages(),
         };
         let minted = self.restores.beside(roster.ask(minter, mint)).await.1?;
         tracing::info!("restored the state, and minted a new identity");
@@ -126,7 +138,7 @@ impl<'a> NewReplicas<'a> {
         };
         self.installs = roster.round(self.members.iter().map(id_of), step);
         let members = &self.members;
-        let enough = |got: &Gathered<()>| are_enough(members, |id| got.answers.contains_key(id));
+        let enough = |got: &Gathered<_>| are_enough(members, |id| got.answers.contains_key(id));
         self.restores.beside(self.installs.until(enough)).await;
         if !enough(&self.installs.got) {
             return Err(self.installs.got.shortfall("store the new identity"));
@@ -153,6 +165,7 @@ impl<'a> NewReplicas<'a> {
     pub async fn open(
         &mut self,
         anchor: &Anchor,
+        lineage: Option<&Lineage>,
         stopwatch: &mut Stopwatch,
     ) -> Result<(), Refusal> {
         let (roster, installed) = (self.roster, self.installs.got.ids());
@@ -161,6 +174,7 @@ impl<'a> NewReplicas<'a> {
             let step = Open {
                 certificate: anchor.pem().into(),
                 first: Some(id) == first,
+                lineage: lineage.cloned(),
             };
             async move {
                 let opening = async {

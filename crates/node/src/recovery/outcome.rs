@@ -25,6 +25,8 @@ pub struct Outcome {
     pub report: Report,
     /// The grounds for going ahead, as the new identity signed them.
     pub completeness: Completeness,
+    /// Whether a caller that holds the certificate which the command began with follows by itself.
+    pub followed: bool,
     /// Each replica that had restored the state by the time the command ended.
     pub replicas: Vec<ReplicaWork>,
     /// The replicas on which the old identity was ended.
@@ -119,6 +121,7 @@ impl Outcome {
             replicas: new.members.iter().filter_map(work).collect(),
             stopped: names(roster, stopped),
             steps: Vec::new(),
+            followed: false,
         }
     }
 
@@ -138,6 +141,13 @@ impl Outcome {
         }
         self.steps.clone_from(&stopwatch.steps);
         self
+    }
+
+    /// Takes in why callers will not follow, if they will not. Nobody is meant to follow a drill.
+    pub(super) fn note_following(&mut self, obstacle: Option<Warning>) {
+        self.followed = obstacle.is_none();
+        let obstacle = obstacle.filter(|_| !self.completeness.is_drill());
+        self.report.warnings.extend(obstacle);
     }
 
     fn warn(&mut self, code: Code, message: String) {

@@ -10,7 +10,7 @@ use futures::future::{OptionFuture, select_ok};
 use kedge_books::Member;
 use kedge_restore::{Finished, FirstSegment};
 use kedge_store::{Draft, Manifest};
-use kedge_trust::{Anchor, Chain, Code, Fingerprint};
+use kedge_trust::{Anchor, Chain, Code, Fingerprint, Signature};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -41,7 +41,7 @@ pub struct Attempt {
 
 struct RestoredLog {
     ballot: Ballot,
-    log: (Fingerprint, LogEnd),
+    log: (Anchor, LogEnd),
     finished: Finished,
 }
 
@@ -94,7 +94,10 @@ impl Attempt {
         let fencing = offload(move || {
             change_fence(&replica.host, identity, |fence| fence.raise(ballot))?;
             replica.release();
-            Ok::<_, Refusal>(replica.disk_report(&anchor))
+            let mut report = replica.disk_report(&anchor);
+            report.signed = replica.sign_report(identity, ballot, &report);
+            report.lineage = (replica.host.durable_state.get().lineages.get(&identity)).cloned();
+            Ok(report)
         });
         fencing.await
     }
@@ -106,15 +109,15 @@ impl Attempt {
         job: &SupervisorJob,
     ) -> Result<Prepared, Refusal> {
         let anchor = Anchor::from_pem(step.anchor.as_bytes())?;
-        let (ballot, log) = (step.ballot, (anchor.fingerprint(), step.log));
+        let (ballot, log) = (step.ballot, (anchor.clone(), step.log));
         replica.wait_because(Refusal::recovering("a recovery is restoring the state"));
         // The key's handover and the new epoch's roll call then need no handshakes.
         let others = (step.sources.iter()).filter(|source| source.key != replica.host.setup.key);
         others.for_each(|other| replica.host.connection(other).warm());
-        self.drafting = replica.begin_draft(&log.0, step.log);
+        self.drafting = replica.begin_draft(&anchor.fingerprint(), step.log);
         let finished = match self.restored.take().filter(|earlier| earlier.log == log) {
             Some(earlier) => earlier.finished,
-            None => match replica.reuse(&log.0, &step).await {
+            None => match replica.reuse(&anchor.fingerprint(), &step).await {
                 Some(finished) => finished,
                 None => chosen_log::restore(replica, anchor, step, job).await?,
             },
@@ -146,9 +149,15 @@ impl Attempt {
         step: Mint,
     ) -> Result<Minted, Refusal> {
         let this = replica.clone();
-        let minting = self.with_restored(&replica.host, step.ballot, move |finished| {
-            let operators = this.operators_after(operator, finished)?;
-            succession::mint(&this.host, finished, step, &operators)
+        let minting = self.with_restored(&replica.host, step.ballot, move |restored| {
+            let operators = this.operators_after(operator, &restored.finished)?;
+            succession::mint(
+                &this.host,
+                &mut restored.finished,
+                &restored.log,
+                step,
+                &operators,
+            )
         });
         minting
             .await
@@ -160,21 +169,22 @@ impl Attempt {
         replica: &Arc<Replica>,
         step: Install,
         job: &SupervisorJob,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Option<Signature>, Refusal> {
         let (host, minted) = (replica.host.clone(), step.minted);
         self.restored.as_ref().ok_or_else(|| interrupted(&host))?;
         let successor = minted.opening.head.key.fingerprint();
         fetch_key(replica, &successor, step.minter, job).await?;
         let draft = OptionFuture::from(self.drafting.take()).await;
-        let installing = self.with_restored(&replica.host, step.ballot, move |finished| {
+        let installing = self.with_restored(&replica.host, step.ballot, move |restored| {
+            let RestoredLog { finished, log, .. } = restored;
             finished.draft = draft.and_then(Result::ok).flatten();
-            let chain = succession::install(&host, finished, &minted)?;
-            Ok((minted.opening, chain))
+            let (chain, signature) = succession::install(&host, finished, log, &minted)?;
+            Ok(((minted.opening, chain), signature))
         });
-        let installed = installing.await?;
+        let (installed, signature) = installing.await?;
         grant_key(replica, &installed.0);
         self.installed = Some(installed);
-        Ok(())
+        Ok(signature)
     }
 
     async fn open(
@@ -187,7 +197,15 @@ impl Attempt {
         let ended = std::mem::take(self);
         let (file, new) = (replica.host.setup.anchor.clone(), successor.clone());
         let parents = Vec::from_iter(ended.anchor_then.into_iter().chain([identity]));
-        offload(move || file.replace(&parents, &new)).await?;
+        let host = replica.host.clone();
+        offload(move || {
+            if let Some(lineage) = step.lineage {
+                host.durable_state
+                    .update(|state| state.note_lineage(lineage))?;
+            }
+            file.replace(&parents, &new)
+        })
+        .await?;
         let installed =
             (ended.installed).filter(|(opening, _)| opening.head.key == successor.key());
         let enter = |((opening, chain), restored): (_, RestoredLog)| {
@@ -207,11 +225,11 @@ impl Attempt {
         &mut self,
         host: &Host,
         ballot: Ballot,
-        work: impl FnOnce(&mut Finished) -> Result<T, Refusal> + Send + 'static,
+        work: impl FnOnce(&mut RestoredLog) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
         let restored = self.restored.take_if(|restored| restored.ballot == ballot);
         let mut restored = restored.ok_or_else(|| interrupted(host))?;
-        let (result, restored) = offload(move || (work(&mut restored.finished), restored)).await;
+        let (result, restored) = offload(move || (work(&mut restored), restored)).await;
         self.restored = Some(restored);
         result
     }

@@ -12,7 +12,7 @@ use crate::Refusal;
 use crate::protocol::{
     Append, AskHoldings, AskOperators, Call, CallRoll, Compare, Confirm, FetchEntries, FetchKey,
     FileCall, LeaveToken, OwnEvidence, Permit, PreVote, Promise, Reach, Redeem, ReplicaCall, Reply,
-    ReportLoss, Request, Roll, ServiceCall, Submit, TakeOver, VoteAsked, Vouch,
+    ReportLoss, Request, Roll, ServiceCall, SignRoster, Submit, TakeOver, VoteAsked, Vouch,
 };
 use crate::rules::clearance::Clearance;
 use crate::rules::planned_stop::Deposit;
@@ -221,6 +221,7 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
             )
             .await))
         }
+        ServiceCall::SignRoster(SignRoster(next)) => SignRoster::reply(engine.sign_roster(&next)),
         ServiceCall::Confirm(_) => Confirm::reply(engine.confirm().await),
         ServiceCall::Evidence(OwnEvidence(seqno)) => OwnEvidence::reply(Ok(engine
             .seal_progress

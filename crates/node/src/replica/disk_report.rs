@@ -7,7 +7,7 @@ use kedge_restore::{
     Options, Report, Sources, furthest, intact_log, own_log, restore, verify_blocks,
 };
 use kedge_store::{Entry, FileSource, Membership, Tail};
-use kedge_trust::{Anchor, Code, Fingerprint, Term};
+use kedge_trust::{Anchor, BlockHeader, Code, Fingerprint, Hash, Term};
 
 use super::Replica;
 use super::operators::changes_in;
@@ -63,12 +63,15 @@ impl Replica {
         let mut report = DiskReport {
             start: self.host.start,
             log_summary: None,
+            root: None,
             members: Vec::new(),
             replicas: Vec::new(),
             voted: vote.map_or(Term(0), |(_, vote)| vote.term),
             fence: durable_state.fences.get(&identity).cloned(),
             saw_replaced: trouble.is_some(),
             trouble,
+            signed: None,
+            lineage: None,
         };
         if report.saw_replaced {
             return report;
@@ -81,7 +84,7 @@ impl Replica {
         match self.read_log(anchor) {
             Ok(tail) => {
                 let found = self.describe(&identity, &tail);
-                report.log_summary = Some(found.log);
+                (report.log_summary, report.root) = (Some(found.log), last_root(&tail));
                 (report.members, report.replicas) = (found.members, found.replicas);
             }
             Err(trouble) => report.trouble = Some(trouble),
@@ -179,8 +182,16 @@ fn describe_running(engine: &Engine, report: &mut DiskReport) {
     let applied = engine.core.applied.borrow().entry;
     let listed = engine.core.directory.load().replicas().cloned().collect();
     report.log_summary = Some(engine.log_summary());
+    report.root = engine.last_root();
     report.members = members_of(&engine.membership());
     report.replicas = replicas_after(listed, &engine.entries_after(applied));
+}
+
+fn last_root(tail: &Tail) -> Option<Hash> {
+    match tail.entries().rev().find_map(Entry::block) {
+        Some(block) => Some(BlockHeader::peek(&block.signature).ok()?.root),
+        None => Some(tail.head().start.root()),
+    }
 }
 
 fn members_of(membership: &Membership) -> Vec<Member> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use kedge_books::{Directory, Principal, Request, View};
 use kedge_restore::Phase;
-use kedge_trust::{Code, Fingerprint, Seqno};
+use kedge_trust::{Code, Fingerprint, Lineage, Seqno};
 
 use super::{Replica, Running};
 use crate::Refusal;
@@ -145,6 +145,10 @@ impl Service for Replica {
 
     fn certificate(&self) -> Option<Vec<u8>> {
         self.outlook.lock().certificate.clone()
+    }
+
+    fn lineage(&self, from: Option<Fingerprint>) -> Result<Lineage, Refusal> {
+        self.lineage_from(from.unwrap_or_else(|| self.anchor.load().fingerprint()))
     }
 
     async fn submit(&self, key: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {

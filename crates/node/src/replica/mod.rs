@@ -15,6 +15,7 @@ mod files;
 mod front;
 mod job;
 mod key;
+mod lineage;
 mod load;
 mod loss;
 mod maintenance;
@@ -25,6 +26,7 @@ mod reuse;
 mod roll;
 mod seeding;
 mod shared_archive;
+mod signing;
 mod steps;
 mod succession;
 mod supervisor;
@@ -49,6 +51,8 @@ use crate::engine::Engine;
 use crate::feed::Served;
 use crate::host::durable_state::DurableStateFile;
 use crate::host::{Host, Setup, Vault};
+pub use succession::genesis;
+
 use job::{Order, SupervisorJob};
 use phase::{Phase, Restoring, Running};
 

@@ -35,6 +35,13 @@ pub struct Admission {
     consulted: tokio::sync::Mutex<Option<Instant>>,
 }
 
+/// The operators of the identity that a recovery opens.
+pub struct NewOperators {
+    pub keys: BTreeSet<Fingerprint>,
+    /// On the word of root alone.
+    pub are_replaced: bool,
+}
+
 /// The changes to the directory in `entries`, each with its seqno.
 pub fn changes_in<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<(Seqno, Change)> {
     let is_change = |leaf: &[u8]| leaf::kind(leaf) == Some(Kind::Change);
@@ -133,7 +140,7 @@ impl Replica {
         &self,
         caller: Fingerprint,
         finished: &Finished,
-    ) -> Result<BTreeSet<Fingerprint>, Refusal> {
+    ) -> Result<NewOperators, Refusal> {
         let (directory, chain) = (finished.executor.committed().directory(), &finished.chain);
         let recovered = operators_at(finished.report.seqno, &directory);
         let noted = self.host.operators.noted();
@@ -147,7 +154,11 @@ impl Replica {
             .map(|(_, note)| note);
         let peers = self.views_of_peers(&chain.anchor().fingerprint());
         let notes = own.iter().chain(peers.iter().map(|peer| &peer.committed));
-        admission::operators_after(caller, &recovered, notes, is_named_by_root).ok_or_else(|| {
+        let after =
+            |by_root| admission::operators_after(caller, &recovered, notes.clone(), by_root);
+        let are_replaced = after(false).is_none();
+        let operators = after(is_named_by_root).map(|keys| NewOperators { keys, are_replaced });
+        operators.ok_or_else(|| {
             let message = format!(
                 "the recovered ledger does not list key {caller} as an operator's at its end, seqno \
                  {}; run the same command with the operator's other key",

@@ -19,9 +19,9 @@ use crate::Refusal;
 use crate::host::Host;
 use crate::host::durable_state::DurableState;
 use crate::protocol::steps::{
-    AwaitArchive, AwaitOpen, Look, Open, Record, Rehearse, Search, Vitals, Watch,
+    AwaitArchive, AwaitOpen, Deliver, Look, Open, Record, Rehearse, Search, Verdict, Vitals, Watch,
 };
-use crate::protocol::{RecoveryStep, Reply, Request, Start, Successor};
+use crate::protocol::{RecoveryStep, Reply, Request, Successor};
 use crate::rules::clearance::Clearance;
 use crate::rules::fence::{Ballot, Fence, Outbid};
 use crate::tasks::offload;
@@ -98,13 +98,11 @@ impl Replica {
             RecoveryStep::AwaitArchive(_) => {
                 async move { AwaitArchive::reply(replica.until_archived(identity).await) }.boxed()
             }
-            RecoveryStep::Record(Record {
-                ballot,
-                start,
-                successor,
-            }) => {
-                offload(move || Record::reply(replica.record(identity, ballot, start, successor)))
-                    .boxed()
+            RecoveryStep::Record(step) => {
+                offload(move || Record::reply(replica.record(identity, step))).boxed()
+            }
+            RecoveryStep::Deliver(Deliver(lineage)) => {
+                offload(move || Deliver::reply(replica.note_lineage(identity, lineage))).boxed()
             }
             step => self
                 .queue(operator, identity, step)
@@ -195,18 +193,20 @@ impl Replica {
         Ok(replied.map(|reply| reply.unwrap_or(Err(gone))).boxed())
     }
 
-    fn record(
-        &self,
-        identity: Fingerprint,
-        ballot: Ballot,
-        start: Start,
-        successor: Successor,
-    ) -> Result<(), Refusal> {
-        if start != self.host.start {
+    /// Records the successor whether or not it can be signed, so that no doubt stalls a recovery.
+    fn record(&self, identity: Fingerprint, step: Record) -> Result<Verdict, Refusal> {
+        if step.start != self.host.start {
             return Err(interrupted(&self.host));
         }
-        change_fence(&self.host, identity, |fence| {
-            fence.record(ballot, successor)
-        })
+        let judgement = self.sign_succession(identity, &step);
+        self.host.durable_state.update(|durable_state| {
+            durable_state.check_current(&identity)?;
+            let fence = durable_state.fences.entry(identity).or_default();
+            fence.record(step.ballot, step.successor)?;
+            if judgement.was_checked {
+                durable_state.checked.insert(identity, step.ballot);
+            }
+            Ok(judgement.signature)
+        })?
     }
 }

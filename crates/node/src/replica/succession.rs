@@ -4,15 +4,23 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kedge_books::{Change, Directory, Member, Principal, Signer};
-use kedge_restore::{Finished, FirstSegment, Installed};
+use kedge_restore::{Finished, FirstSegment, Installed, Succession};
 use kedge_store::Membership;
-use kedge_trust::{Anchor, Chain, Completeness, Epoch, Fingerprint};
+use kedge_trust::{
+    Anchor, Chain, Completeness, Epoch, Fingerprint, Format, Hash, Lineage, LineageRecords, Link,
+    PublicKey, Roster, Signature, Signed, Statement,
+};
 
+use super::operators::NewOperators;
 use crate::Refusal;
-use crate::engine::Loaded;
+use crate::engine::{Loaded, changes_between};
 use crate::host::Host;
 use crate::protocol::Minted;
-use crate::protocol::steps::Mint;
+use crate::protocol::statements::{Installation, certificate_hash};
+use crate::protocol::steps::{LogEnd, Mint};
+
+/// How many recoveries back a replica can answer for before it has restored its state.
+const NOTED_STEPS: usize = 4;
 
 /// The changes that make the directory name exactly these replicas and `operators`, around the
 /// operator's own.
@@ -67,8 +75,9 @@ fn opening_changes(old: &Directory, step: &Mint, operators: &BTreeSet<Fingerprin
 pub fn mint(
     host: &Host,
     finished: &mut Finished,
+    (parent, log): &(Anchor, LogEnd),
     mut step: Mint,
-    operators: &BTreeSet<Fingerprint>,
+    operators: &NewOperators,
 ) -> Result<Minted, Refusal> {
     if finished.chain.is_drill() {
         let ((disks, of), after) = (step.completeness.disks(), finished.report.seqno);
@@ -80,24 +89,115 @@ pub fn mint(
         ledger,
         epoch,
     };
-    let changes = opening_changes(&finished.executor.committed().directory(), &step, operators);
-    let membership = Membership::of(step.replicas);
-    let opening = finished.succeed(&signer, step.completeness, membership, changes)?;
+    let (directory, identity) = (
+        finished.executor.committed().directory(),
+        signer.key.public(),
+    );
+    let (records, roster) = with_roster(finished, parent, &step.lineages, identity, &step.replicas);
+    let mut changes = opening_changes(&directory, &step, &operators.keys);
+    changes.retain(|change| !change.is_lineage());
+    // Format 1 cannot record them, so there they wait in the replicas' notes for the upgrade.
+    if finished.executor.committed().format() >= Format::V2 {
+        changes.extend(changes_between(directory.lineage(), &records));
+    }
+    let succession = Succession {
+        operators_replaced: operators.are_replaced,
+        ..finished.succession(step.completeness, Membership::of(step.replicas), changes)
+    };
+    let opening = finished.succeed_by(&signer, succession)?;
     host.setup.vault.put(&signer.key)?;
+    let (successor, minter) = (signer.key.anchor_naming(&roster, epoch), host.setup.key);
+    let installation = installation(&successor, &opening, *log, minter);
     Ok(Minted {
-        certificate: signer.key.certificate(ledger, epoch),
+        certificate: successor.pem().into(),
+        lineage: last_steps(&records, &successor, &finished.chain, &opening),
+        installation: Signed::by(&host.setup.own_key, installation),
         opening,
     })
 }
 
 /// Verifies the opening and stores it; from then on this disk counts in the new epoch. Gives the
-/// new identity's chain. Blocks.
-pub fn install(host: &Host, finished: &mut Finished, minted: &Minted) -> Result<Chain, Refusal> {
-    let successor = Anchor::from_pem(minted.certificate.as_bytes())?;
-    let chain = finished.store(&*host.setup.disk, &successor, &minted.opening)?;
-    host.durable_state
-        .update(|durable_state| durable_state.counts_for.insert(successor.fingerprint()))?;
-    Ok(chain)
+/// new identity's chain, and this replica's word for it. Blocks.
+pub fn install(
+    host: &Host,
+    finished: &mut Finished,
+    (parent, log): &(Anchor, LogEnd),
+    minted: &Minted,
+) -> Result<(Chain, Option<Signature>), Refusal> {
+    let (successor, opening) = (
+        Anchor::from_pem(minted.certificate.as_bytes())?,
+        &minted.opening,
+    );
+    let membership = opening
+        .tail()
+        .membership()
+        .map(|(_, all)| all)
+        .unwrap_or_default();
+    let members = Vec::from_iter(membership.members.values().cloned());
+    let noted = std::slice::from_ref(&minted.lineage);
+    let (records, roster) = with_roster(finished, parent, noted, successor.key(), &members);
+    // Nothing signs the membership, and those whom it names are given the key.
+    if successor.roster() != Some(roster.hash()) || membership != Membership::of(members) {
+        let why = "its replicas are not the roster that its certificate names";
+        return Err(kedge_restore::Error::BadOpening(why.into()).into());
+    }
+    let chain = finished.store(&*host.setup.disk, &successor, opening)?;
+    host.durable_state.update(|durable_state| {
+        durable_state.counts_for.insert(successor.fingerprint());
+        durable_state.note_lineage(last_steps(&records, &successor, &finished.chain, opening));
+    })?;
+    // A replica that is named as the minter must not become one by signing.
+    let minter = minted.installation.statement.minter;
+    let own = installation(&successor, opening, *log, minter);
+    let agrees =
+        own == minted.installation.statement && minted.installation.signers().contains(&minter);
+    Ok((chain, agrees.then(|| host.setup.own_key.sign(&own))))
+}
+
+/// The records at the end of `parent`'s epoch, followed by the first roster of `identity`.
+fn with_roster(
+    finished: &Finished,
+    parent: &Anchor,
+    noted: &[Lineage],
+    identity: PublicKey,
+    replicas: &[Member],
+) -> (LineageRecords, Roster) {
+    let mut records = finished.executor.committed().directory().lineage().clone();
+    noted.iter().for_each(|one| records.complete(parent, one));
+    let (ledger, entries) = (finished.head().ledger, replicas.iter().map(Into::into));
+    let last = records.last_roster();
+    let roster = Roster::after(last, ledger, identity.fingerprint(), entries.collect());
+    let _unfit_if_the_identity_is_old = records.add_roster(&Signed::new(roster.clone()));
+    (records, roster)
+}
+
+fn last_steps(
+    records: &LineageRecords,
+    successor: &Anchor,
+    earlier: &Chain,
+    opening: &FirstSegment,
+) -> Lineage {
+    let skipped = earlier.links().len().saturating_sub(NOTED_STEPS - 1);
+    let links = earlier
+        .links()
+        .iter()
+        .skip(skipped)
+        .chain(&opening.head.link);
+    records.lineage(successor, &Vec::from_iter(links.cloned()))
+}
+
+fn installation(
+    successor: &Anchor,
+    opening: &FirstSegment,
+    log: LogEnd,
+    minter: Fingerprint,
+) -> Installation {
+    Installation {
+        certificate: certificate_hash(successor.pem()),
+        link: opening.head.link.as_ref().map_or(Hash([0; 32]), Link::hash),
+        log,
+        minter,
+    }
 }
 
 /// What the new identity's first engine starts from.
@@ -118,4 +218,22 @@ pub fn enter(finished: Finished, chain: Chain, opening: &FirstSegment) -> Loaded
         report: None,
         tail: opening.tail(),
     }
+}
+
+/// The opening of a new ledger on `replicas`, and the certificate that names them.
+pub fn genesis(
+    signer: &Signer,
+    replicas: &[Member],
+    mut changes: Vec<Change>,
+) -> Result<(FirstSegment, Anchor), Refusal> {
+    let (identity, entries) = (
+        signer.key.public().fingerprint(),
+        replicas.iter().map(Into::into),
+    );
+    let roster = Roster::after(None, signer.ledger, identity, entries.collect());
+    let anchor = signer.key.anchor_naming(&roster, signer.epoch);
+    changes.extend(replicas.iter().cloned().map(Change::AddReplica));
+    changes.extend(Some(Change::Roster(Signed::new(roster).into())).filter(Change::fits));
+    let membership = Membership::of(replicas.iter().cloned());
+    Ok((FirstSegment::genesis(signer, membership, changes)?, anchor))
 }

@@ -64,8 +64,16 @@ impl<Successor> Fence<Successor> {
         Ok(())
     }
 
-    pub fn record(&mut self, ballot: Ballot, successor: Successor) -> Result<(), Outbid> {
+    /// A ballot has one successor, whatever its command asks.
+    pub fn record(&mut self, ballot: Ballot, successor: Successor) -> Result<(), Outbid>
+    where
+        Successor: PartialEq,
+    {
         self.raise(ballot)?;
+        let is_rival = |(under, other): &(Ballot, _)| *under == ballot && *other != successor;
+        if self.record.as_ref().is_some_and(is_rival) {
+            return Err(Outbid(ballot));
+        }
         self.record = Some((ballot, successor));
         Ok(())
     }

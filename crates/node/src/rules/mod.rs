@@ -13,3 +13,4 @@ pub mod planned_stop;
 pub mod quorum;
 pub mod rights;
 pub mod roll_call;
+pub mod succession;

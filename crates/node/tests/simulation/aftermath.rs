@@ -11,7 +11,7 @@ use kedge_node::service::Service;
 use kedge_restore::{Options, Progress, Report, Sources, own_log, restore, write_sidecars};
 use kedge_store::snapshot::{self, SnapshotFile};
 use kedge_store::{Disk, FileSource, MemoryDisk};
-use kedge_trust::{Receipt, Seqno, Sidecar};
+use kedge_trust::{Link, Receipt, Seqno, Sidecar};
 use kedge_wire::{Listing, Page};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -78,6 +78,7 @@ impl World {
         self.check_receipts(&replicas);
         // A replica applies what others have committed, and may not have written it yet.
         self.run_for(3 * SECOND);
+        self.check_lineage(&replicas);
         let place = *replicas.choose(&mut self.random).unwrap();
         self.check_restores(place, &balances);
         replicas
@@ -151,6 +152,30 @@ impl World {
             receipt
                 .verify(&self.anchor(), Some(&chain))
                 .expect("P1: a receipt verifies");
+        }
+    }
+
+    /// A bank that holds only the first certificate follows every recovery that lost nothing, from
+    /// any replica, and no other.
+    fn check_lineage(&mut self, replicas: &[usize]) {
+        let held = self.first_anchor.clone();
+        for place in replicas.iter().filter(|_| held.roster().is_some()) {
+            let from = Some(held.fingerprint());
+            let lineage = self.insist([*place], |replica| async move { replica.lineage(from) });
+            let is_lossless = |link: &Link| link.claims().may_be_followed();
+            for link in &lineage.links {
+                let is_signed = (lineage.successions.iter()).any(|one| one.statement.link == *link);
+                assert_eq!(
+                    is_signed,
+                    is_lossless(link),
+                    "r{place}: {:?}",
+                    link.claims()
+                );
+            }
+            match lineage.follow(&held, None) {
+                Ok(followed) => assert_eq!(*followed.anchor(), self.anchor()),
+                Err(halt) => assert!(!lineage.links.iter().all(is_lossless), "r{place}: {halt}"),
+            }
         }
     }
 

@@ -17,6 +17,7 @@ mod retired_key;
 mod rights;
 mod s3;
 mod snapshots;
+mod succession;
 
 use std::path::PathBuf;
 

@@ -66,6 +66,8 @@ impl From<V1> for DurableState {
                 replicas: replicas
                     .map(|(name, url, key)| Member { name, url, key })
                     .collect(),
+                lineage: None,
+                grounds: None,
             };
             (ballot(old.ballot), successor)
         };

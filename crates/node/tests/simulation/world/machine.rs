@@ -24,6 +24,8 @@ use super::{OPERATOR, TICK};
 
 pub struct Machine {
     pub member: Member,
+    /// The secret of its own key. The released disks came without theirs, so those sign nothing valid.
+    pub own_seed: [u8; 32],
     pub disk: MemoryDisk,
     pub vault: Arc<MemoryVault>,
     pub certificate: Arc<Certificate>,
@@ -65,6 +67,7 @@ impl Machine {
     pub fn new(member: Member, anchor: Anchor, surroundings: Surroundings, seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         Self {
+            own_seed: member.key.0,
             member,
             disk: MemoryDisk::new(random.random()),
             vault: Arc::new(MemoryVault::new(random.random())),
@@ -140,6 +143,7 @@ impl Machine {
             secret: [0; 32],
             name: self.member.name.clone(),
             key: self.member.key,
+            own_key: kedge_trust::OwnKey::from_seed(self.own_seed),
             spki: kedge_trust::ServiceKey::from_seed(self.member.key.0)
                 .public()
                 .spki()

@@ -18,8 +18,8 @@ use kedge_books::{Change, Member, Signer};
 use kedge_node::replica;
 use kedge_node::service::{Role, Service};
 use kedge_restore::FirstSegment;
-use kedge_store::{Archive, Membership, MemoryDisk};
-use kedge_trust::{Anchor, Epoch, Fingerprint, LedgerId, ServiceKey, Time};
+use kedge_store::{Archive, MemoryDisk};
+use kedge_trust::{Anchor, Epoch, Fingerprint, LedgerId, OwnKey, ServiceKey, Time};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -78,6 +78,8 @@ pub struct World {
     pub archive: Option<MemoryDisk>,
     pub operator: Operator,
     pub banks: Banks,
+    /// The certificate that the banks were first given.
+    pub first_anchor: Anchor,
 }
 
 impl World {
@@ -86,10 +88,11 @@ impl World {
         tracing::info!("{shape:?}");
         let mut random = StdRng::seed_from_u64(seed);
         slow_down_blocking_work(random.random(), shape.disk_time);
-        let members = (0..shape.replicas + shape.spares).map(|place| Member {
+        let seeds = Vec::from_iter((0..shape.replicas + shape.spares).map(|_| random.random()));
+        let members = seeds.iter().enumerate().map(|(place, seed)| Member {
             name: format!("r{place}"),
             url: format!("https://r{place}"),
-            key: Fingerprint(random.random()),
+            key: OwnKey::from_seed(*seed).fingerprint(),
         });
         let members: Vec<_> = members.collect();
         let signer = Signer {
@@ -97,9 +100,18 @@ impl World {
             ledger: LedgerId(random.random()),
             epoch: Epoch(0),
         };
-        let anchor = signer.key.anchor(signer.ledger, signer.epoch);
+        let mut changes = vec![
+            Change::AddOperator { key: OPERATOR },
+            Change::SnapshotEvery(shape.snapshot_every),
+        ];
+        changes.extend(banks::admissions());
+        let (genesis, anchor) =
+            replica::genesis(&signer, &members[..shape.replicas], changes).unwrap();
         let mut world = Self::assemble(random, shape, members, anchor);
-        world.found(&signer, shape);
+        for (machine, seed) in world.machines.iter_mut().zip(seeds) {
+            machine.own_seed = seed;
+        }
+        world.found(&signer, &genesis, shape);
         world
     }
 
@@ -124,6 +136,7 @@ impl World {
         };
         Self {
             now: Duration::ZERO,
+            first_anchor: anchor.clone(),
             time: surroundings.time.clone(),
             machines: members.iter().cloned().map(build).collect(),
             operator: Operator::new(anchor, members, net.clone(), random.random()),
@@ -134,15 +147,8 @@ impl World {
         }
     }
 
-    fn found(&mut self, signer: &Signer, shape: Shape) {
+    fn found(&mut self, signer: &Signer, genesis: &FirstSegment, shape: Shape) {
         let founders = &self.machines[..shape.replicas];
-        let members = founders.iter().map(|machine| machine.member.clone());
-        let mut changes = vec![
-            Change::AddOperator { key: OPERATOR },
-            Change::SnapshotEvery(shape.snapshot_every),
-        ];
-        changes.extend(banks::admissions().chain(members.clone().map(Change::AddReplica)));
-        let genesis = FirstSegment::genesis(signer, Membership::of(members), changes).unwrap();
         for Machine {
             disk,
             vault,
@@ -155,7 +161,7 @@ impl World {
                 &**vault,
                 member.key,
                 &signer.key,
-                &genesis,
+                genesis,
             )
             .unwrap();
         }

@@ -1,0 +1,111 @@
+//! Puts successions and changes of the roster into the ledger.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::{Change, Member, Reply, Request};
+use kedge_trust::{Anchor, Format, LineageRecords, Roster, RosterEntry, Signature, Signed};
+use tokio::time::sleep;
+
+use super::Engine;
+use crate::Refusal;
+use crate::protocol::{Request as _, SignRoster};
+use crate::recovery::gather;
+use crate::rules::clearance::Clearance;
+use crate::rules::succession;
+
+/// A leader records at once what it has noted. The others give it this long.
+const INTERVAL: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const SIGN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The changes that take the records from `known` to `all`.
+pub fn changes_between(known: &LineageRecords, all: &LineageRecords) -> Vec<Change> {
+    let rosters = all.rosters()[known.rosters().len()..].iter().cloned();
+    let successions = all.successions()[known.successions().len()..]
+        .iter()
+        .cloned();
+    let rosters = rosters.map(|roster| Change::Roster(roster.into()));
+    let successions = successions.map(|signed| Change::Succession(signed.into()));
+    rosters.chain(successions).filter(Change::fits).collect()
+}
+
+/// Has the ledger record whatever this replica has noted and the ledger lacks.
+pub async fn run(engine: Arc<Engine>) {
+    while engine.core.clearance() != Clearance::Cleared {
+        sleep(POLL_INTERVAL).await;
+    }
+    if !engine.is_leading() {
+        sleep(INTERVAL).await;
+    }
+    loop {
+        let changes = engine.unrecorded().unwrap_or_default();
+        if !changes.is_empty() {
+            let own = engine.core.host.setup.key;
+            let _tried_again = engine.submit(own, Request::Changes(changes)).await;
+        }
+        sleep(INTERVAL).await;
+    }
+}
+
+impl Engine {
+    fn unrecorded(&self) -> Option<Vec<Change>> {
+        let (core, durable_state) = (&self.core, self.core.host.durable_state.get());
+        let may_record = core.applied.borrow().format >= Format::V2;
+        let noted = durable_state.lineages.get(&core.identity)?;
+        let anchor = Anchor::from_pem(noted.certificate.as_bytes()).ok()?;
+        let directory = core.directory.load();
+        let mut all = directory.lineage().clone();
+        all.complete(&anchor, noted);
+        may_record.then(|| changes_between(directory.lineage(), &all))
+    }
+
+    /// This identity's newest committed roster, if it has any.
+    pub(super) fn roster(&self) -> Option<Roster> {
+        let directory = self.core.directory.load();
+        let last = directory.lineage().last_roster()?;
+        (last.identity == self.core.identity).then(|| last.clone())
+    }
+
+    pub fn sign_roster(&self, next: &Roster) -> Result<Signature, Refusal> {
+        let directory = self.core.directory.load();
+        let listed = Vec::from_iter(directory.replicas().map(RosterEntry::from));
+        let is_due = |current: Roster| succession::may_sign_roster(&current, next, &listed);
+        (self.core.clearance() == Clearance::Cleared && self.roster().is_some_and(is_due))
+            .then(|| self.core.host.setup.own_key.sign(next))
+            .ok_or_else(|| Refusal::catching_up("this replica has not committed that change"))
+    }
+
+    /// Has a majority of `current` sign `next`, and commits it. Says whether that worked.
+    pub(super) async fn change_roster(&self, current: &Roster, next: Roster) -> bool {
+        let (host, call) = (&self.core.host, SignRoster(next.clone()));
+        let call = &call.under(self.core.identity);
+        let members = self.membership().members.into_values();
+        let signers = members.filter(|member| current.keys().contains(&member.key));
+        let ask = async |member: Member| {
+            let connection = host.connection(&member);
+            let signature = match member.key == host.setup.key {
+                true => self.sign_roster(&next),
+                false => connection.ask(call, SIGN_TIMEOUT).await,
+            };
+            (connection.id(), signature)
+        };
+        let needed = kedge_trust::majority(current.replicas.len());
+        let is_enough = |got: &BTreeMap<_, Signature>| got.len() >= needed;
+        let asked = Vec::from_iter(signers.map(ask));
+        let got = gather(asked, is_enough, Duration::ZERO).await.answers;
+        if !is_enough(&got) {
+            return false;
+        }
+        let signed = Signed {
+            statement: next,
+            signatures: got.into_values().collect(),
+        };
+        let request = Request::Changes(vec![Change::Roster(signed.into())]);
+        matches!(
+            self.propose(None, request).await.map(|done| done.reply),
+            Ok(Reply::Changes(Ok(())))
+        )
+    }
+}
