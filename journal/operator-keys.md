@@ -28,8 +28,24 @@ Three things came up while writing it.
 A damaged note stops the node, with a message that says what to remove. Falling back on
 `operator.pem` would have brought a revoked key back without a word.
 
-What is left: a replica that has not been open since a revocation cannot know of it. The note is also
-polled every 50 ms, to keep it off the path of a commit, so a crash just then leaves the older one.
+## The note was not enough
+
+The note was polled every 50 ms. Killing every replica just after a rotation's 200 left it naming the
+revoked key, and the rule above then made that key the only operator.
+
+| option | why or why not |
+| --- | --- |
+| write the note before the 200 | followers learn of a commit later, and the power can fail first |
+| restore the ledger before answering the command | minutes of work for any stranger who connects |
+| **the note, then the signed changes in the open segments, then a peer that is further on** | chosen as the gate. The note is written before a change can be sealed, so nothing falls between the two |
+
+A gate can still be wrong, since a log may end in changes that no recovery chooses. So the replica that
+mints checks the caller against the restored ledger, and an unlisted key needs a later note or root.
+The model breaks a promise when any one of these five parts is taken out.
+
+Our first version asked the peers about every unknown key. New machines are strangers to each other
+until a recovery introduces them, so each such question set off another. A key that is known to be a
+node's is no longer asked about.
 
 ## Handshakes
 
