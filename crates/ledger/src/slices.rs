@@ -43,7 +43,8 @@ impl Reader {
             .map(|source| SegmentCopy { source, name });
         self.first_good_by(name, copies, Derived::Stored, |copy, _| {
             let bytes = copy.read(extent.bytes.clone())?;
-            extent.decode(bytes).map_err(|error| copy.failed(error))
+            // In the pool, since each thread that allocates touches megabytes of new heap.
+            rayon::scope(|_| extent.decode(bytes)).map_err(|error| copy.failed(error))
         })
     }
 

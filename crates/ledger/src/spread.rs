@@ -22,8 +22,8 @@ const STORE_SHARE: usize = 8;
 const MOST_MISSES: i64 = 2;
 
 /// Reads at once. A cold store answers each in tens of milliseconds, on one of many servers.
-const FAR_READS: usize = 96;
-const NEAR_READS: usize = 16;
+const FAR_READS: usize = 64;
+const NEAR_READS: usize = 12;
 
 /// Chooses sources for one batch of reads.
 pub struct Spread {
@@ -66,10 +66,14 @@ impl Spread {
         }
     }
 
-    /// How many reads to make at once, if all their results are kept.
-    pub fn window(&self) -> Window {
-        let is_far = self.sources.iter().any(|source| source.is_object_store());
+    /// How many reads to make at once from `likely` sources, if all their results are kept.
+    pub fn window<'a>(mut likely: impl Iterator<Item = &'a dyn FileSource>) -> Window {
+        let is_far = likely.any(FileSource::is_object_store);
         Window::new(if is_far { FAR_READS } else { NEAR_READS }, u64::MAX)
+    }
+
+    pub fn sources(&self) -> impl Iterator<Item = &dyn FileSource> {
+        self.sources.iter().map(|source| &**source)
     }
 
     pub fn turns(&self, name: impl ToString) -> Turns<'_> {

@@ -147,7 +147,7 @@ impl<'a> Pieces<'a> {
         let (mut pieces, mut deltas) = (Vec::new(), Vec::new());
         prefetch(
             &files,
-            spread.window(),
+            Spread::window([candidate.source()].into_iter()),
             |_| 0,
             read,
             |parts| {

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use kedge_books::{FullTerms, State};
-use kedge_ledger::prefetch;
+use kedge_ledger::{Spread, prefetch};
 use kedge_store::{Extent, Fetched, Image, SegmentName};
 use kedge_trust::Seqno;
 use parking_lot::Mutex;
@@ -172,7 +172,7 @@ impl<'a> Slices<'a> {
         };
         prefetch(
             &new,
-            spread.window(),
+            Spread::window(spread.sources()),
             |_| 0,
             read,
             |done| done.for_each(drop),

@@ -106,7 +106,7 @@ impl Replica {
     fn send_file(&self, reader: FileReader, call: FileCall) -> Work {
         let source = self.offered();
         match call {
-            FileCall::Archived(call) => offload(self.relay(call)).boxed(),
+            FileCall::Archived(call) => self.relay(call).boxed(),
             call => offload(move || files::answer(reader, &*source, call)).boxed(),
         }
     }

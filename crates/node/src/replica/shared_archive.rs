@@ -27,6 +27,7 @@ use crate::Refusal;
 use crate::protocol::{
     ArchiveRead, Chunk, Connection, FilePart, ListUnsealed, ReadArchive, Reply, Request, TypedCall,
 };
+use crate::tasks::offload;
 
 /// With fewer, too much would pass through each.
 const FEWEST_RELAYS: usize = 3;
@@ -69,6 +70,11 @@ impl ArchiveCache {
             return Ok(read.clone());
         }
         Ok(slot.insert(read_from(&*self.archive, call)?).clone())
+    }
+
+    fn at_hand(&self, call: &ArchiveRead) -> Option<Read> {
+        let slot = self.reads.lock().0.get(call)?.clone();
+        slot.try_lock()?.clone()
     }
 
     fn slot(&self, call: &ArchiveRead) -> Slot {
@@ -118,10 +124,12 @@ impl Replica {
         let mut replicas = replicas.to_vec();
         replicas.sort_by_key(|replica| replica.key);
         let relay = |replica: Member| {
-            (replica.key != setup.key).then(|| Relay {
-                connection: Connection::new(setup.network.clone(), replica),
-                chunks: Semaphore::new(CHUNKS_AT_ONCE),
-                has_failed: AtomicBool::new(false),
+            (replica.key != setup.key).then(|| {
+                Arc::new(Relay {
+                    connection: Connection::new(setup.network.clone(), replica),
+                    chunks: Semaphore::new(CHUNKS_AT_ONCE),
+                    has_failed: AtomicBool::new(false),
+                })
             })
         };
         Some(Arc::new(SharedArchive {
@@ -151,11 +159,11 @@ impl Replica {
         Some(cache)
     }
 
-    /// Answers another replica's read of the archive. The work blocks.
+    /// Answers another replica's read of the archive.
     pub(super) fn relay(
         &self,
         ReadArchive { read, from }: ReadArchive,
-    ) -> impl FnOnce() -> Reply + use<> {
+    ) -> impl Future<Output = Reply> + use<> {
         let cache = self
             .archive_cache()
             .filter(|_| length(&read) <= LONGEST_READ);
@@ -164,11 +172,15 @@ impl Replica {
             file_length,
             bytes: bytes.slice(from.min(bytes.len())..from.saturating_add(CHUNK).min(bytes.len())),
         };
-        move || {
-            let answer = |cache: Arc<ArchiveCache>| {
-                files::if_shared(&read.name, || cache.read(&read).map(chunk))
+        async move {
+            let Some(cache) = cache else {
+                return ReadArchive::reply(Ok(None));
             };
-            ReadArchive::reply(cache.map_or(Ok(None), answer))
+            let whole = match cache.at_hand(&read) {
+                Some(whole) => Ok(Some(whole)),
+                None => offload(move || files::if_shared(&read.name, || cache.read(&read))).await,
+            };
+            ReadArchive::reply(whole.map(|whole| whole.map(chunk)))
         }
     }
 }
@@ -176,7 +188,7 @@ impl Replica {
 struct SharedArchive {
     cache: Arc<ArchiveCache>,
     /// In the same order on every replica. `None` stands for this one.
-    relays: Vec<Option<Relay>>,
+    relays: Vec<Option<Arc<Relay>>>,
     runtime: Handle,
     cancelled: CancellationToken,
 }
@@ -253,8 +265,18 @@ impl SharedArchive {
             return self.cache.read(&call);
         };
         if !relay.has_failed.load(Relaxed) {
-            let asking = self.cancelled.run_until_cancelled(relay.ask(&call));
-            match self.runtime.block_on(asking) {
+            // On the runtime's few threads, since each one that allocates touches megabytes of heap.
+            let (asked, read) = (relay.clone(), call.clone());
+            let asking = self
+                .cancelled
+                .clone()
+                .run_until_cancelled_owned(async move { asked.ask(&read).await });
+            match self
+                .runtime
+                .block_on(self.runtime.spawn(asking))
+                .ok()
+                .flatten()
+            {
                 None => return Err(io::Error::other("the read was called off")),
                 Some(Ok(Some(read))) => return Ok(read),
                 // That replica may have another archive, or none.
