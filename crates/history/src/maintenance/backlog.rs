@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use kedge_ledger::{ProvenSegment, Reader, Walk};
 use kedge_store::{Entry, Index};
 use kedge_trust::{Evidence, Seqno, leaf};
@@ -50,7 +51,8 @@ pub(super) struct Backlog {
     /// The part of that which could not even be proved.
     gaps: Seqnos,
     pub problem: Option<String>,
-    wait: Duration,
+    /// The waits before further tries, once one has been made.
+    waits: Option<ExponentialBackoff>,
     retry_at: Option<Duration>,
 }
 
@@ -89,7 +91,7 @@ impl Backlog {
     fn due(&mut self, wanted: &Seqnos, now: Duration) -> Option<Seqnos> {
         self.failed = std::mem::take(&mut self.failed) & wanted;
         if self.failed.is_empty() {
-            (self.problem, self.wait, self.retry_at) = (None, Duration::ZERO, None);
+            (self.problem, self.waits, self.retry_at) = (None, None, None);
             (self.put_off, self.gaps) = Default::default();
         }
         let due = wanted.clone() - &self.put_off;
@@ -97,11 +99,20 @@ impl Backlog {
             return Some(due);
         }
         (self.walk, self.ahead) = (None, VecDeque::new());
-        if wanted.is_empty() || now < *self.retry_at.get_or_insert(now + self.wait.max(FIRST_WAIT))
-        {
+        if wanted.is_empty() {
             return None;
         }
-        self.wait = (self.wait * 2).clamp(FIRST_WAIT, LONGEST_WAIT);
+        let mut wait = || self.waits.as_mut().map_or(Some(FIRST_WAIT), Iterator::next);
+        self.retry_at = self.retry_at.or_else(|| Some(now + wait()?));
+        if Some(now) < self.retry_at {
+            return None;
+        }
+        self.waits.get_or_insert_with(|| {
+            let waits = ExponentialBuilder::new()
+                .with_min_delay(FIRST_WAIT)
+                .with_max_delay(LONGEST_WAIT);
+            waits.without_max_times().build()
+        });
         (self.retry_at, self.put_off, self.gaps) = Default::default();
         Some(wanted.clone())
     }
@@ -130,7 +141,7 @@ impl Backlog {
 
     /// What could not be proved even at a later try. One failed read can leave a gap of any size.
     pub fn lasting_gaps(&self) -> Seqnos {
-        match self.wait.is_zero() {
+        match self.waits.is_none() {
             true => Seqnos::default(),
             false => self.gaps.clone() & &self.failed,
         }

@@ -205,6 +205,11 @@ impl GuardedArchive {
     /// Stores a file in the recognised archive, and reads it back.
     pub fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
         self.confirm()?;
+        self.put_confirmed(name, bytes)
+    }
+
+    /// [`Self::put`] for one of many files, just after [`Self::confirm`].
+    pub fn put_confirmed(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
         self.archive
             .put(name, bytes.clone())
             .map_err(|error| self.failed(name, error))?;

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use kedge_ledger::{Window, prefetch};
 use kedge_store::FileSource;
 use kedge_store::snapshot::{self, PieceFile, SnapshotFile};
 use kedge_trust::{Evidence, Hash, leaf};
@@ -16,6 +17,9 @@ use crate::{Error, History};
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// The marker is looked at before each batch of this many pieces.
+const BATCH: usize = 256;
+const WINDOW: Window = Window::new(32, 64 << 20);
 /// No snapshot's file is longer.
 const LONGEST_FILE: usize = 16 << 20;
 
@@ -58,11 +62,10 @@ impl Snapshots {
         let source: &dyn FileSource = &*archive.archive;
         let has_pieces = |file: SnapshotFile| {
             let outline = file.packing.read_outline(&[source]);
-            outline.is_ok_and(|outline| {
-                file.packing
-                    .files(&outline)
-                    .all(|piece| piece.read(source).is_ok())
-            })
+            let pieces = outline.map(|outline| Vec::from_iter(file.packing.files(&outline)));
+            pieces
+                .and_then(|pieces| for_each(archive, &pieces, |piece| piece.read(source).map(drop)))
+                .is_ok()
         };
         if !file.is_some_and(|file| !self.is_doubted || has_pieces(file)) {
             archive.state().inventory.archive.snapshot = None;
@@ -132,23 +135,44 @@ fn upload(archive: &GuardedArchive, history: &History, evidence: &Evidence) -> R
         .packing
         .read_outline(&sources)
         .map_err(|error| unusable(&error))?;
-    for piece in file.packing.files(&outline) {
+    let upload_piece = |piece: &PieceFile| {
+        if has_piece(archive, piece)? {
+            return Ok(());
+        }
+        let bytes = piece.read(sources[0]).map_err(|error| unusable(&error))?;
+        archive.put_confirmed(&piece.name(), bytes)
+    };
+    for batch in Vec::from_iter(file.packing.files(&outline)).chunks(BATCH) {
         if archive.maintenance.disk.is_released() {
             return Err(unusable(&"the replica is stopping"));
         }
-        let held = archive.read(&piece.name(), piece.length as usize)?;
-        if held.is_none_or(|bytes| {
-            bytes.len() as u64 != piece.size() || PieceFile::of(&bytes) != piece
-        }) {
-            archive.put(
-                &piece.name(),
-                piece.read(sources[0]).map_err(|error| unusable(&error))?,
-            )?;
-        }
+        archive.confirm()?;
+        for_each(archive, batch, upload_piece)?;
     }
     let bytes = Bytes::from(file.encode());
     if archive.read(&name, bytes.len())?.as_ref() != Some(&bytes) {
         archive.put(&name, bytes.clone())?;
     }
     Ok(Hash::sha256(&bytes))
+}
+
+fn has_piece(archive: &GuardedArchive, piece: &PieceFile) -> Result<bool, Error> {
+    let held = archive.read(&piece.name(), piece.length as usize)?;
+    Ok(held
+        .is_some_and(|bytes| bytes.len() as u64 == piece.size() && PieceFile::of(&bytes) == *piece))
+}
+
+/// Each request to an object store takes milliseconds, so many run at once. A directory is written
+/// in order on this thread, like any disk.
+fn for_each<E: Send>(
+    archive: &GuardedArchive,
+    pieces: &[PieceFile],
+    work: impl Fn(&PieceFile) -> Result<(), E> + Sync,
+) -> Result<(), E> {
+    match archive.archive.is_object_store() {
+        true => prefetch(pieces, WINDOW, PieceFile::size, work, |results| {
+            results.collect()
+        }),
+        false => pieces.iter().try_for_each(work),
+    }
 }

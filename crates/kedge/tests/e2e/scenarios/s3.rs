@@ -122,6 +122,14 @@ fn a_hanging_archive_keeps_no_emptied_replica_from_its_history() {
 #[test]
 fn a_restart_uploads_without_listing_the_archives_segments() {
     let (site, witness) = Site::new();
+    eventually("a snapshot is archived", || {
+        site.bucket
+            .state()
+            .objects
+            .keys()
+            .any(|name| name.ends_with(".snapshot"))
+            .then_some(())
+    });
     site.command("down").ok();
     site.bucket.state().listed.clear();
     site.command("up").ok();
