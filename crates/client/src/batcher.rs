@@ -106,7 +106,8 @@ async fn send(mut channel: Channel, batch: Vec<Waiting>) -> Option<Channel> {
             Some(channel)
         }
         Err(error) => {
-            let is_sound = matches!(error, Error::Unavailable { .. });
+            let is_sound = matches!(error, Error::Unavailable { .. })
+ || matches!(&error, Error::Halted(halted) if !halted.in_doubt);
             let error = Arc::new(error);
             replies
                 .into_iter()

@@ -154,7 +154,7 @@ impl Client {
     /// The status of the node at `url`, which need not be one of the client's. One attempt.
     pub async fn status(&self, url: &str) -> Result<Status, Error> {
         Ok(serde_json::from_slice(
-            &self.call_once(url, "/v1/status").await?,
+            &self.status_once(url).await?,
         )?)
     }
 

@@ -54,8 +54,10 @@ impl Channel {
         let body = payments_body(&self.name, sequence, payments);
         self.in_doubt = Some(body.clone());
         let results = self.send(body).await;
-        if let Err(Error::Refused { .. } | Error::Unavailable { .. }) = results {
-            self.in_doubt = None;
+        match &results {
+            Err(Error::Refused { .. } | Error::Unavailable { .. }) => self.in_doubt = None,
+            Err(Error::Halted(halted)) if !halted.in_doubt => self.in_doubt = None,
+            _ => {}
         }
         results
     }

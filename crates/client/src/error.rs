@@ -1,8 +1,9 @@
 //! What can go wrong with a call, sorted by what the caller may conclude from it.
 
-use std::path::PathBuf;
+use std::fmt;
+use std::path::{Path, PathBuf};
 
-use kedge_trust::{Code, Seqno};
+use kedge_trust::{Code, Fingerprint, Halt, Seqno};
 use kedge_wire::Problem;
 
 #[derive(Debug, thiserror::Error)]
@@ -16,6 +17,9 @@ pub enum Error {
     /// An attempt to write may have been applied. Only the same request again can tell.
     #[error("the outcome is unknown, so send the same request again: {last}")]
     OutcomeUnknown { last: String },
+    /// The service has changed in a way that only a person may accept.
+    #[error("{0}")]
+    Halted(Box<Halted>),
     /// [`Channel::pay`](crate::Channel::pay) was called while an earlier request is in doubt.
     #[error("request {sequence} on this channel has no known outcome yet; resolve it first")]
     Unresolved { sequence: u64 },
@@ -44,8 +48,62 @@ impl Error {
             Self::Refused { problem, .. } => Code::named(&problem.code),
             Self::Unavailable { .. } => Code::Unavailable,
             Self::OutcomeUnknown { .. } | Self::Unresolved { .. } => Code::OutcomeUnknown,
+            Self::Halted(halted) => halted.halt.code(),
             Self::BadReply(_) | Self::Unbalanced => Code::BadReply,
             Self::File { .. } | Self::Settings(_) => Code::BadSettings,
         }
+    }
+}
+
+/// Why the client does not follow the service by itself.
+#[derive(Debug, Clone)]
+pub struct Halted {
+    pub halt: Halt,
+    /// The identity that the node at `url` says is the service's. Nothing shows that it is.
+    pub claimed: Option<Fingerprint>,
+    pub url: String,
+    /// Whether an earlier attempt at this write may have been applied.
+    pub in_doubt: bool,
+    /// Whether it comes from one of the service's own nodes, so that waiting will not help.
+    pub(crate) is_credible: bool,
+    /// Whether the certificate that is held names no roster.
+    pub(crate) is_by_hand: bool,
+    pub(crate) file: PathBuf,
+}
+
+impl Halted {
+    /// Whether all that is wrong is that the operator has yet to hand out a certificate.
+    pub(crate) fn awaits_certificate(&self) -> bool {
+        self.is_by_hand && matches!(self.halt, Halt::SuccessionInvalid(_))
+    }
+}
+
+impl fmt::Display for Halted {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}: {}. ", self.url, self.halt)?;
+        if self.in_doubt {
+            write!(out, "This request may have been applied, so send the same one again afterwards. ")?;
+        }
+        let (file, claimed) = (self.file.display(), self.claimed);
+        match (&self.halt, claimed) {
+            (Halt::HistoryDiverged(_), Some(claimed)) => write!(
+                out,
+                "Payments that were acknowledged may be gone: tell the operator. To go on all the \
+                 same, reconcile, then run `kedge follow --once --accept {claimed}` on {file}"
+            ),
+            (_, Some(claimed)) => write!(
+                out,
+                "The node says that the service is now identity {claimed}. If the operator confirms \
+                 that, put the new certificate in {file}, or run `kedge follow --once --accept {claimed}`"
+            ),
+            (_, None) => write!(out, "After a disaster recovery, get the new certificate from the operator, and put it in {file}"),
+        }
+    }
+}
+
+pub(crate) fn unusable<E: fmt::Display>(path: &Path) -> impl FnOnce(E) -> Error {
+    move |cause| Error::File {
+        path: path.into(),
+        cause: cause.to_string(),
     }
 }

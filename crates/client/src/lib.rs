@@ -4,9 +4,9 @@
 //! out. That is safe because every write can be repeated: payments carry a channel and a
 //! sequence number, and the rest describe a state rather than a step.
 //!
-//! The client trusts only the certificate in its anchor file. When a node stops verifying
-//! against it, as after a disaster recovery, the client reads that same file again; it never
-//! learns an identity from the network.
+//! The client starts from the certificate in its anchor file. After a disaster recovery it follows
+//! the replicas' signed succession to the next one, and replaces the file. If the recovery may have
+//! lost anything, calls fail with [`Error::Halted`] until a person has decided.
 //!
 //! ```no_run
 //! # async fn example(payments: &[kedge_client::Payment]) -> Result<(), kedge_client::Error> {
@@ -23,22 +23,31 @@
 
 mod batcher;
 mod calls;
+mod catch_up;
 mod channel;
 mod coalesce;
+mod connection;
 mod error;
 mod feed;
+mod flight;
+mod follow;
 mod retry;
 mod route;
 mod statement;
+mod stored;
+mod tls;
 mod transport;
+mod trust;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use batcher::{Batcher, Paid};
+pub use catch_up::Current;
 pub use channel::Channel;
-pub use error::Error;
+pub use error::{Error, Halted};
+pub use kedge_trust::Halt;
 pub use feed::Feed;
 pub use kedge_books::{AccountChange, Change, Member, NewAccount, Payment, Transaction};
 pub use kedge_wire as wire;
@@ -46,13 +55,14 @@ pub use statement::{Movement, Statement};
 
 use crate::route::Route;
 use crate::transport::Transport;
+use crate::trust::Trust;
 
 /// Where the service is, whom to trust, and who is calling.
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// Nodes to call. One is enough; with all the replicas, calls go straight to the leader.
     pub urls: Vec<String>,
-    /// The service's current certificate, which the operator hands out.
+    /// The service's certificate. The client keeps it current, and writes `NAME.state` beside it.
     pub anchor: PathBuf,
     /// The caller's PEM certificate.
     pub certificate: PathBuf,
@@ -92,6 +102,7 @@ impl Settings {
 #[derive(Clone)]
 pub struct Client {
     route: Arc<Route>,
+    _last_save: Arc<LastSave>,
     patience: Duration,
 }
 
@@ -100,6 +111,7 @@ impl Client {
     pub fn new(settings: Settings) -> Result<Self, Error> {
         let route = Route::new(&settings, Transport::new(&settings)?)?;
         Ok(Self {
+            _last_save: Arc::new(LastSave(route.transport.trust.clone())),
             route: Arc::new(route),
             patience: settings.patience,
         })
@@ -111,5 +123,14 @@ impl Client {
             patience,
             ..self.clone()
         }
+    }
+}
+
+/// Stores the newest checkpoint when the last clone of a client is dropped.
+struct LastSave(Arc<Trust>);
+
+impl Drop for LastSave {
+    fn drop(&mut self) {
+        self.0.save_if_due();
     }
 }

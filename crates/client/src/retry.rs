@@ -5,17 +5,19 @@
 //! | no connection, 503, or a mirror's 405 | never | another node, after a pause |
 //! | 503 `overloaded` | never | the same node, after a longer pause |
 //! | 504, a broken connection, or silence | perhaps | the same bytes to another node |
+//! | a node that cannot be followed | never | another node; the caller gets it once none passes |
 //! | any other error | never | the caller gets it |
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kedge_trust::Code;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
-use crate::route::{self, Node};
-use crate::transport::Failure;
-use crate::{Client, Error};
+use crate::connection::Failure;
+use crate::route::{self, Node, Verdict};
+use crate::transport::Checked;
+use crate::{Client, Error, Halted};
 
 /// An attempt that takes this long makes the client look for a newer leader.
 const SLOW: Duration = Duration::from_millis(200);
@@ -41,98 +43,132 @@ impl Client {
         body: Option<Bytes>,
         hold: Duration,
     ) -> Result<Bytes, Error> {
-        let started = Instant::now();
+        let (started, writes) = (Instant::now(), body.is_some());
         let mut in_doubt = false;
-        let mut mirrors_met = 0;
         loop {
-            let node = self.route.preferred();
             let time_left = self.patience.saturating_sub(started.elapsed());
-            let failure = match self
-                .attempt(node, path, body.clone(), hold, time_left)
-                .await
-            {
-                Ok(answer) => return Ok(answer),
+            let limit = time_left.clamp(SHORTEST_ATTEMPT, LONGEST_ATTEMPT);
+            let (node, outcome) = match self.connect(writes, limit).await {
+                (node, Ok(on)) => (node, self.attempt(node, &on, path, body.clone(), hold, limit).await),
+                (node, Err(failure)) => (node, Err(failure)),
+            };
+            let failure = match outcome {
+                Ok(answer) => {
+                    self.route.served(node);
+                    return Ok(answer);
+                }
                 Err(failure) => failure,
             };
-            let mut overloaded = false;
-            let last = match failure {
-                Failure::NotSent(story) => story,
-                Failure::Lost(story) => {
-                    in_doubt |= body.is_some();
-                    story
+            let overloaded = matches!(&failure, Failure::Answered { problem, .. } if problem.code == Code::Overloaded.name());
+            if !overloaded && !is_definite(&failure) {
+                self.route.failed(node, failure.clone(), writes);
+            }
+            match failure.clone() {
+                Failure::Lost(_) | Failure::Answered { status: 504, .. } => in_doubt |= writes,
+                Failure::NotSent(_) | Failure::Halted(_) | Failure::Answered { status: 503, .. } => {}
+                Failure::Answered { .. } if !is_definite(&failure) && !self.route.are_all_mirrors() => {}
+                // This no says nothing about the earlier attempt.
+                Failure::Answered { status: 401 | 403 | 405 | 408 | 500.., problem } if in_doubt => {
+                    return Err(Error::OutcomeUnknown { last: problem.message });
                 }
-                Failure::Answered { status, problem } => {
-                    mirrors_met = if status == 405 { mirrors_met + 1 } else { 0 };
-                    match status {
-                        503 => overloaded = problem.code == Code::Overloaded.name(),
-                        504 => in_doubt |= body.is_some(),
-                        405 if mirrors_met < self.route.nodes() => {}
-                        // This no says nothing about the earlier attempt.
-                        401 | 403 | 405 | 408 | 500.. if in_doubt => {
-                            return Err(Error::OutcomeUnknown {
-                                last: problem.message,
-                            });
-                        }
-                        _ => return Err(Error::Refused { status, problem }),
-                    }
-                    format!("{} ({})", problem.message, problem.code)
-                }
-            };
-            if !overloaded {
-                self.route.failed(node);
+                Failure::Answered { status, problem } => return Err(Error::Refused { status, problem }),
             }
             let pause = pause(started.elapsed(), overloaded);
-            if started.elapsed() + pause >= self.patience + hold {
-                return Err(match in_doubt {
-                    true => Error::OutcomeUnknown { last },
-                    false => Error::Unavailable { last },
-                });
+            let is_over = started.elapsed() + pause >= self.patience + hold;
+            let halted = match (self.route.verdict(started), &failure) {
+                (Verdict::Halted(halted), _) if halted.is_credible || is_over => Some(halted),
+                (_, Failure::Halted(halted)) if is_over => Some(halted.clone()),
+                _ => None,
+            };
+            if is_over || halted.is_some() {
+                return Err(given_up(halted.map_or(failure, Failure::Halted), in_doubt));
             }
             sleep(pause).await;
         }
     }
 
-    /// One GET from one node.
-    pub(crate) async fn call_once(&self, url: &str, path: &str) -> Result<Bytes, Error> {
-        let answer = self
-            .route
-            .transport
-            .send(route::at(&route::parse(url)?, path), None);
-        match timeout(SHORTEST_ATTEMPT, answer).await {
+    /// The status of one node, in one attempt.
+    pub(crate) async fn status_once(&self, url: &str) -> Result<Bytes, Error> {
+        let (transport, address) = (&self.route.transport, route::parse(url)?);
+        match timeout(SHORTEST_ATTEMPT, transport.status(&address)).await {
             Ok(Ok(answer)) => Ok(answer),
-            Ok(Err(Failure::Answered { status, problem })) => {
-                Err(Error::Refused { status, problem })
+            Ok(Err(Failure::Answered { status, problem })) => Err(Error::Refused { status, problem }),
+            Ok(Err(failure)) => Err(given_up(failure, false)),
+            Err(_) => {
+                transport.abandon(&address);
+                Err(Error::Unavailable { last: format!("{url} did not answer") })
             }
-            Ok(Err(Failure::NotSent(last) | Failure::Lost(last))) => {
-                Err(Error::Unavailable { last })
+        }
+    }
+
+    /// A checked connection to the preferred node. Nothing has been sent, so another node is taken
+    /// as soon as it is preferred, and a dark address delays nothing.
+    async fn connect(&self, writes: bool, limit: Duration) -> (Node, Result<Checked, Failure>) {
+        let deadline = tokio::time::Instant::now() + limit;
+        loop {
+            let node = self.route.preferred(writes);
+            let address = self.route.address(node);
+            tokio::select! {
+                biased;
+                checked = self.route.transport.checked(&address) => return (node, checked),
+                () = sleep_until(deadline) => {
+                    return (node, Err(Failure::NotSent(format!("https://{address} did not answer"))));
+                }
+                () = self.route.moved_from(node, writes) => {}
             }
-            Err(_) => Err(Error::Unavailable {
-                last: format!("{url} did not answer"),
-            }),
         }
     }
 
     async fn attempt(
         &self,
         node: Node,
+        on: &Checked,
         path: &str,
         body: Option<Bytes>,
         hold: Duration,
-        time_left: Duration,
+        limit: Duration,
     ) -> Result<Bytes, Failure> {
-        let answer = self.route.transport.send(self.route.url(node, path), body);
+        let (transport, writes) = (&self.route.transport, body.is_some());
+        let outdated = async {
+            while !transport.is_outdated(on) {
+                sleep(route::PROBE_GAP).await;
+            }
+        };
         let give_up = async {
-            sleep(hold + SLOW).await;
-            let limit = time_left.clamp(SHORTEST_ATTEMPT, LONGEST_ATTEMPT);
-            let _ = timeout(limit, self.route.moved_from(node)).await;
+            sleep(SLOW).await;
+            let moved = async {
+                sleep(hold).await;
+                let _ = timeout(limit, self.route.moved_from(node, writes)).await;
+            };
+            tokio::select! {
+                () = moved => {}
+                () = outdated => {}
+            }
         };
         tokio::select! {
             biased;
-            answer = answer => answer,
+            answer = transport.send(on, path, body) => answer,
             () = give_up => {
-                Err(Failure::Lost(format!("{} did not answer", self.route.url(node, path))))
+                Err(Failure::Lost(format!("https://{}{path} did not answer", self.route.address(node))))
             }
         }
+    }
+}
+
+/// Whether another node would say the same.
+fn is_definite(failure: &Failure) -> bool {
+    match failure {
+        Failure::Answered { status, problem } => !matches!(status, 503 | 504) && problem.code != Code::ReadOnly.name(),
+        _ => false,
+    }
+}
+
+fn given_up(failure: Failure, in_doubt: bool) -> Error {
+    let last = failure.to_string();
+    match failure {
+        Failure::Halted(halted) if !halted.awaits_certificate() => Error::Halted(Box::new(Halted { in_doubt, ..*halted })),
+        _ if in_doubt => Error::OutcomeUnknown { last },
+        _ => Error::Unavailable { last },
     }
 }
 

@@ -1,150 +1,144 @@
 //! Which node to call: the leader or the chosen follower when it is known, and otherwise any that
-//! answers.
+//! answers. The replicas in the roster are called only while none of the given nodes will do.
 //!
 //! Any replica takes any request, so a wrong choice costs a hop or a retry, never a wrong answer.
 
-use std::collections::BTreeSet;
+mod nodes;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hyper::Uri;
 use hyper::http::uri::Authority;
-use kedge_trust::Epoch;
-use kedge_wire::{Role, Status};
-use parking_lot::Mutex;
+use kedge_wire::Status;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::time::{sleep, timeout};
 
+use self::nodes::{Heard, Nodes};
+pub(crate) use self::nodes::{Node, Verdict};
+use crate::connection::Failure;
 use crate::transport::Transport;
 use crate::{Error, Settings};
 
 /// The least time between two questions to one node about its status.
-const PROBE_GAP: Duration = Duration::from_millis(40);
+pub(crate) const PROBE_GAP: Duration = Duration::from_millis(40);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a leader is believed while nothing goes wrong.
 const SURVEY_LIFETIME: Duration = Duration::from_secs(5);
-
-/// A place in the list of URLs.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Node(usize);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Route {
     pub(crate) transport: Transport,
-    urls: Vec<Authority>,
-    follower: Option<usize>,
-    belief: Mutex<Belief>,
-}
-
-struct Belief {
-    preferred: Node,
-    /// The newest claim to lead. A deposed leader may go on making an older one.
-    newest_claim: (Option<Epoch>, u64),
-    surveyed_at: Option<Instant>,
-    probing: Vec<bool>,
-    /// The followers that could commit when they were last asked, and have not failed since.
-    followers: BTreeSet<Node>,
+    nodes: Mutex<Nodes>,
 }
 
 impl Route {
     pub(crate) fn new(settings: &Settings, transport: Transport) -> Result<Self, Error> {
-        let urls = &settings.urls;
-        if urls.is_empty() {
+        if settings.urls.is_empty() {
             return Err(Error::Settings("give the URL of at least one node".into()));
         }
-        let belief = Mutex::new(Belief {
-            preferred: Node(0),
-            newest_claim: (None, 0),
-            surveyed_at: None,
-            probing: vec![false; urls.len()],
-            followers: BTreeSet::new(),
-        });
-        let urls = urls
-            .iter()
-            .map(|url| parse(url))
-            .collect::<Result<_, _>>()?;
-        Ok(Self {
-            transport,
-            urls,
-            follower: settings.follower,
-            belief,
-        })
+        let given = settings.urls.iter().map(|url| parse(url));
+        let nodes = Nodes::new(given.collect::<Result<_, _>>()?, settings.follower).into();
+        Ok(Self { transport, nodes })
     }
 
-    pub(crate) fn nodes(&self) -> usize {
-        self.urls.len()
+    pub(crate) fn address(&self, node: Node) -> Authority {
+        self.nodes.lock().address(node).clone()
     }
 
-    /// The URL of `path`, which starts with a slash and is already escaped, on a node.
-    pub(crate) fn url(&self, node: Node, path: &str) -> Uri {
-        at(&self.urls[node.0], path)
+    pub(crate) fn addresses(&self) -> Vec<Authority> {
+        let nodes = self.nodes();
+        nodes.known().map(|node| nodes.address(node).clone()).collect()
     }
 
-    pub(crate) fn preferred(self: &Arc<Self>) -> Node {
-        self.survey_if_older_than(SURVEY_LIFETIME)
+    pub(crate) fn preferred(self: &Arc<Self>, writes: bool) -> Node {
+        self.survey_if_older_than(SURVEY_LIFETIME, writes)
     }
 
-    /// Turns away from a node that could not serve a call, unless that has happened already.
-    pub(crate) fn failed(self: &Arc<Self>, node: Node) {
-        self.pass_over(node);
-        self.survey_if_older_than(PROBE_GAP);
+    /// Turns away from a node that could not serve a call.
+    pub(crate) fn failed(self: &Arc<Self>, node: Node, failure: Failure, writes: bool) {
+        self.nodes.lock().hear(node, Heard::Failed(failure));
+        self.survey_if_older_than(PROBE_GAP, writes);
+    }
+
+    pub(crate) fn served(&self, node: Node) {
+        self.nodes.lock().served(node);
     }
 
     /// Keeps asking who leads, and returns once another node is preferred to this one.
-    pub(crate) async fn moved_from(self: &Arc<Self>, node: Node) {
-        while self.survey_if_older_than(PROBE_GAP) == node {
-            tokio::time::sleep(PROBE_GAP).await;
+    pub(crate) async fn moved_from(self: &Arc<Self>, node: Node, writes: bool) {
+        loop {
+            sleep(POLL_INTERVAL).await;
+            if self.survey_if_older_than(PROBE_GAP, writes) != node {
+                return;
+            }
         }
     }
 
-    fn pass_over(&self, node: Node) {
-        let mut belief = self.belief.lock();
-        belief.followers.remove(&node);
-        if belief.preferred == node {
-            belief.preferred = Node((node.0 + 1) % self.urls.len());
+    pub(crate) fn are_all_mirrors(&self) -> bool {
+        self.nodes().are_all_mirrors()
+    }
+
+    /// What the nodes have said since `since`.
+    pub(crate) fn verdict(&self, since: Instant) -> Verdict {
+        self.nodes().verdict(since)
+    }
+
+    pub(crate) fn have_all_halted(&self, since: Instant) -> bool {
+        self.nodes().have_all_halted(since)
+    }
+
+    pub(crate) fn is_disturbed(&self) -> bool {
+        let nodes = self.nodes();
+        let mut serving = nodes.known().filter(|node| nodes.is_serving(*node));
+        serving.any(|node| !self.transport.is_connected(nodes.address(node)))
+    }
+
+    /// Has each node confirm a commit, unless it has since `since`.
+    pub(crate) fn confirm_all(self: &Arc<Self>, since: Instant) {
+        for node in self.nodes().begin_confirming(since, PROBE_GAP) {
+            tokio::spawn(self.clone().probe(node, true));
         }
+    }
+
+    /// The nodes, with those of the newest roster among them.
+    fn nodes(&self) -> MutexGuard<'_, Nodes> {
+        let mut nodes = self.nodes.lock();
+        self.transport.trust.with_roster(|roster| nodes.enlist(roster));
+        nodes
     }
 
     /// Asks each node for its status in the background, so that a silent one delays nothing.
     /// Returns the node preferred meanwhile.
-    fn survey_if_older_than(self: &Arc<Self>, age: Duration) -> Node {
-        let mut belief = self.belief.lock();
-        if self.urls.len() > 1 && belief.surveyed_at.is_none_or(|at| at.elapsed() >= age) {
-            belief.surveyed_at = Some(Instant::now());
-            for (index, probing) in belief.probing.iter_mut().enumerate() {
-                if !std::mem::replace(probing, true) {
-                    tokio::spawn(self.clone().probe(Node(index)));
-                }
-            }
+    fn survey_if_older_than(self: &Arc<Self>, age: Duration, writes: bool) -> Node {
+        let mut nodes = self.nodes();
+        for node in nodes.begin_survey(age, age == PROBE_GAP, writes) {
+            tokio::spawn(self.clone().probe(node, false));
         }
-        let chosen = (self.follower).and_then(|number| number.checked_rem(belief.followers.len()));
-        let chosen = chosen.and_then(|number| belief.followers.iter().nth(number));
-        *chosen.unwrap_or(&belief.preferred)
+        nodes.choose(writes)
     }
 
-    async fn probe(self: Arc<Self>, node: Node) {
-        let answer = self.transport.send(self.url(node, "/v1/status"), None);
-        let Ok(answer) = tokio::time::timeout(PROBE_TIMEOUT, answer).await else {
-            self.pass_over(node);
-            self.belief.lock().probing[node.0] = false;
-            return;
-        };
-        let status = answer
-            .ok()
-            .and_then(|body| serde_json::from_slice::<Status>(&body).ok());
-        let mut belief = self.belief.lock();
-        belief.probing[node.0] = false;
-        match &status {
-            Some(status) if status.role == Role::Follower && status.can_commit => {
-                belief.followers.insert(node)
+    async fn probe(self: Arc<Self>, node: Node, confirm: bool) {
+        let (transport, address) = (&self.transport, self.address(node));
+        let ask = async {
+            if confirm {
+                return transport.confirmed(&address).await.map(|_| Heard::Confirmed);
             }
-            _ => belief.followers.remove(&node),
+            let checked = transport.checked(&address).await?;
+            let status = transport.send(&checked, "/v1/status", None).await?;
+            let status = serde_json::from_slice::<Status>(&status);
+            let status = status.map_err(|why| Failure::NotSent(why.to_string()))?;
+            if !status.serves() {
+                checked.doubt();
+                return Err(Failure::NotSent(status.message.unwrap_or_default()));
+            }
+            Ok(Heard::Status(Box::new(status)))
         };
-        if let Some(status) = status
-            && status.role == Role::Leader
-            && status.serves()
-            && (status.epoch, status.term) >= belief.newest_claim
-        {
-            belief.newest_claim = (status.epoch, status.term);
-            belief.preferred = node;
-        }
+        let heard = timeout(PROBE_TIMEOUT, ask).await.unwrap_or_else(|_| {
+            transport.abandon(&address);
+            Err(Failure::NotSent(format!("https://{address} did not answer")))
+        });
+        self.nodes.lock().end_probe(node, heard.unwrap_or_else(Heard::Failed));
     }
 }
 
@@ -160,13 +154,4 @@ pub(crate) fn parse(url: &str) -> Result<Authority, Error> {
                 "{url:?} is not a URL of the form https://HOST:PORT"
             ))
         })
-}
-
-pub(crate) fn at(node: &Authority, path: &str) -> Uri {
-    let url = Uri::builder()
-        .scheme("https")
-        .authority(node.clone())
-        .path_and_query(path);
-    url.build()
-        .expect("the client's own paths are escaped and short")
 }

@@ -5,7 +5,6 @@ pub mod config;
 mod descriptors;
 mod engine;
 pub mod feed;
-pub mod files;
 pub mod host;
 pub mod https_threads;
 pub mod peer;
@@ -20,3 +19,4 @@ pub mod tls;
 
 pub use api::service;
 pub use refusal::Refusal;
+pub use kedge_wire::files;

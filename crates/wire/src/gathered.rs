@@ -9,7 +9,6 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use futures::FutureExt;
-use hyper_util::client::legacy::connect::{Connected, Connection};
 use tokio::io::{
     AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, ReadBuf, ReadHalf, WriteHalf,
 };
@@ -82,12 +81,6 @@ impl<S> AsyncWrite for Gathered<S> {
         let sent = ready!(sender.poll_unpin(context));
         self.sender = None;
         Poll::Ready(sent?)
-    }
-}
-
-impl<S> Connection for Gathered<S> {
-    fn connected(&self) -> Connected {
-        Connected::new()
     }
 }
 

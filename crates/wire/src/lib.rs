@@ -4,6 +4,7 @@
 //! Replies allow them, so that a client keeps working with a later node.
 
 mod checkpoint;
+pub mod files;
 mod gathered;
 mod parameters;
 mod replies;

@@ -2,6 +2,7 @@
 
 mod accounts;
 pub mod connection;
+mod follow;
 mod keys;
 mod nodes;
 mod pay;
@@ -41,6 +42,8 @@ pub enum Command {
     Recoveries(recoveries::Recoveries),
     /// Say that this bank has undone what it read of an accepted loss (bank)
     Acknowledge(recoveries::Acknowledge),
+    /// Keep the service's certificate and its replicas' URLs current through recoveries
+    Follow(follow::Follow),
     /// List the banks, keys and nodes that the service knows (operator)
     Directory(status::Directory),
     /// Add banks (operator)
@@ -70,6 +73,7 @@ impl Command {
                 Self::Transaction(command) => command.run(out).await,
                 Self::Recoveries(command) => command.run(out).await,
                 Self::Acknowledge(command) => command.run(out).await,
+                Self::Follow(command) => command.run(out).await,
                 Self::Statement(command) => command.run(out).await,
                 Self::Pay(command) => command.run(out).await,
                 Self::Balance(command) => command.run(out).await,

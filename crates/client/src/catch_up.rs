@@ -1,0 +1,96 @@
+//! Following a recovery for a program that makes its calls by other means.
+
+use std::time::{Duration, Instant};
+
+use futures::future::select_ok;
+use kedge_trust::{Anchor, Fingerprint};
+use tokio::time::{sleep, timeout};
+
+use crate::error::unusable;
+use crate::route::{PROBE_GAP, Verdict};
+use crate::{Client, Error};
+
+/// How long the other nodes get to say that the first one's identity has ended.
+const GRACE: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// The least time that nodes get to answer, however little patience there is.
+const SHORTEST_WAIT: Duration = Duration::from_secs(3);
+
+/// The service as it is now.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Current {
+    pub identity: Fingerprint,
+    /// The replicas' URLs. Empty if the certificate names no roster.
+    pub urls: Vec<String>,
+}
+
+impl Client {
+    /// Asks every node where the service has gone, and brings the certificate's file up to date.
+    /// Other calls do the same as far as they need to.
+    pub async fn catch_up(&self) -> Result<Current, Error> {
+        let (began, mut confirmed) = (Instant::now(), None);
+        loop {
+            self.route.confirm_all(began);
+            sleep(POLL_INTERVAL).await;
+            match self.route.verdict(began) {
+                Verdict::Serving { all_heard } => {
+                    if all_heard || confirmed.get_or_insert_with(Instant::now).elapsed() >= GRACE {
+                        break;
+                    }
+                }
+                Verdict::Halted(halted) if halted.is_credible || self.route.have_all_halted(began) => {
+                    return Err(Error::Halted(halted));
+                }
+                Verdict::Refused { status, problem } => return Err(Error::Refused { status, problem }),
+                _ if began.elapsed() < self.patience.max(SHORTEST_WAIT) => {}
+                Verdict::Halted(halted) => return Err(Error::Halted(halted)),
+                Verdict::Unknown { last } => return Err(Error::Unavailable { last }),
+            }
+        }
+        let trust = &self.route.transport.trust;
+        let saved = trust.blocking(|trust| trust.save()).await;
+        saved.map_err(unusable(trust.path()))?;
+        let urls = trust.with_roster(|roster| {
+            let replicas = roster.iter().flat_map(|roster| &roster.replicas);
+            replicas.map(|replica| replica.url.clone()).collect()
+        });
+        Ok(Current { identity: trust.anchor().fingerprint(), urls })
+    }
+
+    /// Returns when a node that was serving has closed its connection, as each does at a recovery.
+    pub async fn until_disturbed(&self) {
+        while !self.route.is_disturbed() {
+            sleep(PROBE_GAP).await;
+        }
+    }
+
+    /// A person's decision to go on with `identity`, whatever it has lost. It stores the certificate
+    /// from any node that is under it, and forgets the checkpoint. Says whether one was.
+    pub async fn accept(&self, identity: Fingerprint) -> Result<bool, Error> {
+        let transport = &self.route.transport;
+        let ask = |address| Box::pin(async move {
+            let claimed = transport.claimed(&address).await;
+            claimed.filter(|claimed| claimed.fingerprint() == identity).ok_or(())
+        });
+        let asked = select_ok(self.route.addresses().into_iter().map(ask));
+        let Ok(Ok((anchor, _))) = timeout(SHORTEST_WAIT, asked).await else {
+            return Ok(false);
+        };
+        if is_before(&anchor, &transport.trust.anchor()) {
+            return Ok(false);
+        }
+        transport.trust.blocking(|trust| trust.accept(anchor)).await?;
+        Ok(true)
+    }
+
+    /// The identity that this client has adopted.
+    pub fn identity(&self) -> Fingerprint {
+        self.route.transport.trust.anchor().fingerprint()
+    }
+}
+
+/// A decision that was left in a script must not lead back to an identity that has since ended.
+fn is_before(anchor: &Anchor, held: &Anchor) -> bool {
+    let minted = anchor.minted_for().zip(held.minted_for());
+    minted.is_some_and(|(one, held)| one.0 == held.0 && one.1 < held.1)
+}

@@ -1,0 +1,157 @@
+//! One HTTP/2 connection to a node that may or may not be the service's.
+
+use std::error::Error;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::client::conn::http2::{self, SendRequest};
+use hyper::header::CONTENT_TYPE;
+use hyper::http::uri::Authority;
+use hyper::{Request, Uri};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use kedge_trust::{Anchor, Checkpoint, Fingerprint, certificate_fingerprint};
+use kedge_wire::{CHECKPOINT_HEADER, Gathered, Problem, ProblemBody, checkpoint_from_header};
+use rustls::pki_types::{CertificateDer, ServerName};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+
+use crate::{Halted, tls};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection that answers no ping for this long is dropped, so that a new one can be made.
+const PING_TIMEOUT: Duration = Duration::from_secs(5);
+/// Large enough for a page of transactions to arrive without waiting for credit.
+const WINDOW: u32 = 16 << 20;
+/// The most that is read of one reply from a node that is not trusted yet.
+const UNTRUSTED_BYTES: usize = 16 << 20;
+
+pub(crate) struct Connection {
+    pub(crate) address: Authority,
+    host: ServerName<'static>,
+    certificate: CertificateDer<'static>,
+    /// hyper rather than a browser-like client, which would rewrite the path of an account named `..`.
+    sender: SendRequest<Full<Bytes>>,
+}
+
+/// A 200.
+pub(crate) struct Reply {
+    pub(crate) body: Bytes,
+    pub(crate) checkpoint: Option<Checkpoint>,
+}
+
+/// How an attempt ended, other than with a 200.
+#[derive(Clone)]
+pub(crate) enum Failure {
+    /// The node answered with an error of the API's.
+    Answered { status: u16, problem: Problem },
+    /// The request was not sent.
+    NotSent(String),
+    /// It was not sent, because of what the node says has become of the service.
+    Halted(Box<Halted>),
+    /// The request may have arrived, but its answer did not.
+    Lost(String),
+}
+
+impl Connection {
+    pub(crate) async fn open(address: Authority, tls: TlsConnector) -> Result<Self, Failure> {
+        let opened = timeout(HANDSHAKE_TIMEOUT, Self::handshake(address.clone(), tls)).await;
+        let opened = opened.unwrap_or_else(|late| Err(late.into()));
+        opened.map_err(|error| Failure::NotSent(story(&address, &*error)))
+    }
+
+    async fn handshake(address: Authority, tls: TlsConnector) -> Result<Self, Box<dyn Error + Send + Sync>> {
+        let name = address.host().trim_matches(['[', ']']);
+        let host = ServerName::try_from(name.to_owned())?;
+        let socket = TcpStream::connect((name, address.port_u16().unwrap_or(443)));
+        let socket = timeout(CONNECT_TIMEOUT, socket).await??;
+        socket.set_nodelay(true)?;
+        let stream = tls.connect(host.clone(), Gathered::new(socket)).await?;
+        let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let certificate = shown.ok_or("it showed no certificate")?.clone();
+        let (sender, driver) = http2::Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .initial_stream_window_size(WINDOW)
+            .initial_connection_window_size(WINDOW)
+            .keep_alive_interval(PING_TIMEOUT)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .handshake(TokioIo::new(stream))
+            .await?;
+        tokio::spawn(driver);
+        Ok(Self { address, host, certificate, sender })
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.sender.is_closed()
+    }
+
+    /// The key that the node has shown that it holds.
+    pub(crate) fn key(&self) -> Option<Fingerprint> {
+        certificate_fingerprint(&self.certificate).ok()
+    }
+
+    pub(crate) fn is_under(&self, anchor: &Anchor) -> Result<(), rustls::Error> {
+        tls::is_issued(&self.certificate, &self.host, anchor)
+    }
+
+    /// A GET whose reply is bounded.
+    pub(crate) async fn ask(&self, path: &str) -> Result<Reply, Failure> {
+        self.request(path, None, UNTRUSTED_BYTES).await
+    }
+
+    /// POSTs `body` if there is one, and otherwise GETs. `path` is already escaped.
+    pub(crate) async fn request(&self, path: &str, body: Option<Bytes>, longest_reply: usize) -> Result<Reply, Failure> {
+        let url = Uri::builder().scheme("https").authority(self.address.clone());
+        let url = url.path_and_query(path).build();
+        let url = url.expect("the client's own paths are escaped and short");
+        let request = match body {
+            Some(_) => Request::post(url).header(CONTENT_TYPE, "application/json"),
+            None => Request::get(url),
+        };
+        let request = request.body(Full::new(body.unwrap_or_default()));
+        let response = (self.sender.clone()).try_send_request(request.expect("its parts are valid"));
+        let response = response.await.map_err(|mut error| match error.take_message() {
+            Some(_) => Failure::NotSent(story(&self.address, &error.into_error())),
+            None => Failure::Lost(story(&self.address, &error.into_error())),
+        })?;
+        let status = response.status().as_u16();
+        let checkpoint = response.headers().get(CHECKPOINT_HEADER);
+        let checkpoint = checkpoint.and_then(|value| checkpoint_from_header(value.as_bytes()));
+        let body = Limited::new(response.into_body(), longest_reply).collect().await;
+        let body = body.map_err(|error| Failure::Lost(story(&self.address, &*error)))?.to_bytes();
+        if status == 200 {
+            return Ok(Reply { body, checkpoint });
+        }
+        Err(match serde_json::from_slice::<ProblemBody>(&body) {
+            Ok(body) => Failure::Answered { status, problem: body.error },
+            Err(_) => Failure::Lost(format!("HTTP status {status} without a Kedge error")),
+        })
+    }
+}
+
+impl Failure {
+    /// What it means for a request that was to follow the one that failed.
+    pub(crate) fn before_sending(self) -> Self {
+        match self {
+            Self::Answered { status: 401 | 403 | 503, .. } | Self::Halted(_) => self,
+            other => Self::NotSent(other.to_string()),
+        }
+    }
+}
+
+impl std::fmt::Display for Failure {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Answered { problem, .. } => write!(out, "{} ({})", problem.message, problem.code),
+            Self::NotSent(story) | Self::Lost(story) => out.write_str(story),
+            Self::Halted(halted) => halted.fmt(out),
+        }
+    }
+}
+
+fn story(address: &Authority, error: &(dyn Error + 'static)) -> String {
+    let cause = std::iter::successors(Some(error), |&error| error.source()).last();
+    format!("https://{address}: {}", cause.unwrap_or(error))
+}

@@ -1,0 +1,268 @@
+//! What has been heard from each node, and what follows from it. There is no I/O here.
+
+use std::time::{Duration, Instant};
+
+use hyper::http::uri::Authority;
+use kedge_trust::{Code, Epoch, Fingerprint, Roster};
+use kedge_wire::{Problem, Role, Status};
+
+use crate::Halted;
+use crate::connection::Failure;
+
+/// A node that has left a question open this long is not waited for.
+const SILENT: Duration = Duration::from_millis(200);
+
+/// A place in the list of nodes, which only grows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Node(usize);
+
+pub(super) enum Heard {
+    /// From a node that serves.
+    Status(Box<Status>),
+    Confirmed,
+    Failed(Failure),
+}
+
+pub(crate) enum Verdict {
+    Serving { all_heard: bool },
+    /// Every node has been heard and none serves. This is the gravest thing that one said.
+    Halted(Box<Halted>),
+    /// Likewise, and one refuses the caller's key.
+    Refused { status: u16, problem: Problem },
+    Unknown { last: String },
+}
+
+pub(super) struct Nodes {
+    entries: Vec<Entry>,
+    follower: Option<usize>,
+    /// Where the search for a node begins. It moves on from one that fails.
+    next: usize,
+    leader: Option<Node>,
+    /// The newest claim to lead. A deposed leader may go on making an older one.
+    newest_claim: (Option<Epoch>, u64),
+    roster: Option<(Fingerprint, u64)>,
+}
+
+struct Entry {
+    address: Authority,
+    is_given: bool,
+    is_rostered: bool,
+    role: Option<Role>,
+    can_commit: bool,
+    /// The last word, and when the question was asked.
+    heard: Option<(Result<(), Failure>, Instant)>,
+    asked_at: Option<Instant>,
+    is_probing: bool,
+}
+
+impl Nodes {
+    pub(super) fn new(given: Vec<Authority>, follower: Option<usize>) -> Self {
+        Self {
+            entries: given.into_iter().map(|address| Entry::new(address, true)).collect(),
+            follower,
+            next: 0,
+            leader: None,
+            newest_claim: (None, 0),
+            roster: None,
+        }
+    }
+
+    pub(super) fn address(&self, node: Node) -> &Authority {
+        &self.entries[node.0].address
+    }
+
+    /// Those that were given, and those of the roster.
+    pub(super) fn known(&self) -> impl Iterator<Item = Node> + Clone {
+        self.candidates(true).map(|(node, _)| node)
+    }
+
+    pub(super) fn is_serving(&self, node: Node) -> bool {
+        matches!(self.entries[node.0].heard, Some((Ok(()), _)))
+    }
+
+    pub(super) fn are_all_mirrors(&self) -> bool {
+        self.candidates(true).all(|(_, entry)| entry.is_mirror())
+    }
+
+    pub(super) fn enlist(&mut self, roster: Option<&Roster>) {
+        let named = roster.map(|roster| (roster.identity, roster.version));
+        let before = std::mem::replace(&mut self.roster, named);
+        if before == named {
+            return;
+        }
+        if before.is_some_and(|(ended, _)| named.is_none_or(|(now, _)| now != ended)) {
+            self.newest_claim = (None, 0);
+        }
+        self.entries.iter_mut().for_each(|entry| entry.is_rostered = false);
+        let replicas = roster.iter().flat_map(|roster| &roster.replicas);
+        for address in replicas.filter_map(|replica| super::parse(&replica.url).ok()) {
+            match self.entries.iter_mut().find(|entry| entry.address == address) {
+                Some(entry) => entry.is_rostered = true,
+                None => self.entries.push(Entry::new(address, false)),
+            }
+        }
+    }
+
+    pub(super) fn choose(&self, writes: bool) -> Node {
+        let candidates = self.candidates(self.needs_roster(writes));
+        let followers = candidates.clone().filter(|(_, entry)| entry.role == Some(Role::Follower) && entry.can_commit);
+        let follower = self.follower.and_then(|number| {
+            let number = number.checked_rem(followers.clone().count())?;
+            followers.clone().nth(number)
+        });
+        let leader = || candidates.clone().find(|(node, _)| Some(*node) == self.leader);
+        let rank = |(node, entry): &(Node, &Entry)| {
+            let is_good = self.is_serving(*node) && entry.will_do(writes);
+            (!is_good, writes && entry.is_mirror(), node.0 < self.next)
+        };
+        let chosen = follower.or_else(leader).or_else(|| candidates.clone().min_by_key(rank));
+        chosen.expect("a node was given").0
+    }
+
+    /// The nodes to ask now. With one given and all well, there is nothing to choose.
+    pub(super) fn begin_survey(&mut self, age: Duration, is_troubled: bool, writes: bool) -> Vec<Node> {
+        let candidates = self.candidates(self.needs_roster(writes));
+        let is_choice = candidates.clone().nth(1).is_some() || is_troubled && self.known().nth(1).is_some();
+        let due = candidates.filter(|(_, entry)| is_choice && entry.is_due(age));
+        let due = due.map(|(node, _)| node).collect();
+        self.begin(due)
+    }
+
+    pub(super) fn begin_confirming(&mut self, since: Instant, gap: Duration) -> Vec<Node> {
+        let is_due = |entry: &Entry| match entry.heard_since(since) {
+            Some(heard) => heard.is_err() && entry.is_due(gap),
+            None => !entry.is_probing,
+        };
+        let due = self.candidates(true).filter(|(_, entry)| is_due(entry));
+        let due = due.map(|(node, _)| node).collect();
+        self.begin(due)
+    }
+
+    pub(super) fn end_probe(&mut self, node: Node, heard: Heard) {
+        self.hear(node, heard);
+        let entry = &mut self.entries[node.0];
+        entry.is_probing = false;
+        if let Some(((_, at), asked_at)) = entry.heard.as_mut().zip(entry.asked_at) {
+            *at = asked_at;
+        }
+    }
+
+    /// Notes that a node which had failed has answered a call.
+    pub(super) fn served(&mut self, node: Node) {
+        if !self.is_serving(node) {
+            self.hear(node, Heard::Confirmed);
+        }
+    }
+
+    pub(super) fn hear(&mut self, node: Node, heard: Heard) {
+        let entry = &mut self.entries[node.0];
+        let outcome = match heard {
+            Heard::Confirmed => Ok(()),
+            Heard::Status(status) => {
+                (entry.role, entry.can_commit) = (Some(status.role), status.can_commit);
+                let claim = (status.epoch, status.term);
+                if status.role == Role::Leader && claim >= self.newest_claim {
+                    (self.leader, self.newest_claim) = (Some(node), claim);
+                }
+                Ok(())
+            }
+            Heard::Failed(Failure::Answered { problem, .. }) if problem.code == Code::ReadOnly.name() => {
+                entry.role = Some(Role::Mirror);
+                Ok(())
+            }
+            Heard::Failed(failure) => {
+                entry.can_commit = false;
+                self.leader.take_if(|leader| *leader == node);
+                self.next = node.0 + 1;
+                Err(failure)
+            }
+        };
+        entry.heard = Some((outcome, Instant::now()));
+    }
+
+    pub(super) fn verdict(&self, since: Instant) -> Verdict {
+        let heard = self.candidates(true).map(|(_, entry)| entry.heard_since(since));
+        let all_heard = heard.clone().all(|heard| heard.is_some());
+        if heard.clone().flatten().any(Result::is_ok) {
+            return Verdict::Serving { all_heard };
+        }
+        let failures = heard.flatten().filter_map(|heard| heard.as_ref().err());
+        let halts = failures.clone().filter_map(|failure| match failure {
+            Failure::Halted(halted) => Some(halted),
+            _ => None,
+        });
+        let gravest = halts.min_by_key(|halted| (!halted.is_credible, &halted.halt));
+        let is_answer = |failure: &&Failure| matches!(failure, Failure::Answered { .. });
+        match (gravest, failures.clone().find(is_answer)) {
+            (Some(halted), _) if all_heard => Verdict::Halted(halted.clone()),
+            (_, Some(Failure::Answered { status: status @ ..500, problem })) if all_heard => {
+                Verdict::Refused { status: *status, problem: problem.clone() }
+            }
+            (_, answer) => Verdict::Unknown {
+                last: (answer.or(failures.clone().next())).map_or("no node answered".into(), Failure::to_string),
+            },
+        }
+    }
+
+    /// Whether every given node has halted, and no other says that it may yet serve.
+    pub(super) fn have_all_halted(&self, since: Instant) -> bool {
+        self.candidates(true).all(|(_, entry)| match entry.heard_since(since) {
+            Some(Err(Failure::Halted(_))) => true,
+            Some(Err(Failure::NotSent(_) | Failure::Lost(_))) => !entry.is_given,
+            _ => false,
+        })
+    }
+
+    fn begin(&mut self, due: Vec<Node>) -> Vec<Node> {
+        for node in &due {
+            let entry = &mut self.entries[node.0];
+            (entry.is_probing, entry.asked_at) = (true, Some(Instant::now()));
+        }
+        due
+    }
+
+    fn needs_roster(&self, writes: bool) -> bool {
+        !self.candidates(false).any(|(_, entry)| entry.will_do(writes))
+    }
+
+    fn candidates(&self, with_roster: bool) -> impl Iterator<Item = (Node, &Entry)> + Clone {
+        let entries = self.entries.iter().enumerate();
+        let entries = entries.filter(move |(_, entry)| entry.is_given || with_roster && entry.is_rostered);
+        entries.map(|(index, entry)| (Node(index), entry))
+    }
+}
+
+impl Entry {
+    fn new(address: Authority, is_given: bool) -> Self {
+        Self {
+            address,
+            is_given,
+            is_rostered: !is_given,
+            role: None,
+            can_commit: false,
+            heard: None,
+            asked_at: None,
+            is_probing: false,
+        }
+    }
+
+    fn is_mirror(&self) -> bool {
+        self.role == Some(Role::Mirror)
+    }
+
+    /// Whether nothing speaks against it.
+    fn will_do(&self, writes: bool) -> bool {
+        let is_silent = self.is_probing && self.asked_at.is_some_and(|at| at.elapsed() >= SILENT);
+        let has_failed = matches!(self.heard, Some((Err(_), _)));
+        !(is_silent || has_failed || writes && self.is_mirror())
+    }
+
+    fn is_due(&self, age: Duration) -> bool {
+        !self.is_probing && self.asked_at.is_none_or(|at| at.elapsed() >= age)
+    }
+
+    fn heard_since(&self, since: Instant) -> Option<&Result<(), Failure>> {
+        let (heard, at) = self.heard.as_ref()?;
+        (*at >= since).then_some(heard)
+    }
+}

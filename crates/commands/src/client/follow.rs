@@ -1,0 +1,128 @@
+//! `kedge follow`, for a bank that calls the service with an HTTP stack of its own.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use kedge_client::{Client, Current, Error, Halt, Halted};
+use kedge_node::files::{self, Readers};
+use kedge_trust::Fingerprint;
+use serde_json::json;
+use tokio::time::timeout;
+
+use super::connection::Connection;
+use crate::output::{Output, Refusal};
+use crate::runtime::interruption;
+
+/// A machine that loses power closes no connection, so the nodes are also asked this often.
+const LOOK_EVERY: Duration = Duration::from_millis(700);
+const LONGEST_URLS_FILE: usize = 1 << 20;
+
+#[derive(clap::Args)]
+pub struct Follow {
+    #[command(flatten)]
+    connection: Connection,
+    /// Keep this file current too, with one replica's URL a line. Those in it are also called
+    #[arg(long, value_name = "FILE")]
+    urls: Option<PathBuf>,
+    /// Catch up and exit
+    #[arg(long)]
+    once: bool,
+    /// Go on with this identity, whatever it has lost. Confirm it with the operator first
+    #[arg(long, value_name = "FINGERPRINT")]
+    accept: Option<Fingerprint>,
+}
+
+impl Follow {
+    pub async fn run(self, out: Output) -> anyhow::Result<()> {
+        let mut settings = self.connection.settings()?;
+        for url in self.listed().lines().filter(|url| kedge_node::tls::host_and_port(url).is_ok()) {
+            if !settings.urls.iter().any(|given| given == url) {
+                settings.urls.push(url.into());
+            }
+        }
+        let client = Client::new(settings)?;
+        let (held, interrupted) = (client.identity(), interruption()?);
+        let mut current = None;
+        let outcome = tokio::select! {
+            outcome = self.follow(&client, &mut current, out) => outcome,
+            () = interrupted, if !self.once => Ok(()),
+        };
+        match outcome {
+            Ok(()) => {
+                let (identity, urls) = (client.identity(), current.map(|now| now.urls));
+                let report = json!({"fingerprint": identity, "changed": identity != held, "urls": urls});
+                out.print(&report, format!("The service is identity {identity}."))
+            }
+            Err(error) => match error.downcast_ref() {
+                Some(Error::Halted(halted)) => report(halted, out),
+                _ => Err(error),
+            },
+        }
+    }
+
+    async fn follow(&self, client: &Client, current: &mut Option<Current>, out: Output) -> anyhow::Result<()> {
+        let mut decision = self.accept;
+        // For an identity that is held already, there is something to accept only if it halts.
+        if let Some(identity) = decision.filter(|identity| *identity != client.identity())
+            && client.accept(identity).await?
+        {
+            decision = None;
+        }
+        loop {
+            match client.catch_up().await {
+                Ok(now) => {
+                    self.list(&now.urls)?;
+                    if !self.once && current.as_ref() != Some(&now) {
+                        out.say(format_args!("Following identity {} at {}", now.identity, now.urls.join(", ")));
+                    }
+                    (*current, decision) = (Some(now), None);
+                }
+                Err(Error::Halted(halted)) => match decision.take() {
+                    Some(identity) if client.accept(identity).await? => continue,
+                    _ => return Err(Error::Halted(halted).into()),
+                },
+                Err(error @ Error::Unavailable { .. }) if !self.once => {
+                    out.say(format_args!("Still waiting: {error}"));
+                    continue;
+                }
+                Err(error) => return Err(error.into()),
+            }
+            if self.once {
+                return Ok(());
+            }
+            let _ = timeout(LOOK_EVERY, client.until_disturbed()).await;
+        }
+    }
+
+    /// The file of URLs, which need not exist yet.
+    fn listed(&self) -> String {
+        let read = |path| files::read_at_most(path, LONGEST_URLS_FILE).ok();
+        String::from_utf8_lossy(&self.urls.as_deref().and_then(read).unwrap_or_default()).into()
+    }
+
+    fn list(&self, urls: &[String]) -> anyhow::Result<()> {
+        let given = self.connection.settings()?.urls;
+        let urls = if urls.is_empty() { &given } else { urls };
+        let text = String::from_iter(urls.iter().map(|url| format!("{url}\n")));
+        let Some(path) = self.urls.as_ref().filter(|_| self.listed() != text) else {
+            return Ok(());
+        };
+        let target = path.canonicalize().unwrap_or_else(|_| path.clone());
+        files::replace(&target, text.as_bytes(), Readers::Anyone).with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+/// Shows what a person must decide about.
+fn report(halted: &Halted, out: Output) -> anyhow::Result<()> {
+    let mut claims = json!({"url": halted.url, "fingerprint": halted.claimed});
+    match halted.halt {
+        Halt::LossAccepted { epoch, after, .. } => (claims["epoch"], claims["after"]) = (json!(epoch), json!(after)),
+        Halt::DisksAttested { epoch, .. } => claims["epoch"] = json!(epoch),
+        Halt::HistoryDiverged(seen) => claims["seen"] = json!(seen),
+        Halt::SuccessionInvalid(_) => {}
+    }
+    let error = Refusal::new(halted.halt.code(), halted.to_string());
+    let text = format!("error ({}): {error}", error.code);
+    out.print_failing(&json!({ "claims": claims }), super::table::printable(&text), error)
+}
