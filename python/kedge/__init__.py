@@ -1,7 +1,8 @@
-"""A bank's client for Kedge. It needs only the standard library."""
+"""A bank's client for Kedge."""
 
 from kedge.client import Channel, Client
 from kedge.errors import (
+    Halted,
     HistoryLost,
     KedgeError,
     OutcomeUnknown,
@@ -25,6 +26,7 @@ __all__ = [
     "AccountChange",
     "Channel",
     "Client",
+    "Halted",
     "HistoryLost",
     "KedgeError",
     "Movement",

@@ -7,6 +7,7 @@
 
 import random
 import time
+import weakref
 from collections.abc import Iterator, Sequence
 from dataclasses import asdict, fields
 from datetime import datetime
@@ -16,6 +17,7 @@ from typing import Self, Unpack
 from urllib.parse import urlencode
 
 from kedge.errors import (
+    Halted,
     HistoryLost,
     KedgeError,
     OutcomeUnknown,
@@ -35,16 +37,21 @@ from kedge.model import (
     Payment,
     Statement,
 )
-from kedge.transport import Broken, Connection, Credentials, NotSent, Response, segment
+from kedge.route import Failures, Route
+from kedge.transport import Broken, Credentials, NotSent, Response, segment
+from kedge.trust import Trust
 
 FIRST_PAUSE = 0.02
-LONGEST_PAUSE = 2.0
+LONGEST_PAUSE = 0.2
 PAGE = 10_000
 FEED_WAIT = 10
 
 
 class Client:
     """Talks to whichever of `urls` answers. Use one client in each thread.
+
+    It follows a recovery that lost nothing, keeps the file `identity` current, and writes
+    `identity.state` beside it. Otherwise it raises `Halted`.
 
     `timeout` bounds the wait for one node, and `patience` the retries of one call, in seconds.
     """
@@ -62,9 +69,11 @@ class Client:
         if not urls:
             raise ValueError("give the URL of at least one node")
         credentials = Credentials(Path(identity), Path(certificate), Path(key))
-        credentials.context()  # A missing or unreadable file is an error now, not a retry later.
-        self._nodes = [Connection(url, credentials, timeout) for url in urls]
-        self._current = 0
+        self._trust = Trust(credentials.identity)
+        # A missing or unreadable file is an error now, not a retry later.
+        credentials.trusting(self._trust.newest().pem)
+        self._route = Route(urls, credentials, timeout, self._trust)
+        weakref.finalize(self, self._trust.save)
         self._patience = patience
 
     def __enter__(self) -> Self:
@@ -74,8 +83,8 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        for node in self._nodes:
-            node.close()
+        self._route.close()
+        self._trust.save()
 
     def channel(self, name: str, sequence: int | None = None) -> "Channel":
         """The channel `name`, going on after `sequence`, or after the last request applied."""
@@ -192,7 +201,7 @@ class Client:
         return self.call(f"/v1/identity/chain?seqno={seqno}").body
 
     def status(self) -> Json:
-        return self.call("/v1/status").json()
+        return (self._route.status() or self.call("/v1/status")).json()
 
     def call(self, path: str, body: Json | None = None, *, hold: float = 0) -> Response:
         """Sends one request, unchanged, until a node answers it or patience runs out.
@@ -203,26 +212,36 @@ class Client:
         pause = FIRST_PAUSE
         in_doubt = False
         while True:
-            asked = 0.0
-            for _ in self._nodes:
+            failures: Failures = {}
+            has_passed = False
+            while node := self._route.connect(failures, deadline):
+                has_passed = True
                 try:
-                    response = self._nodes[self._current].send(path, body, hold)
+                    response = self._route.send(node, path, body, hold)
                 except (NotSent, Broken) as error:
                     in_doubt |= isinstance(error, Broken)
-                    last = str(error)
+                    failures[node.url] = error
                 else:
                     if response.status == 200:
                         return response
-                    refusal = _refusal(response)
-                    if response.status < 500 and refusal.code != "read_only":
-                        raise refusal
+                    if _is_definite(response):
+                        raise _refusal(response)
                     in_doubt |= response.status >= 500 and response.status != 503
-                    asked = max(asked, _seconds(response.retry_after))
-                    last = str(refusal)
-                self._current = (self._current + 1) % len(self._nodes)
-            wait = asked + random.uniform(0, pause)
-            if time.monotonic() + wait >= deadline:
-                raise OutcomeUnknown(last) if in_doubt and body is not None else Unavailable(last)
+                    failures[node.url] = response
+                self._route.leave(node.url)
+            answers = [each for each in failures.values() if isinstance(each, Response)]
+            in_doubt &= body is not None
+            for refusal in map(_refusal, filter(_is_definite, answers)):
+                raise OutcomeUnknown(str(refusal)) if in_doubt else refusal
+            wait = max(map(_pause_asked, answers), default=0) + random.uniform(0, pause)
+            is_over = time.monotonic() + wait >= deadline
+            gravest = None if has_passed else self._route.gravest(failures)
+            if gravest and (gravest.is_credible or is_over):
+                gravest.halted.in_doubt = in_doubt
+                raise gravest.halted
+            if is_over:
+                last = str(_refusal(answers[-1]) if answers else failures.popitem()[1])
+                raise OutcomeUnknown(last) if in_doubt else Unavailable(last)
             time.sleep(wait)
             pause = min(2 * pause, LONGEST_PAUSE)
 
@@ -261,6 +280,10 @@ class Channel:
         except Refused:
             self._in_doubt = earlier
             raise
+        except Halted as halted:
+            halted.in_doubt |= earlier is not None
+            self._in_doubt = request if halted.in_doubt else None
+            raise
         self._in_doubt = None
         self.sequence += 1
         return [
@@ -294,5 +317,11 @@ def _refusal(response: Response) -> Refused:
         return Refused(response.status, f"http_{response.status}", repr(response.body[:200]))
 
 
-def _seconds(retry_after: str | None) -> float:
-    return float(retry_after) if retry_after and retry_after.isdecimal() else 0.0
+def _is_definite(response: Response) -> bool:
+    return response.status < 500 and _refusal(response).code != "read_only"
+
+
+def _pause_asked(response: Response) -> float:
+    """Only overload is waited out in full: a closed service may open at any moment."""
+    asked = response.retry_after or ""
+    return float(asked) if asked.isdecimal() and _refusal(response).code == "overloaded" else 0.0

@@ -37,3 +37,18 @@ class Unavailable(KedgeError):
 
 class OutcomeUnknown(KedgeError):
     """The request may have been applied. Only sending the same one again settles it."""
+
+
+class Halted(KedgeError):
+    """The service has changed in a way that only a person may accept.
+
+    `code` is `loss_accepted`, `disks_attested`, `succession_invalid` or `history_diverged`.
+    `claimed` is the fingerprint that a node says is now the service's, which nothing shows.
+    `in_doubt` says whether an earlier attempt at this request may have been applied.
+    """
+
+    def __init__(self, code: str, message: str, claimed: str | None) -> None:
+        super().__init__(f"{code}: {message}")
+        self.code = code
+        self.claimed = claimed
+        self.in_doubt = False

@@ -1,6 +1,7 @@
 """Drives a running cluster, and checks its receipts with other people's COSE libraries."""
 
 import json
+import re
 import subprocess
 
 import cbor2
@@ -22,6 +23,12 @@ class Cluster:
 
     def do(self, *command):
         subprocess.run([self.program, "cluster", *command, "--dir", self.home], check=True)
+
+    def recover_with_loss(self):
+        """Accepts the loss that the recovery names."""
+        command = [self.program, "cluster", "recover", "--dir", self.home]
+        refusal = subprocess.run(command, capture_output=True, text=True).stderr
+        self.do("recover", *re.findall(r"(--accept-loss-after) (\d+)", refusal)[0])
 
     def urls(self):
         return [

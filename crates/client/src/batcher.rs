@@ -107,7 +107,7 @@ async fn send(mut channel: Channel, batch: Vec<Waiting>) -> Option<Channel> {
         }
         Err(error) => {
             let is_sound = matches!(error, Error::Unavailable { .. })
- || matches!(&error, Error::Halted(halted) if !halted.in_doubt);
+                || matches!(&error, Error::Halted(halted) if !halted.in_doubt);
             let error = Arc::new(error);
             replies
                 .into_iter()

@@ -153,9 +153,7 @@ impl Client {
 
     /// The status of the node at `url`, which need not be one of the client's. One attempt.
     pub async fn status(&self, url: &str) -> Result<Status, Error> {
-        Ok(serde_json::from_slice(
-            &self.status_once(url).await?,
-        )?)
+        Ok(serde_json::from_slice(&self.status_once(url).await?)?)
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {

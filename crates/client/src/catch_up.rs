@@ -38,10 +38,14 @@ impl Client {
                         break;
                     }
                 }
-                Verdict::Halted(halted) if halted.is_credible || self.route.have_all_halted(began) => {
+                Verdict::Halted(halted)
+                    if halted.is_credible || self.route.have_all_halted(began) =>
+                {
                     return Err(Error::Halted(halted));
                 }
-                Verdict::Refused { status, problem } => return Err(Error::Refused { status, problem }),
+                Verdict::Refused { status, problem } => {
+                    return Err(Error::Refused { status, problem });
+                }
                 _ if began.elapsed() < self.patience.max(SHORTEST_WAIT) => {}
                 Verdict::Halted(halted) => return Err(Error::Halted(halted)),
                 Verdict::Unknown { last } => return Err(Error::Unavailable { last }),
@@ -54,7 +58,10 @@ impl Client {
             let replicas = roster.iter().flat_map(|roster| &roster.replicas);
             replicas.map(|replica| replica.url.clone()).collect()
         });
-        Ok(Current { identity: trust.anchor().fingerprint(), urls })
+        Ok(Current {
+            identity: trust.anchor().fingerprint(),
+            urls,
+        })
     }
 
     /// Returns when a node that was serving has closed its connection, as each does at a recovery.
@@ -68,10 +75,14 @@ impl Client {
     /// from any node that is under it, and forgets the checkpoint. Says whether one was.
     pub async fn accept(&self, identity: Fingerprint) -> Result<bool, Error> {
         let transport = &self.route.transport;
-        let ask = |address| Box::pin(async move {
-            let claimed = transport.claimed(&address).await;
-            claimed.filter(|claimed| claimed.fingerprint() == identity).ok_or(())
-        });
+        let ask = |address| {
+            Box::pin(async move {
+                let claimed = transport.claimed(&address).await;
+                claimed
+                    .filter(|claimed| claimed.fingerprint() == identity)
+                    .ok_or(())
+            })
+        };
         let asked = select_ok(self.route.addresses().into_iter().map(ask));
         let Ok(Ok((anchor, _))) = timeout(SHORTEST_WAIT, asked).await else {
             return Ok(false);
@@ -79,7 +90,10 @@ impl Client {
         if is_before(&anchor, &transport.trust.anchor()) {
             return Ok(false);
         }
-        transport.trust.blocking(|trust| trust.accept(anchor)).await?;
+        transport
+            .trust
+            .blocking(|trust| trust.accept(anchor))
+            .await?;
         Ok(true)
     }
 

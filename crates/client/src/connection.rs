@@ -62,14 +62,21 @@ impl Connection {
         opened.map_err(|error| Failure::NotSent(story(&address, &*error)))
     }
 
-    async fn handshake(address: Authority, tls: TlsConnector) -> Result<Self, Box<dyn Error + Send + Sync>> {
+    async fn handshake(
+        address: Authority,
+        tls: TlsConnector,
+    ) -> Result<Self, Box<dyn Error + Send + Sync>> {
         let name = address.host().trim_matches(['[', ']']);
         let host = ServerName::try_from(name.to_owned())?;
         let socket = TcpStream::connect((name, address.port_u16().unwrap_or(443)));
         let socket = timeout(CONNECT_TIMEOUT, socket).await??;
         socket.set_nodelay(true)?;
         let stream = tls.connect(host.clone(), Gathered::new(socket)).await?;
-        let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let shown = stream
+            .get_ref()
+            .1
+            .peer_certificates()
+            .and_then(<[_]>::first);
         let certificate = shown.ok_or("it showed no certificate")?.clone();
         let (sender, driver) = http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
@@ -80,7 +87,12 @@ impl Connection {
             .handshake(TokioIo::new(stream))
             .await?;
         tokio::spawn(driver);
-        Ok(Self { address, host, certificate, sender })
+        Ok(Self {
+            address,
+            host,
+            certificate,
+            sender,
+        })
     }
 
     pub(crate) fn is_closed(&self) -> bool {
@@ -102,8 +114,15 @@ impl Connection {
     }
 
     /// POSTs `body` if there is one, and otherwise GETs. `path` is already escaped.
-    pub(crate) async fn request(&self, path: &str, body: Option<Bytes>, longest_reply: usize) -> Result<Reply, Failure> {
-        let url = Uri::builder().scheme("https").authority(self.address.clone());
+    pub(crate) async fn request(
+        &self,
+        path: &str,
+        body: Option<Bytes>,
+        longest_reply: usize,
+    ) -> Result<Reply, Failure> {
+        let url = Uri::builder()
+            .scheme("https")
+            .authority(self.address.clone());
         let url = url.path_and_query(path).build();
         let url = url.expect("the client's own paths are escaped and short");
         let request = match body {
@@ -111,21 +130,31 @@ impl Connection {
             None => Request::get(url),
         };
         let request = request.body(Full::new(body.unwrap_or_default()));
-        let response = (self.sender.clone()).try_send_request(request.expect("its parts are valid"));
-        let response = response.await.map_err(|mut error| match error.take_message() {
-            Some(_) => Failure::NotSent(story(&self.address, &error.into_error())),
-            None => Failure::Lost(story(&self.address, &error.into_error())),
-        })?;
+        let response =
+            (self.sender.clone()).try_send_request(request.expect("its parts are valid"));
+        let response = response
+            .await
+            .map_err(|mut error| match error.take_message() {
+                Some(_) => Failure::NotSent(story(&self.address, &error.into_error())),
+                None => Failure::Lost(story(&self.address, &error.into_error())),
+            })?;
         let status = response.status().as_u16();
         let checkpoint = response.headers().get(CHECKPOINT_HEADER);
         let checkpoint = checkpoint.and_then(|value| checkpoint_from_header(value.as_bytes()));
-        let body = Limited::new(response.into_body(), longest_reply).collect().await;
-        let body = body.map_err(|error| Failure::Lost(story(&self.address, &*error)))?.to_bytes();
+        let body = Limited::new(response.into_body(), longest_reply)
+            .collect()
+            .await;
+        let body = body
+            .map_err(|error| Failure::Lost(story(&self.address, &*error)))?
+            .to_bytes();
         if status == 200 {
             return Ok(Reply { body, checkpoint });
         }
         Err(match serde_json::from_slice::<ProblemBody>(&body) {
-            Ok(body) => Failure::Answered { status, problem: body.error },
+            Ok(body) => Failure::Answered {
+                status,
+                problem: body.error,
+            },
             Err(_) => Failure::Lost(format!("HTTP status {status} without a Kedge error")),
         })
     }
@@ -135,7 +164,11 @@ impl Failure {
     /// What it means for a request that was to follow the one that failed.
     pub(crate) fn before_sending(self) -> Self {
         match self {
-            Self::Answered { status: 401 | 403 | 503, .. } | Self::Halted(_) => self,
+            Self::Answered {
+                status: 401 | 403 | 503,
+                ..
+            }
+            | Self::Halted(_) => self,
             other => Self::NotSent(other.to_string()),
         }
     }

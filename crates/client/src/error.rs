@@ -82,7 +82,10 @@ impl fmt::Display for Halted {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "{}: {}. ", self.url, self.halt)?;
         if self.in_doubt {
-            write!(out, "This request may have been applied, so send the same one again afterwards. ")?;
+            write!(
+                out,
+                "This request may have been applied, so send the same one again afterwards. "
+            )?;
         }
         let (file, claimed) = (self.file.display(), self.claimed);
         match (&self.halt, claimed) {
@@ -96,7 +99,10 @@ impl fmt::Display for Halted {
                 "The node says that the service is now identity {claimed}. If the operator confirms \
                  that, put the new certificate in {file}, or run `kedge follow --once --accept {claimed}`"
             ),
-            (_, None) => write!(out, "After a disaster recovery, get the new certificate from the operator, and put it in {file}"),
+            (_, None) => write!(
+                out,
+                "After a disaster recovery, get the new certificate from the operator, and put it in {file}"
+            ),
         }
     }
 }

@@ -24,7 +24,11 @@ impl<T> Default for Flight<T> {
 impl<T: Clone + Send + Sync + 'static> Flight<T> {
     /// The last result if it `is_good`, or else that of the work under way or of `work`. The work
     /// goes on even if all who wait for it give up.
-    pub(crate) async fn get<F>(&self, is_good: impl FnOnce(&T) -> bool, work: impl FnOnce() -> F) -> Result<T, Failure>
+    pub(crate) async fn get<F>(
+        &self,
+        is_good: impl FnOnce(&T) -> bool,
+        work: impl FnOnce() -> F,
+    ) -> Result<T, Failure>
     where
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {
@@ -32,10 +36,15 @@ impl<T: Clone + Send + Sync + 'static> Flight<T> {
             let mut last = self.0.lock();
             match last.as_ref().map(Shared::peek) {
                 Some(Some((Ok(value), _))) if is_good(value) => return Ok(value.clone()),
-                Some(Some((Err(failure), at))) if at.elapsed() < RETRY_GAP => return Err(failure.clone()),
+                Some(Some((Err(failure), at))) if at.elapsed() < RETRY_GAP => {
+                    return Err(failure.clone());
+                }
                 Some(None) => last.clone().expect("it is under way"),
                 _ => {
-                    let outcome = work().map(|result| (result, Instant::now())).boxed().shared();
+                    let outcome = work()
+                        .map(|result| (result, Instant::now()))
+                        .boxed()
+                        .shared();
                     tokio::spawn(outcome.clone());
                     last.insert(outcome).clone()
                 }

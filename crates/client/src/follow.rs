@@ -21,7 +21,11 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Checks a node, and adopts what it leads to. With `confirm` it must show that it commits, even if
 /// this caller has no checkpoint for it to hold.
-pub(crate) async fn check(node: &Connection, trust: &Arc<Trust>, confirm: bool) -> Result<Era, Failure> {
+pub(crate) async fn check(
+    node: &Connection,
+    trust: &Arc<Trust>,
+    confirm: bool,
+) -> Result<Era, Failure> {
     let held = trust.held().await;
     let check = Check {
         is_vouched: node.is_under(&held.anchor).is_ok(),
@@ -31,7 +35,9 @@ pub(crate) async fn check(node: &Connection, trust: &Arc<Trust>, confirm: bool) 
     };
     let late = || Failure::NotSent(format!("https://{} did not answer", node.address));
     let checked = timeout(CHECK_TIMEOUT, check.run(confirm)).await;
-    let (followed, proved) = checked.map_err(|_| late())?.map_err(Failure::before_sending)?;
+    let (followed, proved) = checked
+        .map_err(|_| late())?
+        .map_err(Failure::before_sending)?;
     let era = trust.settle(&held, followed, proved).await;
     era.ok_or_else(|| ended(node))
 }
@@ -63,7 +69,9 @@ impl Check<'_> {
         }
         let followed = self.follow().await?;
         let anchor = followed.as_ref().map_or(held, Followed::anchor);
-        self.node.is_under(anchor).map_err(|why| self.unverified(why))?;
+        self.node
+            .is_under(anchor)
+            .map_err(|why| self.unverified(why))?;
         let proved = self.prove(anchor, true).await?;
         Ok((followed, proved))
     }
@@ -87,7 +95,9 @@ impl Check<'_> {
         };
         let lineage = match lineage {
             Ok(lineage) => lineage,
-            Err(why) => return Err(self.halt(Halt::SuccessionInvalid(why), claimed(self.node).await)),
+            Err(why) => {
+                return Err(self.halt(Halt::SuccessionInvalid(why), claimed(self.node).await));
+            }
         };
         match lineage.follow(anchor, pinned.as_ref()) {
             Ok(followed) => {
@@ -118,8 +128,16 @@ impl Check<'_> {
 
     /// The checkpoint that holds `seen`. `None` if the proof needs a segment that is out of reach:
     /// payments never wait for the archive, so then only a change of identity waits.
-    async fn prove_one(&self, anchor: &Anchor, seen: &Checkpoint) -> Result<Option<Checkpoint>, Failure> {
-        let holding = match self.node.ask(&format!("/v1/checkpoint?from={}", seen.seqno)).await {
+    async fn prove_one(
+        &self,
+        anchor: &Anchor,
+        seen: &Checkpoint,
+    ) -> Result<Option<Checkpoint>, Failure> {
+        let holding = match self
+            .node
+            .ask(&format!("/v1/checkpoint?from={}", seen.seqno))
+            .await
+        {
             Ok(reply) => from_json::<SignedCheckpoint>(&reply.body)
                 .map_err(|why| Halt::SuccessionInvalid(why.to_string()))
                 .and_then(|signed| signed.holding(seen, anchor)),
@@ -130,7 +148,9 @@ impl Check<'_> {
             },
             Err(failure) => return Err(failure),
         };
-        holding.map(Some).map_err(|halt| self.halt(halt, Some(anchor.clone())))
+        holding
+            .map(Some)
+            .map_err(|halt| self.halt(halt, Some(anchor.clone())))
     }
 
     fn halt(&self, halt: Halt, claimed: Option<Anchor>) -> Failure {
@@ -161,5 +181,8 @@ impl Check<'_> {
 }
 
 fn ended(node: &Connection) -> Failure {
-    Failure::NotSent(format!("https://{} is under an identity that has ended", node.address))
+    Failure::NotSent(format!(
+        "https://{} is under an identity that has ended",
+        node.address
+    ))
 }

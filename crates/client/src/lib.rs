@@ -47,9 +47,9 @@ pub use batcher::{Batcher, Paid};
 pub use catch_up::Current;
 pub use channel::Channel;
 pub use error::{Error, Halted};
-pub use kedge_trust::Halt;
 pub use feed::Feed;
 pub use kedge_books::{AccountChange, Change, Member, NewAccount, Payment, Transaction};
+pub use kedge_trust::Halt;
 pub use kedge_wire as wire;
 pub use statement::{Movement, Statement};
 

@@ -49,7 +49,11 @@ impl Client {
             let time_left = self.patience.saturating_sub(started.elapsed());
             let limit = time_left.clamp(SHORTEST_ATTEMPT, LONGEST_ATTEMPT);
             let (node, outcome) = match self.connect(writes, limit).await {
-                (node, Ok(on)) => (node, self.attempt(node, &on, path, body.clone(), hold, limit).await),
+                (node, Ok(on)) => (
+                    node,
+                    self.attempt(node, &on, path, body.clone(), hold, limit)
+                        .await,
+                ),
                 (node, Err(failure)) => (node, Err(failure)),
             };
             let failure = match outcome {
@@ -65,13 +69,23 @@ impl Client {
             }
             match failure.clone() {
                 Failure::Lost(_) | Failure::Answered { status: 504, .. } => in_doubt |= writes,
-                Failure::NotSent(_) | Failure::Halted(_) | Failure::Answered { status: 503, .. } => {}
-                Failure::Answered { .. } if !is_definite(&failure) && !self.route.are_all_mirrors() => {}
+                Failure::NotSent(_)
+                | Failure::Halted(_)
+                | Failure::Answered { status: 503, .. } => {}
+                Failure::Answered { .. }
+                    if !is_definite(&failure) && !self.route.are_all_mirrors() => {}
                 // This no says nothing about the earlier attempt.
-                Failure::Answered { status: 401 | 403 | 405 | 408 | 500.., problem } if in_doubt => {
-                    return Err(Error::OutcomeUnknown { last: problem.message });
+                Failure::Answered {
+                    status: 401 | 403 | 405 | 408 | 500..,
+                    problem,
+                } if in_doubt => {
+                    return Err(Error::OutcomeUnknown {
+                        last: problem.message,
+                    });
                 }
-                Failure::Answered { status, problem } => return Err(Error::Refused { status, problem }),
+                Failure::Answered { status, problem } => {
+                    return Err(Error::Refused { status, problem });
+                }
             }
             let pause = pause(started.elapsed(), overloaded);
             let is_over = started.elapsed() + pause >= self.patience + hold;
@@ -92,11 +106,15 @@ impl Client {
         let (transport, address) = (&self.route.transport, route::parse(url)?);
         match timeout(SHORTEST_ATTEMPT, transport.status(&address)).await {
             Ok(Ok(answer)) => Ok(answer),
-            Ok(Err(Failure::Answered { status, problem })) => Err(Error::Refused { status, problem }),
+            Ok(Err(Failure::Answered { status, problem })) => {
+                Err(Error::Refused { status, problem })
+            }
             Ok(Err(failure)) => Err(given_up(failure, false)),
             Err(_) => {
                 transport.abandon(&address);
-                Err(Error::Unavailable { last: format!("{url} did not answer") })
+                Err(Error::Unavailable {
+                    last: format!("{url} did not answer"),
+                })
             }
         }
     }
@@ -158,7 +176,9 @@ impl Client {
 /// Whether another node would say the same.
 fn is_definite(failure: &Failure) -> bool {
     match failure {
-        Failure::Answered { status, problem } => !matches!(status, 503 | 504) && problem.code != Code::ReadOnly.name(),
+        Failure::Answered { status, problem } => {
+            !matches!(status, 503 | 504) && problem.code != Code::ReadOnly.name()
+        }
         _ => false,
     }
 }
@@ -166,7 +186,12 @@ fn is_definite(failure: &Failure) -> bool {
 fn given_up(failure: Failure, in_doubt: bool) -> Error {
     let last = failure.to_string();
     match failure {
-        Failure::Halted(halted) if !halted.awaits_certificate() => Error::Halted(Box::new(Halted { in_doubt, ..*halted })),
+        Failure::Halted(halted) if !halted.awaits_certificate() => {
+            Error::Halted(Box::new(Halted {
+                in_doubt,
+                ..*halted
+            }))
+        }
         _ if in_doubt => Error::OutcomeUnknown { last },
         _ => Error::Unavailable { last },
     }

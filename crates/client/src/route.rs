@@ -48,7 +48,10 @@ impl Route {
 
     pub(crate) fn addresses(&self) -> Vec<Authority> {
         let nodes = self.nodes();
-        nodes.known().map(|node| nodes.address(node).clone()).collect()
+        nodes
+            .known()
+            .map(|node| nodes.address(node).clone())
+            .collect()
     }
 
     pub(crate) fn preferred(self: &Arc<Self>, writes: bool) -> Node {
@@ -104,7 +107,9 @@ impl Route {
     /// The nodes, with those of the newest roster among them.
     fn nodes(&self) -> MutexGuard<'_, Nodes> {
         let mut nodes = self.nodes.lock();
-        self.transport.trust.with_roster(|roster| nodes.enlist(roster));
+        self.transport
+            .trust
+            .with_roster(|roster| nodes.enlist(roster));
         nodes
     }
 
@@ -122,7 +127,10 @@ impl Route {
         let (transport, address) = (&self.transport, self.address(node));
         let ask = async {
             if confirm {
-                return transport.confirmed(&address).await.map(|_| Heard::Confirmed);
+                return transport
+                    .confirmed(&address)
+                    .await
+                    .map(|_| Heard::Confirmed);
             }
             let checked = transport.checked(&address).await?;
             let status = transport.send(&checked, "/v1/status", None).await?;
@@ -136,9 +144,13 @@ impl Route {
         };
         let heard = timeout(PROBE_TIMEOUT, ask).await.unwrap_or_else(|_| {
             transport.abandon(&address);
-            Err(Failure::NotSent(format!("https://{address} did not answer")))
+            Err(Failure::NotSent(format!(
+                "https://{address} did not answer"
+            )))
         });
-        self.nodes.lock().end_probe(node, heard.unwrap_or_else(Heard::Failed));
+        self.nodes
+            .lock()
+            .end_probe(node, heard.unwrap_or_else(Heard::Failed));
     }
 }
 

@@ -37,7 +37,9 @@ pub(crate) struct Files {
 
 impl Files {
     pub(crate) fn beside(certificate: &Path) -> Self {
-        Self { certificate: certificate.into() }
+        Self {
+            certificate: certificate.into(),
+        }
     }
 
     /// The certificate, and the state if it belongs to it. Any other certificate is a person's choice.
@@ -45,7 +47,8 @@ impl Files {
         let pem = tls::read(&self.certificate)?;
         let anchor = Anchor::from_pem(&pem).map_err(unusable(&self.certificate))?;
         let identity = Some(anchor.fingerprint());
-        let belongs = |stored: &Stored| [Some(stored.identity), stored.replaces].contains(&identity);
+        let belongs =
+            |stored: &Stored| [Some(stored.identity), stored.replaces].contains(&identity);
         Ok((anchor, self.read_state().filter(belongs)))
     }
 
@@ -66,13 +69,20 @@ impl Files {
     pub(crate) fn write(&self, stored: &Stored, anchor: Option<&Anchor>) -> io::Result<()> {
         let (certificate, state) = self.paths()?;
         files::replace(&state, &serde_json::to_vec(stored)?, Readers::Anyone)?;
-        anchor.map_or(Ok(()), |anchor| files::replace(&certificate, anchor.pem().as_bytes(), Readers::Anyone))
+        anchor.map_or(Ok(()), |anchor| {
+            files::replace(&certificate, anchor.pem().as_bytes(), Readers::Anyone)
+        })
     }
 
     fn read_state(&self) -> Option<Stored> {
         let (_, path) = self.paths().ok()?;
         let json = files::read_at_most(&path, LONGEST_STATE).ok()?;
-        let damaged = |error: &_| tracing::warn!("{} is damaged, and is begun afresh: {error}", path.display());
+        let damaged = |error: &_| {
+            tracing::warn!(
+                "{} is damaged, and is begun afresh: {error}",
+                path.display()
+            )
+        };
         serde_json::from_slice(&json).inspect_err(damaged).ok()
     }
 

@@ -49,7 +49,9 @@ pub(crate) fn is_issued(
     let provider = aws_lc_rs::default_provider().into();
     let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build();
     let verifier = verifier.expect("it has a root");
-    verifier.verify_server_cert(certificate, &[], host, &[], UnixTime::now()).map(drop)
+    verifier
+        .verify_server_cert(certificate, &[], host, &[], UnixTime::now())
+        .map(drop)
 }
 
 #[derive(Debug)]
@@ -105,5 +107,7 @@ fn read_identity(certificate: &Path, key: &Path) -> Result<CertifiedKey, Error> 
 }
 
 pub(crate) fn read(path: &Path) -> Result<Vec<u8>, Error> {
-    std::fs::File::open(path).and_then(read_pem).map_err(unusable(path))
+    std::fs::File::open(path)
+        .and_then(read_pem)
+        .map_err(unusable(path))
 }

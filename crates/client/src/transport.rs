@@ -58,7 +58,12 @@ impl Transport {
     }
 
     /// POSTs `body` if there is one, and otherwise GETs.
-    pub(crate) async fn send(&self, on: &Checked, path: &str, body: Option<Bytes>) -> Result<Bytes, Failure> {
+    pub(crate) async fn send(
+        &self,
+        on: &Checked,
+        path: &str,
+        body: Option<Bytes>,
+    ) -> Result<Bytes, Failure> {
         let departure = self.coalescer.lock().join(Instant::now().into());
         if let Some(departure) = departure {
             tokio::time::sleep_until(departure).await;
@@ -69,7 +74,10 @@ impl Transport {
             self.coalescer.lock().note_latency(left.elapsed());
         }
         if let Err(Failure::Answered { problem, .. }) = &reply
-            && matches!(Code::named(&problem.code), Code::Recovering | Code::CatchingUp)
+            && matches!(
+                Code::named(&problem.code),
+                Code::Recovering | Code::CatchingUp
+            )
         {
             on.doubt();
         }
@@ -89,7 +97,11 @@ impl Transport {
         {
             return Err(failure);
         }
-        Ok(link.connection.request("/v1/status", None, usize::MAX).await?.body)
+        Ok(link
+            .connection
+            .request("/v1/status", None, usize::MAX)
+            .await?
+            .body)
     }
 
     /// The identity that a node says is its own, if its certificate bears that out.
@@ -114,7 +126,11 @@ impl Transport {
     }
 
     fn flight(&self, address: &Authority) -> Arc<Flight<Arc<Link>>> {
-        self.links.lock().entry(address.clone()).or_default().clone()
+        self.links
+            .lock()
+            .entry(address.clone())
+            .or_default()
+            .clone()
     }
 
     async fn link(&self, address: &Authority) -> Result<Arc<Link>, Failure> {
@@ -137,7 +153,10 @@ impl Transport {
             let (link, trust) = (link.clone(), self.trust.clone());
             async move { follow::check(&link.connection, &trust, confirm).await }
         };
-        let era = link.checked.get(|era| *era == self.trust.era(), check).await?;
+        let era = link
+            .checked
+            .get(|era| *era == self.trust.era(), check)
+            .await?;
         Ok(Checked { link, era })
     }
 }

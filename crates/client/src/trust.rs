@@ -77,7 +77,11 @@ impl Trust {
             has_warned: false,
         };
         let belief = Belief::afresh(Era::default(), anchor, stored);
-        Ok(Self { files, seen: seen.into(), belief: belief.into() })
+        Ok(Self {
+            files,
+            seen: seen.into(),
+            belief: belief.into(),
+        })
     }
 
     pub(crate) fn path(&self) -> &Path {
@@ -114,7 +118,10 @@ impl Trust {
             let mut seen = trust.seen.lock();
             trust.reread(&mut seen);
             let belief = trust.belief.lock();
-            let stored = seen.stored.iter().flat_map(|stored| [stored.checkpoint, stored.owed]);
+            let stored = seen
+                .stored
+                .iter()
+                .flat_map(|stored| [stored.checkpoint, stored.owed]);
             let all = stored.chain([belief.proved.newest, belief.proved.owed]);
             Held {
                 anchor: belief.anchor.clone(),
@@ -129,7 +136,9 @@ impl Trust {
     /// Takes the roster, or the successor, that a lineage from `held` has verified.
     pub(crate) fn learn(&self, held: &Held, followed: &Followed) {
         let mut belief = self.belief.lock();
-        let is_after = |known: Option<&Roster>| known.is_none_or(|known| known.version < followed.roster().version);
+        let is_after = |known: Option<&Roster>| {
+            known.is_none_or(|known| known.version < followed.roster().version)
+        };
         if belief.anchor != held.anchor {
             return;
         }
@@ -144,7 +153,12 @@ impl Trust {
     }
 
     /// Takes the outcome of a check against `held`. `None` if the service is known to have moved on.
-    pub(crate) async fn settle(self: &Arc<Self>, held: &Held, followed: Option<Followed>, proved: Proved) -> Option<Era> {
+    pub(crate) async fn settle(
+        self: &Arc<Self>,
+        held: &Held,
+        followed: Option<Followed>,
+        proved: Proved,
+    ) -> Option<Era> {
         let anchor = followed.as_ref().map_or(&held.anchor, Followed::anchor);
         let era = {
             let mut belief = self.belief.lock();
@@ -252,9 +266,12 @@ impl Trust {
             return;
         };
         let mut belief = self.belief.lock();
-        let is_decided = stored.as_ref().is_some_and(|stored| stored.decisions > belief.decisions);
+        let is_decided = stored
+            .as_ref()
+            .is_some_and(|stored| stored.decisions > belief.decisions);
         let is_new = anchor.fingerprint() != seen.identity;
-        let is_followed = (stored.as_ref()).is_some_and(|stored| stored.identity == anchor.fingerprint());
+        let is_followed =
+            (stored.as_ref()).is_some_and(|stored| stored.identity == anchor.fingerprint());
         seen.identity = anchor.fingerprint();
         if is_decided || is_new && anchor != belief.anchor {
             let own = belief.proved;
@@ -267,7 +284,10 @@ impl Trust {
         seen.stored = stored;
     }
 
-    pub(crate) async fn blocking<T: Send + 'static>(self: &Arc<Self>, work: impl FnOnce(&Self) -> T + Send + 'static) -> T {
+    pub(crate) async fn blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
         let trust = self.clone();
         match spawn_blocking(move || work(&trust)).await {
             Ok(done) => done,
@@ -292,19 +312,27 @@ impl Belief {
     }
 
     fn newest(&self) -> &Anchor {
-        self.successor.as_ref().map_or(&self.anchor, Followed::anchor)
+        self.successor
+            .as_ref()
+            .map_or(&self.anchor, Followed::anchor)
     }
 
     /// What the file should hold, given what it holds.
     fn stored(&self, before: Option<&Stored>) -> Stored {
         let identity = self.anchor.fingerprint();
         let same = before.filter(|before| before.identity == identity);
-        let rosters = same.iter().flat_map(|same| &same.roster).chain(&self.pinned);
+        let rosters = same
+            .iter()
+            .flat_map(|same| &same.roster)
+            .chain(&self.pinned);
         Stored {
             identity,
             replaces: None,
             roster: rosters.max_by_key(|roster| roster.version).cloned(),
-            checkpoint: self.proved.newest.max(before.and_then(|before| before.checkpoint)),
+            checkpoint: self
+                .proved
+                .newest
+                .max(before.and_then(|before| before.checkpoint)),
             owed: self.proved.owed,
             decisions: self.decisions,
         }

@@ -18,5 +18,5 @@ pub mod tasks;
 pub mod tls;
 
 pub use api::service;
-pub use refusal::Refusal;
 pub use kedge_wire::files;
+pub use refusal::Refusal;

@@ -1,6 +1,6 @@
 """An auditor's verifier of receipts and chains, written from docs/formats/signed.md alone.
 
-It shares no code with the service. It needs the `verify` extra: `pip install 'kedge[verify]'`.
+It shares no code with the service.
 """
 
 from kedge.verifier.formats import Anchor, Rejected

@@ -43,6 +43,14 @@ def follow(lineage: Json, held: str, pinned: Json | None = None) -> Followed:
         raise _invalid(error.message) from error
 
 
+def names_roster(certificate: str) -> bool:
+    """Whether the holder of `certificate` can follow a recovery at all."""
+    try:
+        return bool(_named_roster(certificate))
+    except Rejected:
+        return False
+
+
 def _follow(lineage: Json, held: str, pinned: Json | None) -> Followed:
     links = [Link.read(bytes.fromhex(link)) for link in lineage["links"]]
     _check_links(links, _anchor(held), _anchor(lineage["certificate"]))

@@ -24,12 +24,19 @@ pub(super) enum Heard {
 }
 
 pub(crate) enum Verdict {
-    Serving { all_heard: bool },
+    Serving {
+        all_heard: bool,
+    },
     /// Every node has been heard and none serves. This is the gravest thing that one said.
     Halted(Box<Halted>),
     /// Likewise, and one refuses the caller's key.
-    Refused { status: u16, problem: Problem },
-    Unknown { last: String },
+    Refused {
+        status: u16,
+        problem: Problem,
+    },
+    Unknown {
+        last: String,
+    },
 }
 
 pub(super) struct Nodes {
@@ -58,7 +65,10 @@ struct Entry {
 impl Nodes {
     pub(super) fn new(given: Vec<Authority>, follower: Option<usize>) -> Self {
         Self {
-            entries: given.into_iter().map(|address| Entry::new(address, true)).collect(),
+            entries: given
+                .into_iter()
+                .map(|address| Entry::new(address, true))
+                .collect(),
             follower,
             next: 0,
             leader: None,
@@ -93,10 +103,16 @@ impl Nodes {
         if before.is_some_and(|(ended, _)| named.is_none_or(|(now, _)| now != ended)) {
             self.newest_claim = (None, 0);
         }
-        self.entries.iter_mut().for_each(|entry| entry.is_rostered = false);
+        self.entries
+            .iter_mut()
+            .for_each(|entry| entry.is_rostered = false);
         let replicas = roster.iter().flat_map(|roster| &roster.replicas);
         for address in replicas.filter_map(|replica| super::parse(&replica.url).ok()) {
-            match self.entries.iter_mut().find(|entry| entry.address == address) {
+            match self
+                .entries
+                .iter_mut()
+                .find(|entry| entry.address == address)
+            {
                 Some(entry) => entry.is_rostered = true,
                 None => self.entries.push(Entry::new(address, false)),
             }
@@ -105,24 +121,38 @@ impl Nodes {
 
     pub(super) fn choose(&self, writes: bool) -> Node {
         let candidates = self.candidates(self.needs_roster(writes));
-        let followers = candidates.clone().filter(|(_, entry)| entry.role == Some(Role::Follower) && entry.can_commit);
+        let followers = candidates
+            .clone()
+            .filter(|(_, entry)| entry.role == Some(Role::Follower) && entry.can_commit);
         let follower = self.follower.and_then(|number| {
             let number = number.checked_rem(followers.clone().count())?;
             followers.clone().nth(number)
         });
-        let leader = || candidates.clone().find(|(node, _)| Some(*node) == self.leader);
+        let leader = || {
+            candidates
+                .clone()
+                .find(|(node, _)| Some(*node) == self.leader)
+        };
         let rank = |(node, entry): &(Node, &Entry)| {
             let is_good = self.is_serving(*node) && entry.will_do(writes);
             (!is_good, writes && entry.is_mirror(), node.0 < self.next)
         };
-        let chosen = follower.or_else(leader).or_else(|| candidates.clone().min_by_key(rank));
+        let chosen = follower
+            .or_else(leader)
+            .or_else(|| candidates.clone().min_by_key(rank));
         chosen.expect("a node was given").0
     }
 
     /// The nodes to ask now. With one given and all well, there is nothing to choose.
-    pub(super) fn begin_survey(&mut self, age: Duration, is_troubled: bool, writes: bool) -> Vec<Node> {
+    pub(super) fn begin_survey(
+        &mut self,
+        age: Duration,
+        is_troubled: bool,
+        writes: bool,
+    ) -> Vec<Node> {
         let candidates = self.candidates(self.needs_roster(writes));
-        let is_choice = candidates.clone().nth(1).is_some() || is_troubled && self.known().nth(1).is_some();
+        let is_choice =
+            candidates.clone().nth(1).is_some() || is_troubled && self.known().nth(1).is_some();
         let due = candidates.filter(|(_, entry)| is_choice && entry.is_due(age));
         let due = due.map(|(node, _)| node).collect();
         self.begin(due)
@@ -166,7 +196,9 @@ impl Nodes {
                 }
                 Ok(())
             }
-            Heard::Failed(Failure::Answered { problem, .. }) if problem.code == Code::ReadOnly.name() => {
+            Heard::Failed(Failure::Answered { problem, .. })
+                if problem.code == Code::ReadOnly.name() =>
+            {
                 entry.role = Some(Role::Mirror);
                 Ok(())
             }
@@ -181,7 +213,9 @@ impl Nodes {
     }
 
     pub(super) fn verdict(&self, since: Instant) -> Verdict {
-        let heard = self.candidates(true).map(|(_, entry)| entry.heard_since(since));
+        let heard = self
+            .candidates(true)
+            .map(|(_, entry)| entry.heard_since(since));
         let all_heard = heard.clone().all(|heard| heard.is_some());
         if heard.clone().flatten().any(Result::is_ok) {
             return Verdict::Serving { all_heard };
@@ -195,22 +229,31 @@ impl Nodes {
         let is_answer = |failure: &&Failure| matches!(failure, Failure::Answered { .. });
         match (gravest, failures.clone().find(is_answer)) {
             (Some(halted), _) if all_heard => Verdict::Halted(halted.clone()),
-            (_, Some(Failure::Answered { status: status @ ..500, problem })) if all_heard => {
-                Verdict::Refused { status: *status, problem: problem.clone() }
-            }
+            (
+                _,
+                Some(Failure::Answered {
+                    status: status @ ..500,
+                    problem,
+                }),
+            ) if all_heard => Verdict::Refused {
+                status: *status,
+                problem: problem.clone(),
+            },
             (_, answer) => Verdict::Unknown {
-                last: (answer.or(failures.clone().next())).map_or("no node answered".into(), Failure::to_string),
+                last: (answer.or(failures.clone().next()))
+                    .map_or("no node answered".into(), Failure::to_string),
             },
         }
     }
 
     /// Whether every given node has halted, and no other says that it may yet serve.
     pub(super) fn have_all_halted(&self, since: Instant) -> bool {
-        self.candidates(true).all(|(_, entry)| match entry.heard_since(since) {
-            Some(Err(Failure::Halted(_))) => true,
-            Some(Err(Failure::NotSent(_) | Failure::Lost(_))) => !entry.is_given,
-            _ => false,
-        })
+        self.candidates(true)
+            .all(|(_, entry)| match entry.heard_since(since) {
+                Some(Err(Failure::Halted(_))) => true,
+                Some(Err(Failure::NotSent(_) | Failure::Lost(_))) => !entry.is_given,
+                _ => false,
+            })
     }
 
     fn begin(&mut self, due: Vec<Node>) -> Vec<Node> {
@@ -222,12 +265,15 @@ impl Nodes {
     }
 
     fn needs_roster(&self, writes: bool) -> bool {
-        !self.candidates(false).any(|(_, entry)| entry.will_do(writes))
+        !self
+            .candidates(false)
+            .any(|(_, entry)| entry.will_do(writes))
     }
 
     fn candidates(&self, with_roster: bool) -> impl Iterator<Item = (Node, &Entry)> + Clone {
         let entries = self.entries.iter().enumerate();
-        let entries = entries.filter(move |(_, entry)| entry.is_given || with_roster && entry.is_rostered);
+        let entries =
+            entries.filter(move |(_, entry)| entry.is_given || with_roster && entry.is_rostered);
         entries.map(|(index, entry)| (Node(index), entry))
     }
 }

@@ -36,7 +36,11 @@ pub struct Follow {
 impl Follow {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
         let mut settings = self.connection.settings()?;
-        for url in self.listed().lines().filter(|url| kedge_node::tls::host_and_port(url).is_ok()) {
+        for url in self
+            .listed()
+            .lines()
+            .filter(|url| kedge_node::tls::host_and_port(url).is_ok())
+        {
             if !settings.urls.iter().any(|given| given == url) {
                 settings.urls.push(url.into());
             }
@@ -51,7 +55,8 @@ impl Follow {
         match outcome {
             Ok(()) => {
                 let (identity, urls) = (client.identity(), current.map(|now| now.urls));
-                let report = json!({"fingerprint": identity, "changed": identity != held, "urls": urls});
+                let report =
+                    json!({"fingerprint": identity, "changed": identity != held, "urls": urls});
                 out.print(&report, format!("The service is identity {identity}."))
             }
             Err(error) => match error.downcast_ref() {
@@ -61,7 +66,12 @@ impl Follow {
         }
     }
 
-    async fn follow(&self, client: &Client, current: &mut Option<Current>, out: Output) -> anyhow::Result<()> {
+    async fn follow(
+        &self,
+        client: &Client,
+        current: &mut Option<Current>,
+        out: Output,
+    ) -> anyhow::Result<()> {
         let mut decision = self.accept;
         // For an identity that is held already, there is something to accept only if it halts.
         if let Some(identity) = decision.filter(|identity| *identity != client.identity())
@@ -74,7 +84,11 @@ impl Follow {
                 Ok(now) => {
                     self.list(&now.urls)?;
                     if !self.once && current.as_ref() != Some(&now) {
-                        out.say(format_args!("Following identity {} at {}", now.identity, now.urls.join(", ")));
+                        out.say(format_args!(
+                            "Following identity {} at {}",
+                            now.identity,
+                            now.urls.join(", ")
+                        ));
                     }
                     (*current, decision) = (Some(now), None);
                 }
@@ -109,7 +123,8 @@ impl Follow {
             return Ok(());
         };
         let target = path.canonicalize().unwrap_or_else(|_| path.clone());
-        files::replace(&target, text.as_bytes(), Readers::Anyone).with_context(|| format!("cannot write {}", path.display()))
+        files::replace(&target, text.as_bytes(), Readers::Anyone)
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 }
 
@@ -117,12 +132,18 @@ impl Follow {
 fn report(halted: &Halted, out: Output) -> anyhow::Result<()> {
     let mut claims = json!({"url": halted.url, "fingerprint": halted.claimed});
     match halted.halt {
-        Halt::LossAccepted { epoch, after, .. } => (claims["epoch"], claims["after"]) = (json!(epoch), json!(after)),
+        Halt::LossAccepted { epoch, after, .. } => {
+            (claims["epoch"], claims["after"]) = (json!(epoch), json!(after))
+        }
         Halt::DisksAttested { epoch, .. } => claims["epoch"] = json!(epoch),
         Halt::HistoryDiverged(seen) => claims["seen"] = json!(seen),
         Halt::SuccessionInvalid(_) => {}
     }
     let error = Refusal::new(halted.halt.code(), halted.to_string());
     let text = format!("error ({}): {error}", error.code);
-    out.print_failing(&json!({ "claims": claims }), super::table::printable(&text), error)
+    out.print_failing(
+        &json!({ "claims": claims }),
+        super::table::printable(&text),
+        error,
+    )
 }

@@ -1,0 +1,117 @@
+"""A bank with its own copy of the certificate follows a real cluster's recoveries."""
+
+import os
+import shutil
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from kedge import Client, Halted, Payment
+from kedge.verifier import Anchor
+from real_cluster import PAYEE, PAYER
+
+ONE = [Payment(PAYER, PAYEE, 1, "EUR")]
+
+
+@pytest.fixture
+def held(cluster, tmp_path):
+    return Path(shutil.copy(cluster.identity, tmp_path))
+
+
+def bank(cluster, held, urls=None):
+    certificate, key = (cluster.home / f"banks/bank01.{end}" for end in ("pem", "key"))
+    return Client(urls or cluster.urls(), identity=held, certificate=certificate, key=key)
+
+
+def fingerprint(path):
+    return Anchor.from_pem(path.read_bytes()).fingerprint
+
+
+def test_a_bank_follows_past_a_dark_address_and_pays_once(cluster, held):
+    with socket.create_server(("127.0.0.1", 0)) as dark:
+        urls = [f"https://127.0.0.1:{dark.getsockname()[1]}", cluster.urls()[-1]]
+        with bank(cluster, held, urls) as client:
+            first = client.channel("follow").pay(ONE)
+            cluster.do("recover")
+            cluster.do("recover")
+            assert client.channel("follow", sequence=0).pay(ONE) == first
+    assert fingerprint(held) == fingerprint(cluster.identity)
+
+
+def test_a_bank_follows_in_memory_if_it_cannot_store(cluster, held):
+    Path(f"{held}.state").mkdir()
+    before = held.read_bytes()
+    with bank(cluster, held) as client:
+        channel = client.channel("memory")
+        for _ in range(2):
+            cluster.do("recover")
+            assert channel.pay(ONE)[0].settled
+    assert held.read_bytes() == before
+
+
+def test_without_its_libraries_the_client_pays_but_does_not_follow(cluster, held):
+    script = """
+import sys, kedge
+url, held, bank = sys.argv[1:]
+keys = {"certificate": bank + ".pem", "key": bank + ".key"}
+print(kedge.Client([url], identity=held, patience=3, **keys).channel("bare").sequence)
+"""
+    arguments = [cluster.urls()[0], held, cluster.home / "banks/bank01"]
+    environment = {**os.environ, "PYTHONPATH": str(Path(__file__).parents[1])}
+
+    def run():
+        command = [sys.executable, "-S", "-c", script, *arguments]
+        return subprocess.run(command, env=environment, capture_output=True, text=True)
+
+    assert run().stdout == "0\n"
+    cluster.do("recover")
+    assert "cannot check a succession" in run().stderr
+
+
+def test_a_bank_stops_when_every_disk_was_rolled_back_until_a_person_accepts(
+    cluster, held, tmp_path
+):
+    nodes, images = cluster.home / "nodes", tmp_path / "images"
+    cluster.do("down")
+    shutil.copytree(nodes, images)
+    cluster.do("up")
+    with bank(cluster, held) as client:
+        client.channel("lost").pay(ONE)
+    cluster.do("down")
+    shutil.rmtree(nodes)
+    shutil.copytree(images, nodes)
+    cluster.do("up")
+    with bank(cluster, shutil.copy(held, tmp_path / "other.pem")) as unaware:
+        unaware.channel("since").pay(ONE * 5)
+
+    with bank(cluster, held) as client:
+        channel = client.channel("next", sequence=0)
+        with pytest.raises(Halted, match="history_diverged") as raised:
+            channel.pay(ONE * 2)
+        assert not raised.value.in_doubt
+        keys = cluster.home / "banks/bank01"
+        follow = [cluster.program, "follow", "--once", "--url", cluster.urls()[0]]
+        follow += ["--identity", held, "--cert", f"{keys}.pem", "--key", f"{keys}.key"]
+        assert "history_diverged" in subprocess.run(follow, capture_output=True, text=True).stdout
+        subprocess.run([*follow, "--accept", raised.value.claimed], check=True)
+        assert channel.pay(ONE)[0].settled
+
+
+def test_a_bank_does_not_follow_an_accepted_loss_until_it_is_handed_the_certificate(cluster, held):
+    with bank(cluster, held) as client:
+        channel = client.channel("loss")
+        (last,) = channel.pay(ONE)
+        before = held.read_bytes()
+        cluster.do("down")
+        for name in ("replica2", "replica3"):
+            shutil.rmtree(cluster.home / "nodes" / name / "data")
+        cluster.recover_with_loss()
+        with pytest.raises(Halted, match="loss_accepted") as raised:
+            client.transaction(last.seqno)
+        assert raised.value.claimed == fingerprint(cluster.identity)
+        assert held.read_bytes() == before
+        shutil.copy(cluster.identity, held)
+        assert client.account(PAYER).id == PAYER
