@@ -131,8 +131,8 @@ def _parser() -> argparse.ArgumentParser:
 
     whole = add("run", parents=[program, clients, verdict], help="do it all on a local cluster")
     whole.add_argument("--dir", type=_path, help="keep the record here, even after a pass")
-    whole.add_argument("--recoveries", type=int, default=48)
-    whole.add_argument("--faults", type=int, default=72, help="faults besides the recoveries")
+    whole.add_argument("--recoveries", type=int, default=54)
+    whole.add_argument("--faults", type=int, default=75, help="faults besides the recoveries")
     whole.add_argument("--only", nargs="+", default=[], metavar="NAME", help="kinds to draw from")
     whole.add_argument("--replicas", type=int, default=7, choices=[5, 7, 9])
     whole.add_argument("--mirrors", type=int, default=2)

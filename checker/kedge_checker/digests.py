@@ -19,15 +19,19 @@ def of_terms(payments: Iterable[Json], before: int = 0) -> int:
 
 
 def of_outcomes(results: Iterable[Json], before: int = 0) -> int:
-    """Covers each payment's seqno, and what became of it."""
-    return _digest(
-        ((each["seqno"], each["status"], each.get("reason")) for each in results), before
-    )
+    """Covers each payment's seqno and time, and what became of it."""
+    told = ((e["seqno"], e.get("time"), e["status"], e.get("reason")) for e in results)
+    return _digest(told, before)
 
 
 def of_page(transactions: Iterable[Json]) -> int:
     """Covers every field."""
     return _digest((sorted(each.items()) for each in transactions), 0)
+
+
+def of_lines(lines: bytes) -> int:
+    """Covers a stretch of the ledger as it is saved."""
+    return zlib.crc32(lines)
 
 
 def _digest(values: Iterable[object], before: int) -> int:

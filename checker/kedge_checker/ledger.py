@@ -26,12 +26,15 @@ class Ledger:
 
     def between(self, first: int, last: int) -> list[Json]:
         """From `first` to `last` inclusive, as far as the ledger goes."""
+        lines = self.lines(first, last)
+        return list(json.loads(b"[" + lines.rstrip().replace(b"\n", b",") + b"]"))
+
+    def lines(self, first: int, last: int) -> bytes:
         last = min(last, len(self))
         if first > last:
-            return []
+            return b""
         start = self._file.seek(self._ends[first - 1])
-        lines = self._file.read(self._ends[last] - start)
-        return list(json.loads(b"[" + lines.rstrip().replace(b"\n", b",") + b"]"))
+        return self._file.read(self._ends[last] - start)
 
     def batches(self) -> Iterator[list[Json]]:
         for first in range(1, len(self) + 1, BATCH):

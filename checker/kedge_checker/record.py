@@ -9,7 +9,7 @@ import json
 import threading
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeVar, get_args
 
 from kedge.model import Json
 from kedge_checker import digests
@@ -19,6 +19,9 @@ BROKEN = 0
 """In place of an HTTP status: the request was sent, and no answer came."""
 
 OPERATOR = "operator"
+
+ARCHIVE_LAG = 15.0
+"""Seconds within which an acknowledged payment is promised to be in the archive."""
 
 
 @dataclass(slots=True)
@@ -136,6 +139,45 @@ class Verified:
 
 
 @dataclass(slots=True)
+class Reread:
+    """A stretch of history that was read again `after` a fault, and one receipt from it."""
+
+    after: str
+    node: str
+    first: int
+    last: int
+    proven: int
+    """The seqno whose receipt was fetched."""
+    digest: int = 0
+    verified: Json = field(default_factory=dict)
+    """What `kedge verify` said of the receipt."""
+    error: str | None = None
+
+
+@dataclass(slots=True)
+class Admission:
+    """A trial of a revoked key or a removed replica: what was `found`, and what was `due`."""
+
+    trial: str
+    found: str
+    due: str
+
+
+@dataclass(slots=True)
+class TotalLoss:
+    """A recovery from the archive alone, which kept the ledger up to the seqno `after`."""
+
+    after: int
+    report: Json
+    recorded: Json
+    """The last entry of `/v1/recoveries`."""
+    told: Json
+    """The refusal of a bank's page from beyond `after`."""
+    requests: list[tuple[float, int, int, bool]]
+    """For each of the last: its age at the disaster, last seqno and size, and if it was kept."""
+
+
+@dataclass(slots=True)
 class Stall:
     """The service or a command did not do, in ample time, what it had to."""
 
@@ -162,10 +204,13 @@ Event = (
     | Restore
     | Refusal
     | Verified
+    | Reread
+    | Admission
+    | TotalLoss
     | Stall
     | Final
 )
-KINDS = (Request, Attempt, Opened, Read, Fault, PowerLoss, Restore, Refusal, Verified, Stall, Final)
+KINDS = get_args(Event)
 E = TypeVar("E", bound=Event)
 
 LEDGER = "ledger.jsonl"

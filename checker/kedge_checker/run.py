@@ -9,12 +9,14 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+from kedge import KedgeError
 from kedge_checker.clients.collect import collect
 from kedge_checker.faults import episodes, volumes
 from kedge_checker.faults.cluster import ARCHIVE, Cluster, names
 from kedge_checker.faults.disasters import Disasters
 from kedge_checker.faults.drills import drill
 from kedge_checker.faults.stage import Skipped, Stage
+from kedge_checker.faults.total_loss import lose_every_disk
 from kedge_checker.program import Program, Stalled
 from kedge_checker.record import Fault, Stall, Writer
 
@@ -51,16 +53,21 @@ def run(plan: Plan, no_sandbox: str | None) -> None:
             *(["--disk-budget", plan.disk_budget] if plan.disk_budget else []),
         )
         cluster = Cluster(program, home)
+        cluster.hand_out_keys()
         no_volumes = no_sandbox or volumes.why_not(plan.directory)
         rng = random.Random(plan.seed)
-        stage = Stage(cluster, rng, record, plan.directory, no_sandbox, no_volumes)
+        stage = Stage(
+            cluster, rng, record, plan.directory, no_sandbox, no_volumes, bool(plan.disk_budget)
+        )
         with stage.on_volumes():
             _strike_under_load(plan, stage)
-            collect(cluster.site, plan.directory, program)
+            collected = collect(cluster.site, plan.directory, program)
             program.must("cluster", "down", "--dir", home)
             drill(program, rng.choice(cluster.replicas).data, cluster.sources(), record)
-    except Stalled as stall:
-        record.add(Stall(str(stall)))
+            if plan.archive and collected:
+                lose_every_disk(stage, collected)
+    except (Stalled, KedgeError) as stall:
+        record.add(Stall(repr(stall)))
 
 
 def _strike_under_load(plan: Plan, stage: Stage) -> None:
@@ -114,4 +121,5 @@ def _strike(stage: Stage, blow: Blow) -> None:
     except Stalled as stall:
         dead = names(node for node in cluster.nodes if node not in cluster.pids())
         raise Stalled(f"after {name}, with {dead or 'no node'} dead: {stall}") from None
+    stage.outcasts.try_revoked_keys()
     stage.linger(0, 1.0)

@@ -8,6 +8,7 @@ from kedge_checker import digests
 from kedge_checker.judge import CHECKS, judge
 from kedge_checker.ledger import Ledger, as_lines
 from kedge_checker.record import (
+    Admission,
     Attempt,
     Fault,
     Final,
@@ -16,8 +17,10 @@ from kedge_checker.record import (
     Record,
     Refusal,
     Request,
+    Reread,
     Restore,
     Stall,
+    TotalLoss,
     Verified,
     Writer,
     acknowledgement,
@@ -28,6 +31,7 @@ def account(name, bank, credit_limit):
     return {"id": name, "bank": bank, "currency": "EUR", "credit_limit": credit_limit}
 
 
+NOON = "2027-01-15T12:00:00.000Z"
 AMOUNTS = {"first": 60, "second": 60, "refused": 1, "spent": 5}
 
 
@@ -61,8 +65,8 @@ class Honest:
         a, b = account("A", "b1", 100), account("B", "b2", 0)
         first, second = request("first", 1), request("second", 2)
         self.refused = request("refused", 2)
-        settled = {"seqno": 3, "status": "settled"}
-        rejected = {"seqno": 4, "status": "rejected", "reason": "insufficient_funds"}
+        settled = {"seqno": 3, "time": NOON, "status": "settled"}
+        rejected = {"seqno": 4, "time": NOON, "status": "rejected", "reason": "insufficient_funds"}
         self.ledger = [
             {"seqno": 1, "kind": "account"} | a,
             {"seqno": 2, "kind": "account"} | b,
@@ -89,7 +93,15 @@ class Honest:
         self.refusal = Refusal("too_few_ledgers", {"error": {"code": "too_few_ledgers"}})
         self.receipt = Verified(3, True, True, {"transaction": dict(self.ledger[2])})
         self.final = Final("r", [], dict(balances))
+        whole = digests.of_lines(as_lines(self.ledger))
+        self.reread = Reread("waves", "r", 1, 4, 3, whole, {"transaction": dict(self.ledger[2])})
+        self.admission = Admission("a revoked key", "403", "403")
+        loss = {"completeness": {"loss_accepted": {"after": 6}}}
+        requests = [[16.0, 5, 1, True], [9.0, 6, 1, True], [7.0, 7, 1, False]]
+        told = {"code": "history_lost", "after": 6}
+        self.loss = TotalLoss(6, loss, dict(loss), told, requests)
         self.events = [
+            *(self.reread, self.admission, self.loss),
             *(Opened(a, 0), Opened(b, 0), first, second, self.refused),
             request("spent", 1, conflicting=True),
             Attempt("first", "r", 1, 2, 200, acknowledgement([settled])),
@@ -156,6 +168,18 @@ LIES = [
     ("tampering", lambda r: setattr(r.drill, "report", {"error": {"code": "ledger_damaged"}})),
     ("receipts", lambda r: setattr(r.receipt, "genuine", False)),
     ("receipts", lambda r: r.receipt.output["transaction"].update(amount=1)),
+    ("survival", lambda r: r.ledger[3].update(time="2027-01-15T12:00:00.001Z")),
+    ("times", lambda r: r.ledger[3].update(time="2027-01-15T11:59:59.999Z")),
+    ("times", lambda r: r.ledger[3].update(time=None)),
+    ("history", lambda r: setattr(r.reread, "error", "503")),
+    ("history", lambda r: setattr(r.reread, "digest", 0)),
+    ("history", lambda r: setattr(r.reread, "verified", {"error": {"code": "receipt_invalid"}})),
+    ("history", lambda r: (r.ledger.clear(), setattr(r.reread, "error", "503"))),
+    ("outcasts", lambda r: setattr(r.admission, "found", "200")),
+    ("archive", lambda r: r.loss.requests.append([15.1, 8, 1, False])),
+    ("archive", lambda r: r.loss.requests.append([1.0, 6, 1, False])),
+    ("archive", lambda r: r.loss.recorded.update(completeness={"quorum": {}})),
+    ("archive", lambda r: r.loss.told.clear()),
     ("progress", lambda r: r.events.append(Stall("no leader"))),
 ]
 

@@ -32,7 +32,8 @@ READERS = 8
 """As many reads of history as a node works on for the operator."""
 
 
-def collect(site: Site, directory: Path, program: Program) -> None:
+def collect(site: Site, directory: Path, program: Program) -> int:
+    """Returns the ledger's length, or 0 if the record now says why it could not be collected."""
     writer = Writer(directory, "final")
     try:
         with ProcessPoolExecutor(READERS) as pool:
@@ -47,19 +48,29 @@ def collect(site: Site, directory: Path, program: Program) -> None:
                 writer.add(event)
     except KedgeError as error:
         writer.add(Stall(f"a node did not serve its ledger, balances or chains: {error!r}"))
+        return 0
+    return len(record.ledger)
+
+
+def last_seqno(site: Site) -> int:
+    with site.operator(site.nodes) as operator:
+        as_of = operator.call("/v1/directory").json()["as_of"]
+        page = operator.call(f"/v1/transactions?from={as_of}&limit={PAGE}").json()
+    return int(page["transactions"][-1]["seqno"])
+
+
+def stretches(last: int, length: int) -> list[range]:
+    return [range(first, min(first + length, last + 1)) for first in range(1, last + 1, length)]
 
 
 def _save_ledger(site: Site, pool: Executor, path: Path) -> dict[str, list[int]]:
     """Saves the first node's ledger, whole or not at all. Returns where each node's differs."""
-    with site.operator(site.nodes) as operator:
-        newest = operator.transactions(operator.call("/v1/directory").json()["as_of"])
-        seqnos = range(1, max(each["seqno"] for each in newest) + 1)
-    stretches = [seqnos[start : start + STRETCH] for start in range(0, len(seqnos), STRETCH)]
+    parts = stretches(last_seqno(site), STRETCH)
     differences: dict[str, list[int]] = {url: [] for url in site.nodes}
     draft = path.with_suffix(".new")
     with draft.open("wb") as file:
-        compared = pool.map(partial(_compare, site), stretches)
-        for stretch, (lines, dissenters) in zip(stretches, compared, strict=True):
+        compared = pool.map(partial(_compare, site), parts)
+        for stretch, (lines, dissenters) in zip(parts, compared, strict=True):
             file.write(lines)
             for url in dissenters:
                 differences[url].append(stretch.start)
@@ -70,12 +81,14 @@ def _save_ledger(site: Site, pool: Executor, path: Path) -> dict[str, list[int]]
 def _compare(site: Site, stretch: range) -> tuple[bytes, list[str]]:
     """A stretch of the first node's ledger, and the nodes that serve something else there."""
     parse = cache(json.loads)  # Most nodes send the very same bytes.
-    served = {url: _read(site, url, stretch, parse) for url in site.nodes}
+    served = {url: read_stretch(site, url, stretch, parse) for url in site.nodes}
     first = served[site.nodes[0]]
     return as_lines(first), [url for url in site.nodes if served[url] != first]
 
 
-def _read(site: Site, url: str, stretch: range, parse: Callable[[bytes], Json]) -> list[Json]:
+def read_stretch(
+    site: Site, url: str, stretch: range, parse: Callable[[bytes], Json] = json.loads
+) -> list[Json]:
     found: list[Json] = []
     following: int | None = stretch.start
     with site.operator([url]) as node:

@@ -1,7 +1,11 @@
 """Where the service is, and the keys with which to call it."""
 
 import contextlib
+import shutil
+import tempfile
 import time
+from collections.abc import Iterator
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -40,15 +44,22 @@ class Site:
             identity or self.identity, folder / f"{caller}.pem", folder / f"{caller}.key"
         )
 
-    def operator(self, urls: list[str]) -> Client:
-        keys = self.credentials(OPERATOR)
-        return Client(
-            urls,
-            identity=keys.identity,
-            certificate=keys.certificate,
-            key=keys.key,
-            patience=PATIENCE,
-        )
+    def operator(self, urls: list[str]) -> AbstractContextManager[Client]:
+        return self.client(OPERATOR, urls)
+
+    @contextlib.contextmanager
+    def client(self, caller: str, urls: list[str]) -> Iterator[Client]:
+        """It gets a copy of today's certificate, since a client may write to and beside its own."""
+        with tempfile.TemporaryDirectory() as scratch:
+            keys = self.credentials(caller, Path(shutil.copy(self.identity, scratch)))
+            with Client(
+                urls,
+                identity=keys.identity,
+                certificate=keys.certificate,
+                key=keys.key,
+                patience=PATIENCE,
+            ) as client:
+                yield client
 
     def status(self, url: str) -> Json:
         """The node's status under today's identity, or `{"state": why there is none}`."""

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import time
 from collections.abc import Iterable
@@ -34,7 +35,9 @@ class Cluster:
         self.replicas = [node for node in self.nodes if node.role == "replica"]
         self.mirrors = [node for node in self.nodes if node.role == "mirror"]
         self.minority = (len(self.replicas) - 1) // 2
-        self.site = Site(directory, urls(self.replicas), urls(self.mirrors))
+        self.operator = directory / "operator"
+        """The key with which commands are given, without its suffix."""
+        self.site = Site(directory.parent / "keys", urls(self.replicas), urls(self.mirrors))
 
     def sources(self) -> Sources:
         archive = self.directory / ARCHIVE
@@ -88,6 +91,24 @@ class Cluster:
     def change_replicas(self, verb: str, node: Node) -> list[object]:
         """The command that will `add` or `remove` a replica."""
         return ["replica", verb, "--dir", self.directory, node.name]
+
+    def new_key(self, path: Path) -> None:
+        self.program.must("key", "new", path)
+
+    @staticmethod
+    def copy_key(source: Path, target: Path) -> None:
+        for suffix in (".pem", ".key"):
+            shutil.copy(source.with_suffix(suffix), target.with_suffix(suffix))
+
+    def hand_out_keys(self) -> None:
+        """The clients get an operator's key of their own, since the first one is rotated."""
+        keys = self.site.keys
+        shutil.copytree(self.directory / "banks", keys / "banks")
+        (keys / "service.pem").symlink_to(self.directory / "service.pem")
+        self.new_key(keys / "operator")
+        self.program.must(
+            "key", "add", "--dir", self.directory, "--operator", keys / "operator.pem"
+        )
 
     def _listed(self) -> list[dict[str, str]]:
         return list(json.loads((self.directory / "cluster.json").read_text())["nodes"])

@@ -6,6 +6,7 @@ import subprocess
 import time
 from collections.abc import Callable, Sequence
 
+from kedge.model import Json
 from kedge_checker.faults import episodes, signers, tampering
 from kedge_checker.faults.network import between
 from kedge_checker.faults.stage import Stage
@@ -40,6 +41,8 @@ class Disasters:
             self.old_leader_sleeps_through,
             self.too_few_disks,
             self.retired_certificate,
+            self.keys_are_revoked,
+            self.replica_is_removed,
         ]
 
     def everything_dies(self) -> None:
@@ -100,6 +103,30 @@ class Disasters:
         self._stage.crash(crashed)
         self._must_refuse("stale_identity", ["--identity", str(retired)])
         self._cluster.start(crashed)
+
+    def keys_are_revoked(self) -> None:
+        """All die as the change gets its 200. Only the new operator's key may then recover."""
+        outcasts = self._stage.outcasts
+        new = outcasts.revoke_keys()
+        self._stage.crash(self._cluster.nodes)
+        if self._stage.rng.random() < 0.5:
+            result = finish(self._begin())
+            outcasts.note("the revoked operator's recovery", result.code, "not_admitted")
+            self._stage.crash(self._cluster.nodes)
+        self._cluster.copy_key(new, self._cluster.operator)
+        self._recover("recover just after keys were revoked")
+
+    def replica_is_removed(self) -> None:
+        """All die as the removal gets its 200. It comes back, and stays out of two recoveries."""
+        node = self._stage.some_replicas(1)[0]
+        self._stage.outcasts.remove(node)
+        self._stage.crash(self._cluster.nodes)
+        for name in ("recover just after a removal", "recover beside a removed replica"):
+            report = self._recover(name)
+            self._cluster.start([node])
+            self._stage.linger(1.5, 2.5)
+            self._stage.outcasts.try_removed(node, report)
+        self._cluster.program.must(*self._cluster.change_replicas("add", node))
 
     def operator_is_killed(self) -> None:
         self._recover("recover, command killed", interruptions=self._interrupt(nodes_too=False))
@@ -179,7 +206,7 @@ class Disasters:
         how: str = "none",
         forged: dict[str, str] | None = None,
         interruptions: int = 0,
-    ) -> None:
+    ) -> Json:
         anchor = signers.of_certificate(self._cluster.site.identity)
         with self._stage.fault(name, []):
             start = time.monotonic()
@@ -191,3 +218,4 @@ class Disasters:
         self._stage.record.add(
             Restore("recovery", start, end, result.output, how, forged or {}, anchor, interruptions)
         )
+        return result.output

@@ -8,6 +8,8 @@ import contextlib
 from collections.abc import Callable
 from itertools import combinations
 
+from kedge_checker.clients.collect import last_seqno
+from kedge_checker.clients.reread import reread
 from kedge_checker.faults import disks, tampering
 from kedge_checker.faults.cluster import ARCHIVE, Node
 from kedge_checker.faults.network import Cuts, between, one_way
@@ -151,6 +153,24 @@ def empty_minority(stage: Stage) -> None:
     _restart_after(stage, "empty disks", stage.minority(), stage.empty)
 
 
+def replace_disks_in_waves(stage: Stage) -> None:
+    """Every disk is emptied, a minority at a time, as soon as all say that they are open.
+
+    The archive is away meanwhile, or it would make up for whatever the replicas lost.
+    """
+    cluster, name = stage.cluster, "replace disks in waves"
+    order = stage.some_replicas(len(cluster.replicas))
+    with stage.archive_unmounted(), stage.fault(name, order):
+        for start in range(0, len(order), cluster.minority):
+            wave = order[start : start + cluster.minority]
+            stage.crash(wave)
+            for node in wave:
+                stage.empty(node)
+            cluster.start(wave)
+            cluster.site.wait_until_open()
+        reread(cluster.site, cluster.program, stage.record, name, last_seqno(cluster.site))
+
+
 def roll_back_minority(stage: Stage) -> None:
     victims = stage.minority()
     _restart_after(stage, "roll back disks", victims, stage.roll_back)
@@ -181,6 +201,7 @@ def tamper_with_archive(stage: Stage) -> None:
         raise Skipped("nothing was archived")
     with stage.fault("tamper with archive", []):
         for path in stage.rng.sample(files, len(files) // 3 + 1):
+            stage.keep_before_harm(path)
             if stage.rng.random() < 0.5:
                 path.unlink()
             else:
@@ -280,6 +301,7 @@ ALL: list[Callable[[Stage], None]] = [
     pause_leader,
     pause_some,
     power_flickers,
+    replace_disks_in_waves,
     roll_back_minority,
     spoil_mirror,
     storm,

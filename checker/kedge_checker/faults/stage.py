@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import shutil
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
@@ -9,6 +10,7 @@ from pathlib import Path
 
 from kedge_checker.faults import disks, network, volumes
 from kedge_checker.faults.cluster import ARCHIVE, Cluster, Node, names, urls
+from kedge_checker.faults.outcasts import Outcasts
 from kedge_checker.record import Fault, PowerLoss, Writer
 
 
@@ -25,7 +27,13 @@ class Stage:
     no_partitions: str | None
     """Why this machine cannot partition, if it cannot."""
     no_volumes: str | None
+    relies_on_archive: bool
     _volumes: dict[str, volumes.Volume] = field(default_factory=dict)
+    _harmed: dict[Path, Path] = field(default_factory=dict)
+    """The archive's files that were tampered with, each with its copy from before."""
+
+    def __post_init__(self) -> None:
+        self.outcasts = Outcasts(self.cluster, self.record, self.scratch / "revoked")
 
     @contextlib.contextmanager
     def on_volumes(self) -> Iterator[None]:
@@ -103,6 +111,29 @@ class Stage:
         yield
         self.cluster.start([node])
         program.must(*add)
+
+    @contextlib.contextmanager
+    def archive_unmounted(self) -> Iterator[None]:
+        """The archive's folder is empty for a while, unless the replicas are to rely on it."""
+        folder = self.cluster.directory / ARCHIVE
+        if self.relies_on_archive or not folder.exists():
+            yield
+        elif self.no_partitions:
+            raise Skipped(self.no_partitions)
+        else:
+            with volumes.covered(folder):
+                yield
+
+    def keep_before_harm(self, archived: Path) -> None:
+        if archived not in self._harmed:
+            self._harmed[archived] = self.scratch / "unharmed" / archived.name
+            self._harmed[archived].parent.mkdir(exist_ok=True)
+            shutil.copy(archived, self._harmed[archived])
+
+    def mend_archive(self) -> None:
+        """Undoes all tampering, since nothing is promised of a spoilt archive with no disks."""
+        for archived, copy in self._harmed.items():
+            disks.overwrite(archived, copy.read_bytes())
 
     def back_up(self, node: Node) -> None:
         """Copies the disk as a crash at this moment would leave it."""

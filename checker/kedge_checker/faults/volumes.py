@@ -65,6 +65,16 @@ class Volume:
         _run("mount", "-o", "loop,discard,noinit_itable", self._image, self._folder)
 
 
+@contextlib.contextmanager
+def covered(folder: Path) -> Iterator[None]:
+    """Makes the folder look as a share does that is not mounted: empty, and writable."""
+    _run("mount", "-t", "tmpfs", "tmpfs", folder)
+    try:
+        yield
+    finally:
+        _run("umount", "--lazy", folder)
+
+
 def why_not(scratch: Path) -> str | None:
     """Why this machine cannot have volumes, if it cannot."""
     trial = scratch / "trial"

@@ -19,6 +19,7 @@ CHECKS: dict[str, Callable[[History], Check]] = {
     "refusals": writes.refused_never_applied,
     "conflicts": writes.answers_are_allowed,
     "rules": writes.outcomes_follow_the_rules,
+    "times": writes.times_never_decrease,
     "agreement": writes.nodes_agree,
     "replica-reads": reads.on_replicas,
     "mirror-reads": reads.on_mirrors,
@@ -28,8 +29,12 @@ CHECKS: dict[str, Callable[[History], Check]] = {
     "chains": restores.bad_chains_are_never_used,
     "tampering": restores.tampering_changes_no_state,
     "receipts": restores.receipts_verify,
+    "history": restores.history_stays_readable,
+    "outcasts": restores.outcasts_stay_out,
+    "archive": restores.archive_is_enough,
     "progress": restores.service_returns,
 }
+NEED_NO_LEDGER = {"history", "outcasts", "progress"}
 
 
 @dataclass
@@ -90,7 +95,7 @@ def judge(record: Record, excused: Collection[str] = ()) -> Judgement:
     faults = record.all(Fault)
     checks = {name: check(history) for name, check in CHECKS.items()}
     if not record.ledger:  # Then all would seem lost, though nothing is known.
-        checks |= {name: Check(checks[name].promise) for name in CHECKS if name != "progress"}
+        checks |= {name: Check(checks[name].promise) for name in CHECKS.keys() - NEED_NO_LEDGER}
     return Judgement(
         checks=checks,
         excused=excused,

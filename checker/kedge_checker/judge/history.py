@@ -40,6 +40,25 @@ class Applied:
         return (self.senders, self.size, self.terms) == ({sender}, request.size, request.terms)
 
 
+class Times:
+    """Follows the recorded times along the ledger. They all have one form, so compare as text."""
+
+    def __init__(self) -> None:
+        self.count = 0
+        self.backwards: list[tuple[str, Json]] = []
+        """Transactions with no time, or an earlier one, after the time given."""
+        self._latest = ""
+
+    def follow(self, batch: list[Json]) -> None:
+        for found in batch:
+            time = found.get("time") or ""
+            if time < self._latest:
+                self.backwards.append((self._latest, found))
+            elif time:
+                self.count += 1
+            self._latest = time
+
+
 class History:
     def __init__(self, record: Record) -> None:
         self.record = record
@@ -55,9 +74,11 @@ class History:
         self.applied: dict[str, Applied] = {}
         self.unruly: list[tuple[int, Json, str | None]] = []
         """Transactions out of place or with a wrong outcome: the place, and the rules' reason."""
+        self.times = Times()
         place = 1
         for batch in self.ledger.batches():
             self._execute(place, batch)
+            self.times.follow(batch)
             self._sort_by_request(each for each in batch if each["kind"] == "payment")
             place += len(batch)
         acknowledged = [(each.end, each.body["last"]) for each in self.acknowledgements]

@@ -2,9 +2,19 @@
 
 from pathlib import PurePath
 
+from kedge_checker import digests
 from kedge_checker.judge.history import History
 from kedge_checker.judge.verdict import Check
-from kedge_checker.record import Refusal, Restore, Stall, Verified
+from kedge_checker.record import (
+    ARCHIVE_LAG,
+    Admission,
+    Refusal,
+    Reread,
+    Restore,
+    Stall,
+    TotalLoss,
+    Verified,
+)
 
 STATE = ("seqno", "epoch", "state_digest")
 
@@ -65,6 +75,42 @@ def receipts_verify(history: History) -> Check:
         if verified.accepted:
             right &= verified.output.get("transaction") == history.ledger.at(verified.seqno)
         check.expect(right, verified, "; the ledger holds", history.ledger.at(verified.seqno))
+    return check
+
+
+def history_stays_readable(history: History) -> Check:
+    """If no ledger was collected, a stretch that was served cannot be compared with anything."""
+    check = Check("P1: after disks are replaced, all history can be read, and has receipts")
+    ledger = history.ledger
+    for read in history.record.all(Reread):
+        if read.error or ledger:
+            right = (
+                not read.error
+                and read.digest == digests.of_lines(ledger.lines(read.first, read.last))
+                and read.verified.get("transaction") == ledger.at(read.proven)
+            )
+            check.expect(right, read, cases=read.last - read.first + 1)
+    return check
+
+
+def outcasts_stay_out(history: History) -> Check:
+    check = Check("A revoked key or a removed replica stays out, across recoveries")
+    for admission in history.record.all(Admission):
+        check.expect(admission.found == admission.due, admission)
+    return check
+
+
+def archive_is_enough(history: History) -> Check:
+    check = Check("With every disk lost only the last 15 s may be, and the loss is made known")
+    for loss in history.record.all(TotalLoss):
+        for age, last, size, kept in loss.requests:
+            if age > ARCHIVE_LAG or last <= loss.after:
+                check.expect(kept, "lost: seqno", last, f"from {age:.1f} s before", cases=size)
+        for account in (loss.report, loss.recorded):
+            grounds = account.get("completeness")
+            accepted = grounds.get("loss_accepted", {}) if isinstance(grounds, dict) else {}
+            check.expect(accepted.get("after") == loss.after, "no loss after", loss.after, account)
+        check.expect(loss.told == {"code": "history_lost", "after": loss.after}, loss.told)
     return check
 
 

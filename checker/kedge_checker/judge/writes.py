@@ -91,6 +91,14 @@ def outcomes_follow_the_rules(history: History) -> Check:
     return check
 
 
+def times_never_decrease(history: History) -> Check:
+    check = Check("Recorded times never decrease along the ledger")
+    for latest, found in history.times.backwards:
+        check.expect(False, found, "comes after", latest)
+    check.expect(True, cases=history.times.count)
+    return check
+
+
 def nodes_agree(history: History) -> Check:
     check = Check("Every node serves the same ledger and balances, and money is conserved")
     books = history.books
