@@ -5,10 +5,10 @@
 use std::collections::BTreeSet;
 
 use ciborium::Value;
-use kedge_trust::{Fingerprint, Hash, Link, Roster, Signed, Statement, Succession};
+use kedge_store::EntryId;
+use kedge_trust::{Fingerprint, Hash, Link, Roster, Seqno, Signed, Statement, Succession, Term};
 use serde::{Deserialize, Serialize};
 
-use super::steps::LogEnd;
 use crate::rules::fence::Ballot;
 use crate::rules::succession::FenceReport;
 
@@ -81,4 +81,13 @@ impl Statement for Installation {
 fn packed(statement: &impl Serialize) -> Vec<Value> {
     let bytes = postcard::to_stdvec(statement).expect("our types have a postcard form");
     vec![Value::Bytes(bytes)]
+}
+
+/// Names a log by where it ends. Two logs that end alike hold the same transactions.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LogEnd {
+    /// A replica's own log, by its last entry and last transaction.
+    Entry(Option<EntryId>, Seqno),
+    /// A history from anywhere, by the term and size that its last block is signed for.
+    Signed(Term, Seqno),
 }

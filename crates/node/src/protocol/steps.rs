@@ -6,12 +6,13 @@ use bytes::Bytes;
 use kedge_books::{Change, Member};
 use kedge_restore::{FirstSegment, Report, Warning};
 use kedge_store::{Entry, EntryId};
-use kedge_trust::{Code, Completeness, Hash, Lineage, Seqno, Signature, Signed, Term};
+use kedge_trust::{Code, Completeness, Hash, Lineage, Signature, Signed, Term};
 use kedge_wire::Progress;
 use serde::{Deserialize, Serialize};
 
 use super::Start;
 use super::request::requests;
+pub use super::statements::LogEnd;
 use super::statements::{FencedDisk, Grounds, Installation};
 use crate::Refusal;
 use crate::rules::disks::LogSummary;
@@ -59,15 +60,6 @@ pub struct Found {
     /// As in a [`DiskReport`].
     pub replicas: Vec<Member>,
     pub warnings: Vec<Warning>,
-}
-
-/// Names a log by where it ends. Two logs that end alike hold the same transactions.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum LogEnd {
-    /// A replica's own log, by its last entry and last transaction.
-    Entry(Option<EntryId>, Seqno),
-    /// A history from anywhere, by the term and size that its last block is signed for.
-    Signed(Term, Seqno),
 }
 
 /// Restores the replica's own log beside whatever it is doing. Changes nothing.

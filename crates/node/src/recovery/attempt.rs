@@ -9,14 +9,16 @@ use kedge_trust::{Anchor, Lineage};
 use tokio::time::{Instant, sleep};
 use tracing::info;
 
-use super::choose_log::{self, Reports};
+use super::choose_log;
+use super::contacts::{Contacts, Round, STALL_TIMEOUT, WATCH_INTERVAL, are_enough, id_of};
 use super::fenced::Fenced;
 use super::gather::{Asking, Gathered};
 use super::look::{self, LONGEST_GRACE, Seen};
-use super::new_replicas::{self, NewReplicas};
-use super::outcome::{Outcome, Stopwatch};
-use super::roster::{Roster, Round, STALL_TIMEOUT, WATCH_INTERVAL, id_of};
-use super::{AnchorFile, Milestone, refusals, succession};
+use super::new_replicas::NewReplicas;
+use super::outcome::Outcome;
+use super::reports::{Reports, ample};
+use super::stopwatch::Stopwatch;
+use super::{AnchorFile, Milestone, refusals, signatures};
 use crate::Refusal;
 use crate::protocol::steps::{Deliver, RaiseFence, Verdict};
 use crate::protocol::{DiskReport, Successor};
@@ -54,7 +56,7 @@ impl From<Refusal> for Setback {
 }
 
 pub struct Attempt<'a> {
-    roster: &'a Roster<'a>,
+    contacts: &'a Contacts<'a>,
     /// The certificate with which the command began.
     held: &'a Anchor,
     published: &'a dyn AnchorFile,
@@ -65,14 +67,14 @@ pub struct Attempt<'a> {
 
 impl<'a> Attempt<'a> {
     pub fn new(
-        roster: &'a Roster<'a>,
+        contacts: &'a Contacts<'a>,
         held: &'a Anchor,
         published: &'a dyn AnchorFile,
         stopwatch: &'a mut Stopwatch,
         stalls: u32,
     ) -> Self {
         Self {
-            roster,
+            contacts,
             held,
             published,
             stopwatch,
@@ -92,12 +94,12 @@ impl<'a> Attempt<'a> {
     }
 
     async fn take_steps(&mut self) -> Result<Conclusion, Setback> {
-        let roster = self.roster;
-        let seen = look::look(roster, false).await?;
+        let contacts = self.contacts;
+        let seen = look::look(contacts, false).await?;
         self.published.check_replaceable()?;
         self.stopwatch.lap("look");
 
-        let (early, mut fences) = fence(roster, &seen, self.stalls > 0).await?;
+        let (early, mut fences) = fence(contacts, &seen, self.stalls > 0).await?;
         self.pass(Milestone::Fence, "fence");
         if let Some(successor) = early.choice.adopts.clone() {
             info!("finishing an earlier recovery, which stopped after recording its identity");
@@ -107,12 +109,11 @@ impl<'a> Attempt<'a> {
             return Ok(Conclusion::Adopted(concluded.anchor));
         }
 
-        let mut new = NewReplicas::new(roster, &early);
+        let mut new = NewReplicas::new(contacts, &early);
         let guess = new.members.clone();
         let lacks_log = |live: &BTreeSet<_>| {
-            let restoring = roster.restoring();
-            !live.contains(&early.choice.holder)
-                && !new_replicas::are_enough(&guess, |id| restoring.contains(id))
+            let restoring = contacts.restoring();
+            !live.contains(&early.choice.holder) && !are_enough(&guess, |id| restoring.contains(id))
         };
         let restoring = self.unless_stalled(&early, &guess, lacks_log, new.prepare(&early));
         let restored = (fences.beside(try_join(restoring, self.confirm(&early, &guess)))).await;
@@ -123,7 +124,7 @@ impl<'a> Attempt<'a> {
         let (minter, ()) = restored?;
         self.pass(Milestone::Choose, "restore");
 
-        refusals::check_late(roster, &fences.got, &early.choice)?;
+        refusals::check_late(contacts, &fences.got, &early.choice)?;
         let (fenced, members) = (early.widened(&fences.got), new.members.clone());
         let needed = [minter, fenced.choice.holder];
         let lacks_minter = |live: &BTreeSet<_>| needed.iter().any(|id| !live.contains(id));
@@ -137,7 +138,7 @@ impl<'a> Attempt<'a> {
             certificate: minted.certificate.clone(),
             replicas: members,
             lineage: Some(minted.lineage.clone()),
-            grounds: succession::grounds(&fenced, &minted, new.attested()),
+            grounds: signatures::grounds(&fenced, &minted, new.attested()),
         };
         let concluding = new.beside(self.conclude(&fenced, &successor));
         let Concluded {
@@ -147,13 +148,13 @@ impl<'a> Attempt<'a> {
         } = fences.beside(concluding).await?;
         // Callers know only the old addresses, so the replicas that stay behind point the way.
         let behind = &fences.got.ids() - &successor.replicas.iter().map(id_of).collect();
-        let mut told = deliver(roster, behind, lineage.as_ref());
+        let mut told = deliver(contacts, behind, lineage.as_ref());
         let opening = new.open(&anchor, lineage.as_ref(), self.stopwatch);
         told.beside(fences.beside(opening)).await?;
         let stopped = fences.got.ids();
-        let mut outcome = Outcome::new(roster, &fenced.choice, &minted, &new, minter, &stopped);
+        let mut outcome = Outcome::new(contacts, &fenced.choice, &minted, &new, minter, &stopped);
         let lineage = lineage.as_ref().unwrap_or(&minted.lineage);
-        outcome.note_following(succession::warning(self.held, lineage, doubt.as_ref()));
+        outcome.note_following(signatures::warning(self.held, lineage, doubt.as_ref()));
         let is_archived = outcome.completeness.is_drill() || new.is_archived(&anchor).await;
         Ok(Conclusion::Opened(Box::new(
             outcome.opened(is_archived, self.stopwatch),
@@ -162,12 +163,12 @@ impl<'a> Attempt<'a> {
 
     fn pass(&mut self, milestone: Milestone, step: &'static str) {
         self.stopwatch.lap(step);
-        (self.roster.plan.passed)(milestone);
+        (self.contacts.plan.passed)(milestone);
     }
 
     async fn confirm(&self, fenced: &Fenced, members: &[Member]) -> Result<(), Setback> {
         let lacks_disks = |live: &BTreeSet<_>| !fenced.is_final(live);
-        let confirming = fenced.confirm(self.roster);
+        let confirming = fenced.confirm(self.contacts);
         (self.unless_stalled(fenced, members, lacks_disks, confirming)).await
     }
 
@@ -178,28 +179,28 @@ impl<'a> Attempt<'a> {
         fenced: &Fenced,
         successor: &Successor,
     ) -> Result<Concluded, Setback> {
-        let (roster, members) = (self.roster, &successor.replicas);
+        let (contacts, members) = (self.contacts, &successor.replicas);
         let mut verdicts = Default::default();
         // A drill succeeds nothing, so a real recovery that meets its machines must find no record.
-        if !roster.plan.drill {
+        if !contacts.plan.drill {
             let lacks_disks = |live: &BTreeSet<_>| !fenced.is_final(live);
-            let recording = fenced.record(roster, successor);
+            let recording = fenced.record(contacts, successor);
             verdicts = (self.unless_stalled(fenced, members, lacks_disks, recording)).await?;
         }
         self.pass(Milestone::Record, "record");
-        let lineage = succession::signed(fenced, successor, &verdicts);
-        let mut delivered = deliver(roster, members.iter().map(id_of), lineage.as_ref());
+        let lineage = signatures::signed(fenced, successor, &verdicts);
+        let mut delivered = deliver(contacts, members.iter().map(id_of), lineage.as_ref());
         let voters = Quorum::new([members.iter().map(id_of).collect()]);
         let is_kept = |got: &Gathered<()>| voters.may_commit(|id| got.answers.contains_key(id));
         delivered.until(is_kept).await;
         let anchor = Anchor::from_pem(successor.certificate.as_bytes()).map_err(Refusal::from)?;
-        (self.published).replace(&[roster.plan.anchor.fingerprint()], &anchor)?;
+        (self.published).replace(&[contacts.plan.anchor.fingerprint()], &anchor)?;
         info!("recorded and published identity {}", anchor.fingerprint());
         self.pass(Milestone::Publish, "publish");
         let doubt = |(id, verdict): (_, &Verdict)| {
             Some(format!(
                 "{} says: {}",
-                roster.name(id),
+                contacts.name(id),
                 verdict.as_ref().err()?
             ))
         };
@@ -221,11 +222,11 @@ impl<'a> Attempt<'a> {
     ) -> Result<T, Setback> {
         let (patience, began) = (STALL_TIMEOUT * (1 << self.stalls), Instant::now());
         let has_stalled = || {
-            let live = self.roster.live(patience);
+            let live = self.contacts.live(patience);
             self.stalls < MOST_STALLS
                 && is_stuck(&live)
                 && fenced.could_do_with(&live)
-                && new_replicas::are_enough(members, |id| live.contains(id))
+                && are_enough(members, |id| live.contains(id))
         };
         let stall = async {
             while began.elapsed() < patience || !has_stalled() {
@@ -241,42 +242,44 @@ impl<'a> Attempt<'a> {
 }
 
 fn deliver<'a>(
-    roster: &'a Roster<'a>,
+    contacts: &'a Contacts<'a>,
     to: impl IntoIterator<Item = ReplicaId>,
     lineage: Option<&Lineage>,
 ) -> Round<'a, ()> {
-    let round = |lineage: &Lineage| roster.round(to, Deliver(lineage.clone()));
+    let round = |lineage: &Lineage| contacts.round(to, Deliver(lineage.clone()));
     lineage.map_or_else(|| Asking::new([]), round)
 }
 
 /// Fences every listed replica, and chooses as soon as enough have answered. Also gives the round,
 /// in which the others may yet answer.
 async fn fence<'a>(
-    roster: &'a Roster<'a>,
+    contacts: &'a Contacts<'a>,
     seen: &Seen,
     verify: bool,
 ) -> Result<(Fenced, Round<'a, DiskReport>), Refusal> {
-    let ballot = seen.ballot(roster.plan.attempt);
+    let ballot = seen.ballot(contacts.plan.attempt);
     let step = RaiseFence {
-        anchor: roster.anchor(),
+        anchor: contacts.anchor(),
         ballot,
-        everyone: roster.listed().values().cloned().collect(),
+        everyone: contacts.listed().values().cloned().collect(),
         verify,
     };
-    let mut fences = roster.round(roster.listed().keys().copied(), step);
+    let mut fences = contacts.round(contacts.listed().keys().copied(), step);
     // A replica that was silent a moment ago is not waited for a second time.
     let is_complete = |got: &Reports| seen.reports.answers.keys().all(|id| got.has(id));
-    let is_ample = |got: &Reports| choose_log::ample(&got.answers).is_some();
+    let is_ample = |got: &Reports| ample(&got.answers).is_some();
     let has_lost_none = |got: &Reports| got.answers.len() >= seen.reports.answers.len();
     (fences.until(|got| is_ample(got) || (is_complete(got) && has_lost_none(got)))).await;
     fences.linger(LONGEST_GRACE, is_complete).await;
 
     let reports = fences.got.clone();
-    let choice = fences.beside(choose_log::choose(roster, &reports)).await?;
+    let choice = fences
+        .beside(choose_log::choose(contacts, &reports))
+        .await?;
     info!(
         "fenced {} replicas; {} has the best log, up to seqno {}",
         reports.answers.len(),
-        roster.name(&choice.holder),
+        contacts.name(&choice.holder),
         choice.log.seqno
     );
     let fenced = Fenced {

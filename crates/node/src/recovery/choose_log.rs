@@ -3,48 +3,20 @@
 //! The decisions are those of [`crate::rules::choice`]. The archive is searched only when the
 //! disks do not suffice, so one that hangs costs a recovery that has its disks nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use kedge_books::Member;
-use kedge_restore::Warning;
 use kedge_store::ReplicaId;
 use kedge_trust::{Code, Completeness};
 
+use super::contacts::Contacts;
 use super::gather::Gathered;
 use super::refusals;
-use super::roster::Roster;
+use super::reports::{Choice, Reports, log_summaries};
 use super::successor::{self, Fate};
 use crate::Refusal;
 use crate::protocol::steps::{Found, LogEnd, Search};
-use crate::protocol::{DiskReport, Successor};
 use crate::rules::choice;
 use crate::rules::disks::{self, LogSummaries, LogSummary};
-
-pub type Reports = Gathered<DiskReport>;
-
-/// The log to recover.
-#[derive(Clone)]
-pub struct Choice {
-    pub holder: ReplicaId,
-    /// Every replica that has this very log, the holder included.
-    pub holders: BTreeSet<ReplicaId>,
-    pub log: LogSummary,
-    pub end: LogEnd,
-    /// The replicas that its directory seems to list. Only a restore can tell for sure.
-    pub replicas: Vec<Member>,
-    pub completeness: Completeness,
-    /// An earlier attempt's successor, which must be finished instead of minting another.
-    pub adopts: Option<Successor>,
-    pub warnings: Vec<Warning>,
-}
-
-impl Choice {
-    /// Whether it rests on the operator's word, and not on a count of disks.
-    pub fn is_lossy(&self) -> bool {
-        use Completeness::{Drill, LossAccepted};
-        matches!(self.completeness, LossAccepted { .. } | Drill { .. })
-    }
-}
 
 /// A log that may be chosen, before any grounds are known.
 struct Candidate {
@@ -72,30 +44,11 @@ impl Candidate {
     }
 }
 
-/// The replicas' logs. One that cannot be true does not count.
-pub fn log_summaries(reports: &BTreeMap<ReplicaId, DiskReport>) -> LogSummaries {
-    let voted = reports.values().map(|report| report.voted).max();
-    let describe = |(id, report): (&ReplicaId, &DiskReport)| {
-        let mut log = report.log_summary.clone()?;
-        log.counts &= choice::is_plausible(&log, voted?);
-        Some((*id, log))
-    };
-    reports.iter().filter_map(describe).collect()
-}
-
-/// The report with the best log, once more answers could not improve the grounds for going ahead.
-pub fn ample(reports: &BTreeMap<ReplicaId, DiskReport>) -> Option<&DiskReport> {
-    let logs = log_summaries(reports);
-    let (holder, log) = choice::counted(&logs)?;
-    let grounds = choice::without_loss(&logs, log, false);
-    matches!(grounds, Ok(Completeness::Quorum { .. })).then(|| &reports[&holder])
-}
-
 /// Chooses the log, or says why none may be recovered. Changes nothing.
-pub async fn choose(roster: &Roster<'_>, reports: &Reports) -> Result<Choice, Refusal> {
-    refusals::check_current(roster, reports)?;
-    let (plan, logs) = (roster.plan, log_summaries(&reports.answers));
-    let fate = successor::fate(roster, reports).await?;
+pub async fn choose(contacts: &Contacts<'_>, reports: &Reports) -> Result<Choice, Refusal> {
+    refusals::check_current(contacts, reports)?;
+    let (plan, logs) = (contacts.plan, log_summaries(&reports.answers));
+    let fate = successor::fate(contacts, reports).await?;
     let lossless = choice::counted(&logs).and_then(|(holder, log)| {
         let grounds = choice::without_loss(&logs, log, plan.attestation.disks_intact).ok()?;
         Some((Candidate::on_disk(reports, (holder, log)), grounds))
@@ -103,10 +56,10 @@ pub async fn choose(roster: &Roster<'_>, reports: &Reports) -> Result<Choice, Re
     let (candidate, grounds) = match lossless {
         _ if plan.import.is_some() => {
             let whole = Completeness::Quorum { disks: 1, of: 1 };
-            (imported(roster, reports, &logs)?, Some(whole))
+            (imported(contacts, reports, &logs)?, Some(whole))
         }
         Some((candidate, grounds)) => (candidate, Some(grounds)),
-        None => (search(roster, reports).await?, None),
+        None => (search(contacts, reports).await?, None),
     };
     let (found, accepted) = (candidate.found, plan.attestation.accept_loss_after);
     let completeness = match (grounds, &fate) {
@@ -121,12 +74,12 @@ pub async fn choose(roster: &Roster<'_>, reports: &Reports) -> Result<Choice, Re
         }
         (Some(grounds), _) => grounds,
         (None, _) => {
-            successor::check_unlisted(roster, &found.members).await?;
+            successor::check_unlisted(contacts, &found.members).await?;
             choice::with_loss(&logs, &found.log, accepted)
-                .ok_or_else(|| refusals::too_few(roster, reports, &found))?
+                .ok_or_else(|| refusals::too_few(contacts, reports, &found))?
         }
     };
-    let mut warnings = refusals::warnings(roster, reports, &found.replicas);
+    let mut warnings = refusals::warnings(contacts, reports, &found.replicas);
     warnings.extend(found.warnings);
     Ok(Choice {
         holder: candidate.holder,
@@ -142,11 +95,11 @@ pub async fn choose(roster: &Roster<'_>, reports: &Reports) -> Result<Choice, Re
 
 /// An imported history has one member, which is no machine, and every replica offers the same.
 fn imported(
-    roster: &Roster<'_>,
+    contacts: &Contacts<'_>,
     reports: &Reports,
     logs: &LogSummaries,
 ) -> Result<Candidate, Refusal> {
-    let best = disks::best(logs).ok_or_else(|| refusals::no_ledger(roster, reports, &[]))?;
+    let best = disks::best(logs).ok_or_else(|| refusals::no_ledger(contacts, reports, &[]))?;
     match &reports.answers[&best.0].trouble {
         Some(trouble) => Err(trouble.clone()),
         None => Ok(Candidate::on_disk(reports, best)),
@@ -154,12 +107,12 @@ fn imported(
 }
 
 /// The furthest history that the anchor signed, on any disk or in the archive.
-async fn search(roster: &Roster<'_>, reports: &Reports) -> Result<Candidate, Refusal> {
-    refusals::check_nothing_is_withheld(roster, reports)?;
+async fn search(contacts: &Contacts<'_>, reports: &Reports) -> Result<Candidate, Refusal> {
+    refusals::check_nothing_is_withheld(contacts, reports)?;
     let step = Search {
-        anchor: roster.anchor(),
+        anchor: contacts.anchor(),
     };
-    let mut searches = roster.round(reports.ids(), step);
+    let mut searches = contacts.round(reports.ids(), step);
     searches.until(|_| false).await;
     let Gathered { answers, refusals } = searches.got;
     let failures = Vec::from_iter(refusals.into_values());
@@ -170,10 +123,10 @@ async fn search(roster: &Roster<'_>, reports: &Reports) -> Result<Candidate, Ref
         .iter()
         .max_by_key(|(_, found)| (found.end, found.log.last));
     let (&holder, found) =
-        furthest.ok_or_else(|| refusals::no_ledger(roster, reports, &failures))?;
+        furthest.ok_or_else(|| refusals::no_ledger(contacts, reports, &failures))?;
     let same = answers.iter().filter(|(_, other)| other.end == found.end);
     let mut found = found.clone();
-    found.warnings = refusals::of_searches(roster, &answers, failures);
+    found.warnings = refusals::of_searches(contacts, &answers, failures);
     Ok(Candidate {
         holder,
         holders: same.map(|(id, _)| *id).collect(),

@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kedge_store::ReplicaId;
-use kedge_trust::{Code, Completeness, Lineage, Signed};
+use kedge_trust::{Code, Completeness, Lineage, Roster, Signed};
 
-use super::choose_log::{self, Choice, Reports};
+use super::contacts::Contacts;
 use super::gather::{Answered, Asking, Gathered};
-use super::roster::Roster;
-use super::succession;
+use super::reports::{Choice, Reports, log_summaries};
 use crate::Refusal;
-use crate::protocol::statements::FencedDisk;
+use crate::protocol::statements::{FencedDisk, Grounds};
 use crate::protocol::steps::{Record, Verdict};
 use crate::protocol::{CallRoll, DiskReport, Request, Successor};
 use crate::rules::disks;
@@ -46,7 +45,7 @@ impl Fenced {
 
     /// Whether a step that these replicas have taken binds every later recovery.
     pub fn is_final(&self, done: &BTreeSet<ReplicaId>) -> bool {
-        let logs = choose_log::log_summaries(&self.reports);
+        let logs = log_summaries(&self.reports);
         // Where the history came from the archive, the empty disks are all that there is to bind.
         let binds_all = !self.choice.is_lossy() || self.reports.keys().all(|id| done.contains(id));
         binds_all && disks::is_final(&logs, &self.choice.log, done)
@@ -61,13 +60,13 @@ impl Fenced {
     }
 
     /// Asks the replicas once more, to learn that their fences all stood at the same time.
-    pub async fn confirm(&self, roster: &Roster<'_>) -> Result<(), Refusal> {
-        let call = &CallRoll.under(roster.plan.anchor.fingerprint());
+    pub async fn confirm(&self, contacts: &Contacts<'_>) -> Result<(), Refusal> {
+        let call = &CallRoll.under(contacts.plan.anchor.fingerprint());
         let confirm = async |id: ReplicaId| {
-            let answer = match roster.call(id, call).await {
+            let answer = match contacts.call(id, call).await {
                 Ok(roll) if roll.start == self.reports[&id].start => Ok(()),
                 Ok(_) => {
-                    let message = format!("{} has restarted", roster.name(&id));
+                    let message = format!("{} has restarted", contacts.name(&id));
                     Err(Refusal::new(Code::NoReply, message))
                 }
                 Err(refusal) => Err(refusal),
@@ -94,7 +93,7 @@ impl Fenced {
     /// Records the successor until it is final. The fences must have been confirmed.
     pub async fn record(
         &self,
-        roster: &Roster<'_>,
+        contacts: &Contacts<'_>,
         successor: &Successor,
     ) -> Result<BTreeMap<ReplicaId, Verdict>, Refusal> {
         let reports = self.signed_reports();
@@ -105,12 +104,12 @@ impl Fenced {
                 successor: successor.clone(),
                 reports: reports.clone(),
             };
-            roster.ask(*id, step)
+            contacts.ask(*id, step)
         })));
         self.until_final(&mut asked, "record the new identity")
             .await?;
-        let is_settled = |got: &Gathered<_>| succession::is_settled(successor, &got.answers);
-        asked.linger(SIGNATURE_GRACE, is_settled).await;
+        let is_enough = |got: &Gathered<_>| is_settled(successor, &got.answers);
+        asked.linger(SIGNATURE_GRACE, is_enough).await;
         Ok(asked.got.answers)
     }
 
@@ -126,4 +125,17 @@ impl Fenced {
             false => Err(asked.got.shortfall(step)),
         }
     }
+}
+
+/// Whether `verdicts` hold enough signatures for `successor`, or more of them could not help.
+pub fn is_settled(successor: &Successor, verdicts: &BTreeMap<ReplicaId, Verdict>) -> bool {
+    let Some(Grounds { link, rosters, .. }) = &successor.grounds else {
+        return true;
+    };
+    let has_signed = |key: &_| matches!(verdicts.get(&ReplicaId::of(key)), Some(Ok(_)));
+    let is_enough = |roster: &Roster| {
+        let signers = roster.keys().into_iter().filter(has_signed).collect();
+        roster.makes_final(link.claims().completeness, &signers)
+    };
+    rosters.iter().all(is_enough)
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 use kedge_trust::Code;
 use tokio::time::Instant;
 
-use super::choose_log::{self, Choice, Reports};
+use super::contacts::{Contacts, are_enough};
 use super::gather::Gathered;
-use super::roster::Roster;
-use super::{new_replicas, refusals};
+use super::reports::{Choice, Reports, ample};
+use super::{choose_log, refusals};
 use crate::Refusal;
 use crate::protocol::steps::{Look, Rehearse, Watch};
 use crate::rules::fence::Ballot;
@@ -30,25 +30,25 @@ impl Seen {
 }
 
 /// Changes nothing. Unless it is to hear `everyone`, it waits only for the replicas that it needs.
-pub async fn look(roster: &Roster<'_>, everyone: bool) -> Result<Seen, Refusal> {
-    let (plan, began) = (roster.plan, Instant::now());
+pub async fn look(contacts: &Contacts<'_>, everyone: bool) -> Result<Seen, Refusal> {
+    let (plan, began) = (contacts.plan, Instant::now());
     let step = Look {
-        anchor: roster.anchor(),
+        anchor: contacts.anchor(),
     };
-    let mut looks = roster.round(roster.listed().keys().copied(), step);
+    let mut looks = contacts.round(contacts.listed().keys().copied(), step);
     let is_enough = |got: &Reports| {
-        let replicas = choose_log::ample(&got.answers).map(|report| &report.replicas);
+        let replicas = ample(&got.answers).map(|report| &report.replicas);
         let can_open = |guess: &Vec<_>| {
-            let members = new_replicas::members(roster, guess);
-            new_replicas::are_enough(&members, |id| got.answers.contains_key(id))
+            let members = contacts.new_members(guess);
+            are_enough(&members, |id| got.answers.contains_key(id))
         };
         !everyone && replicas.is_some_and(can_open)
     };
-    let mut alive = roster.round(roster.listed().keys().copied(), Watch);
+    let mut alive = contacts.round(contacts.listed().keys().copied(), Watch);
     alive.beside(looks.until(is_enough)).await;
     // One that has not even shown that it is alive by half as long again is probably dark.
     let grace = LONGEST_GRACE.min(began.elapsed() / 2);
-    let all_answer = |got: &Gathered<_>| roster.listed().keys().all(|id| got.has(id));
+    let all_answer = |got: &Gathered<_>| contacts.listed().keys().all(|id| got.has(id));
     looks.beside(alive.linger(grace, all_answer)).await;
     let all_report = |got: &Reports| alive.got.answers.keys().all(|id| got.has(id));
     looks.linger(LONGEST_GRACE, all_report).await;
@@ -63,25 +63,25 @@ pub async fn look(roster: &Roster<'_>, everyone: bool) -> Result<Seen, Refusal> 
     let turned_away = (alive.got.refusals.into_iter()).filter(|(_, why)| why.is(Code::NotAdmitted));
     reports.refusals.extend(turned_away);
     if plan.drill {
-        refusals::check_spares(roster, &reports)?;
+        refusals::check_spares(contacts, &reports)?;
     }
-    let choice = choose_log::choose(roster, &reports).await?;
-    refusals::check_running(roster, &reports, &choice.replicas)?;
-    check_receipts(roster, &choice).await?;
+    let choice = choose_log::choose(contacts, &reports).await?;
+    refusals::check_running(contacts, &reports, &choice.replicas)?;
+    check_receipts(contacts, &choice).await?;
     Ok(Seen { reports, choice })
 }
 
-async fn check_receipts(roster: &Roster<'_>, choice: &Choice) -> Result<(), Refusal> {
-    let choices = &roster.plan.choices;
+async fn check_receipts(contacts: &Contacts<'_>, choice: &Choice) -> Result<(), Refusal> {
+    let choices = &contacts.plan.choices;
     if choices.receipts.is_empty() {
         return Ok(());
     }
     let step = Rehearse {
-        anchor: roster.anchor(),
+        anchor: contacts.anchor(),
         choices: choices.clone(),
         log: choice.end,
     };
-    match roster.ask(choice.holder, step).await.1 {
+    match contacts.ask(choice.holder, step).await.1 {
         Err(refusal)
             if [Code::ReceiptInvalid, Code::ReceiptNotInLedger].contains(&refusal.code) =>
         {

@@ -19,14 +19,16 @@
 mod anchor_file;
 mod attempt;
 mod choose_log;
+mod contacts;
 mod fenced;
 mod gather;
 mod look;
 mod new_replicas;
 mod outcome;
 mod refusals;
-mod roster;
-mod succession;
+mod reports;
+mod signatures;
+mod stopwatch;
 mod successor;
 
 use std::sync::Arc;
@@ -36,7 +38,8 @@ use kedge_trust::Anchor;
 
 pub use anchor_file::{AnchorFile, AnchorPath};
 pub(crate) use gather::gather;
-pub use outcome::{Outcome, Preview, ReplicaWork, StepTime};
+pub use outcome::{Outcome, Preview, ReplicaWork};
+pub use stopwatch::StepTime;
 
 pub use crate::protocol::Choices;
 pub use crate::rules::disks::Attestation;
@@ -44,8 +47,8 @@ pub use crate::rules::disks::Attestation;
 use crate::Refusal;
 use crate::peer::Network;
 use attempt::{Attempt, Conclusion};
-use outcome::Stopwatch;
-use roster::Roster;
+use contacts::Contacts;
+use stopwatch::Stopwatch;
 
 /// What the operator asks for.
 #[derive(Clone)]
@@ -92,9 +95,9 @@ pub async fn recover(
     let (mut stopwatch, mut stalls) = (Stopwatch::start(), 0);
     let held = plan.anchor.clone();
     loop {
-        let roster = Roster::new(&plan, network.clone());
-        let attempt = Attempt::new(&roster, &held, published, &mut stopwatch, stalls);
-        match roster.watching(attempt.run()).await? {
+        let contacts = Contacts::new(&plan, network.clone());
+        let attempt = Attempt::new(&contacts, &held, published, &mut stopwatch, stalls);
+        match contacts.watching(attempt.run()).await? {
             Conclusion::Opened(outcome) => return Ok(*outcome),
             Conclusion::Adopted(successor) => plan.anchor = successor,
             Conclusion::Stalled => {
@@ -107,7 +110,7 @@ pub async fn recover(
 
 /// Says what [`recover`] would do, or refuses as it would before its first change.
 pub async fn dry_run(plan: &Plan, network: Arc<dyn Network>) -> Result<Preview, Refusal> {
-    let roster = Roster::new(plan, network);
-    let seen = roster.watching(look::look(&roster, true)).await?;
-    Ok(Preview::of(&roster, &seen))
+    let contacts = Contacts::new(plan, network);
+    let seen = contacts.watching(look::look(&contacts, true)).await?;
+    Ok(Preview::of(&contacts, &seen))
 }

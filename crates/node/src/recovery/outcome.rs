@@ -2,19 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::time::Duration;
 
 use kedge_books::Member;
 use kedge_restore::{Path, Report, Warning};
 use kedge_store::ReplicaId;
 use kedge_trust::{Code, Completeness, Fingerprint, Seqno};
 use serde::Serialize;
-use tokio::time::Instant;
 
-use super::choose_log::Choice;
+use super::contacts::{Contacts, id_of};
 use super::look::Seen;
-use super::new_replicas::{self, NewReplicas};
-use super::roster::{Roster, id_of};
+use super::new_replicas::NewReplicas;
+use super::reports::Choice;
+use super::stopwatch::{StepTime, Stopwatch};
 use crate::protocol::Minted;
 
 /// A recovery that has opened.
@@ -44,12 +43,6 @@ pub struct ReplicaWork {
     pub seconds: f64,
 }
 
-#[derive(Debug, Clone, Serialize)]
-pub struct StepTime {
-    pub name: &'static str,
-    pub seconds: f64,
-}
-
 /// What a recovery would do if it were run now.
 #[derive(Debug, Clone, Serialize)]
 pub struct Preview {
@@ -67,35 +60,9 @@ pub struct Preview {
     pub warnings: Vec<Warning>,
 }
 
-pub(super) struct Stopwatch {
-    began: Instant,
-    lap_began: Instant,
-    steps: Vec<StepTime>,
-}
-
-impl Stopwatch {
-    pub fn start() -> Self {
-        Self {
-            began: Instant::now(),
-            lap_began: Instant::now(),
-            steps: Vec::new(),
-        }
-    }
-
-    pub fn lap(&mut self, name: &'static str) {
-        let began = std::mem::replace(&mut self.lap_began, Instant::now());
-        let seconds = (self.lap_began - began).as_secs_f64();
-        self.steps.push(StepTime { name, seconds });
-    }
-
-    pub fn total(&self) -> Duration {
-        self.began.elapsed()
-    }
-}
-
 impl Outcome {
     pub(super) fn new(
-        roster: &Roster<'_>,
+        contacts: &Contacts<'_>,
         choice: &Choice,
         minted: &Minted,
         new: &NewReplicas<'_>,
@@ -119,7 +86,7 @@ impl Outcome {
             report,
             completeness: link.map_or(choice.completeness, |link| link.claims().completeness),
             replicas: new.members.iter().filter_map(work).collect(),
-            stopped: names(roster, stopped),
+            stopped: names(contacts, stopped),
             steps: Vec::new(),
             followed: false,
         }
@@ -156,21 +123,21 @@ impl Outcome {
 }
 
 impl Preview {
-    pub(super) fn of(roster: &Roster<'_>, Seen { reports, choice }: &Seen) -> Self {
+    pub(super) fn of(contacts: &Contacts<'_>, Seen { reports, choice }: &Seen) -> Self {
         Self {
-            identity: roster.plan.anchor.fingerprint(),
+            identity: contacts.plan.anchor.fingerprint(),
             seqno: choice.log.seqno,
-            holder: roster.name(&choice.holder).into(),
+            holder: contacts.name(&choice.holder).into(),
             completeness: choice.completeness,
-            stops: names(roster, &reports.ids()),
-            onto: new_replicas::members(roster, &choice.replicas),
+            stops: names(contacts, &reports.ids()),
+            onto: contacts.new_members(&choice.replicas),
             warnings: choice.warnings.clone(),
         }
     }
 }
 
-fn names(roster: &Roster<'_>, ids: &BTreeSet<ReplicaId>) -> Vec<String> {
-    let sorted = BTreeSet::from_iter(ids.iter().map(|id| roster.name(id).to_owned()));
+fn names(contacts: &Contacts<'_>, ids: &BTreeSet<ReplicaId>) -> Vec<String> {
+    let sorted = BTreeSet::from_iter(ids.iter().map(|id| contacts.name(id).to_owned()));
     Vec::from_iter(sorted)
 }
 

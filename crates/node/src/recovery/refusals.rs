@@ -7,10 +7,10 @@ use kedge_restore::Warning;
 use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Code, Seqno};
 
-use super::choose_log::{Choice, Reports, log_summaries};
+use super::Plan;
+use super::contacts::{Contacts, are_enough, id_of};
 use super::gather::Gathered;
-use super::roster::{Roster, id_of};
-use super::{Plan, new_replicas};
+use super::reports::{Choice, Reports, log_summaries};
 use crate::Refusal;
 use crate::protocol::Successor;
 use crate::protocol::steps::{Found, Prepared};
@@ -18,10 +18,10 @@ use crate::rules::choice;
 use crate::rules::disks::LogSummaries;
 
 /// What is wrong with each replica that was heard from, under its name.
-fn troubles(roster: &Roster<'_>, reports: &Reports) -> Vec<Refusal> {
+fn troubles(contacts: &Contacts<'_>, reports: &Reports) -> Vec<Refusal> {
     let on_disk = reports.answers.iter().filter_map(|(id, report)| {
         let trouble = report.trouble.as_ref()?;
-        let message = format!("{}: {trouble}", roster.name(id));
+        let message = format!("{}: {trouble}", contacts.name(id));
         Some(Refusal::new(trouble.code, message))
     });
     on_disk.chain(reports.refusals.values().cloned()).collect()
@@ -32,7 +32,7 @@ fn is_storage(refusal: &Refusal) -> bool {
 }
 
 /// Refuses an identity that some replica saw replaced. A mere file is no proof of that.
-pub fn check_current(roster: &Roster<'_>, reports: &Reports) -> Result<(), Refusal> {
+pub fn check_current(contacts: &Contacts<'_>, reports: &Reports) -> Result<(), Refusal> {
     let witnesses = reports
         .answers
         .iter()
@@ -45,7 +45,7 @@ pub fn check_current(roster: &Roster<'_>, reports: &Reports) -> Result<(), Refus
     match (stale.next(), refused) {
         (Some((id, why)), _) => Err(Refusal::new(
             why.code,
-            format!("{}: {why}", roster.name(id)),
+            format!("{}: {why}", contacts.name(id)),
         )),
         (None, Some(why)) => Err(why.clone()),
         (None, None) => Ok(()),
@@ -54,8 +54,11 @@ pub fn check_current(roster: &Roster<'_>, reports: &Reports) -> Result<(), Refus
 
 /// With too few disks, refuses while any replica has one that could yet take part. No loss is
 /// offered or accepted then: the ledger on it may be whole.
-pub fn check_nothing_is_withheld(roster: &Roster<'_>, reports: &Reports) -> Result<(), Refusal> {
-    let troubles = troubles(roster, reports);
+pub fn check_nothing_is_withheld(
+    contacts: &Contacts<'_>,
+    reports: &Reports,
+) -> Result<(), Refusal> {
+    let troubles = troubles(contacts, reports);
     for code in [Code::RecoverySuperseded, Code::NotAdmitted] {
         if let Some(refusal) = troubles.iter().find(|trouble| trouble.is(code)) {
             return Err(refusal.clone());
@@ -81,16 +84,16 @@ pub fn check_nothing_is_withheld(roster: &Roster<'_>, reports: &Reports) -> Resu
 
 /// Refuses unless enough of the new replicas are running, on disks that can be written.
 pub fn check_running(
-    roster: &Roster<'_>,
+    contacts: &Contacts<'_>,
     reports: &Reports,
     recovered: &[Member],
 ) -> Result<(), Refusal> {
-    let members = new_replicas::members(roster, recovered);
+    let members = contacts.new_members(recovered);
     let obstacle = |id: &ReplicaId| match reports.answers.get(id) {
         Some(report) => report.trouble.clone().filter(is_storage),
-        None => Some(Refusal::new(Code::NoReply, absence(roster, reports, id))),
+        None => Some(Refusal::new(Code::NoReply, absence(contacts, reports, id))),
     };
-    if new_replicas::are_enough(&members, |id| obstacle(id).is_none()) {
+    if are_enough(&members, |id| obstacle(id).is_none()) {
         return Ok(());
     }
     let obstacles = || {
@@ -121,13 +124,13 @@ pub fn check_running(
 }
 
 /// Refuses a drill on a machine that serves the real ledger.
-pub fn check_spares(roster: &Roster<'_>, reports: &Reports) -> Result<(), Refusal> {
+pub fn check_spares(contacts: &Contacts<'_>, reports: &Reports) -> Result<(), Refusal> {
     let members = Vec::from_iter(reports.answers.values().flat_map(|report| &report.members));
     let serves = |(id, member): &(&ReplicaId, &Member)| {
         let log = (reports.answers.get(id)).and_then(|report| report.log_summary.as_ref());
         members.contains(member) || log.is_some_and(|log| log.counts)
     };
-    let serving = roster.listed().iter().filter(serves);
+    let serving = contacts.listed().iter().filter(serves);
     let names = Vec::from_iter(serving.map(|(_, member)| member.name.as_str()));
     if names.is_empty() {
         return Ok(());
@@ -141,9 +144,9 @@ pub fn check_spares(roster: &Roster<'_>, reports: &Reports) -> Result<(), Refusa
 }
 
 /// No replica found anything that the anchor signed. `failures` are their searches'.
-pub fn no_ledger(roster: &Roster<'_>, reports: &Reports, failures: &[Refusal]) -> Refusal {
+pub fn no_ledger(contacts: &Contacts<'_>, reports: &Reports, failures: &[Refusal]) -> Refusal {
     let mut reasons = BTreeMap::<&str, &Refusal>::new();
-    let troubles = troubles(roster, reports);
+    let troubles = troubles(contacts, reports);
     // A search also covers the archive, so it says more than the same replica's report.
     for why in troubles.iter().chain(failures) {
         reasons.insert(
@@ -167,18 +170,18 @@ pub fn no_ledger(roster: &Roster<'_>, reports: &Reports, failures: &[Refusal]) -
          replicas that have their disks; if none is left, give the replicas the archive, or copy a \
          backup into an empty data directory. Then run this command again",
         reports.answers.len(),
-        roster.plan.anchor.fingerprint(),
+        contacts.plan.anchor.fingerprint(),
         grouped(reasons)
     );
     Refusal::new(code.unwrap_or(Code::TooFewLedgers), message)
 }
 
 /// Too few disks count, and the operator has not accepted a loss after what was `found`.
-pub fn too_few(roster: &Roster<'_>, reports: &Reports, found: &Found) -> Refusal {
+pub fn too_few(contacts: &Contacts<'_>, reports: &Reports, found: &Found) -> Refusal {
     let logs = log_summaries(&reports.answers);
     let last = choice::last_kept(&logs, &found.log);
     if let Some(through) = choice::lost_through(&logs, &found.log) {
-        return known_loss(roster, &logs, last, through);
+        return known_loss(contacts, &logs, last, through);
     }
     let (disks, of) = choice::tally(&logs, &found.log);
     let would_suffice = |(_, log)| choice::without_loss(&logs, log, true).is_ok();
@@ -194,7 +197,7 @@ pub fn too_few(roster: &Roster<'_>, reports: &Reports, found: &Found) -> Refusal
     };
     let is_absent = |member: &&Member| !logs.get(&id_of(member)).is_some_and(|log| log.counts);
     let absent = found.members.iter().filter(is_absent);
-    let absent = absent.map(|member| (&*member.name, absence(roster, reports, &id_of(member))));
+    let absent = absent.map(|member| (&*member.name, absence(contacts, reports, &id_of(member))));
     let notes = String::from_iter(
         found
             .warnings
@@ -205,7 +208,7 @@ pub fn too_few(roster: &Roster<'_>, reports: &Reports, found: &Found) -> Refusal
         "only {disks} of the {of} replicas' disks count ({}).{notes} The last seqno found is \
          {last}{}. {way_on}",
         grouped(absent),
-        mismatch(roster.plan)
+        mismatch(contacts.plan)
     );
     let is_damaged =
         (reports.answers.values()).any(|report| report.has_trouble(Code::LedgerDamaged));
@@ -216,11 +219,16 @@ pub fn too_few(roster: &Roster<'_>, reports: &Reports, found: &Found) -> Refusal
     Refusal::new(code, message)
 }
 
-fn known_loss(roster: &Roster<'_>, logs: &LogSummaries, last: Seqno, through: Seqno) -> Refusal {
+fn known_loss(
+    contacts: &Contacts<'_>,
+    logs: &LogSummaries,
+    last: Seqno,
+    through: Seqno,
+) -> Refusal {
     let witnesses = logs
         .iter()
         .filter(|(_, log)| log.loss.is_some() || log.committed >= through);
-    let names = Vec::from_iter(witnesses.map(|(id, _)| roster.name(id)));
+    let names = Vec::from_iter(witnesses.map(|(id, _)| contacts.name(id)));
     let message = format!(
         "transactions were committed up to seqno {through}, as {} can tell, and the service went on \
          from seqno {last} without them. Copy every data directory first. Then reopen from the \
@@ -231,12 +239,12 @@ fn known_loss(roster: &Roster<'_>, logs: &LogSummaries, last: Seqno, through: Se
 }
 
 /// Refuses if the replicas that were fenced too late for the choice show that it was wrong.
-pub fn check_late(roster: &Roster<'_>, all: &Reports, chosen: &Choice) -> Result<(), Refusal> {
-    check_current(roster, all)?;
+pub fn check_late(contacts: &Contacts<'_>, all: &Reports, chosen: &Choice) -> Result<(), Refusal> {
+    check_current(contacts, all)?;
     let logs = log_summaries(&all.answers);
     match choice::lost_through(&logs, &chosen.log).filter(|_| !chosen.is_lossy()) {
         Some(through) => Err(known_loss(
-            roster,
+            contacts,
             &logs,
             choice::last_kept(&logs, &chosen.log),
             through,
@@ -262,7 +270,7 @@ pub fn successor_lost(plan: &Plan, successor: &Successor, last: Seqno) -> Refusa
 }
 
 /// Too few of the new replicas have restored the same state.
-pub fn disagreement(roster: &Roster<'_>, got: &Gathered<Prepared>) -> Refusal {
+pub fn disagreement(contacts: &Contacts<'_>, got: &Gathered<Prepared>) -> Refusal {
     let different = BTreeSet::from_iter(got.answers.values().map(Prepared::digests));
     if different.len() < 2 {
         return got.shortfall("restore the same state");
@@ -272,7 +280,7 @@ pub fn disagreement(roster: &Roster<'_>, got: &Gathered<Prepared>) -> Refusal {
         let log = manifest
             .map(|hash| format!(", log {hash:.16}"))
             .unwrap_or_default();
-        (roster.name(id), format!("state {state:.16}{log}"))
+        (contacts.name(id), format!("state {state:.16}{log}"))
     };
     let message = format!(
         "the replicas restored different things ({}). Run the command again; if it recurs, move the \
@@ -294,11 +302,12 @@ pub fn ends_sooner(plan: &Plan, last: Seqno) -> Refusal {
 }
 
 /// What the operator should know although the recovery can go ahead.
-pub fn warnings(roster: &Roster<'_>, reports: &Reports, replicas: &[Member]) -> Vec<Warning> {
+pub fn warnings(contacts: &Contacts<'_>, reports: &Reports, replicas: &[Member]) -> Vec<Warning> {
     let is_news = |why: &Refusal| !why.is(Code::UnknownIdentity);
-    let mut all = Vec::from_iter(troubles(roster, reports).into_iter().filter(is_news));
-    let members = new_replicas::members(roster, replicas);
-    let unlisted = (members.iter()).filter(|member| !roster.listed().contains_key(&id_of(member)));
+    let mut all = Vec::from_iter(troubles(contacts, reports).into_iter().filter(is_news));
+    let members = contacts.new_members(replicas);
+    let unlisted =
+        (members.iter()).filter(|member| !contacts.listed().contains_key(&id_of(member)));
     all.extend(unlisted.map(|member| {
         let message = format!(
             "{} is not in the operator's file, and is left alone; it rejoins once it is given the \
@@ -312,7 +321,7 @@ pub fn warnings(roster: &Roster<'_>, reports: &Reports, replicas: &[Member]) -> 
 
 /// What the searches passed over, each thing once, and those that failed.
 pub fn of_searches(
-    roster: &Roster<'_>,
+    contacts: &Contacts<'_>,
     found: &BTreeMap<ReplicaId, Found>,
     failures: Vec<Refusal>,
 ) -> Vec<Warning> {
@@ -321,7 +330,7 @@ pub fn of_searches(
         (found.iter()).flat_map(|(id, found)| found.warnings.iter().map(move |one| (id, one)));
     let fresh = all.filter(|(_, one)| seen.insert(&one.message));
     let named = fresh
-        .map(|(id, one)| Refusal::new(one.code, format!("{}: {}", roster.name(id), one.message)));
+        .map(|(id, one)| Refusal::new(one.code, format!("{}: {}", contacts.name(id), one.message)));
     let failed = failures
         .into_iter()
         .filter(|why| !why.is(Code::UnknownIdentity));
@@ -338,7 +347,7 @@ fn mismatch(plan: &Plan) -> String {
 }
 
 /// Why a replica's disk takes no part.
-fn absence(roster: &Roster<'_>, reports: &Reports, id: &ReplicaId) -> String {
+fn absence(contacts: &Contacts<'_>, reports: &Reports, id: &ReplicaId) -> String {
     match (reports.answers.get(id), reports.refusals.get(id)) {
         (Some(report), _) => match (&report.trouble, &report.log_summary) {
             (Some(trouble), _) => trouble.message.clone(),
@@ -347,8 +356,8 @@ fn absence(roster: &Roster<'_>, reports: &Reports, id: &ReplicaId) -> String {
             }
             (None, _) => "not caught up".into(),
         },
-        (None, Some(refusal)) => without_name(roster.name(id), refusal),
-        (None, None) if roster.listed().contains_key(id) => "no answer".into(),
+        (None, Some(refusal)) => without_name(contacts.name(id), refusal),
+        (None, None) if contacts.listed().contains_key(id) => "no answer".into(),
         (None, None) => "not in the operator's file".into(),
     }
 }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use kedge_books::Member;
 use kedge_trust::{Anchor, Code};
 
-use super::choose_log::{self, Reports};
+use super::contacts::{Contacts, id_of};
 use super::gather::gather;
-use super::roster::{Roster, id_of};
+use super::reports::{Reports, ample, log_summaries};
 use crate::Refusal;
 use crate::protocol::steps::Look;
 use crate::protocol::{DiskReport, Request, Successor};
@@ -33,21 +33,21 @@ impl Fate {
 }
 
 /// Refuses if the successor has opened.
-pub async fn fate(roster: &Roster<'_>, reports: &Reports) -> Result<Fate, Refusal> {
+pub async fn fate(contacts: &Contacts<'_>, reports: &Reports) -> Result<Fate, Refusal> {
     let fences = (reports.answers.values()).filter_map(|report| report.fence.as_ref());
     // A drill ends nothing, and a record in its backup is the real service's.
-    let Some(successor) = fence::adopted(fences).filter(|_| !roster.plan.drill) else {
+    let Some(successor) = fence::adopted(fences).filter(|_| !contacts.plan.drill) else {
         return Ok(Fate::NoneRecorded);
     };
     let anchor = Anchor::from_pem(successor.certificate.as_bytes())?;
-    let seen = look_at(roster, &successor.replicas, &anchor).await;
-    let logs = choose_log::log_summaries(&seen.answers);
+    let seen = look_at(contacts, &successor.replicas, &anchor).await;
+    let logs = log_summaries(&seen.answers);
     let is_stale = |report: &DiskReport| report.has_trouble(Code::StaleIdentity);
     let has_opened = (logs.values().filter_map(|log| log.last)).any(|last| last.term.0 > 0);
     if has_opened || seen.answers.values().any(is_stale) {
         let message = format!(
             "identity {} was succeeded by {}, which has opened; recover with the newest certificate",
-            roster.plan.anchor.fingerprint(),
+            contacts.plan.anchor.fingerprint(),
             anchor.fingerprint()
         );
         return Err(Refusal::new(Code::StaleIdentity, message));
@@ -66,10 +66,10 @@ pub async fn fate(roster: &Roster<'_>, reports: &Reports) -> Result<Fate, Refusa
 ///
 /// An operator practises on spare machines, with a backup. It names the real replicas, which are
 /// healthy. Stopping them would end the service, and passing over them would fork it.
-pub async fn check_unlisted(roster: &Roster<'_>, members: &[Member]) -> Result<(), Refusal> {
-    let is_unlisted = |member: &&Member| !roster.listed().contains_key(&id_of(member));
+pub async fn check_unlisted(contacts: &Contacts<'_>, members: &[Member]) -> Result<(), Refusal> {
+    let is_unlisted = |member: &&Member| !contacts.listed().contains_key(&id_of(member));
     let unlisted = Vec::from_iter(members.iter().filter(is_unlisted).cloned());
-    let seen = look_at(roster, &unlisted, &roster.plan.anchor).await;
+    let seen = look_at(contacts, &unlisted, &contacts.plan.anchor).await;
     let is_running = |member: &&Member| match seen.refusals.get(&id_of(member)) {
         Some(refusal) => !refusal.is_silence(),
         None => seen.answers.contains_key(&id_of(member)),
@@ -89,12 +89,12 @@ pub async fn check_unlisted(roster: &Roster<'_>, members: &[Member]) -> Result<(
     Err(Refusal::new(Code::UnknownNode, message))
 }
 
-async fn look_at(roster: &Roster<'_>, members: &[Member], anchor: &Anchor) -> Reports {
+async fn look_at(contacts: &Contacts<'_>, members: &[Member], anchor: &Anchor) -> Reports {
     let look = Look {
         anchor: anchor.pem().into(),
     };
     let look = look.under(anchor.fingerprint());
-    let asked = Vec::from_iter(members.iter().map(|member| roster.enquire(member, &look)));
-    let is_ample = |reports: &_| choose_log::ample(reports).is_some();
+    let asked = Vec::from_iter(members.iter().map(|member| contacts.enquire(member, &look)));
+    let is_ample = |reports: &_| ample(reports).is_some();
     gather(asked, is_ample, Duration::ZERO).await
 }

@@ -22,6 +22,8 @@ use crate::Refusal;
 use crate::peer::Network;
 use crate::protocol::steps::{Vitals, Watch};
 use crate::protocol::{Connection, Connections, RecoveryStep, Request, Start, TypedCall};
+use crate::rules::admission;
+use crate::rules::quorum::Quorum;
 use crate::service::Progress;
 
 /// A replica that has said nothing for this long is given up on.
@@ -42,7 +44,12 @@ pub fn id_of(member: &Member) -> ReplicaId {
     ReplicaId::of(&member.key)
 }
 
-pub struct Roster<'a> {
+/// Whether those that `have` done a step are enough for the new epoch to be recovered in turn.
+pub fn are_enough(members: &[Member], have: impl Fn(&ReplicaId) -> bool) -> bool {
+    Quorum::new([members.iter().map(id_of).collect()]).outlasts_a_rollback(have)
+}
+
+pub struct Contacts<'a> {
     pub plan: &'a Plan,
     network: Arc<dyn Network>,
     connections: Connections,
@@ -63,10 +70,10 @@ struct Signs {
     is_restoring: bool,
 }
 
-impl<'a> Roster<'a> {
+impl<'a> Contacts<'a> {
     pub fn new(plan: &'a Plan, network: Arc<dyn Network>) -> Self {
-        let contacts = plan.contacts.iter().filter(|_| !plan.drill);
-        let listed = contacts.chain(plan.replicas.iter().flatten());
+        let old = plan.contacts.iter().filter(|_| !plan.drill);
+        let listed = old.chain(plan.replicas.iter().flatten());
         Self {
             plan,
             connections: Connections::new(network.clone()),
@@ -85,6 +92,12 @@ impl<'a> Roster<'a> {
 
     pub fn name(&self, id: &ReplicaId) -> &str {
         &self.listed[id].name
+    }
+
+    /// The new identity's replicas, if the directory lists `recovered`.
+    pub fn new_members(&self, recovered: &[Member]) -> Vec<Member> {
+        let members = admission::replicas_after(self.plan.replicas.as_deref(), recovered);
+        members.iter().map(|one| self.corrected(one)).collect()
     }
 
     /// `member` at the operator's address for it, which overrides the ledger's.

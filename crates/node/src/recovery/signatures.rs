@@ -7,7 +7,7 @@ use kedge_restore::Warning;
 use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Code, Lineage, Roster, Signature, Signed};
 
-use super::fenced::Fenced;
+use super::fenced::{Fenced, is_settled};
 use crate::protocol::statements::Grounds;
 use crate::protocol::steps::Verdict;
 use crate::protocol::{Minted, Successor};
@@ -34,19 +34,6 @@ pub fn grounds(fenced: &Fenced, minted: &Minted, attested: Vec<Signature>) -> Op
             signatures: attested,
         },
     })
-}
-
-/// Whether `verdicts` hold enough signatures for `successor`, or more of them could not help.
-pub fn is_settled(successor: &Successor, verdicts: &BTreeMap<ReplicaId, Verdict>) -> bool {
-    let Some(Grounds { link, rosters, .. }) = &successor.grounds else {
-        return true;
-    };
-    let has_signed = |key: &_| matches!(verdicts.get(&ReplicaId::of(key)), Some(Ok(_)));
-    let is_enough = |roster: &Roster| {
-        let signers = roster.keys().into_iter().filter(has_signed).collect();
-        roster.makes_final(link.claims().completeness, &signers)
-    };
-    rosters.iter().all(is_enough)
 }
 
 /// The successor's lineage, with the succession in it if enough have signed.
