@@ -7,7 +7,7 @@ use kedge_books::{Block, Delta, Executor, State, StateError};
 use kedge_ledger::{ProvenSegment, Reader, SegmentCopy, prefetch};
 use kedge_store::{Entry, Manifest};
 use kedge_trust::merkle::Frontier;
-use kedge_trust::{Format, ProvenEvidence, Seqno};
+use kedge_trust::{Format, Hash, ProvenEvidence, Seqno};
 use parking_lot::Mutex;
 
 use crate::Error;
@@ -56,6 +56,13 @@ pub(crate) struct Crossed {
 }
 
 impl Crossed {
+    pub fn join(&mut self, other: Crossed) {
+        self.deltas_applied += other.deltas_applied;
+        self.segments_executed += other.segments_executed;
+        self.bytes = self.bytes.saturating_add(other.bytes);
+        self.transactions += other.transactions;
+    }
+
     pub fn add(&mut self, segment: &ProvenSegment) {
         self.bytes = self.bytes.saturating_add(segment.length());
         self.transactions += transactions(segment);
@@ -91,14 +98,7 @@ pub(crate) fn replay(
         Mode::Deltas => Phase::CatchingUp,
     };
     progress.begin(phase, ledger.top.seqno().0 - from.0);
-    let mut run = Run {
-        reader: &ledger.reader,
-        mode,
-        progress,
-        state: ReplayState::Plain(state),
-        crossed: Crossed::default(),
-        met_false_copy: false,
-    };
+    let mut run = Run::new(&ledger.reader, state, mode, progress);
     let mut cross = |after: Seqno, until: Seqno, evidence: Option<&ProvenEvidence>| {
         let segments = (after < until).then(|| ledger.segments_after(after));
         let is_due =
@@ -128,20 +128,38 @@ pub(crate) fn replay(
     reseal(ledger, replayed, progress)
 }
 
-struct Run<'a> {
+/// A state that is crossing segments.
+pub(crate) struct Run<'a> {
     reader: &'a Reader,
-    mode: Mode,
+    pub mode: Mode,
     progress: &'a Progress,
-    state: ReplayState,
-    crossed: Crossed,
-    met_false_copy: bool,
+    pub state: ReplayState,
+    pub crossed: Crossed,
+    pub met_false_copy: bool,
 }
 
 /// A segment, with its delta if that can be used.
 type SegmentWithDelta<'a> = (&'a ProvenSegment, Option<Delta>);
 
-impl Run<'_> {
-    fn cross(&mut self, segments: &[Recorded]) -> Result<(), Error> {
+impl<'a> Run<'a> {
+    pub fn new(reader: &'a Reader, state: State, mode: Mode, progress: &'a Progress) -> Self {
+        Run {
+            reader,
+            mode,
+            progress,
+            state: ReplayState::Plain(state),
+            crossed: Crossed::default(),
+            met_false_copy: false,
+        }
+    }
+
+    /// Goes back to the state before genesis.
+    pub fn rewind(&mut self) {
+        self.state = ReplayState::Plain(State::empty());
+        (self.crossed.bytes, self.crossed.transactions) = (0, 0);
+    }
+
+    pub fn cross(&mut self, segments: &[Recorded]) -> Result<(), Error> {
         if self.mode == Mode::Full {
             return self.take(segments.iter().map(|next| (&next.segment, None)).collect());
         }
@@ -253,7 +271,7 @@ fn delta_bytes(segment: &ProvenSegment) -> u64 {
 }
 
 /// Deltas need no index of account ids, and building it once is far cheaper than growing it.
-enum ReplayState {
+pub(crate) enum ReplayState {
     Plain(State),
     Indexed(Executor),
 }
@@ -266,11 +284,22 @@ impl ReplayState {
         }
     }
 
-    fn check(&mut self, evidence: &ProvenEvidence) -> Result<(), Error> {
-        let found = match self {
+    pub fn digest(&mut self) -> Hash {
+        match self {
             ReplayState::Plain(state) => state.digest(),
             ReplayState::Indexed(executor) => executor.digest(),
-        };
+        }
+    }
+
+    pub fn into_state(self) -> State {
+        match self {
+            ReplayState::Plain(state) => state,
+            ReplayState::Indexed(executor) => executor.into_state(),
+        }
+    }
+
+    pub fn check(&mut self, evidence: &ProvenEvidence) -> Result<(), Error> {
+        let found = self.digest();
         let (seqno, expected): (Seqno, _) = (evidence.seqno, evidence.state);
         if found != expected {
             return Err(Error::diverged(

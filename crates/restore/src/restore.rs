@@ -21,6 +21,7 @@ use kedge_trust::{Anchor, Code, Format, Seqno};
 
 use crate::anchored::AnchoredLedger;
 use crate::candidate::{Candidate, Loaded, Pieces, Sidecars, Unused};
+use crate::divided::{Workers, divided_replay};
 use crate::offered::Offered;
 use crate::progress::{Phase, Progress};
 use crate::replay::{Mode, Replayed, Stopped, replay, transactions};
@@ -40,6 +41,8 @@ pub struct Options {
     /// Receipts, by file name, whose transactions [`Restored::finish`] must find in the ledger.
     pub receipts: Vec<(String, Bytes)>,
     pub progress: Arc<Progress>,
+    /// Those with whom to divide a full replay.
+    pub workers: Option<Arc<dyn Workers>>,
 }
 
 /// Verifies `tail`, the anchor's chosen log, and builds the state at its start. Writes nothing.
@@ -56,6 +59,7 @@ pub fn restore(
         pieces: Pieces::new(sources),
         slices: Slices::new(ledger, &options.progress),
         progress: &options.progress,
+        workers: options.workers.as_deref(),
         timeline: &origin.timeline,
         rejected: Vec::new(),
         second_chances: Vec::new(),
@@ -87,6 +91,7 @@ struct Search<'a> {
     pieces: Pieces<'a>,
     slices: Slices<'a>,
     progress: &'a Progress,
+    workers: Option<&'a dyn Workers>,
     timeline: &'a Timeline,
     rejected: Vec<Rejected>,
     /// The snapshots that were rejected for their sidecars, newest first.
@@ -243,6 +248,17 @@ impl Search<'_> {
 
     fn full_replay(&self) -> Result<Found, Error> {
         prove_all(self.ledger, self.progress)?;
+        self.timeline.mark("summaries proved");
+        let divide =
+            |workers| until_copies_run_out(|| divided_replay(self.ledger, workers, self.progress));
+        if let Some(replayed) = self.workers.map(divide).transpose()?.flatten() {
+            return Ok(Found {
+                replayed,
+                snapshot: None,
+                jump: Jump::default(),
+                crossed_from: Seqno(0),
+            });
+        }
         until_copies_run_out(|| self.cross((State::empty(), None), Jump::default(), Mode::Full))
     }
 

@@ -5,6 +5,7 @@ mod audit;
 mod backup;
 mod copies;
 mod damage;
+mod divided;
 mod fallback;
 mod forger;
 pub mod history;

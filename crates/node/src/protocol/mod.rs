@@ -102,6 +102,7 @@ requests! {
         Page(ListPage) -> Vec<String>,
         Unsealed(ListUnsealed) -> Vec<String>,
         End(ReadEnd) -> Option<(Bytes, u64)>,
+        Replay(AskReplay) -> Option<kedge_restore::ReplayStatus>,
         Archived(ReadArchive) -> Option<Chunk>,
     }
 }
@@ -128,6 +129,10 @@ pub struct ReadEnd {
     pub name: String,
     pub count: u64,
 }
+
+/// Asks how far a replica's last divided replay has come.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskReplay;
 
 /// Asks a replica for what its archive gives for `read`, from the byte `from` of that on.
 #[derive(Debug, Serialize, Deserialize)]

@@ -10,9 +10,10 @@ use kedge_trust::Fingerprint;
 use super::{Replica, Running, files, loss, planned_stop};
 use crate::Refusal;
 use crate::protocol::{
-    Append, AskHoldings, AskOperators, Call, CallRoll, Compare, Confirm, FetchEntries, FetchKey,
-    FileCall, LeaveToken, OwnEvidence, Permit, PreVote, Promise, Reach, Redeem, ReplicaCall, Reply,
-    ReportLoss, Request, Roll, ServiceCall, SignRoster, Submit, TakeOver, VoteAsked, Vouch,
+    Append, AskHoldings, AskOperators, AskReplay, Call, CallRoll, Compare, Confirm, FetchEntries,
+    FetchKey, FileCall, LeaveToken, OwnEvidence, Permit, PreVote, Promise, Reach, Redeem,
+    ReplicaCall, Reply, ReportLoss, Request, Roll, ServiceCall, SignRoster, Submit, TakeOver,
+    VoteAsked, Vouch,
 };
 use crate::rules::clearance::Clearance;
 use crate::rules::planned_stop::Deposit;
@@ -106,6 +107,7 @@ impl Replica {
     fn send_file(&self, reader: FileReader, call: FileCall) -> Work {
         let source = self.offered();
         match call {
+            FileCall::Replay(_) => done(AskReplay::reply(Ok(self.replay_status.lock().clone()))),
             FileCall::Archived(call) => self.relay(call).boxed(),
             call => offload(move || files::answer(reader, &*source, call)).boxed(),
         }

@@ -57,6 +57,7 @@ async fn restore_from(
     };
     let options = Options {
         progress: job.progress.clone(),
+        workers: replica.workers(&step.sources),
         ..step.choices.into_options()
     };
     offload(move || {

@@ -17,8 +17,8 @@ use tokio_util::sync::CancellationToken;
 use crate::Refusal;
 use crate::host::Host;
 use crate::protocol::{
-    Connection, FileCall, ListFiles, ListPage, ListUnsealed, ReadArchive, ReadEnd, ReadFile, Reply,
-    Request, TypedCall,
+    AskReplay, Connection, FileCall, ListFiles, ListPage, ListUnsealed, ReadArchive, ReadEnd,
+    ReadFile, Reply, Request, TypedCall,
 };
 use crate::rules::rights::FileReader;
 
@@ -95,7 +95,8 @@ pub fn answer(_: FileReader, source: &dyn FileSource, call: FileCall) -> Reply {
         FileCall::Page(call) => page(source, call),
         FileCall::Unsealed(_) => unsealed(source),
         FileCall::End(call) => end(source, call),
-        // Only a replica relays the archive. Without one, the caller reads it itself.
+        // Only a running replica helps with a restore. Without one, the caller does all itself.
+        FileCall::Replay(_) => AskReplay::reply(Ok(None)),
         FileCall::Archived(_) => ReadArchive::reply(Ok(None)),
     }
 }

@@ -31,6 +31,7 @@ mod steps;
 mod succession;
 mod supervisor;
 mod supply;
+mod workers;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -79,6 +80,7 @@ pub struct Replica {
     import: Mutex<Option<Arc<dyn FileSource>>>,
     /// The identity that this replica last minted or installed, with the key of each of its replicas.
     new_replicas: Mutex<Vec<(Fingerprint, Fingerprint)>>,
+    replay_status: Arc<Mutex<Option<kedge_restore::ReplayStatus>>>,
     archive_cache: Mutex<Weak<shared_archive::ArchiveCache>>,
     /// Who may recover this replica.
     admission: operators::Admission,
@@ -108,6 +110,7 @@ impl Replica {
             directory: ArcSwapOption::empty(),
             import: Mutex::new(host.setup.import.clone()),
             new_replicas: Mutex::default(),
+            replay_status: Arc::default(),
             archive_cache: Mutex::default(),
             admission: Default::default(),
             at_hand: Default::default(),

@@ -1,0 +1,167 @@
+//! A full replay that is divided among workers gives the verdict and the state of one in order.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use kedge_restore::{Options, ReplayStatus, Report, Sources, Workers, restore};
+use kedge_trust::{Code, Hash};
+use rand::prelude::*;
+
+use super::history::{History, flip, remove};
+use crate::harness::Cluster;
+
+type Board = Arc<Mutex<BTreeMap<u32, ReplayStatus>>>;
+
+#[derive(Debug)]
+struct Worker {
+    rank: u32,
+    ranges: u32,
+    board: Board,
+}
+
+impl Workers for Worker {
+    fn ranges(&self, _: u64) -> u32 {
+        self.ranges
+    }
+
+    fn rank(&self) -> u32 {
+        self.rank
+    }
+
+    fn publish(&self, status: &ReplayStatus) {
+        self.board.lock().unwrap().insert(self.rank, status.clone());
+    }
+
+    fn others(&self) -> Vec<(u32, ReplayStatus)> {
+        let all = self.board.lock().unwrap().clone().into_iter();
+        all.filter(|(rank, _)| *rank != self.rank).collect()
+    }
+}
+
+fn replay(history: &History, worker: Option<Worker>) -> Result<Report, Code> {
+    let options = Options {
+        full_replay: true,
+        workers: worker.map(|worker| Arc::new(worker) as _),
+        ..Options::default()
+    };
+    let (sources, tail) = (Sources::one(Arc::new(history.disk())), history.tail());
+    let restored = restore(&sources, &history.anchor(), &tail, &options);
+    let finished = restored.and_then(|restored| restored.finish(&tail));
+    finished.map(|it| it.report).map_err(|error| error.code())
+}
+
+fn together(
+    history: &History,
+    workers: u32,
+    ranges: u32,
+    board: &Board,
+) -> Vec<Result<Report, Code>> {
+    thread::scope(|scope| {
+        let start = |rank| {
+            let board = board.clone();
+            scope.spawn(move || {
+                replay(
+                    history,
+                    Some(Worker {
+                        rank,
+                        ranges,
+                        board,
+                    }),
+                )
+            })
+        };
+        let running: Vec<_> = (0..workers).map(start).collect();
+        running.into_iter().map(|it| it.join().unwrap()).collect()
+    })
+}
+
+#[test]
+fn cut_anywhere_and_damaged_anywhere_it_agrees_with_the_replay_in_order() {
+    const TINY: &str = "--size 300KB --accounts 60 --snapshot-every 40 --recoveries 3";
+    let mut verdicts = [0, 0];
+    for flags in ["", "--format-1 150KB", "--format-1 1GB"] {
+        let history = History::synth(&format!("{TINY} {flags} --snapshots ends"));
+        let (sound, segments) = (history.contents(), history.segments());
+        for seed in 0..40 {
+            println!("seed {seed} with {flags:?}");
+            let mut random = SmallRng::seed_from_u64(seed);
+            let count = random.random_range(0..4);
+            for segment in segments.choose_multiple(&mut random, count) {
+                let (file, at) = (history.file_of(segment), segment.summary().offsets);
+                match random.random_range(0..12) {
+                    0 => remove(file),
+                    1 | 2 => flip(&file, random.random_range(segment.body())),
+                    3..8 => flip(&file, random.random_range(at.delta..at.manifest)),
+                    _ => flip(&file, random.random_range(at.index..segment.length())),
+                }
+            }
+            let in_order = replay(&history, None).map(|report| report.state_digest);
+            let (workers, ranges) = (random.random_range(1..5), random.random_range(2..50));
+            for divided in together(&history, workers, ranges, &Board::default()) {
+                assert_eq!(divided.map(|report| report.state_digest), in_order);
+            }
+            verdicts[usize::from(in_order.is_ok())] += 1;
+            sound
+                .iter()
+                .for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+        }
+    }
+    assert!(verdicts.iter().all(|count| *count > 20), "{verdicts:?}");
+}
+
+#[test]
+fn ranges_done_by_others_are_not_executed_unless_they_fail_to_meet_or_stay_claimed() {
+    let history = History::small();
+    let (board, segments) = (Board::default(), history.segments().len() as u64);
+    let alone = |board: &Board| {
+        let report = together(&history, 1, 8, board).remove(0).unwrap();
+        assert_eq!(
+            report.state_digest.to_string(),
+            history.made["state_digest"]
+        );
+        assert_eq!(report.ledger_bytes, history.made["ledger_bytes"]);
+        report.segments_executed
+    };
+    assert_eq!(alone(&board), segments);
+    let whole = board.lock().unwrap()[&0].clone();
+    let after = |change: fn(&mut ReplayStatus)| {
+        let mut other = whole.clone();
+        change(&mut other);
+        alone(&Arc::new(Mutex::new([(1, other)].into())))
+    };
+    assert_eq!(after(|_| {}), 0);
+    let stuck = after(|other| other.working_on = other.done.remove(&3).map(|_| 3));
+    assert!((1..segments / 2).contains(&stuck), "{stuck}");
+    assert_eq!(
+        after(|other| other.done.get_mut(&5).unwrap().0 = Hash([7; 32])),
+        segments
+    );
+    assert_eq!(
+        after(|other| other.done.get_mut(&7).unwrap().1 = Hash([7; 32])),
+        segments
+    );
+    assert_eq!(after(|other| other.job.0 = Hash([7; 32])), segments);
+}
+
+#[test]
+fn three_replicas_each_read_part_of_the_ledger_in_a_full_replay() {
+    let history = History::synth(
+        "--size 240MB --accounts 5000 --snapshot-every 10000 --recoveries 3 --snapshots ends",
+    );
+    let cluster = Cluster::empty();
+    let up = cluster.command("up --replicas 3 --banks 1 --full-replay");
+    let up = up
+        .with("--from", history.path("data"))
+        .with("--identity", history.path("service.pem"))
+        .ok();
+    let report = &up;
+    assert_eq!(report["path"], "full_replay", "{report}");
+    assert_eq!(report["state_digest"], history.made["state_digest"]);
+    let replicas = report["replicas"].as_array().unwrap().iter();
+    let least = replicas.filter_map(|it| it["bytes_read"].as_u64()).min();
+    assert!(
+        least.unwrap() < report["ledger_bytes"].as_u64().unwrap() * 9 / 10,
+        "{report}"
+    );
+}
