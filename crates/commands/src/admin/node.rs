@@ -62,6 +62,9 @@ impl Arguments {
         end_at_any_panic();
         allow_many_connections();
         let config = NodeConfig::load(&self.config)?;
+        // They would fill each thread's heap and the allocator's gaps with real memory, whose first
+        // touch is half the cost of a restore, and callers would wait while 2 MiB are zeroed.
+        super::allow_huge_pages(false);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         if std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
             runtime.worker_threads(cores().min(MOST_WORKERS));
@@ -88,7 +91,6 @@ impl Arguments {
         let failure = tokio::select! {
             _ = api::serve(listener, key, node.service()) => None,
             () = async { stop.await; node.hand_over().await } => None,
-            () = huge_pages_while_closed(node.service()), if config.role != NodeRole::Mirror => None,
             () = node.released(), if self.hold => None,
             failure = node.failed() => Some(failure),
         };
@@ -118,9 +120,6 @@ impl Node {
                     "a mirror takes no part in a recovery; drop --hold"
                 ));
             }
-            // They would fill the allocator's gaps with real memory, and on one core of a virtual
-            // machine touching new memory is half the cost of a fetch.
-            super::allow_huge_pages(false);
             let setup = kedge_mirror::Setup {
                 name,
                 spki: key.spki(),
@@ -201,15 +200,6 @@ impl Node {
             Self::Mirror(mirror) => mirror.stop(),
         }
         Ok(())
-    }
-}
-
-/// Huge pages speed up a restore. But a thread that faults on one stalls while 2 MiB is zeroed,
-/// which an open node's callers would wait for; so it keeps those that it has, and takes no more.
-async fn huge_pages_while_closed(service: Arc<dyn Service>) {
-    loop {
-        super::allow_huge_pages(!service.status().serves());
-        tokio::time::sleep(Duration::from_millis(50)).await;
     }
 }
 
