@@ -138,6 +138,12 @@ def _parser() -> argparse.ArgumentParser:
     whole.add_argument("--mirrors", type=int, default=2)
     whole.add_argument("--snapshot-every", type=int, default=20_000)
     whole.add_argument("--archive", action=argparse.BooleanOptionalAction, default=True)
+    whole.add_argument(
+        "--follow",
+        action=argparse.BooleanOptionalAction,
+        default=True,
+        help="whether banks follow recoveries by themselves, or are handed each certificate",
+    )
     whole.add_argument("--disk-budget", metavar="SIZE", help="replicas then rely on the archive")
     whole.set_defaults(act=_run)
 

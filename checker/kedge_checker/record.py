@@ -164,6 +164,17 @@ class Admission:
 
 
 @dataclass(slots=True)
+class Followed:
+    """How a bank came by the certificate `after` a recovery. `code` is None if by itself."""
+
+    bank: str
+    after: str
+    code: str | None
+    allowed: list[str | None]
+    output: Json
+
+
+@dataclass(slots=True)
 class TotalLoss:
     """A recovery from the archive alone, which kept the ledger up to the seqno `after`."""
 
@@ -206,6 +217,7 @@ Event = (
     | Verified
     | Reread
     | Admission
+    | Followed
     | TotalLoss
     | Stall
     | Final

@@ -37,6 +37,7 @@ class Plan:
     mirrors: int
     snapshot_every: int
     archive: bool
+    follow: bool
     disk_budget: str | None
 
 
@@ -60,6 +61,8 @@ def run(plan: Plan, no_sandbox: str | None) -> None:
             cluster, rng, record, plan.directory, no_sandbox, no_volumes, bool(plan.disk_budget)
         )
         with stage.on_volumes():
+            if plan.follow:
+                stage.followers.start()
             _strike_under_load(plan, stage)
             collected = collect(cluster.site, plan.directory, program)
             program.must("cluster", "down", "--dir", home)
@@ -80,6 +83,7 @@ def _strike_under_load(plan: Plan, stage: Stage) -> None:
     ]
     with subprocess.Popen(list(map(str, command))) as clients:
         try:
+            _wait_for_accounts(plan, clients)
             site.wait_until_open()
             for node in stage.cluster.nodes:
                 stage.back_up(node)
@@ -87,6 +91,15 @@ def _strike_under_load(plan: Plan, stage: Stage) -> None:
                 _strike(stage, blow)
         finally:
             clients.terminate()
+
+
+def _wait_for_accounts(plan: Plan, clients: "subprocess.Popen[bytes]") -> None:
+    """The clients note nothing until the first accounts are open, and no fault may come sooner."""
+    events = plan.directory / "clients.events"
+    while not (events.exists() and events.stat().st_size):
+        if clients.poll() is not None:
+            raise Stalled("the clients could not open their accounts")
+        time.sleep(0.05)
 
 
 def _schedule(plan: Plan, stage: Stage) -> list[Blow]:

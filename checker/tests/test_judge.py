@@ -12,6 +12,7 @@ from kedge_checker.record import (
     Attempt,
     Fault,
     Final,
+    Followed,
     Opened,
     Read,
     Record,
@@ -100,8 +101,9 @@ class Honest:
         requests = [[16.0, 5, 1, True], [9.0, 6, 1, True], [7.0, 7, 1, False]]
         told = {"code": "history_lost", "after": 6}
         self.loss = TotalLoss(6, loss, dict(loss), told, requests)
+        self.followed = Followed("b1", "a loss", "loss_accepted", ["loss_accepted"], {})
         self.events = [
-            *(self.reread, self.admission, self.loss),
+            *(self.followed, self.reread, self.admission, self.loss),
             *(Opened(a, 0), Opened(b, 0), first, second, self.refused),
             request("spent", 1, conflicting=True),
             Attempt("first", "r", 1, 2, 200, acknowledgement([settled])),
@@ -176,6 +178,8 @@ LIES = [
     ("history", lambda r: setattr(r.reread, "verified", {"error": {"code": "receipt_invalid"}})),
     ("history", lambda r: (r.ledger.clear(), setattr(r.reread, "error", "503"))),
     ("outcasts", lambda r: setattr(r.admission, "found", "200")),
+    ("following", lambda r: setattr(r.followed, "code", None)),
+    ("following", lambda r: setattr(r.followed, "allowed", [None])),
     ("archive", lambda r: r.loss.requests.append([15.1, 8, 1, False])),
     ("archive", lambda r: r.loss.requests.append([1.0, 6, 1, False])),
     ("archive", lambda r: r.loss.recorded.update(completeness={"quorum": {}})),

@@ -34,7 +34,7 @@ class Load:
 
 def record(site: Site, directory: Path, load: Load, seconds: float | None) -> None:
     """Offers the load to a new ledger, for `seconds` or until a signal."""
-    session = Session(site, Writer(directory, "clients"), directory / "identities.pem")
+    session = Session(site, Writer(directory, "clients"), directory / "identities")
     _stop_on_signals(session)
     session.trust_current_identity()
     session.accounts = workload.first_accounts(site.banks())

@@ -11,7 +11,7 @@ from kedge import NewAccount
 from kedge.model import Json
 from kedge.transport import Broken, Connection, NotSent, Response
 from kedge_checker.clients.site import TIMEOUT, Site
-from kedge_checker.record import BROKEN, Request, Writer
+from kedge_checker.record import BROKEN, OPERATOR, Request, Writer
 
 
 @dataclass
@@ -19,19 +19,22 @@ class Session:
     site: Site
     record: Writer
     trusted: Path
-    """Every identity so far, so that a node that lives on under a retired one is heard too."""
+    """Each caller's identities so far, so that a node under a retired one is heard too."""
     stop: threading.Event = field(default_factory=threading.Event)
     accounts: list[NewAccount] = field(default_factory=list)
     recent: deque[tuple[Request, Json, int]] = field(default_factory=lambda: deque(maxlen=4))
     """The newest acknowledged requests, each with its first payment and seqno."""
 
     def trust_current_identity(self) -> None:
-        known = self.trusted.read_text() if self.trusted.exists() else ""
-        current = self.site.identity.read_text()
-        if current not in known:
-            draft = self.trusted.with_suffix(".new")
-            draft.write_text(known + current)
-            draft.replace(self.trusted)
+        self.trusted.mkdir(exist_ok=True)
+        for caller in (OPERATOR, *self.site.banks()):
+            file = self.trusted / caller
+            known = file.read_text() if file.exists() else ""
+            current = self.site.identity_of(caller).read_text()
+            if current not in known:
+                draft = file.with_suffix(".new")
+                draft.write_text(known + current)
+                draft.replace(file)
 
 
 @dataclass(frozen=True)
@@ -58,7 +61,7 @@ class Lines:
     def send(self, caller: str, node: str, path: str, body: Json | None = None) -> Exchange | None:
         """Makes one timed attempt. None means that nothing was sent."""
         if (caller, node) not in self._open:
-            credentials = self._session.site.credentials(caller, self._session.trusted)
+            credentials = self._session.site.credentials(caller, self._session.trusted / caller)
             self._open[caller, node] = Connection(node, credentials, self._timeout)
         start = time.monotonic()
         try:

@@ -38,10 +38,18 @@ class Site:
     def banks(self) -> list[str]:
         return sorted(path.stem for path in (self.keys / "banks").glob("*.key"))
 
+    def own_identity(self, bank: str) -> Path:
+        """Where a bank that follows by itself keeps the service's certificate."""
+        return self.keys / "banks" / f"{bank}.service"
+
+    def identity_of(self, caller: str) -> Path:
+        own = self.own_identity(caller)
+        return own if own.exists() else self.identity
+
     def credentials(self, caller: str, identity: Path | None = None) -> Credentials:
         folder = self.keys if caller == OPERATOR else self.keys / "banks"
         return Credentials(
-            identity or self.identity, folder / f"{caller}.pem", folder / f"{caller}.key"
+            identity or self.identity_of(caller), folder / f"{caller}.pem", folder / f"{caller}.key"
         )
 
     def operator(self, urls: list[str]) -> AbstractContextManager[Client]:

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 
 from kedge.model import Json
 from kedge_checker.faults import episodes, signers, tampering
+from kedge_checker.faults.followers import BY_ITSELF, EITHER_WAY, Outcomes
 from kedge_checker.faults.network import between
 from kedge_checker.faults.stage import Stage
 from kedge_checker.program import Stalled, finish
@@ -91,7 +92,7 @@ class Disasters:
         self._stage.crash(self._cluster.nodes)
         self._stage.roll_back(found)
         self._must_refuse("too_few_ledgers")
-        self._recover("recover from a bare majority", ["--disks-intact"])
+        self._recover("recover from a bare majority", ["--disks-intact"], banks=["disks_attested"])
 
     def retired_certificate(self) -> None:
         """Going on from the parent would drop what its successor has acknowledged."""
@@ -114,15 +115,19 @@ class Disasters:
             outcasts.note("the revoked operator's recovery", result.code, "not_admitted")
             self._stage.crash(self._cluster.nodes)
         self._cluster.copy_key(new, self._cluster.operator)
-        self._recover("recover just after keys were revoked")
+        try:
+            self._recover("recover just after keys were revoked")
+        except Stalled as stall:
+            outcasts.note("the new operator's recovery", stall, "done")
+            raise
 
     def replica_is_removed(self) -> None:
         """All die as the removal gets its 200. It comes back, and stays out of two recoveries."""
         node = self._stage.some_replicas(1)[0]
         self._stage.outcasts.remove(node)
         self._stage.crash(self._cluster.nodes)
-        for name in ("recover just after a removal", "recover beside a removed replica"):
-            report = self._recover(name)
+        for when, banks in (("just after", EITHER_WAY), ("again after", BY_ITSELF)):
+            report = self._recover(f"recover {when} a removal", banks=banks)
             self._cluster.start([node])
             self._stage.linger(1.5, 2.5)
             self._stage.outcasts.try_removed(node, report)
@@ -162,7 +167,7 @@ class Disasters:
     def disaster_in_a_change(self) -> None:
         with self._stage.amid_a_change_of_replicas():
             self._stage.crash(self._cluster.nodes)
-            self._recover("recover while replicas change")
+            self._recover("recover while replicas change", banks=EITHER_WAY)
 
     def two_operators(self) -> None:
         """Either command may lose and say so; then running it again finishes the job."""
@@ -206,6 +211,7 @@ class Disasters:
         how: str = "none",
         forged: dict[str, str] | None = None,
         interruptions: int = 0,
+        banks: Outcomes = BY_ITSELF,
     ) -> Json:
         anchor = signers.of_certificate(self._cluster.site.identity)
         with self._stage.fault(name, []):
@@ -218,4 +224,5 @@ class Disasters:
         self._stage.record.add(
             Restore("recovery", start, end, result.output, how, forged or {}, anchor, interruptions)
         )
+        self._stage.followers.catch_up(name, result.output["fingerprint"], banks)
         return result.output

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from kedge_checker.faults import disks, network, volumes
 from kedge_checker.faults.cluster import ARCHIVE, Cluster, Node, names, urls
+from kedge_checker.faults.followers import Followers
 from kedge_checker.faults.outcasts import Outcasts
 from kedge_checker.record import Fault, PowerLoss, Writer
 
@@ -33,6 +34,7 @@ class Stage:
     """The archive's files that were tampered with, each with its copy from before."""
 
     def __post_init__(self) -> None:
+        self.followers = Followers(self.cluster, self.record)
         self.outcasts = Outcasts(self.cluster, self.record, self.scratch / "revoked")
 
     @contextlib.contextmanager
@@ -48,6 +50,7 @@ class Stage:
                 cluster.start(cluster.nodes)
             yield
         finally:
+            self.followers.stop()
             cluster.kill(cluster.nodes)
             for volume in self._volumes.values():
                 volume.unmount()

@@ -48,6 +48,7 @@ def lose_every_disk(stage: Stage, collected: int) -> None:
             raise Stalled(f"{NAME}: no way back is named by {refusal}")
         after = int(offer[1])
         report = cluster.program.must(*recover, "--accept-loss-after", after)
+    stage.followers.catch_up(NAME, report["fingerprint"], ["loss_accepted"])
 
     with site.operator(site.replicas) as operator:
         recorded = operator.recoveries()[-1]

@@ -31,10 +31,11 @@ CHECKS: dict[str, Callable[[History], Check]] = {
     "receipts": restores.receipts_verify,
     "history": restores.history_stays_readable,
     "outcasts": restores.outcasts_stay_out,
+    "following": restores.banks_follow,
     "archive": restores.archive_is_enough,
     "progress": restores.service_returns,
 }
-NEED_NO_LEDGER = {"history", "outcasts", "progress"}
+NEED_NO_LEDGER = {"history", "outcasts", "following", "progress"}
 
 
 @dataclass

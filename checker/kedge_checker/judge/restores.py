@@ -8,6 +8,7 @@ from kedge_checker.judge.verdict import Check
 from kedge_checker.record import (
     ARCHIVE_LAG,
     Admission,
+    Followed,
     Refusal,
     Reread,
     Restore,
@@ -97,6 +98,13 @@ def outcasts_stay_out(history: History) -> Check:
     check = Check("A revoked key or a removed replica stays out, across recoveries")
     for admission in history.record.all(Admission):
         check.expect(admission.found == admission.due, admission)
+    return check
+
+
+def banks_follow(history: History) -> Check:
+    check = Check("A bank follows each recovery by itself, and stops if anything may be lost")
+    for followed in history.record.all(Followed):
+        check.expect(followed.code in followed.allowed, followed)
     return check
 
 

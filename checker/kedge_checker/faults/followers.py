@@ -1,0 +1,65 @@
+"""Banks that are never handed a certificate: each keeps its own current with `kedge follow`."""
+
+import shutil
+import subprocess
+import time
+from collections.abc import Collection
+
+from kedge_checker.faults import signers
+from kedge_checker.faults.cluster import Cluster
+from kedge_checker.program import PATIENCE, Stalled, finish
+from kedge_checker.record import Followed, Writer
+
+Outcomes = Collection[str | None]
+"""The codes with which a bank may stop, and None if it may follow by itself."""
+
+BY_ITSELF: Outcomes = (None,)
+EITHER_WAY: Outcomes = (None, "succession_invalid")
+"""A disaster between a change of replicas and its signatures may end in the manual way."""
+
+
+class Followers:
+    def __init__(self, cluster: Cluster, record: Writer) -> None:
+        self._cluster = cluster
+        self._site = cluster.site
+        self._record = record
+        self._running: dict[str, subprocess.Popen[bytes]] = {}
+
+    def start(self) -> None:
+        for bank in self._site.banks():
+            shutil.copy(self._site.identity, self._site.own_identity(bank))
+            self._running[bank] = self._cluster.program.start(*self._command(bank))
+
+    def stop(self) -> None:
+        for process in self._running.values():
+            process.kill()
+            process.communicate()
+
+    def catch_up(self, after: str, fingerprint: str, allowed: Outcomes) -> None:
+        """Waits until each bank has the certificate. One that stops is told its fingerprint."""
+        for bank in self._running:
+            stopped = self._wait(bank, after)
+            output = finish(self._running[bank]).output if stopped else {}
+            code = output.get("error", {}).get("code", "no code") if stopped else None
+            self._record.add(Followed(bank, after, code, list(allowed), output))
+            if stopped:
+                self._cluster.program.must(*self._command(bank), "--once", "--accept", fingerprint)
+                self._running[bank] = self._cluster.program.start(*self._command(bank))
+
+    def _wait(self, bank: str, after: str) -> bool:
+        """Whether the bank's follower stopped."""
+        current, deadline = signers.of_certificate(self._site.identity), time.monotonic() + PATIENCE
+        while self._running[bank].poll() is None:
+            if signers.of_certificate(self._site.own_identity(bank)) == current:
+                return False
+            if time.monotonic() > deadline:
+                raise Stalled(f"{bank} neither followed nor stopped after {after}")
+            time.sleep(0.02)
+        return True
+
+    def _command(self, bank: str) -> list[object]:
+        keys = self._site.credentials(bank)
+        return [
+            *("follow", "--url", ",".join(self._site.replicas), "--identity", keys.identity),
+            *("--cert", keys.certificate, "--key", keys.key),
+        ]
