@@ -4,6 +4,7 @@
 //! reaches the parser behind them, and then assert that nothing false was accepted.
 
 mod directory;
+mod lineage;
 mod messages;
 mod sample;
 mod signed;
@@ -19,7 +20,7 @@ pub struct Target {
     pub run: fn(&[u8]),
 }
 
-pub const TARGETS: [Target; 10] = [
+pub const TARGETS: [Target; 11] = [
     Target {
         name: "receipt",
         seeds: signed::receipts,
@@ -29,6 +30,11 @@ pub const TARGETS: [Target; 10] = [
         name: "sidecar",
         seeds: signed::sidecars,
         run: signed::sidecar,
+    },
+    Target {
+        name: "lineage",
+        seeds: lineage::seeds,
+        run: lineage::run,
     },
     Target {
         name: "leaf",

@@ -93,6 +93,9 @@ pub struct Status {
     pub progress: Option<Progress>,
     /// The scrub in progress.
     pub scrub: Option<Progress>,
+    /// Why the service should be recovered soon, although it is healthy.
+    #[serde(default)]
+    pub recovery_due: Option<String>,
     /// Faults in this node's memory or disk that it has found since it started, newest last.
     pub alarms: Vec<String>,
 }
@@ -134,6 +137,7 @@ impl Status {
             bytes_served: 0,
             progress: None,
             scrub: None,
+            recovery_due: None,
             alarms: Vec::new(),
         }
     }

@@ -6,6 +6,7 @@ pub mod init;
 mod node;
 pub mod presence;
 pub mod recover;
+pub mod removal;
 
 use crate::output::Output;
 

@@ -28,6 +28,7 @@ use tracing::info;
 
 use super::folder;
 use super::presence::Presence;
+use super::removal;
 use crate::output::{Output, Refusal};
 
 /// How long a predecessor that was just killed may keep the port or the data directory.
@@ -80,6 +81,7 @@ impl Arguments {
         let stop = crate::interruption()?;
         // A write past a file size limit must be an error, as on a full disk, and not a core dump.
         let _too_large = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
+        removal::check_not_erased(&config.name, &config.key)?;
         let key = NodeKey::load(&config.certificate, &config.key)?;
         // Held until the process ends, since threads may still be writing after `serve` returns.
         std::mem::forget(patiently(|| lock_data(&config.data)).await?);
@@ -92,6 +94,12 @@ impl Arguments {
             _ = api::serve(listener, key, node.service()) => None,
             () = async { stop.await; node.hand_over().await } => None,
             () = node.released(), if self.hold => None,
+            () = node.removed() => {
+                info!("{} has been removed, and erases its keys", config.name);
+                node.shut_down().await?;
+                presence.map(Presence::leave).transpose()?;
+                return removal::erase_keys(&config.key);
+            }
             failure = node.failed() => Some(failure),
         };
         presence.map(Presence::leave).transpose()?;
@@ -178,6 +186,13 @@ impl Node {
         let _ = tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await;
         if !matches!(self, Self::Replica(replica) if replica.is_held()) {
             std::future::pending().await
+        }
+    }
+
+    async fn removed(&self) {
+        match self {
+            Self::Replica(replica) => replica.removed().await,
+            Self::Mirror(_) => std::future::pending().await,
         }
     }
 

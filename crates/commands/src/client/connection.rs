@@ -86,6 +86,7 @@ impl Connection {
         let folder = self.dir.as_deref().map(Folder::new).transpose()?;
         let files = folder.map(|folder| folder.node(&node.name).keys());
         if let Some(files) = files.filter(|files| files.certificate.exists()) {
+            crate::admin::removal::check_not_erased(&node.name, &files.key)?;
             let found = files.fingerprint()?;
             anyhow::ensure!(
                 found == node.key,

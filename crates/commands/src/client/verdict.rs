@@ -28,7 +28,7 @@ impl Verdict {
             true => margin(&replicas),
             false => (stopped(&replicas), None),
         };
-        let sentences = [Some(words), of_mirrors(&mirrors), of_faults(nodes)];
+        let sentences = [Some(words), of_mirrors(&mirrors), of_faults(nodes), of_departures(nodes)];
         let sentences = sentences
             .into_iter()
             .chain(recoveries.into_iter().flatten().map(of_loss));
@@ -108,6 +108,12 @@ fn of_faults(nodes: &[Witness]) -> Option<String> {
     let is_alarmed = |node: &&Witness| node.status.is_some_and(|status| !status.alarms.is_empty());
     let alarmed = names(nodes.iter().filter(is_alarmed).map(|node| node.name));
     (!alarmed.is_empty()).then(|| format!("There are alarms on {alarmed}."))
+}
+
+fn of_departures(nodes: &[Witness]) -> Option<String> {
+    let mut confirming = nodes.iter().filter_map(Witness::confirming);
+    let why = confirming.find_map(|status| status.recovery_due.as_ref())?;
+    Some(format!("A recovery is due: {why}."))
 }
 
 fn of_loss(

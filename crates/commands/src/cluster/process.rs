@@ -22,6 +22,7 @@ use super::Cluster;
 use super::listing::{Listing, Node};
 use crate::admin::folder;
 use crate::admin::presence::{Holder, Presence};
+use crate::admin::removal;
 use crate::output::Refusal;
 
 const POLL: Duration = Duration::from_millis(2);
@@ -65,6 +66,7 @@ impl Cluster {
             .nodes
             .iter_mut()
             .filter(|node| names.contains(&node.name))
+            .filter(|node| !removal::is_erased(&self.folder.node(&node.name).keys().key))
         {
             node.pid = match self.stayer(&node.name).await? {
                 Some(holder) => Some(holder.pid.as_raw_pid().unsigned_abs()),

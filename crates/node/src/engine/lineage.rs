@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::{Change, Member, Reply, Request};
+use kedge_store::{Entry, Payload};
 use kedge_trust::{Anchor, Format, LineageRecords, Roster, RosterEntry, Signature, Signed};
 use tokio::time::sleep;
 
@@ -66,6 +67,33 @@ impl Engine {
         let directory = self.core.directory.load();
         let last = directory.lineage().last_roster()?;
         (last.identity == self.core.identity).then(|| last.clone())
+    }
+
+    /// Whether this replica has seen its own removal commit.
+    pub fn has_left(&self) -> bool {
+        let (core, own) = (&self.core, self.core.host.setup.key);
+        let directory = core.directory.load();
+        if directory.principal(&own).is_some() || core.clearance() != Clearance::Cleared {
+            return false;
+        }
+        let (applied, voters) = (core.applied.borrow().entry, core.log.window.read().quorum());
+        let is_change = |entry: &Entry| matches!(entry.payload, Payload::Members(_));
+        let rosters = directory.lineage().rosters_of(&core.identity);
+        !self.entries_after(applied).iter().any(is_change)
+            && succession::has_left(&own, &rosters, &voters)
+    }
+
+    /// Why the operator should recover although the service is healthy.
+    pub fn recovery_due(&self) -> Option<String> {
+        let directory = self.core.directory.load();
+        let rosters = directory.lineage().rosters_of(&self.core.identity);
+        let (first, last) = (rosters.first()?, rosters.last()?);
+        let left = succession::is_recovery_due(first, last)?;
+        Some(format!(
+            "{left} of the {} replicas that the certificate names have left, and the keys of a \
+             majority could lead banks away; run a recovery soon, which retires them",
+            first.replicas.len()
+        ))
     }
 
     pub fn sign_roster(&self, next: &Roster) -> Result<Signature, Refusal> {

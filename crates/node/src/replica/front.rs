@@ -53,6 +53,7 @@ impl Running {
             .filter(|(id, _)| membership.voters.iter().any(|set| set.contains(id)));
         status.voters = voters.map(|(_, member)| member.name.clone()).collect();
         status.voters.sort();
+        status.recovery_due = engine.recovery_due();
         status.role = if engine.is_leading() {
             Role::Leader
         } else {

@@ -152,6 +152,13 @@ impl Replica {
         failure.clone().expect("it was waited for")
     }
 
+    /// Waits until the replica has been removed, and nothing needs it or its keys any more.
+    pub async fn removed(&self) {
+        while !self.running().is_some_and(|now| now.engine.has_left()) {
+            tokio::time::sleep(std::time::Duration::from_millis(250)).await;
+        }
+    }
+
     /// Whether the replica was started on hold and no recovery has fenced it yet.
     pub fn is_held(&self) -> bool {
         matches!(**self.phase.load(), Phase::Held)

@@ -4,6 +4,7 @@ mod archive;
 mod copies;
 mod counting;
 mod disks;
+mod doctored;
 mod every_disk_lost;
 mod fences;
 mod history;

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 
 use crate::harness::{Cluster, Node, eventually, kedge};
 
-fn key_at(credentials: &Path) -> NodeKey {
+pub(super) fn key_at(credentials: &Path) -> NodeKey {
     NodeKey::load(
         &credentials.with_extension("pem"),
         &credentials.with_extension("key"),
@@ -20,7 +20,7 @@ fn key_at(credentials: &Path) -> NodeKey {
     .unwrap()
 }
 
-fn key_of(node: &Node) -> NodeKey {
+pub(super) fn key_of(node: &Node) -> NodeKey {
     key_at(&node.data.with_file_name("node"))
 }
 
@@ -30,7 +30,7 @@ fn identity(cluster: &Cluster) -> Fingerprint {
         .fingerprint()
 }
 
-fn ask<T: DeserializeOwned>(caller: &NodeKey, node: &Node, call: &TypedCall<T>) -> Result<T, Code> {
+pub(super) fn ask<T: DeserializeOwned>(caller: &NodeKey, node: &Node, call: &TypedCall<T>) -> Result<T, Code> {
     ask_within(Duration::from_secs(20), caller, node, call)
 }
 
@@ -75,10 +75,11 @@ fn assert_has_no_right(cluster: &Cluster, caller: &NodeKey, node: &Node) {
 fn the_service_key_goes_to_the_identitys_replicas_and_to_nobody_else() {
     let cluster = Cluster::up("--replicas 4 --banks 1 --mirrors 1");
     let replaced = cluster.node("replica4");
+    // It is down, and so keeps its keys.
+    replaced.kill();
     kedge("replica remove replica4")
         .with("--dir", cluster.dir())
         .ok();
-    replaced.kill();
     cluster.command("recover").ok();
     let (replicas, replaced) = (&cluster.replicas()[..3], key_of(&replaced));
     let (bank, operator) = (

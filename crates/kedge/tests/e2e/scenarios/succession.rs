@@ -9,7 +9,7 @@ use kedge_trust::{
 };
 use reqwest::Identity;
 use reqwest::blocking::Client;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::busy_cluster;
 use crate::harness::{Caller, Cluster, Node, Witness, eventually, kedge};
@@ -341,7 +341,14 @@ fn the_first_certificate_leads_through_a_move_of_every_replica() {
         eventually("history is filled in", || {
             (cluster.wait_open(&new)["history_complete"] == true).then_some(())
         });
-        old.kill();
+        old.wait_gone();
+        let mut files = fs::read_dir(beside(&old, ".")).unwrap().flatten();
+        let is_key = |text: String| text.contains("PRIVATE KEY");
+        assert!(!files.any(|file| fs::read_to_string(file.path()).is_ok_and(is_key)));
+        let again = kedge("replica add").arg(&old.name).with("--dir", cluster.dir());
+        assert_eq!(again.refused().code, "key_invalid");
+        let verdict = kedge("status").with("--dir", cluster.dir()).ok()["verdict"].to_string();
+        assert!(verdict.contains("A recovery is due"), "{verdict}");
         old.empty_disk();
     }
     let (node, new) = (
@@ -355,6 +362,28 @@ fn the_first_certificate_leads_through_a_move_of_every_replica() {
     cluster.crash();
     assert_eq!(cluster.command("recover").ok()["followed"], true);
     assert_eq!(names(&follows(&cluster, &node, &held)), new);
+    assert!(cluster.wait_open(&node)["recovery_due"].is_null());
     witness.move_to(new.map(|name| cluster.node(name).url).into());
+    witness.check();
+}
+
+#[test]
+fn a_disaster_in_the_middle_of_a_change_of_replicas_is_followed() {
+    let (cluster, witness) = busy_cluster(4);
+    let held = anchor_in(&cluster.identity());
+    for (old, delay_ms) in cluster.replicas().iter().zip([0, 40, 80, 120]) {
+        let new = cluster.command("add").ok();
+        let changes = [
+            json!({"add_replica": new}),
+            json!({"remove_replica": {"name": old.name}}),
+        ];
+        witness.operate("/v1/directory", &json!({ "changes": changes }));
+        std::thread::sleep(std::time::Duration::from_millis(100 + delay_ms));
+        cluster.crash();
+        let report = cluster.command("recover").ok();
+        assert_eq!(report["followed"], true, "{report}");
+        let roster = follows(&cluster, &cluster.node(new["name"].as_str().unwrap()), &held);
+        witness.move_to(roster.replicas.into_iter().map(|one| one.url).collect());
+    }
     witness.check();
 }

@@ -1,0 +1,44 @@
+//! The keys of a replica that has been removed.
+//!
+//! Machines are replaced one by one, and their keys add up to a majority of an old roster, which a
+//! bank that has seen no later one would follow. So a replica that has left keeps none.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, bail};
+use kedge_node::host::{KeyFolder, Vault};
+use kedge_trust::{Code, Fingerprint};
+
+use super::folder;
+use crate::output::Refusal;
+
+/// What takes the place of the node's own key.
+const ERASED: &str = "This replica was removed from the service, and erased its keys.\n";
+const NO_IDENTITY: Fingerprint = Fingerprint([0; 32]);
+
+/// Erases the node's own key at `key`, and the service keys beside it.
+pub fn erase_keys(key: &Path) -> anyhow::Result<()> {
+    let erase = || {
+        let folder = key.parent().context("the key's path has no folder")?;
+        KeyFolder(folder.into()).keep_only(&NO_IDENTITY)?;
+        folder::replace(&fs::canonicalize(key)?, ERASED)
+    };
+    erase().with_context(|| format!("this replica was removed; erase {} by hand", key.display()))
+}
+
+pub fn is_erased(key: &Path) -> bool {
+    fs::read(key).is_ok_and(|text| text == ERASED.as_bytes())
+}
+
+/// Refuses the node `name` if it has erased its key.
+pub fn check_not_erased(name: &str, key: &Path) -> anyhow::Result<()> {
+    if is_erased(key) {
+        let message = format!(
+            "{name} was removed from the service, and erased its keys. To use its machine again, \
+             prepare it under a new name with `kedge init --add`"
+        );
+        bail!(Refusal::new(Code::KeyInvalid, message));
+    }
+    Ok(())
+}

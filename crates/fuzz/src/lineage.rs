@@ -1,0 +1,48 @@
+//! Replies to `GET /v1/succession`, which any node may send.
+
+use std::sync::LazyLock;
+
+use kedge_trust::{Anchor, Lineage, LineageRecords, Roster};
+use serde::Deserialize;
+
+use crate::{pick, picking};
+
+#[derive(Deserialize)]
+struct Case {
+    verdict: String,
+    held: String,
+    pinned: Option<Roster>,
+    lineage: Lineage,
+}
+
+/// The golden cases that a caller follows.
+static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
+    let lines = include_str!("../../trust/tests/golden/successions.jsonl").lines();
+    let cases = lines.map(|line| serde_json::from_str::<Case>(line).unwrap());
+    cases.filter(|case| case.verdict == "follows").collect()
+});
+
+/// In postcard, where a changed byte reaches the verifier more often than in JSON and hex.
+pub fn seeds() -> Vec<Vec<u8>> {
+    picking((CASES.iter()).map(|case| postcard::to_stdvec(&case.lineage).unwrap()))
+}
+
+/// No input leads to a roster that the true replicas did not sign for.
+pub fn run(input: &[u8]) {
+    let Some((case, bytes)) = pick(&CASES, input) else {
+        return;
+    };
+    let parsed = postcard::from_bytes(bytes).ok();
+    let Some(lineage): Option<Lineage> = parsed.or_else(|| serde_json::from_slice(bytes).ok())
+    else {
+        return;
+    };
+    let held = Anchor::from_pem(case.held.as_bytes()).unwrap();
+    if let Ok(followed) = lineage.follow(&held, case.pinned.as_ref()) {
+        let mut true_ones = CASES.iter().flat_map(|case| &case.lineage.rosters);
+        assert!(true_ones.any(|one| one.statement == *followed.roster()));
+        assert_eq!(followed.roster().identity, followed.anchor().fingerprint());
+    }
+    let _ = (lineage.accept(&held), lineage.since(held.fingerprint()));
+    LineageRecords::default().complete(&held, &lineage);
+}
