@@ -1,9 +1,10 @@
-//! Puts successions and changes of the roster into the ledger.
+//! Puts successions and changes of the roster into the ledger, and dismisses the replicas that left.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use kedge_books::{Change, Member, Reply, Request};
 use kedge_store::{Entry, Payload};
 use kedge_trust::{Anchor, Format, LineageRecords, Roster, RosterEntry, Signature, Signed};
@@ -11,7 +12,7 @@ use tokio::time::sleep;
 
 use super::Engine;
 use crate::Refusal;
-use crate::protocol::{Request as _, SignRoster};
+use crate::protocol::{Dismiss, Request as _, SignRoster};
 use crate::recovery::gather;
 use crate::rules::clearance::Clearance;
 use crate::rules::succession;
@@ -19,7 +20,8 @@ use crate::rules::succession;
 /// A leader records at once what it has noted. The others give it this long.
 const INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-const SIGN_TIMEOUT: Duration = Duration::from_secs(1);
+const DISMISS_INTERVAL: Duration = Duration::from_millis(250);
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The changes that take the records from `known` to `all`.
 pub fn changes_between(known: &LineageRecords, all: &LineageRecords) -> Vec<Change> {
@@ -50,6 +52,24 @@ pub async fn run(engine: Arc<Engine>) {
     }
 }
 
+/// Tells each replica that has left, once. It may have heard nothing since the voters began to change.
+pub async fn dismiss(engine: Arc<Engine>) {
+    let (call, mut told) = (&Dismiss.under(engine.core.identity), BTreeSet::new());
+    loop {
+        sleep(DISMISS_INTERVAL).await;
+        if engine.core.clearance() != Clearance::Cleared {
+            continue;
+        }
+        let mut due = engine.dismissible();
+        due.retain(|member| told.insert(member.key));
+        let tell = async |member: Member| {
+            let connection = engine.core.host.connection(&member);
+            connection.ask(call, CALL_TIMEOUT).await
+        };
+        join_all(due.into_iter().map(tell)).await;
+    }
+}
+
 impl Engine {
     fn unrecorded(&self) -> Option<Vec<Change>> {
         let (core, durable_state) = (&self.core, self.core.host.durable_state.get());
@@ -69,18 +89,24 @@ impl Engine {
         (last.identity == self.core.identity).then(|| last.clone())
     }
 
-    /// Whether this replica has seen its own removal commit.
-    pub fn has_left(&self) -> bool {
-        let (core, own) = (&self.core, self.core.host.setup.key);
-        let directory = core.directory.load();
-        if directory.principal(&own).is_some() || core.clearance() != Clearance::Cleared {
-            return false;
-        }
-        let (applied, voters) = (core.applied.borrow().entry, core.log.window.read().quorum());
+    /// The replicas that the committed roster and directory have dropped.
+    pub fn departed(&self) -> Vec<Member> {
+        let directory = self.core.directory.load();
+        let rosters = directory.lineage().rosters_of(&self.core.identity);
+        let listed = Vec::from_iter(directory.replicas().map(RosterEntry::from));
+        let departed = succession::departed(&rosters, &listed).into_iter().cloned();
+        (departed.map(|RosterEntry { name, url, key }| Member { name, url, key })).collect()
+    }
+
+    /// Those of them that no majority can need any more.
+    fn dismissible(&self) -> Vec<Member> {
+        let (mut departed, applied) = (self.departed(), self.core.applied.borrow().entry);
+        departed.retain(|member| !self.is_member(&member.key));
         let is_change = |entry: &Entry| matches!(entry.payload, Payload::Members(_));
-        let rosters = directory.lineage().rosters_of(&core.identity);
-        !self.entries_after(applied).iter().any(is_change)
-            && succession::has_left(&own, &rosters, &voters)
+        if departed.is_empty() || self.entries_after(applied).iter().any(is_change) {
+            return Vec::new();
+        }
+        departed
     }
 
     /// Why the operator should recover although the service is healthy.
@@ -115,7 +141,7 @@ impl Engine {
             let connection = host.connection(&member);
             let signature = match member.key == host.setup.key {
                 true => self.sign_roster(&next),
-                false => connection.ask(call, SIGN_TIMEOUT).await,
+                false => connection.ask(call, CALL_TIMEOUT).await,
             };
             (connection.id(), signature)
         };

@@ -162,6 +162,7 @@ impl Engine {
         tasks.spawn(listing::run(engine.clone()));
         tasks.spawn(members::run(engine.clone()));
         tasks.spawn(super::lineage::run(engine.clone()));
+        tasks.spawn(super::lineage::dismiss(engine.clone()));
         tasks.spawn(attest::run(engine.clone()));
         tasks.spawn(skip_unreadable(engine.clone()).map(drop));
         tasks.spawn(watch_raft(engine.clone()));

@@ -28,6 +28,7 @@ requests! {
         Confirm(Confirm) -> EntryId,
         Evidence(OwnEvidence) -> Option<Evidence>,
         SignRoster(SignRoster) -> Signature,
+        Dismiss(Dismiss) -> (),
     }
 }
 
@@ -102,6 +103,10 @@ pub struct Acknowledgement {
 /// Asks for a commit point that covers everything acknowledged before this call.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Confirm;
+
+/// Tells a replica that was removed that the voters have changed, so that it may erase its keys.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Dismiss;
 
 /// Asks the replica to sign the next roster with its own key.
 #[derive(Debug, Serialize, Deserialize)]

@@ -7,6 +7,8 @@ use futures::FutureExt;
 use kedge_books::Member;
 use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Code, Lineage, Signature};
+use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use super::contacts::{Contacts, Round, STALL_TIMEOUT, WATCH_INTERVAL, are_enough, id_of};
 use super::fenced::Fenced;
@@ -158,22 +160,35 @@ impl<'a> NewReplicas<'a> {
     ) -> Result<(), Refusal> {
         let (contacts, installed) = (self.contacts, self.installs.got.ids());
         let first = installed.first().copied();
+        let step = |id: ReplicaId| Open {
+            certificate: anchor.pem().into(),
+            first: Some(id) == first,
+            lineage: lineage.cloned(),
+        };
+        let missed = Mutex::new(BTreeSet::new());
         let open_one = |id: ReplicaId| {
-            let step = Open {
-                certificate: anchor.pem().into(),
-                first: Some(id) == first,
-                lineage: lineage.cloned(),
-            };
+            let (step, missed) = (step(id), &missed);
             async move {
                 let opening = async {
-                    contacts.ask(id, step).await.1?;
-                    contacts
-                        .call(id, &AwaitOpen.under(anchor.fingerprint()))
-                        .await
+                    let handed = contacts.ask(id, step).await.1;
+                    handed.inspect_err(|_| _ = missed.lock().insert(id))?;
+                    contacts.call(id, &AwaitOpen.under(anchor.fingerprint())).await
                 };
                 (id, opening.await)
             }
             .boxed()
+        };
+        // One that was restarting just then may be needed for the others' roll call.
+        let hand_over_again = async {
+            loop {
+                sleep(STALL_TIMEOUT).await;
+                let back = &contacts.live(STALL_TIMEOUT) & &missed.lock();
+                for id in back {
+                    if contacts.ask(id, step(id)).await.1.is_ok() {
+                        missed.lock().remove(&id);
+                    }
+                }
+            }
         };
         let ids = self.members.iter().map(id_of);
         let mut opens = Asking::new(
@@ -183,7 +198,11 @@ impl<'a> NewReplicas<'a> {
         // One replica that has applied an entry of the new epoch shows that a majority committed it.
         // One that a rival has fenced ends the wait too, since the others may then never open.
         let is_outbid = |got: &Gathered<_>| got.refusals.values().any(Refusal::is_superseded);
-        (self.beside(opens.until(|got| !got.answers.is_empty() || is_outbid(got)))).await;
+        tokio::select! {
+            biased;
+            () = self.beside(opens.until(|got| !got.answers.is_empty() || is_outbid(got))) => {}
+            () = hand_over_again => {}
+        }
         stopwatch.lap("open");
 
         let grace = (stopwatch.total() / 8).clamp(OPEN_GRACE.0, OPEN_GRACE.1);

@@ -31,7 +31,8 @@ pub fn grounds(fenced: &Fenced, minted: &Minted, attested: Vec<Signature>) -> Op
         reports: fenced.signed_reports(),
         installation: Signed {
             statement: minted.installation.statement.clone(),
-            signatures: attested,
+            // The minter may have failed since, and its word is needed.
+            signatures: [attested, minted.installation.signatures.clone()].concat(),
         },
     })
 }

@@ -10,7 +10,7 @@ use kedge_trust::Fingerprint;
 use super::{Replica, Running, files, loss, planned_stop};
 use crate::Refusal;
 use crate::protocol::{
-    Append, AskHoldings, AskOperators, AskReplay, Call, CallRoll, Compare, Confirm, FetchEntries,
+    Append, AskHoldings, AskOperators, AskReplay, Call, CallRoll, Compare, Confirm, Dismiss, FetchEntries,
     FetchKey, FileCall, LeaveToken, OwnEvidence, Permit, PreVote, Promise, Reach, Redeem,
     ReplicaCall, Reply, ReportLoss, Request, Roll, ServiceCall, SignRoster, Submit, TakeOver,
     VoteAsked, Vouch,
@@ -224,6 +224,14 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
             .await))
         }
         ServiceCall::SignRoster(SignRoster(next)) => SignRoster::reply(engine.sign_roster(&next)),
+        ServiceCall::Dismiss(_) => {
+            // On a peer's word alone, a thief of one key could have every other key erased.
+            let own = replica.host.setup.key;
+            if engine.departed().iter().any(|member| member.key == own) {
+                replica.dismissed.cancel();
+            }
+            Dismiss::reply(Ok(()))
+        }
         ServiceCall::Confirm(_) => Confirm::reply(engine.confirm().await),
         ServiceCall::Evidence(OwnEvidence(seqno)) => OwnEvidence::reply(Ok(engine
             .seal_progress

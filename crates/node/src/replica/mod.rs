@@ -90,6 +90,7 @@ pub struct Replica {
     /// What the supervisor is doing.
     job: Mutex<SupervisorJob>,
     stopping: CancellationToken,
+    dismissed: CancellationToken,
     supervisor: TaskTracker,
 }
 
@@ -118,6 +119,7 @@ impl Replica {
             orders,
             job: Mutex::default(),
             stopping: CancellationToken::new(),
+            dismissed: CancellationToken::new(),
             supervisor: TaskTracker::new(),
             host,
         });
@@ -154,9 +156,7 @@ impl Replica {
 
     /// Waits until the replica has been removed, and nothing needs it or its keys any more.
     pub async fn removed(&self) {
-        while !self.running().is_some_and(|now| now.engine.has_left()) {
-            tokio::time::sleep(std::time::Duration::from_millis(250)).await;
-        }
+        self.dismissed.cancelled().await;
     }
 
     /// Whether the replica was started on hold and no recovery has fenced it yet.

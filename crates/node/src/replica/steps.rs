@@ -199,6 +199,9 @@ impl Replica {
             return Err(interrupted(&self.host));
         }
         let judgement = self.sign_succession(identity, &step);
+        if let (Err(doubt), Some(_)) = (&judgement.signature, &step.successor.grounds) {
+            tracing::info!("recording a successor without signing for it: {doubt}");
+        }
         self.host.durable_state.update(|durable_state| {
             durable_state.check_current(&identity)?;
             let fence = durable_state.fences.entry(identity).or_default();

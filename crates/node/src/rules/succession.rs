@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_store::{EntryId, ReplicaId};
-use kedge_trust::{Completeness, Fingerprint, Hash, Roster, RosterEntry, Seqno, Term, majority};
+use kedge_trust::{Completeness, Hash, Roster, RosterEntry, Seqno, Term, majority};
 use serde::{Deserialize, Serialize};
 
 use super::choice;
@@ -215,13 +215,13 @@ pub fn may_sign_roster(current: &Roster, next: &Roster, listed: &[RosterEntry]) 
         && !listed.iter().any(is_dropped)
 }
 
-/// Whether the replica `own`, which the directory no longer lists, has left for good, by the
-/// identity's committed `rosters` and `voters`. Until the voters have changed, the others may need it for a majority.
-pub fn has_left(own: &Fingerprint, rosters: &[&Roster], voters: &Quorum) -> bool {
-    let names_it = |roster: &&Roster| roster.keys().contains(own);
-    rosters.iter().any(names_it)
-        && !rosters.last().is_some_and(names_it)
-        && !voters.contains(&ReplicaId::of(own))
+/// The replicas that an identity's committed `rosters` once named, and that neither the last of them
+/// nor the directory, which has those `listed`, names now.
+pub fn departed<'a>(rosters: &[&'a Roster], listed: &[RosterEntry]) -> Vec<&'a RosterEntry> {
+    let last = rosters.last().into_iter().flat_map(|last| &last.replicas);
+    let mut seen = BTreeSet::from_iter(last.chain(listed).map(|entry| entry.key));
+    let newest_first = rosters.iter().rev().flat_map(|roster| &roster.replicas);
+    newest_first.filter(|entry| seen.insert(entry.key)).collect()
 }
 
 /// How many of the certificate's roster have left, if one more would make them a majority of it.
