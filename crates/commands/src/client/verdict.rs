@@ -28,7 +28,12 @@ impl Verdict {
             true => margin(&replicas),
             false => (stopped(&replicas), None),
         };
-        let sentences = [Some(words), of_mirrors(&mirrors), of_faults(nodes), of_departures(nodes)];
+        let sentences = [
+            Some(words),
+            of_mirrors(&mirrors),
+            of_faults(nodes),
+            of_departures(nodes),
+        ];
         let sentences = sentences
             .into_iter()
             .chain(recoveries.into_iter().flatten().map(of_loss));

@@ -172,7 +172,9 @@ impl<'a> NewReplicas<'a> {
                 let opening = async {
                     let handed = contacts.ask(id, step).await.1;
                     handed.inspect_err(|_| _ = missed.lock().insert(id))?;
-                    contacts.call(id, &AwaitOpen.under(anchor.fingerprint())).await
+                    contacts
+                        .call(id, &AwaitOpen.under(anchor.fingerprint()))
+                        .await
                 };
                 (id, opening.await)
             }

@@ -10,10 +10,10 @@ use kedge_trust::Fingerprint;
 use super::{Replica, Running, files, loss, planned_stop};
 use crate::Refusal;
 use crate::protocol::{
-    Append, AskHoldings, AskOperators, AskReplay, Call, CallRoll, Compare, Confirm, Dismiss, FetchEntries,
-    FetchKey, FileCall, LeaveToken, OwnEvidence, Permit, PreVote, Promise, Reach, Redeem,
-    ReplicaCall, Reply, ReportLoss, Request, Roll, ServiceCall, SignRoster, Submit, TakeOver,
-    VoteAsked, Vouch,
+    Append, AskHoldings, AskOperators, AskReplay, Call, CallRoll, Compare, Confirm, Dismiss,
+    FetchEntries, FetchKey, FileCall, LeaveToken, OwnEvidence, Permit, PreVote, Promise, Reach,
+    Redeem, ReplicaCall, Reply, ReportLoss, Request, Roll, ServiceCall, SignRoster, Submit,
+    TakeOver, VoteAsked, Vouch,
 };
 use crate::rules::clearance::Clearance;
 use crate::rules::planned_stop::Deposit;

@@ -221,7 +221,9 @@ pub fn departed<'a>(rosters: &[&'a Roster], listed: &[RosterEntry]) -> Vec<&'a R
     let last = rosters.last().into_iter().flat_map(|last| &last.replicas);
     let mut seen = BTreeSet::from_iter(last.chain(listed).map(|entry| entry.key));
     let newest_first = rosters.iter().rev().flat_map(|roster| &roster.replicas);
-    newest_first.filter(|entry| seen.insert(entry.key)).collect()
+    newest_first
+        .filter(|entry| seen.insert(entry.key))
+        .collect()
 }
 
 /// How many of the certificate's roster have left, if one more would make them a majority of it.

@@ -129,6 +129,7 @@ fn replicas_are_added_replaced_and_removed_while_payments_flow() {
         let after = voters(&replace);
         assert!(after.len() == 4 && !after.contains(&leader), "{after:?}");
         assert_eq!(voters(&replace), after);
+        cluster.node(&leader).wait_gone();
 
         cluster.node(&after[0]).kill();
         assert_eq!(voters(&format!("replica remove {}", after[0])), after[1..]);
@@ -146,7 +147,7 @@ fn replicas_are_added_replaced_and_removed_while_payments_flow() {
             .iter()
             .filter(|node| node["error"].is_object())
             .count(),
-        1,
+        2,
         "{nodes}"
     );
 }

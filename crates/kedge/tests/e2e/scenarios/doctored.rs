@@ -50,7 +50,10 @@ impl Command<'_> {
 
     /// Has every replica install a successor that ends with the log of the one at `holder`.
     fn mint(&self, ballot: Ballot, reports: &[DiskReport], holder: usize) -> Successor {
-        let (members, log) = (self.members(), reports[holder].log_summary.as_ref().unwrap());
+        let (members, log) = (
+            self.members(),
+            reports[holder].log_summary.as_ref().unwrap(),
+        );
         let prepare = Prepare {
             anchor: self.anchor.pem().into(),
             ballot,
@@ -75,7 +78,10 @@ impl Command<'_> {
             minted: minted.clone(),
             minter: members[0].clone(),
         };
-        let attested = self.nodes.iter().flat_map(|node| self.ask(node, install.clone()));
+        let attested = self
+            .nodes
+            .iter()
+            .flat_map(|node| self.ask(node, install.clone()));
         let rosters = &minted.lineage.rosters;
         let grounds = Grounds {
             link: minted.lineage.links[0].clone(),

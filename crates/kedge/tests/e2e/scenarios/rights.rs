@@ -30,7 +30,11 @@ fn identity(cluster: &Cluster) -> Fingerprint {
         .fingerprint()
 }
 
-pub(super) fn ask<T: DeserializeOwned>(caller: &NodeKey, node: &Node, call: &TypedCall<T>) -> Result<T, Code> {
+pub(super) fn ask<T: DeserializeOwned>(
+    caller: &NodeKey,
+    node: &Node,
+    call: &TypedCall<T>,
+) -> Result<T, Code> {
     ask_within(Duration::from_secs(20), caller, node, call)
 }
 

@@ -345,7 +345,9 @@ fn the_first_certificate_leads_through_a_move_of_every_replica() {
         let mut files = fs::read_dir(beside(&old, ".")).unwrap().flatten();
         let is_key = |text: String| text.contains("PRIVATE KEY");
         assert!(!files.any(|file| fs::read_to_string(file.path()).is_ok_and(is_key)));
-        let again = kedge("replica add").arg(&old.name).with("--dir", cluster.dir());
+        let again = kedge("replica add")
+            .arg(&old.name)
+            .with("--dir", cluster.dir());
         assert_eq!(again.refused().code, "key_invalid");
         let verdict = kedge("status").with("--dir", cluster.dir()).ok()["verdict"].to_string();
         assert!(verdict.contains("A recovery is due"), "{verdict}");
@@ -382,7 +384,11 @@ fn a_disaster_in_the_middle_of_a_change_of_replicas_is_followed() {
         cluster.crash();
         let report = cluster.command("recover").ok();
         assert_eq!(report["followed"], true, "{report}");
-        let roster = follows(&cluster, &cluster.node(new["name"].as_str().unwrap()), &held);
+        let roster = follows(
+            &cluster,
+            &cluster.node(new["name"].as_str().unwrap()),
+            &held,
+        );
         witness.move_to(roster.replicas.into_iter().map(|one| one.url).collect());
     }
     witness.check();
