@@ -19,3 +19,9 @@ A replica believed any configured peer's answer to the roll, and admitted whomev
 - A removed replica keeps the key, and can sign any grant. Those that know of its removal ignore it. Only a recovery closes that for good.
 
 A mirror has the same trap: a snapshot's directory may be an earlier identity's. It asks for no commit point until it has executed a block that the anchor signed.
+
+## The way in that was missed
+
+One seed of the simulation later showed a replaced replica with a peer's rights for 92 ms. The rights were as designed: the newest membership named it. The new leader had put it there. It makes the membership follow the directory, and did so as soon as it had a majority, while its directory was still the parent's. Any restart has the same gap, since a replica applies its open segment only once that is known to be committed.
+
+With disks that take up to 100 ms, all 8 seeds failed, and each ended with the service stopped by a false report of a loss. A leader now edits the membership only once it has applied an entry of its own term (`Committed::may_set_members`).

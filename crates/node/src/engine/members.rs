@@ -44,9 +44,12 @@ async fn next_change(engine: &Engine, now: &Membership) -> Option<ChangeMembers<
     if now.voters.len() > 1 {
         return Some(ChangeMembers::ReplaceAllVoters(raw(voters)));
     }
-    let directory = engine.core.directory.load_full();
-    let wanted: BTreeMap<_, _> = directory
-        .replicas()
+    let (own, listed) = engine.committed_replicas();
+    if !own.may_set_members(engine.leads()?.term) {
+        return None;
+    }
+    let wanted: BTreeMap<_, _> = listed
+        .iter()
         .map(|member| (ReplicaId::of(&member.key), member))
         .collect();
     let added = wanted

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use kedge_books::{Block, Directory, Member};
 use kedge_store::{EntryId, Index};
-use kedge_trust::{Anchor, BlockHeader, Fingerprint, Grant, Seqno};
+use kedge_trust::{Anchor, BlockHeader, Fingerprint, Grant, Seqno, Term};
 
 use super::clearance::Clearance;
 
@@ -49,6 +49,15 @@ impl Committed {
     /// Until the opening is applied, the directory is the parent identity's.
     fn is_own(&self) -> bool {
         self.entry.is_some_and(|entry| entry.index >= OPENING_BLOCK)
+    }
+
+    /// Whether the leader of `term` may make Raft's membership follow this directory. It must have
+    /// applied an entry of its own, and so all that was committed before it.
+    ///
+    /// A recovery replaces a replica. The new leader has a majority before it has applied the
+    /// opening, finds the replica in the parent's directory, and makes it a member again.
+    pub fn may_set_members(&self, term: Term) -> bool {
+        self.entry.is_some_and(|entry| entry.term == term)
     }
 }
 

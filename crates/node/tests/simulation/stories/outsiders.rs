@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;
-use crate::world::{SECOND, World};
+use crate::world::{SECOND, Shape, World};
 
 const REPLACED: usize = 3;
 
@@ -156,6 +156,32 @@ fn a_replaced_replica_that_poses_as_the_leader_gets_no_right_and_no_key() {
         world.start([1]);
         world.until_open([1]);
         world.until_acknowledged(10);
+        assert_eq!(*breaches.lock(), [""; 0]);
+    });
+}
+
+/// On slow disks a leader has its majority long before it has applied its epoch's opening.
+#[test]
+fn a_new_leader_never_takes_back_a_replica_that_its_directory_has_yet_to_drop() {
+    for_seeds(SEEDS, |seed| {
+        let shape = Shape {
+            disk_time: SECOND / 10,
+            ..Shape::of(4)
+        };
+        let mut world = World::new(seed, shape);
+        world.until_acknowledged(1);
+        world.come_to_rest();
+        let retired = (world.machines[REPLACED].vault).get(&world.anchor().fingerprint());
+        let kept = world.machines[..REPLACED].iter();
+        let kept = kept.map(|one| one.member.clone()).collect();
+        world.recover(|plan| plan.replicas = Some(kept)).unwrap();
+        let breaches = Breaches::default();
+        world.take_over_the_replaced_machine(&retired.unwrap(), &breaches);
+        for _ in 0..3 {
+            (0..REPLACED).for_each(|place| world.machines[place].kill());
+            world.start(0..REPLACED);
+            world.until_open(0..REPLACED);
+        }
         assert_eq!(*breaches.lock(), [""; 0]);
     });
 }
