@@ -209,11 +209,7 @@ impl ArchiveWorker {
         let name = wanted.segment.name();
         if job == Job::Drop {
             // No signature covers entries' ids, so only the very same bytes stand in for the disk's.
-            let mut own = examine_own(history, wanted, false)?;
-            if matches!((&own, &found), (Found::Good(own), Found::Good(theirs)) if own != theirs) {
-                own = examine_own(history, wanted, true)?;
-            }
-            match (own, &found) {
+            match (examine_own(history, wanted)?, &found) {
                 (Found::Good(own), Found::Good(theirs)) if own != theirs => found = Found::Damaged,
                 (Found::Good(_) | Found::Absent, _) => {}
                 (Found::Damaged, _) => {

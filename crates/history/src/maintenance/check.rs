@@ -10,7 +10,7 @@ use kedge_books::{Delta, parties};
 use kedge_ledger::{SegmentCopy, WholeFile};
 use kedge_store::{Entry, FileSource, Index, Manifest, Parts, Sealed, Stripe, Stripes, TILE};
 use kedge_trust::merkle::{CompactRange, Frontier};
-use kedge_trust::{BlockHeader, Chain, Evidence, Hash, PublicKey, Seqno};
+use kedge_trust::{BlockHeader, Chain, Evidence, Hash, Seqno};
 
 use super::backlog::Wanted;
 use crate::{Error, History};
@@ -32,32 +32,7 @@ pub(super) fn examine(
     source: Arc<dyn FileSource>,
 ) -> Result<Found, Error> {
     let name = wanted.segment.name();
-    found(read_checked(
-        history,
-        wanted,
-        &SegmentCopy { source, name },
-        true,
-    ))
-}
-
-/// Reads and checks the disk's own copy. Rot forges no signature, so those are checked only if it
-/// `is_doubted`; and always before it is copied anywhere, or preferred to another copy.
-pub(super) fn examine_own(
-    history: &History,
-    wanted: &Wanted,
-    is_doubted: bool,
-) -> Result<Found, Error> {
-    let (source, name) = (history.disk().clone() as _, wanted.segment.name());
-    found(read_checked(
-        history,
-        wanted,
-        &SegmentCopy { source, name },
-        is_doubted,
-    ))
-}
-
-fn found(read: Result<Bytes, Error>) -> Result<Found, Error> {
-    match read {
+    match read_checked(history, wanted, &SegmentCopy { source, name }) {
         Ok(bytes) => Ok(Found::Good(bytes)),
         Err(error) if error.is_absent() => Ok(Found::Absent),
         Err(error @ Error::Storage { .. }) => Err(error),
@@ -68,6 +43,11 @@ fn found(read: Result<Bytes, Error>) -> Result<Found, Error> {
     }
 }
 
+/// Reads and checks the disk's own copy.
+pub(super) fn examine_own(history: &History, wanted: &Wanted) -> Result<Found, Error> {
+    examine(history, wanted, history.disk().clone())
+}
+
 /// The first good copy on `sources`.
 pub(super) fn fetch(
     history: &History,
@@ -76,7 +56,7 @@ pub(super) fn fetch(
 ) -> Result<Bytes, Error> {
     let reader = history.reader().over(sources);
     reader.first_good(wanted.segment.name(), |copy| {
-        read_checked(history, wanted, copy, true)
+        read_checked(history, wanted, copy)
     })
 }
 
@@ -84,7 +64,6 @@ fn read_checked(
     history: &History,
     wanted: &Wanted,
     copy: &SegmentCopy,
-    with_signatures: bool,
 ) -> Result<Bytes, Error> {
     let WholeFile {
         bytes,
@@ -92,11 +71,8 @@ fn read_checked(
         parts,
     } = wanted.segment.read_unhashed(copy)?;
     let chain = history.chain();
-    let signer = chain
-        .epoch_of(sealed.first())
-        .and_then(|epoch| chain.key_of(epoch));
     check_head(&sealed, chain)
-        .and_then(|()| check_blocks(&sealed, &parts, signer.filter(|_| with_signatures)))
+        .and_then(|()| check_blocks(&sealed, &parts))
         .and_then(|()| check_stripes(&sealed, &parts))
         .and_then(|()| check_derived(&sealed, &parts, wanted.evidence.as_ref()))
         .map_err(|(seqno, problem)| copy.damaged(seqno, problem))?;
@@ -125,7 +101,9 @@ fn check_head(sealed: &Sealed, chain: &Chain) -> Result<(), Fault> {
     require(own, sealed.first(), "its head is not its epoch's")
 }
 
-fn check_blocks(sealed: &Sealed, parts: &Parts, signer: Option<PublicKey>) -> Result<(), Fault> {
+/// The signatures are checked under the head's key, which [`check_head`] has held against the chain
+/// if that reaches back so far. The transactions are proved by the tree at the segment's end.
+fn check_blocks(sealed: &Sealed, parts: &Parts) -> Result<(), Fault> {
     let mut tiling = Tiling::new(sealed.head().start.clone());
     for (index, entry) in (Index::after(sealed.head().previous).0..).zip(&parts.entries) {
         let next = Seqno(tiling.open.end()).next();
@@ -140,8 +118,7 @@ fn check_blocks(sealed: &Sealed, parts: &Parts, signer: Option<PublicKey>) -> Re
             .leaf_hashes()
             .into_iter()
             .for_each(|hash| tiling.push(hash));
-        if let Some(key) = signer {
-            let header = BlockHeader::verify(&block.signature, &key)
+            let header = BlockHeader::verify(&block.signature, &sealed.head().key)
                 .map_err(|error| (next, error.to_string()))?;
             let tree = tiling.tree();
             let signed = (header.size, header.root, header.term)
@@ -151,7 +128,6 @@ fn check_blocks(sealed: &Sealed, parts: &Parts, signer: Option<PublicKey>) -> Re
                 next,
                 "a block is not the one signed",
             )?;
-        }
     }
     require(
         tiling.tree() == *sealed.end(),

@@ -135,7 +135,7 @@ impl DiskWorker {
             .next((history, reader), &doubted, (0, 1), scrub::BATCH, now)?;
         batch
             .iter()
-            .for_each(|wanted| _ = self.check(history, wanted, true));
+            .for_each(|wanted| _ = self.check(history, wanted));
         self.disown(&self.doubted.failed);
         Some(Pace::Hurry)
     }
@@ -153,7 +153,7 @@ impl DiskWorker {
             .scrubbed
             .next((history, reader), &due, (0, 1), scrub::BATCH, now)?
         {
-            let is_good = self.check(history, &wanted, false);
+            let is_good = self.check(history, &wanted);
             history.disk().uncache(&wanted.segment.name().to_string());
             let place = &mut self.maintenance.state.lock().inventory.disk.scrub;
             self.scrub.note(place, &wanted.segment, is_good);
@@ -167,8 +167,8 @@ impl DiskWorker {
     }
 
     /// Reads a copy that counts. If it is bad or gone it counts no more, and is fetched again.
-    fn check(&self, history: &History, wanted: &Wanted, is_doubted: bool) -> bool {
-        let found = examine_own(history, wanted, is_doubted);
+    fn check(&self, history: &History, wanted: &Wanted) -> bool {
+        let found = examine_own(history, wanted);
         let is_good = matches!(found, Ok(Found::Good(_)));
         let mut state = self.maintenance.state.lock();
         state.disk.work.doubted.remove(wanted.seqnos());
@@ -199,10 +199,8 @@ impl DiskWorker {
             self.maintenance.clone(),
             Vec::from_iter(batch.iter().enumerate()),
         );
-        let damaged = self.maintenance.state.lock().disk.damaged.clone();
         let obtain = |(turn, wanted): &(usize, &Wanted)| {
-            let found = examine_own(history, wanted, damaged.contains(wanted.segment.last()));
-            let is_repair = match found {
+            let is_repair = match examine_own(history, wanted) {
                 Ok(Found::Good(bytes)) => return Ok(Obtained::Here(bytes)),
                 Ok(Found::Absent) if !must_fetch.contains(wanted.segment.last()) => {
                     return Ok(Obtained::Absent);

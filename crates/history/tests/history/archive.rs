@@ -278,3 +278,21 @@ fn a_false_copy_on_the_disk_never_replaces_the_archives_true_one() {
     assert_eq!(rig.settle().damage_alarm, None);
     assert!(archive.files() == LEDGER.files && disk.files() == LEDGER.files[30..]);
 }
+
+#[test]
+fn a_copy_on_the_disk_with_a_false_signature_never_counts() {
+    for is_there_at_the_start in [true, false] {
+        let disk = LEDGER.disk(|_| true);
+        let mut rig = Rig::new(&disk, None, None);
+        if !is_there_at_the_start {
+            rig.settle();
+            assert!(rig.is_complete());
+            rig.now += Duration::from_secs(24 * 60 * 60);
+        }
+        write_atomic(&*disk, &LEDGER.files[2].0, &with_a_false_signature(2)).unwrap();
+        assert!(rig.settle().damage_alarm.is_some() && !rig.is_complete());
+        rig.donors.push(LEDGER.disk(|_| true));
+        rig.settle();
+        assert!(rig.is_complete() && disk.files() == LEDGER.files);
+    }
+}
