@@ -12,7 +12,7 @@ pub struct Loss {
     pub epoch: Epoch,
     /// That epoch's identity.
     pub fingerprint: Fingerprint,
-    /// The last seqno that it kept.
+    /// The last seqno up to which nothing was lost. After a fork, its log went on beyond it.
     pub after: Seqno,
 }
 
@@ -46,8 +46,8 @@ impl fmt::Display for Loss {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "LOSS ACCEPTED: the recovery that opened epoch {} kept nothing after seqno {}, and later \
-             seqnos may have been used twice.",
+            "LOSS ACCEPTED: the recovery that opened epoch {} may have lost anything after seqno {}, \
+             and later seqnos may have been used twice.",
             self.epoch, self.after
         )
     }

@@ -60,11 +60,7 @@ pub(super) fn fetch(
     })
 }
 
-fn read_checked(
-    history: &History,
-    wanted: &Wanted,
-    copy: &SegmentCopy,
-) -> Result<Bytes, Error> {
+fn read_checked(history: &History, wanted: &Wanted, copy: &SegmentCopy) -> Result<Bytes, Error> {
     let WholeFile {
         bytes,
         sealed,
@@ -118,16 +114,16 @@ fn check_blocks(sealed: &Sealed, parts: &Parts) -> Result<(), Fault> {
             .leaf_hashes()
             .into_iter()
             .for_each(|hash| tiling.push(hash));
-            let header = BlockHeader::verify(&block.signature, &sealed.head().key)
-                .map_err(|error| (next, error.to_string()))?;
-            let tree = tiling.tree();
-            let signed = (header.size, header.root, header.term)
-                == (tree.seqno(), tree.root(), entry.id.term);
-            require(
-                signed && block.closes.as_ref().is_none_or(|end| *end == tree),
-                next,
-                "a block is not the one signed",
-            )?;
+        let header = BlockHeader::verify(&block.signature, &sealed.head().key)
+            .map_err(|error| (next, error.to_string()))?;
+        let tree = tiling.tree();
+        let signed =
+            (header.size, header.root, header.term) == (tree.seqno(), tree.root(), entry.id.term);
+        require(
+            signed && block.closes.as_ref().is_none_or(|end| *end == tree),
+            next,
+            "a block is not the one signed",
+        )?;
     }
     require(
         tiling.tree() == *sealed.end(),

@@ -67,8 +67,11 @@ pub async fn choose(contacts: &Contacts<'_>, reports: &Reports) -> Result<Choice
             let ((disks, of), after) = (choice::tally(&logs, &found.log), found.log.seqno);
             Completeness::Drill { disks, of, after }
         }
-        (_, Fate::Lost(successor)) => choice::with_loss(&logs, &found.log, accepted)
-            .ok_or_else(|| refusals::successor_lost(plan, successor, found.log.seqno))?,
+        (_, Fate::Lost(successor)) => {
+            let last = choice::last_kept(&logs, &found.log);
+            choice::with_loss(&logs, &found.log, accepted)
+                .ok_or_else(|| refusals::successor_lost(plan, successor, last))?
+        }
         (Some(_), _) if accepted > Some(found.log.seqno) => {
             return Err(refusals::ends_sooner(plan, found.log.seqno));
         }

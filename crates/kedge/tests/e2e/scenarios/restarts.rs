@@ -76,6 +76,19 @@ fn a_loss_is_loud(more: u64) {
     };
     let (replicas, fork) = (cluster.replicas(), commit());
     let (forgetful, good) = replicas.split_at(5);
+    let page = |query: &str| {
+        let (bank, path) = (cluster.bank("bank01"), format!("/v1/transactions?{query}"));
+        eventually("a page", || {
+            let reply = bank.get(&cluster.leader().url, &path).ok();
+            reply.filter(|reply| !matches!(reply.status, 503 | 504))
+        })
+    };
+    let cursor_at_end = || {
+        let page = page("limit=10000").json();
+        assert_eq!(page["next"], Value::Null);
+        format!("cursor={}", page["cursor"].as_str().unwrap())
+    };
+    let before_the_fork = cursor_at_end();
     cluster.command("down").ok();
     let backups: Vec<_> = forgetful
         .iter()
@@ -84,6 +97,7 @@ fn a_loss_is_loud(more: u64) {
     cluster.start(&replicas);
     let paid = (0..5).map(|_| witness.pay(100)).max().unwrap();
     cluster.settle();
+    let on_one_branch = cursor_at_end();
     cluster.command("down").ok();
 
     forgetful
@@ -92,8 +106,9 @@ fn a_loss_is_loud(more: u64) {
         .for_each(|(node, backup)| backup.restore(&node.data));
     cluster.start(forgetful);
     witness.forget_after(fork);
-    (0..more).for_each(|_| _ = witness.pay(100));
+    let paid_again = (0..more).map(|_| witness.pay(100)).max().unwrap();
     assert_eq!(commit() > paid, more > 5);
+    let on_the_other = cursor_at_end();
     cluster.start(good);
     for node in &replicas {
         let status = wait_for_message(&cluster, node, "committed transactions are lost");
@@ -116,6 +131,27 @@ fn a_loss_is_loud(more: u64) {
     assert!(refusal.message.contains(&acceptance), "{refusal:?}");
     cluster.command("recover").words(&acceptance).ok();
     cluster.settle();
+
+    // The recovered log goes on past the fork along either branch, and a cursor cannot say which it
+    // was on.
+    let beyond = format!("from={}", fork + 2);
+    for query in [&on_one_branch, &on_the_other, &beyond] {
+        let reply = page(query);
+        let error = &reply.json()["error"];
+        assert_eq!(reply.status, 409, "{reply:?}");
+        assert!(
+            error["code"] == "history_lost" && error["after"] == fork,
+            "{error}"
+        );
+    }
+    for query in [before_the_fork, format!("from={}", fork + 1)] {
+        let kept = page(&format!("{query}&limit=10000")).json();
+        let last = kept["transactions"].as_array().unwrap().last().unwrap();
+        assert!(
+            last["seqno"] == paid || last["seqno"] == paid_again,
+            "{last}"
+        );
+    }
 }
 
 #[test]
