@@ -3,7 +3,8 @@
 //! A port that the kernel picks lies in the range that it also gives to outgoing connections, and
 //! one of those could take it while its node is down. These ports lie below that range.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::ops::Range;
 
 use anyhow::bail;
@@ -26,7 +27,7 @@ pub fn free(count: usize) -> anyhow::Result<Vec<SocketAddr>> {
             let block: Vec<_> = ports
                 .map(|port| (Ipv4Addr::LOCALHOST, port).into())
                 .collect();
-            if block.iter().all(is_free) {
+            if block.iter().all(is_free) && block.iter().all(|address| reserve(address).is_ok()) {
                 return Ok(block);
             }
         }
@@ -48,4 +49,24 @@ fn is_free(address: &SocketAddr) -> bool {
     TcpSocket::new_v4()
         .and_then(|socket| socket.bind(*address))
         .is_ok()
+}
+
+/// Keeps another cluster from choosing `address` before its node has started. Closing a connection
+/// from this end leaves the port in TIME_WAIT for a minute, in which only a node can bind it.
+fn reserve(address: &SocketAddr) -> io::Result<()> {
+    let listener = TcpListener::bind(address)?;
+    let _caller = TcpStream::connect(address)?;
+    listener.accept().map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_chosen_port_is_kept_for_its_node() {
+        let address = free(1).unwrap()[0];
+        assert!(!is_free(&address));
+        TcpListener::bind(address).unwrap();
+    }
 }
