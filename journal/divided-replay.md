@@ -1,0 +1,34 @@
+# Dividing a full replay among the replicas
+
+## The problem
+
+Each of seven replicas read and executed the whole ledger: over nine minutes for 200 GB.
+
+## Options
+
+| option | why or why not |
+| --- | --- |
+| Each range gives, for every account, its net change and the starting balances for which its claims hold | Needs no starting state, so it divides even when all derived data is damaged. But it is a second path through the rules, with terms, limits and channels as hints. Not built. |
+| Start each range from slices | Format 1 has none, and that is most of a real ledger. Not built. |
+| Reach each range by deltas, and compare digests where ranges meet | Chosen. It is the restore's own two steps in turn. Each replica reads all deltas, about 2% of the ledger. |
+
+The ranges are compared by the digests that the workers computed, not by evidence. So a cut needs no evidence, and workers need not agree on which copies are good.
+
+There is no coordinator, which would be one more thing to die. Each replica shows its claim and all results that it knows of, and polls the others. Two that take the
+same range find out while they apply the deltas that lead to it. A state only moves forwards, so a dead replica's range is taken last, from genesis.
+
+## Measured
+
+9.7 GB with 10 million accounts, all replicas on one machine whose load was 200 to 490, one run each. The times say little.
+
+| replicas | each read | time |
+| --- | --- | --- |
+| 1 | 8.7 GB | 28.1 s |
+| 3 | 3.2 to 3.5 GB | 17.9 s |
+| 7 | 1.5 to 1.9 GB | 14.6 s |
+
+A seventh would be 1.2 GB. The rest is deltas, in which opening the accounts weighs much in so short a ledger.
+
+## What it does not do
+
+With every delta damaged, each replica executes its way to its ranges, and the replay is no quicker than undivided. `audit` and `rehearse` are not divided.

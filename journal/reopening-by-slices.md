@@ -1,0 +1,50 @@
+# The restore's side of the slices
+
+## The problem
+
+The [slices](../docs/formats/slices.md) cut a reopening from the oldest snapshot to about 500 MB. For 10 million accounts one restore took 1.2 to 1.6 s of processor
+time here, so on 4 cores the network should have been the limit, at about 1 s. Seven replicas on separate machines took 8.8 s.
+
+Times from this machine are given only where they mean something: its load was 60 to 160 throughout.
+
+## What runs at once
+
+An old snapshot without a sidecar needs a long descent before it may be used. The first candidate nearly always passes, so its pieces and the slices that it
+will need are read meanwhile, on the word of its name and outline. If it fails, what was fetched serves the next.
+
+## Sharing the archive
+
+One replica alone took 3.5 s cold, and seven took 9 to 10 s, bound by the one store machine that held half the terms.
+
+| option | why or why not |
+| --- | --- |
+| A coordinator deals out the extents | Needs a new step in the recovery, and covers neither pieces nor summaries. Not built. |
+| A hash of the file's name picks a relay, under the source's interface | Chosen. The restore is unchanged, and any failure means reading the archive directly. |
+
+With relays the whole recovery went from 10.0 s to 6.4 to 7.4 s. That run also had S3 reads without temporary buffers and no clone of the slices, so it is not the relays' gain alone.
+A reply is copied five times on its way. Chunks of 256 KiB, 16 at a time, keep those copies in memory that is used again.
+
+## Memory is time
+
+Half of a replica's busy time was then the kernel clearing new pages, at about 6 ms a megabyte on those virtual machines. The state needs about 0.8 GB.
+
+| change | peak memory of a replica |
+| --- | --- |
+| relays, with 96 reading threads that also decode | 1.4 to 2.0 GB (three replicas on 4 cores) |
+| 64 threads that only wait; decoding in the pool, and relaying on the runtime | 1.15 to 1.4 GB (the same) |
+| the same, with seven replicas on 4 cores | 1.1 to 1.2 GB |
+| no huge pages | 0.96 to 0.98 GB |
+| the allocator never gives memory back | 0.95 GB, and 5% fewer page faults. Not kept: it needs unsafe code. |
+
+Each thread that allocates gets its own pages for each size, and a huge page makes 2 MiB of each real. Huge pages had been turned on for restores on purpose, when a restore had few threads.
+After these two changes the recovery took 3.6 to 4.7 s.
+
+## Not writing before the opening
+
+An imported snapshot was read twice and synced before the first payment: 949 MB of reads against 470. With an archive, no data rests on that copy, so it is skipped. A snapshot
+from a peer is still copied, since that peer may be the only one to have it.
+
+## The last resort
+
+A sidecar must not decide whether a recovery succeeds. With one, an old snapshot verifies across a gap and lends its terms. Without it the gap hides the chain, and the slices alone are
+not enough, because the terms may lie in the gap too. So the unverified snapshot lends them as bytes, and the newest digest judges the result.
