@@ -2,4 +2,5 @@
 
 pub mod bench;
 pub mod demo;
+mod own_copy;
 pub mod synth;

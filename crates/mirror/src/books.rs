@@ -34,7 +34,7 @@ pub(super) struct Applied {
     pub format: Format,
     pub directory: Arc<Directory>,
     own: Option<OwnDirectory>,
-    executor: Arc<RwLock<Executor>>,
+    pub executor: Arc<RwLock<Executor>>,
 }
 
 impl ReadState for Applied {
@@ -93,13 +93,13 @@ impl MirrorState {
 }
 
 impl Mirror {
-    /// Opens the books at `state`, and keeps them up with the backlog.
+    /// Opens the books, and keeps them up with the backlog.
     pub(super) async fn keep_books(
         self: &Arc<Self>,
-        state: State,
+        executor: Executor,
         mut epoch: Option<Epoch>,
     ) -> Result<Infallible, Setback> {
-        let executor = Arc::new(RwLock::new(offload(|| Executor::new(state)).await));
+        let executor = Arc::new(RwLock::new(executor));
         let mut relay = self.follower.relay.subscribe();
         let mut cuts: VecDeque<State> = VecDeque::new();
         let mut own = None;
@@ -131,7 +131,7 @@ impl Mirror {
                     .and_then(|block| OwnDirectory::after(block, &self.swarm.anchor));
             }
             // A snapshot can wait until the mirror has caught up.
-            let live = Span::last(last) == end;
+            let live = Span::last(last) == end || self.swarm.stock.oldest().is_none() && self.is_rejoining();
             let (mirror, executor) = (self.clone(), executor.clone());
             cuts.extend(
                 offload(move || execute(&executor, &runs, live.then_some(&mirror.swarm.stock)))
@@ -170,9 +170,8 @@ impl Mirror {
         self.swarm
             .stock
             .add(Arc::new(HeldSnapshot::of_state(receipt, state)));
-        self.follower
-            .relay
-            .send_modify(|relayed| relayed.trim(self.swarm.stock.oldest()));
+        let oldest = self.swarm.stock.oldest().filter(|_| !self.is_rejoining());
+        self.follower.relay.send_modify(|relayed| relayed.trim(oldest));
         Ok(())
     }
 }

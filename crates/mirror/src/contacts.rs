@@ -61,11 +61,28 @@ impl Contacts {
             .collect()
     }
 
+    /// The noted mirrors, and every other address that is known.
+    pub fn mirrors_and_others(&self) -> (Vec<Member>, Vec<Member>) {
+        let Note { replicas, mirrors } = self.noted.lock().clone();
+        let is_new = |member: &&Member| !replicas.iter().any(|known| known.url == member.url);
+        let configured = self.configured.iter().filter(is_new);
+        (mirrors, configured.chain(&replicas).cloned().collect())
+    }
+
+    pub async fn note_replicas(&self, replicas: Vec<Member>) {
+        let mirrors = self.noted.lock().mirrors.clone();
+        self.write(Note { replicas, mirrors }).await;
+    }
+
     async fn note(&self, position: &Position) {
         let known = Note {
             replicas: position.replicas.clone(),
             mirrors: position.neighbours.iter().take(MIRRORS).cloned().collect(),
         };
+        self.write(known).await;
+    }
+
+    async fn write(&self, known: Note) {
         if std::mem::replace(&mut *self.noted.lock(), known.clone()) == known {
             return;
         }

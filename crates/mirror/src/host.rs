@@ -177,6 +177,9 @@ impl Mirror {
         let (Call::Introduce { .. }, Some(applied)) = (call, self.books.applied()) else {
             return Err(refusal());
         };
+        if self.is_rejoining() && self.swarm.stock.oldest().is_none() {
+            return Err(refusal());
+        }
         let introduction = Introduction {
             position: Position::in_directory(&peer.key, &applied.directory).ok_or_else(refusal)?,
             as_of: applied.seqno,

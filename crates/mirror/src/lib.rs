@@ -13,6 +13,7 @@
 
 mod backoff;
 mod books;
+mod carried;
 mod contacts;
 mod host;
 mod packing;
@@ -23,6 +24,7 @@ mod rejoin;
 mod relay;
 mod rounds;
 mod seeder;
+mod seen;
 mod slots;
 #[cfg(test)]
 mod tests;
@@ -47,6 +49,7 @@ pub use rejoin::MirrorNode;
 pub use seeder::Seeder;
 
 use self::books::MirrorState;
+use self::carried::{Carried, MARGIN_LIFETIME};
 use self::contacts::Contacts;
 use self::host::Fleet;
 use self::pieces::{Cache, Stock, Swarm};
@@ -79,6 +82,9 @@ struct Mirror {
     swarm: Swarm,
     follower: Follower,
     books: MirrorState,
+    /// The books from before a recovery, until the first round takes them.
+    carried: Mutex<Option<Carried>>,
+    carried_at: Option<Instant>,
     uplink: Uplink,
     /// Confirms a commit point, once for all the reads that are waiting.
     confirmation: Batched<Seqno>,
@@ -122,7 +128,7 @@ impl MirrorStatus {
 
 impl Mirror {
     /// Starts the mirror's tasks on the current runtime, and returns at once.
-    fn start(setup: Setup, anchor: Anchor) -> Arc<Self> {
+    fn start(setup: Setup, anchor: Anchor, carried: Option<Carried>) -> Arc<Self> {
         let Setup {
             name,
             spki,
@@ -149,6 +155,7 @@ impl Mirror {
                     anchor: anchor.clone(),
                     relay: Relay::default(),
                     starved: Notify::new(),
+ parted: Notify::new(),
                     awaited: 0.into(),
                 },
                 swarm: Swarm {
@@ -158,6 +165,8 @@ impl Mirror {
                     cache: Cache::new(disk),
                 },
                 books: MirrorState::default(),
+ carried_at: carried.as_ref().map(|_| Instant::now()),
+ carried: Mutex::new(carried),
                 confirmation,
                 doubt: Notify::new(),
                 feed_slots: StreamSlots::default(),
@@ -170,6 +179,11 @@ impl Mirror {
         });
         tokio::spawn(stopped.run_until_cancelled_owned(mirror.clone().live()));
         mirror
+    }
+
+    /// Whether it has just come through a recovery with its books.
+    fn is_rejoining(&self) -> bool {
+        self.carried_at.is_some_and(|at| at.elapsed() < MARGIN_LIFETIME)
     }
 
     fn stop(&self) {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::{Member, State};
+use kedge_books::{Executor, Member, State};
 use kedge_node::Refusal;
 use kedge_node::tasks::offload;
 use kedge_trust::{Receipt, Seqno};
@@ -15,6 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Mirror;
 use super::backoff::Backoff;
+use super::carried::Carried;
 use super::host::Fleet;
 use super::pieces::{Fetched, HeldSnapshot, Unavailable};
 use super::relay::{Backlog, Gone};
@@ -104,7 +105,7 @@ impl Mirror {
         least: Seqno,
     ) -> Result<std::convert::Infallible, Setback> {
         let asked = Instant::now();
-        let (state, following) = match self.introduce(&self.contacts.to_ask(first)).await {
+        let (executor, following) = match self.introduce(&self.contacts.to_ask(first)).await {
             Ok(mut introduction) => {
                 introduction.floor = introduction.floor.map(|floor| floor.max(least));
                 self.join(introduction, asked.elapsed()).await?
@@ -118,7 +119,7 @@ impl Mirror {
             .newest()
             .and_then(|newest| Receipt::from_bytes(&newest.offer().receipt).ok());
         tokio::select! {
-            ended = self.keep_books(state, receipt.map(|receipt| receipt.epoch())) => ended,
+            ended = self.keep_books(executor, receipt.map(|receipt| receipt.epoch())) => ended,
             _gone = following => Err(Setback::Behind),
         }
     }
@@ -136,14 +137,18 @@ impl Mirror {
         self: &Arc<Self>,
         introduction: Introduction,
         took: Duration,
-    ) -> Result<(State, AbortOnDropHandle<Gone>), Setback> {
+    ) -> Result<(Executor, AbortOnDropHandle<Gone>), Setback> {
         let position = Arc::new(introduction.position);
         self.fleet.send_replace(Some(Fleet::introduced(
             position.clone(),
             introduction.as_of,
         )));
+        if let Some(Carried { executor, from }) = self.carried.lock().take() {
+            tracing::info!("going on from seqno {}", executor.tip());
+            return Ok((executor, self.follow_from(from)));
+        }
         let Some(floor) = introduction.floor else {
-            return Ok((State::empty(), self.follow_from(Seqno(0))));
+            return Ok((Executor::new(State::empty()), self.follow_from(Seqno(0))));
         };
         self.condition.lock().message = Some("fetching a snapshot".into());
         let began = Instant::now();
@@ -159,12 +164,12 @@ impl Mirror {
             .await
             .map_err(Setback::diverged)?;
         tracing::info!(%seqno, ?chosen, ?fetched, loaded = ?began.elapsed(), ?tally, "fetched a snapshot");
-        Ok((state, following))
+        Ok((offload(|| Executor::new(state)).await, following))
     }
 
     /// With nobody to introduce it, a mirror starts from its own disk, so that it can serve others.
     /// It tries only in its first round: a snapshot that would not do then will not later.
-    async fn resume_alone(self: &Arc<Self>) -> Option<(State, AbortOnDropHandle<Gone>)> {
+    async fn resume_alone(self: &Arc<Self>) -> Option<(Executor, AbortOnDropHandle<Gone>)> {
         let (receipt, state) = self.swarm.cache.load(&self.swarm.anchor).await?;
         self.fleet
             .send_replace(Some(Fleet::listed(&self.key, state.directory().clone())?));
@@ -172,7 +177,7 @@ impl Mirror {
             .stock
             .add(Arc::new(HeldSnapshot::of_state(receipt, state.clone())));
         let following = self.follow_from(state.seqno());
-        Some((state, following))
+        Some((offload(|| Executor::new(state)).await, following))
     }
 
     fn follow_from(self: &Arc<Self>, seqno: Seqno) -> AbortOnDropHandle<Gone> {

@@ -64,6 +64,8 @@ pub struct ReplicaStatus {
     pub signer: Signer,
     /// As of the replica's commit point.
     pub directory: Arc<Directory>,
+    /// The last seqno before the recovery that began this epoch, if one did.
+    pub recovered_at: Option<Seqno>,
     /// A leader seeds only mirrors that no follower would take.
     pub leading: bool,
     /// Consensus needs the machine, as when the replica is catching up. Pieces wait meanwhile.

@@ -5,6 +5,7 @@ pub mod config;
 mod descriptors;
 mod engine;
 pub mod feed;
+pub mod follow;
 pub mod host;
 pub mod https_threads;
 pub mod peer;

@@ -1,4 +1,5 @@
-//! The demo's banks: they pay without a pause, and remember every acknowledgement.
+//! The demo's banks: they pay without a pause, and remember every acknowledgement. Each is
+//! given the first certificate, and follows every recovery by itself.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -9,12 +10,15 @@ use anyhow::{Context, ensure};
 use kedge_books::{Detail, NewAccount, Payment};
 use kedge_client::wire::{MAX_PAGE, PaymentResult, PaymentStatus};
 use kedge_client::{Channel, Client};
+use kedge_commands::client::connection::from_folder;
 use kedge_commands::cluster::{Cluster, bank_name};
 use kedge_trust::Seqno;
 use rand::random_range;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+
+use crate::own_copy;
 
 const ACCOUNTS_A_BANK: u16 = 10;
 const CREDIT_LIMIT: u64 = 200_000;
@@ -55,8 +59,9 @@ impl Banks {
             acknowledged,
         };
         for bank in 1..=banks {
-            let channel = cluster
-                .bank(bank)?
+            let name = bank_name(bank);
+            let settings = from_folder(&cluster.folder, Some(&name))?;
+            let channel = own_copy::client(settings, &cluster.folder.path().join("banks"), &name)?
                 .with_patience(PAYMENT_TIMEOUT)
                 .channel_after("gateway", 0);
             let (stopping, acknowledged) = (all.stopping.clone(), all.acknowledged.clone());

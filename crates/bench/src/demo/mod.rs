@@ -70,7 +70,8 @@ impl Arguments {
         let snapshot = reopenings::first_snapshot(cluster).await?;
         out.narrate(format_args!(
             "{} banks are paying over HTTPS, and will keep at it. The first snapshot is written.\n\n\
-             Now {} disasters. Each recovery retires the service's key and certificate for good.",
+             Now {} disasters. Each recovery retires the service's key and certificate for good,\n\
+             and the banks, who were given only the first certificate, follow by themselves.",
             shape.banks, self.recoveries
         ));
         let killed_halfway = disasters::survive(cluster, &banks, self.recoveries, out).await?;

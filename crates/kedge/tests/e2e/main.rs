@@ -5,6 +5,7 @@ mod harness;
 
 mod api;
 mod conventions;
+mod following;
 mod inspect;
 mod local_cluster;
 mod machines;

@@ -119,14 +119,22 @@ fn mirrors_come_back_from_emptied_disks_and_from_recoveries() {
 }
 
 #[test]
-fn a_running_mirror_rejoins_when_it_is_given_the_new_certificate() {
+fn a_running_mirror_waits_after_attested_disks_until_it_is_given_the_new_certificate() {
     let cluster = Cluster::up(SHAPE);
     let witness = Witness::of(&cluster);
     let (mirror, old_caller) = (cluster.node("mirror5"), cluster.bank("bank01"));
-    kedge("recover")
+    let replicas = cluster.replicas();
+    replicas.iter().for_each(Node::kill);
+    replicas[0].empty_disk();
+    cluster.start(&replicas);
+    kedge("recover --disks-intact")
         .with("--config", cluster.dir().join("operator.toml"))
         .ok();
     witness.pay(1);
+    eventually("the mirror says why it does not follow", || {
+        let status = old_caller.get(&mirror.url, "/v1/status").ok()?.json();
+        status["message"].as_str()?.contains("disks_attested").then_some(())
+    });
     assert_eq!(
         old_caller.get(&mirror.url, "/v1/channels").unwrap().status,
         503

@@ -120,14 +120,20 @@ impl Fetch<'_> {
         let mut from_replicas: BTreeMap<usize, Verified> = BTreeMap::new();
         let mut patience = EARLIER_REPLICA_AT_MOST;
         let mut absent = BTreeSet::new();
-        while self.hunger() < HOPELESS {
+        // If a replica has nothing so new, the floor is to blame, and another introduction mends it.
+        let mut longest = HOPELESS;
+        while self.hunger() < longest || !from_replicas.is_empty() {
             match self.next_event().await {
                 Some((id, Event::Offered(offer))) => match (id, self.verify(offer, floor)) {
                     (SourceId::Mirror(_), Some(verified)) => return Ok(verified),
                     (SourceId::Replica(index), Some(verified)) => {
                         from_replicas.insert(index, verified);
                     }
-                    (_, None) => drop(absent.insert(id)),
+                    (SourceId::Replica(_), None) => {
+                        absent.insert(id);
+                        longest = HUNGRY;
+                    }
+                    (SourceId::Mirror(_), None) => drop(absent.insert(id)),
                 },
                 Some((id, Event::Lost)) => drop(absent.insert(id)),
                 _ => {}

@@ -41,6 +41,8 @@ pub struct Follower {
     pub relay: Relay<Run>,
     /// Says that the ledger has gone on and the parent has not passed it down.
     pub starved: Notify,
+    /// Says that a parent was lost, as every mirror's is at a recovery.
+    pub parted: Notify,
     /// The highest commit point that a read has waited for.
     pub awaited: AtomicU64,
 }
@@ -85,6 +87,7 @@ impl Follower {
                         (key, Parting::Silent) => silent.insert(key),
                         (key, Parting::Closed) => silent.remove(&key),
                     };
+                    self.parted.notify_one();
                     if self.end() > before {
                         backoff = Backoff::up_to(Duration::from_secs(4));
                     }

@@ -104,6 +104,7 @@ impl Fleet {
                 peers,
             },
             self.ledger.anchor(),
+ None,
         );
         let serving = mirror.clone();
         port.listen(move |key, stream| {

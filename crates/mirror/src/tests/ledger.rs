@@ -244,6 +244,7 @@ impl Source for Ledger {
         Some(ReplicaStatus {
             signer,
             directory,
+            recovered_at: None,
             leading: false,
             strained: self.strained.load(Ordering::Relaxed),
         })

@@ -100,6 +100,10 @@ impl Network for AddressBook {
         Err(io::Error::new(kind, failures.join("; ")))
     }
 
+    async fn connect_to_anyone_at(&self, peer: &Member) -> io::Result<Stream> {
+        self.network.connect_to_anyone_at(peer).await
+    }
+
     fn call_in_place(
         &self,
         peer: &Member,

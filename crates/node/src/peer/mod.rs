@@ -30,6 +30,11 @@ pub trait Network: Send + Sync + 'static {
     /// Connects to `peer.url`, and fails unless the other end holds `peer.key`.
     async fn connect(&self, peer: &Member) -> io::Result<Stream>;
 
+    /// Connects to `peer.url`, whatever key is there now. It is for answers that prove themselves.
+    async fn connect_to_anyone_at(&self, peer: &Member) -> io::Result<Stream> {
+        self.connect(peer).await
+    }
+
     /// Has `peer` answer an encoded call on this very thread, if the network works that way. Reading
     /// a peer's files blocks a thread, and a simulation has only one.
     fn call_in_place(

@@ -11,6 +11,7 @@ use super::{Replica, Running};
 use crate::Refusal;
 use crate::api::query::{self, Answer, Query};
 use crate::engine::Engine;
+use crate::follow;
 use crate::peer::{self, Stream};
 use crate::protocol;
 use crate::service::{Acknowledgement, PeerStanding, Progress, Readiness, Role, Service, Status};
@@ -127,6 +128,9 @@ impl Service for Replica {
             }
             Err(reason) => (Readiness::CatchingUp, Some(reason.message)),
         };
+        if let Some((message, why)) = status.message.as_mut().zip(self.outlook.lock().not_following.as_ref()) {
+            *message = format!("{why}. Otherwise, {message}");
+        }
         if let Some(running) = self.running() {
             running.maintenance.describe(&mut status);
         }
@@ -195,10 +199,14 @@ impl Service for Replica {
     }
 
     async fn serve_peer(&self, key: Fingerprint, stream: Stream) {
-        let (Some(replica), role) = (self.this.upgrade(), self.principal(&key)) else {
+        let Some(replica) = self.this.upgrade() else {
             return;
         };
-        if let Ok(Some(Principal::Mirror(_))) = role {
+        let sorting = follow::unless_inquiry(replica.clone(), key, stream);
+        let Some(Some(stream)) = self.stopping.run_until_cancelled(sorting).await else {
+            return;
+        };
+        if let Ok(Some(Principal::Mirror(_))) = self.principal(&key) {
             if let Some(running) = self.running() {
                 running
                     .engine

@@ -12,6 +12,7 @@ mod chosen_log;
 mod clearing;
 mod disk_report;
 mod files;
+mod follow;
 mod front;
 mod job;
 mod key;
@@ -67,6 +68,8 @@ struct Lasting {
     /// When it began to serve under the anchor.
     serving_since: Option<Instant>,
     restoring: Option<Restoring>,
+    /// Why it has not followed a recovery that it has heard of.
+    not_following: Option<String>,
 }
 
 pub struct Replica {
@@ -203,6 +206,9 @@ impl Replica {
     /// Every other replica that this one has heard of.
     fn contacts(&self) -> Vec<Member> {
         let mut known = self.host.setup.peers.clone();
+        if self.open().is_err() {
+ known.extend(self.rostered());
+ }
         known.extend(self.host.peers.lock().contacts());
         if let Some(running) = self.running() {
             known.extend(running.engine.membership().members.into_values());

@@ -46,6 +46,7 @@ impl Source for Running {
         Some(ReplicaStatus {
             signer: core.signer.clone(),
             directory: core.directory.load_full(),
+            recovered_at: core.chain.links().last().map(|link| link.claims().last),
             leading: self.engine.is_leading(),
             strained: matches!(core.clearance(), Clearance::Vouched(_)),
         })

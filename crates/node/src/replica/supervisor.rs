@@ -61,7 +61,8 @@ pub async fn run(replica: Arc<Replica>, mut orders: mpsc::Receiver<Order>) {
         }
         let anchor = replica.anchor.load_full();
         let serving = replica.serve(&anchor, &job, std::mem::take(&mut handover));
-        tokio::join!(serving, replica.watch_anchor(&anchor, &job, &mut recovery));
+        let following = job.cancelled.run_until_cancelled(replica.follow(&anchor));
+        tokio::join!(serving, following, replica.watch_anchor(&anchor, &job, &mut recovery));
     }
 }
 
@@ -93,6 +94,7 @@ impl Replica {
         let key = self.host.setup.vault.get(&anchor.fingerprint());
         self.certify(key.as_ref());
         self.outlook.lock().restoring = None;
+        self.outlook.lock().not_following = None;
         self.host.set_anchor(&anchor);
         self.anchor.store(Arc::new(anchor));
     }

@@ -12,6 +12,7 @@ use rustls::client::Resumption;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 
 use super::verify::{HoldsKey, proven_key};
 use super::{NodeKey, PEER_VERSIONS, Socket, peer_protocols};
@@ -41,13 +42,18 @@ impl TlsNetwork {
         }
     }
 
-    async fn dial(&self, member: &Member) -> io::Result<Stream> {
+    async fn shake_hands(&self, member: &Member) -> io::Result<TlsStream<Socket>> {
         let (host, port) = host_and_port(&member.url)?;
         let socket = TcpStream::connect((host.as_str(), port)).await?;
         let name = ServerName::from(socket.peer_addr()?.ip());
         let stream = self.connector.connect(name, Socket::new(socket)?).await;
         let mut stream = stream.map_err(|error| explain(error, member))?;
         stream.get_mut().0.read_ahead();
+        Ok(stream)
+    }
+
+    async fn dial(&self, member: &Member) -> io::Result<Stream> {
+        let stream = self.shake_hands(member).await?;
         match proven_key(stream.get_ref().1)? {
             Some(key) if key == member.key => Ok(Box::new(stream)),
             found => Err(io::Error::new(
@@ -68,6 +74,11 @@ impl TlsNetwork {
 impl Network for TlsNetwork {
     async fn connect(&self, member: &Member) -> io::Result<Stream> {
         tokio::time::timeout(CONNECT_TIMEOUT, self.dial(member)).await?
+    }
+
+    async fn connect_to_anyone_at(&self, member: &Member) -> io::Result<Stream> {
+        let stream = tokio::time::timeout(CONNECT_TIMEOUT, self.shake_hands(member)).await?;
+        Ok(Box::new(stream?))
     }
 }
 

@@ -29,6 +29,10 @@ pub struct Arguments {
     /// Seconds of payments after the command has ended
     #[arg(long, default_value_t = 5)]
     after: u16,
+    /// Let the banks read the operator's certificate, as they must after an accepted loss. By
+    /// default each holds only the old one, and follows by itself
+    #[arg(long)]
+    hand_out: bool,
     #[command(flatten)]
     traffic: Traffic,
     /// The operator's command, such as `kedge recover --json --config FILE`
@@ -43,6 +47,8 @@ pub struct Report {
     first_payment_seconds: f64,
     /// When the last bank had its first acknowledgement after that.
     every_bank_seconds: f64,
+    /// Whether the banks held only the old certificate.
+    banks_followed: bool,
     longest_silence_seconds: f64,
     command_seconds: f64,
     /// Seconds from the first payment until that second of the run from which every later one
@@ -57,6 +63,12 @@ pub struct Report {
 impl Arguments {
     pub async fn measure(&self, out: Output) -> anyhow::Result<Report> {
         let cluster = Cluster::at(&self.dir)?;
+        // Copied before the command can publish another. An import has no succession to follow.
+        let (copies, is_import) = (tempfile::tempdir()?, self.command.iter().any(|word| word.as_encoded_bytes().starts_with(b"--import")));
+        let following = (!is_import && !self.hand_out && cluster.folder.identity().exists())
+            .then(|| Service::unprepared(&cluster, &self.traffic, Some(copies.path())))
+            .transpose()?;
+        let banks_followed = following.is_some();
         let due = Instant::now() + Duration::from_secs(self.before.into());
         let command = async {
             sleep_until(due.into()).await;
@@ -76,7 +88,7 @@ impl Arguments {
             while !cluster.folder.identity().exists() {
                 sleep(Duration::from_millis(2)).await;
             }
-            let service = Service::unprepared(&cluster, &self.traffic)?;
+            let service = following.map_or_else(|| Service::unprepared(&cluster, &self.traffic, None), Ok)?;
             let running = service.start_on_new_channels();
             anyhow::Ok((service, running))
         };
@@ -101,6 +113,7 @@ impl Arguments {
         Ok(Report {
             first_payment_seconds: since_due(tally.resumed),
             every_bank_seconds: since_due(tally.all_resumed()),
+            banks_followed,
             longest_silence_seconds: tally.longest_silence.as_secs_f64(),
             command_seconds: took.as_secs_f64(),
             full_rate_after_seconds: at_full_rate

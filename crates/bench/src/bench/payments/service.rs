@@ -1,5 +1,6 @@
 //! A service under test: its clients, its made-up accounts, and the traffic to send it.
 
+use std::path::Path;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -73,21 +74,25 @@ impl Service {
         traffic: &Traffic,
         out: Output,
     ) -> anyhow::Result<Self> {
-        let mut service = Self::unprepared(cluster, traffic)?;
+        let mut service = Self::unprepared(cluster, traffic, None)?;
         out.say(format_args!("Opening {} accounts.", traffic.accounts));
         open_accounts(&service.operator, traffic.accounts).await?;
         service.before = service.operator.directory().await?.as_of;
         Ok(service)
     }
 
-    /// Calls nobody, so the service may be closed.
-    pub(super) fn unprepared(cluster: &Cluster, traffic: &Traffic) -> anyhow::Result<Self> {
+    /// Calls nobody, so the service may be closed. With `copies`, each bank keeps a certificate of
+    /// its own in that folder.
+    pub(super) fn unprepared(cluster: &Cluster, traffic: &Traffic, copies: Option<&Path>) -> anyhow::Result<Self> {
         let operator = Client::new(from_folder(&cluster.folder, None)?)?;
         let client = |bank| {
             let mut settings = from_folder(&cluster.folder, Some(&bank_name(bank)))?;
             settings.patience = LONGEST_OUTAGE;
             settings.follower = traffic.spread.then_some(bank);
-            Ok(Client::new(settings)?)
+            match copies {
+                Some(folder) => crate::own_copy::client(settings, folder, &bank_name(bank)),
+                None => Ok(Client::new(settings)?),
+            }
         };
         let banks = (0..BANKS).map(client).collect::<anyhow::Result<Vec<_>>>();
         let banks = banks.with_context(|| format!("the benchmark needs {BANKS} banks' keys"))?;
