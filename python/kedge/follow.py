@@ -99,8 +99,12 @@ class Check:
         except Rejected as why:
             if is_vouched and not lineage.get("links") and not held.pinned:
                 return held.identity
-            is_known = is_vouched or any(one["key"] == key for one in self._trust.replicas())
-            is_credible = is_known and why.code != "succession_invalid"
+            # An identity that has not opened may never open, and its successor may yet be followed.
+            if not is_vouched and (closed := node.send("/v1/checkpoint")).status == 503:
+                raise Answered(closed) from why
+            is_credible = any(one["key"] == key for one in self._trust.replicas())
+            if is_vouched:  # A replica that lags may lack the newest roster.
+                is_credible = why.code != "succession_invalid"
             raise self._disqualified(why, _claimed(lineage), is_credible) from why
         identity = identity_in(followed.certificate)
         self._trust.learn(held, identity, followed.roster)

@@ -96,7 +96,7 @@ impl Check<'_> {
         let lineage = match lineage {
             Ok(lineage) => lineage,
             Err(why) => {
-                return Err(self.halt(Halt::SuccessionInvalid(why), claimed(self.node).await));
+                return Err(self.halt_if_open(Halt::SuccessionInvalid(why), claimed(self.node).await).await);
             }
         };
         match lineage.follow(anchor, pinned.as_ref()) {
@@ -105,7 +105,7 @@ impl Check<'_> {
                 Ok(Some(followed))
             }
             Err(_) if self.is_vouched && lineage.links.is_empty() && pinned.is_none() => Ok(None),
-            Err(halt) => Err(self.halt(halt, lineage.claimed(anchor).ok())),
+            Err(halt) => Err(self.halt_if_open(halt, lineage.claimed(anchor).ok()).await),
         }
     }
 
@@ -153,13 +153,24 @@ impl Check<'_> {
             .map_err(|halt| self.halt(halt, Some(anchor.clone())))
     }
 
+    /// An identity that has not opened may never open, and its successor may yet be followed.
+    async fn halt_if_open(&self, halt: Halt, claimed: Option<Anchor>) -> Failure {
+        if !self.is_vouched
+            && let Err(closed @ Failure::Answered { status: 503, .. }) = self.node.ask("/v1/checkpoint").await
+        {
+            return closed;
+        }
+        self.halt(halt, claimed)
+    }
+
     fn halt(&self, halt: Halt, claimed: Option<Anchor>) -> Failure {
         let is_listed = |key| self.trust.rostered(&key);
         let is_known = self.is_vouched || self.node.key().is_some_and(is_listed);
         Failure::Halted(Box::new(Halted {
             is_credible: match halt {
                 Halt::LossAccepted { .. } | Halt::DisksAttested { .. } => is_known,
-                Halt::SuccessionInvalid(_) => false,
+                // A replica that lags may lack the newest roster.
+ Halt::SuccessionInvalid(_) => is_known && !self.is_vouched,
                 Halt::HistoryDiverged(_) => true,
             },
             is_by_hand: self.held.anchor.roster().is_none(),

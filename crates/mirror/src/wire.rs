@@ -253,7 +253,13 @@ async fn read_message<T: DeserializeOwned>(
             "a message of {length} bytes, where {limit} is the limit"
         )));
     }
-    postcard::from_bytes(&read_exactly(from, length).await?).map_err(lie)
+    // A replica that has no directory yet turns a mirror away in its own protocol. That refusal
+    // begins like `Feed::Gone`, which would cost the mirror its books.
+    match postcard::take_from_bytes(&read_exactly(from, length).await?) {
+        Ok((message, [])) => Ok(message),
+        Ok(_) => Err(io::ErrorKind::ConnectionRefused.into()),
+        Err(error) => Err(lie(error)),
+    }
 }
 
 /// The time limit is for each read, so a slow link is not taken for a dead one.
@@ -265,4 +271,20 @@ async fn read_exactly(from: &mut (impl AsyncRead + Unpin), size: usize) -> io::R
         }
     }
     Ok(bytes.into_inner().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_node::{peer, protocol};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_replicas_refusal_is_neither_a_message_nor_a_lie() {
+        let (near, far) = tokio::io::duplex(1 << 10);
+        let refusal = protocol::Reply::Err(Refusal::catching_up("it has no directory yet"));
+        tokio::spawn(async move { peer::turn_away(Box::new(far), &refusal).await });
+        let (mut reader, _writer) = split(Box::new(near), Arc::default());
+        assert!(!is_lie(&reader.message::<Feed>().await.unwrap_err()));
+    }
 }

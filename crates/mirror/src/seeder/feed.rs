@@ -13,8 +13,6 @@ use crate::relay::{Gone, RUN_BYTES, Run, Span, Supply, runs_of};
 /// Blocks are gathered for this long. Every mirror pays a signature check and a few packets for
 /// each run, whatever its size.
 const GATHER: Duration = Duration::from_millis(4);
-const HISTORY_TRIES: usize = 10;
-const HISTORY_GAP: Duration = Duration::from_millis(100);
 
 impl Visit {
     /// Whether a mirror may follow on from `seqno`. From further back, a snapshot is cheaper.
@@ -30,7 +28,8 @@ impl Visit {
         if recent.is_ok() || !self.reaches_back_to(seqno) {
             return recent;
         }
-        let Some(mut sealed) = self.sealed_blocks(seqno.next()).await else {
+        let source = self.source.clone();
+        let Some(mut sealed) = offload(move || source.sealed_blocks(seqno.next())).await else {
             // A replica that has only just started has yet to commit its open segment again.
             return if self.seeder.relay.borrow().backlog.is_none() {
                 Ok(Vec::new())
@@ -40,20 +39,6 @@ impl Visit {
         };
         sealed.retain(|block| block.count > 0 && block.last() > seqno);
         Ok(sealed)
-    }
-
-    /// Blocks leave the backlog as they commit, and reach the history a little later. After a
-    /// restart that is a whole segment at once, and a mirror must not be told that it is gone.
-    async fn sealed_blocks(&self, seqno: Seqno) -> Option<Vec<Block>> {
-        for _ in 0..HISTORY_TRIES {
-            let source = self.source.clone();
-            let blocks = offload(move || source.sealed_blocks(seqno)).await;
-            if blocks.is_some() || self.seeder.relay.borrow().backlog.is_none() {
-                return blocks;
-            }
-            tokio::time::sleep(HISTORY_GAP).await;
-        }
-        None
     }
 }
 

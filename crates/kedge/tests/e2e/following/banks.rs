@@ -151,7 +151,8 @@ fn with_all_seven_disks_rolled_back_a_bank_that_saw_a_later_payment_sends_no_oth
     witness.pay(120);
     earlier.pay(&all).ok();
     stops();
-    recover(&cluster, "");
+    let report = recover(&cluster, "");
+    assert_eq!(report["followed"], true, "{report}");
     earlier.pay(&all).ok();
     stops();
     bank.follow(&format!("--once --accept {}", earlier.holds()), &all).ok();

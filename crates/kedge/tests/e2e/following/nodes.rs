@@ -41,6 +41,7 @@ fn those_that_slept_through_24_recoveries_and_a_move_of_every_replica_need_one_l
         witness.pay(10);
         recover(&cluster, "");
     }
+    assert_current(&cluster, &witness, &awake);
     let old = move_every_replica(&cluster, &witness);
     assert_current(&cluster, &witness, &awake);
     old.iter().for_each(Node::kill);
@@ -78,8 +79,8 @@ fn running_mirrors_keep_their_books_across_a_recovery_and_fetch_no_snapshot() {
 
 #[test]
 fn a_replica_that_missed_recoveries_follows_them_whether_it_was_down_or_paused() {
-    let (cluster, witness) = up("--replicas 5");
-    let [down, paused] = ["replica4", "replica5"].map(|name| cluster.node(name));
+    let (cluster, witness) = up("--replicas 7");
+    let [down, paused] = ["replica6", "replica7"].map(|name| cluster.node(name));
     witness.move_to(cluster.replicas()[..3].iter().map(|node| node.url.clone()).collect());
     witness.pay(70);
     cluster.settle();
