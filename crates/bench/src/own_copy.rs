@@ -9,7 +9,8 @@ use kedge_client::{Client, Settings};
 pub fn client(mut settings: Settings, folder: &Path, name: &str) -> anyhow::Result<Client> {
     let copy = folder.join(name).join("service.pem");
     std::fs::create_dir_all(folder.join(name))?;
-    std::fs::copy(&settings.anchor, &copy).with_context(|| format!("cannot copy {}", settings.anchor.display()))?;
+    std::fs::copy(&settings.anchor, &copy)
+        .with_context(|| format!("cannot copy {}", settings.anchor.display()))?;
     settings.anchor = copy;
     Ok(Client::new(settings)?)
 }

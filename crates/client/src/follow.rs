@@ -96,7 +96,9 @@ impl Check<'_> {
         let lineage = match lineage {
             Ok(lineage) => lineage,
             Err(why) => {
-                return Err(self.halt_if_open(Halt::SuccessionInvalid(why), claimed(self.node).await).await);
+                return Err(self
+                    .halt_if_open(Halt::SuccessionInvalid(why), claimed(self.node).await)
+                    .await);
             }
         };
         match lineage.follow(anchor, pinned.as_ref()) {
@@ -156,7 +158,8 @@ impl Check<'_> {
     /// An identity that has not opened may never open, and its successor may yet be followed.
     async fn halt_if_open(&self, halt: Halt, claimed: Option<Anchor>) -> Failure {
         if !self.is_vouched
-            && let Err(closed @ Failure::Answered { status: 503, .. }) = self.node.ask("/v1/checkpoint").await
+            && let Err(closed @ Failure::Answered { status: 503, .. }) =
+                self.node.ask("/v1/checkpoint").await
         {
             return closed;
         }
@@ -170,7 +173,7 @@ impl Check<'_> {
             is_credible: match halt {
                 Halt::LossAccepted { .. } | Halt::DisksAttested { .. } => is_known,
                 // A replica that lags may lack the newest roster.
- Halt::SuccessionInvalid(_) => is_known && !self.is_vouched,
+                Halt::SuccessionInvalid(_) => is_known && !self.is_vouched,
                 Halt::HistoryDiverged(_) => true,
             },
             is_by_hand: self.held.anchor.roster().is_none(),

@@ -131,7 +131,8 @@ impl Mirror {
                     .and_then(|block| OwnDirectory::after(block, &self.swarm.anchor));
             }
             // A snapshot can wait until the mirror has caught up.
-            let live = Span::last(last) == end || self.swarm.stock.oldest().is_none() && self.is_rejoining();
+            let live = Span::last(last) == end
+                || self.swarm.stock.oldest().is_none() && self.is_rejoining();
             let (mirror, executor) = (self.clone(), executor.clone());
             cuts.extend(
                 offload(move || execute(&executor, &runs, live.then_some(&mirror.swarm.stock)))
@@ -171,7 +172,9 @@ impl Mirror {
             .stock
             .add(Arc::new(HeldSnapshot::of_state(receipt, state)));
         let oldest = self.swarm.stock.oldest().filter(|_| !self.is_rejoining());
-        self.follower.relay.send_modify(|relayed| relayed.trim(oldest));
+        self.follower
+            .relay
+            .send_modify(|relayed| relayed.trim(oldest));
         Ok(())
     }
 }

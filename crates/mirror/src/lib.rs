@@ -155,7 +155,7 @@ impl Mirror {
                     anchor: anchor.clone(),
                     relay: Relay::default(),
                     starved: Notify::new(),
- parted: Notify::new(),
+                    parted: Notify::new(),
                     awaited: 0.into(),
                 },
                 swarm: Swarm {
@@ -165,8 +165,8 @@ impl Mirror {
                     cache: Cache::new(disk),
                 },
                 books: MirrorState::default(),
- carried_at: carried.as_ref().map(|_| Instant::now()),
- carried: Mutex::new(carried),
+                carried_at: carried.as_ref().map(|_| Instant::now()),
+                carried: Mutex::new(carried),
                 confirmation,
                 doubt: Notify::new(),
                 feed_slots: StreamSlots::default(),
@@ -183,7 +183,8 @@ impl Mirror {
 
     /// Whether it has just come through a recovery with its books.
     fn is_rejoining(&self) -> bool {
-        self.carried_at.is_some_and(|at| at.elapsed() < MARGIN_LIFETIME)
+        self.carried_at
+            .is_some_and(|at| at.elapsed() < MARGIN_LIFETIME)
     }
 
     fn stop(&self) {

@@ -96,17 +96,26 @@ impl MirrorNode {
             };
             tracing::info!("rejoining under identity {}", anchor.fingerprint());
             *self.not_following.lock() = None;
-            self.mirror.store(Mirror::start(setup.clone(), anchor, carried));
+            self.mirror
+                .store(Mirror::start(setup.clone(), anchor, carried));
         }
     }
 
     /// Looks for a successor whenever the mirror loses its parent, and while it is not current.
     async fn successor(&self, mirror: &Mirror, setup: &Setup, noted: &Seen) -> Successor {
-        let search = || Search::new(setup.network.clone(), mirror.swarm.anchor.clone(), &mirror.key);
+        let search = || {
+            Search::new(
+                setup.network.clone(),
+                mirror.swarm.anchor.clone(),
+                &mirror.key,
+            )
+        };
         let (among_replicas, among_mirrors) = (search(), search());
         let seen = || std::future::ready(noted.or_later(mirror).checkpoint);
         // A fleet that starts or rejoins has handshakes enough to make.
-        let mut has_parted = timeout(jittered(LOOK_EVERY), mirror.follower.parted.notified()).await.is_ok();
+        let mut has_parted = timeout(jittered(LOOK_EVERY), mirror.follower.parted.notified())
+            .await
+            .is_ok();
         loop {
             if has_parted {
                 mirror.doubt.notify_waiters();
@@ -122,12 +131,16 @@ impl MirrorNode {
                     Either::Left((found, _)) | Either::Right((found, _)) => found,
                 };
                 // The feed may have brought more while the proof was on its way.
-                if let Some(found) = found.filter(|found| found.seen == noted.or_later(mirror).checkpoint) {
+                if let Some(found) =
+                    found.filter(|found| found.seen == noted.or_later(mirror).checkpoint)
+                {
                     return found;
                 }
                 *self.not_following.lock() = among_replicas.halt().or(among_mirrors.halt());
             }
-            has_parted = timeout(jittered(LOOK_EVERY), mirror.follower.parted.notified()).await.is_ok();
+            has_parted = timeout(jittered(LOOK_EVERY), mirror.follower.parted.notified())
+                .await
+                .is_ok();
         }
     }
 }
@@ -138,7 +151,8 @@ async fn keep_noting(mirror: &Mirror, setup: &Setup, since: &Seen) {
         let now = since.or_later(mirror);
         if now != noted && now.checkpoint >= noted.checkpoint {
             noted = now.clone();
-            now.write(setup.disk.clone(), mirror.swarm.anchor.fingerprint()).await;
+            now.write(setup.disk.clone(), mirror.swarm.anchor.fingerprint())
+                .await;
         }
         sleep(NOTE_EVERY).await;
     }
@@ -174,7 +188,9 @@ impl Service for MirrorNode {
         let status = self.mirror.load().status();
         let not_following = self.not_following.lock().clone();
         Status {
-            message: not_following.filter(|_| !status.serves()).or(status.message.clone()),
+            message: not_following
+                .filter(|_| !status.serves())
+                .or(status.message.clone()),
             ..status
         }
     }

@@ -23,8 +23,14 @@ impl Seen {
     /// What was noted under `identity`. Under any other, a person has decided since.
     pub fn read(disk: &dyn Disk, identity: Fingerprint) -> Self {
         let noted = read_note::<(Fingerprint, Self)>(disk, NOTE);
-        let noted = noted.inspect_err(|error| tracing::warn!("{error}")).ok().flatten();
-        noted.filter(|(under, _)| *under == identity).map(|(_, seen)| seen).unwrap_or_default()
+        let noted = noted
+            .inspect_err(|error| tracing::warn!("{error}"))
+            .ok()
+            .flatten();
+        noted
+            .filter(|(under, _)| *under == identity)
+            .map(|(_, seen)| seen)
+            .unwrap_or_default()
     }
 
     pub async fn write(self, disk: Arc<dyn Disk>, identity: Fingerprint) {
@@ -39,7 +45,10 @@ impl Seen {
             return self.clone();
         };
         let rosters = (applied.directory.lineage()).rosters_of(&mirror.swarm.anchor.fingerprint());
-        let roster = rosters.into_iter().chain(&self.roster).max_by_key(|roster| roster.version);
+        let roster = rosters
+            .into_iter()
+            .chain(&self.roster)
+            .max_by_key(|roster| roster.version);
         let checkpoint = applied.executor.read().committed().checkpoint();
         Self {
             roster: roster.cloned(),

@@ -36,11 +36,16 @@ impl Bank {
     }
 
     fn pay(&self, urls: &str) -> Kedge {
-        self.command("pay --from payer --to payee --amount 1 --currency EUR", urls)
+        self.command(
+            "pay --from payer --to payee --amount 1 --currency EUR",
+            urls,
+        )
     }
 
     fn follow(&self, words: &str, urls: &str) -> Kedge {
-        self.command("follow", urls).words(words).with("--urls", self.urls_file())
+        self.command("follow", urls)
+            .words(words)
+            .with("--urls", self.urls_file())
     }
 
     fn urls_file(&self) -> PathBuf {
@@ -66,22 +71,33 @@ impl Drop for Own {
 fn up(flags: &str) -> (Cluster, Witness) {
     let cluster = Cluster::up(&format!("--banks 1 --snapshot-every 50 {flags}"));
     let witness = Witness::of(&cluster);
-    let account = |id| json!({"id": id, "bank": "bank01", "currency": "EUR", "credit_limit": 1 << 30});
-    witness.operate("/v1/accounts", &json!({"accounts": [account("payer"), account("payee")]}));
+    let account =
+        |id| json!({"id": id, "bank": "bank01", "currency": "EUR", "credit_limit": 1 << 30});
+    witness.operate(
+        "/v1/accounts",
+        &json!({"accounts": [account("payer"), account("payee")]}),
+    );
     (cluster, witness)
 }
 
 fn paid(witness: &Witness) -> u64 {
-    witness.read("/v1/accounts/payee").json()["balance"].as_u64().unwrap()
+    witness.read("/v1/accounts/payee").json()["balance"]
+        .as_u64()
+        .unwrap()
 }
 
 fn identity_in(path: &Path) -> Fingerprint {
-    Anchor::from_pem(&fs::read(path).unwrap()).unwrap().fingerprint()
+    Anchor::from_pem(&fs::read(path).unwrap())
+        .unwrap()
+        .fingerprint()
 }
 
 /// The operator's own command, which unlike `cluster recover` hands no node the certificate.
 fn recover(cluster: &Cluster, words: &str) -> Value {
-    kedge("recover").words(words).with("--config", cluster.dir().join("operator.toml")).ok()
+    kedge("recover")
+        .words(words)
+        .with("--config", cluster.dir().join("operator.toml"))
+        .ok()
 }
 
 /// Recovers onto three new replicas, and gives the old ones, which still run.
@@ -93,7 +109,9 @@ fn move_every_replica(cluster: &Cluster, witness: &Witness) -> Vec<Node> {
     recover(cluster, &format!("--onto {}", names.join(",")));
     witness.move_to(new.iter().map(|node| node.url.clone()).collect());
     for node in &new {
-        eventually("history is filled in", || (cluster.wait_open(node)["history_complete"] == true).then_some(()));
+        eventually("history is filled in", || {
+            (cluster.wait_open(node)["history_complete"] == true).then_some(())
+        });
     }
     old
 }

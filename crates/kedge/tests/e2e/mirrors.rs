@@ -133,7 +133,10 @@ fn a_running_mirror_waits_after_attested_disks_until_it_is_given_the_new_certifi
     witness.pay(1);
     eventually("the mirror says why it does not follow", || {
         let status = old_caller.get(&mirror.url, "/v1/status").ok()?.json();
-        status["message"].as_str()?.contains("disks_attested").then_some(())
+        status["message"]
+            .as_str()?
+            .contains("disks_attested")
+            .then_some(())
     });
     assert_eq!(
         old_caller.get(&mirror.url, "/v1/channels").unwrap().status,

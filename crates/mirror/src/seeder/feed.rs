@@ -19,7 +19,9 @@ impl Visit {
     pub(super) fn reaches_back_to(&self, seqno: Seqno) -> bool {
         let in_memory = self.seeder.relay.borrow().read(seqno, 0).is_ok();
         let recovered_at = self.source.situation().and_then(|now| now.recovered_at);
-        let reach = recovered_at.filter(|last| rejoin_from(*last) <= seqno).map_or(seqno, |last| last.max(seqno));
+        let reach = recovered_at
+            .filter(|last| rejoin_from(*last) <= seqno)
+            .map_or(seqno, |last| last.max(seqno));
         in_memory || self.seeder.stock.floor().is_none_or(|floor| floor <= reach)
     }
 

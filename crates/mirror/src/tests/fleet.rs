@@ -104,7 +104,7 @@ impl Fleet {
                 peers,
             },
             self.ledger.anchor(),
- None,
+            None,
         );
         let serving = mirror.clone();
         port.listen(move |key, stream| {

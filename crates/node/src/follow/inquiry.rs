@@ -23,7 +23,10 @@ use crate::peer::{self, Dialer, Limits, Network, Stream};
 use crate::service::Service;
 
 const MARK: u8 = 0xff;
-const LIMITS: Limits = Limits { call_bytes: 256, open_calls: 1 };
+const LIMITS: Limits = Limits {
+    call_bytes: 256,
+    open_calls: 1,
+};
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// An inquirer speaks at once. A replica may connect long before its first call.
 const MARK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,27 +40,45 @@ enum Question {
 type Answer = Result<Bytes, Refusal>;
 
 /// Serves `stream` if it is an inquiry from the holder of `key`, and otherwise gives it back.
-pub async fn unless_inquiry(service: Arc<dyn Service>, key: Fingerprint, stream: Stream) -> Option<Stream> {
+pub async fn unless_inquiry(
+    service: Arc<dyn Service>,
+    key: Fingerprint,
+    stream: Stream,
+) -> Option<Stream> {
     // Later reads are larger than the buffer, and so go around it.
     let mut stream = BufReader::with_capacity(1, stream);
-    if !matches!(timeout(MARK_TIMEOUT, stream.fill_buf()).await, Ok(Ok([MARK]))) {
+    if !matches!(
+        timeout(MARK_TIMEOUT, stream.fill_buf()).await,
+        Ok(Ok([MARK]))
+    ) {
         return Some(Box::new(stream));
     }
     let accept = |question| std::future::ready(answer(service.clone(), key, question));
-    let _ended = timeout(3 * ANSWER_TIMEOUT, peer::serve(stream.into_inner(), LIMITS, accept)).await;
+    let _ended = timeout(
+        3 * ANSWER_TIMEOUT,
+        peer::serve(stream.into_inner(), LIMITS, accept),
+    )
+    .await;
     None
 }
 
 async fn answer(service: Arc<dyn Service>, key: Fingerprint, question: Question) -> Answer {
     match (question, service.principal(&key)) {
-        (_, Ok(None)) => Err(Refusal::new(Code::UnknownKey, format!("the key {key} is not listed"))),
+        (_, Ok(None)) => Err(Refusal::new(
+            Code::UnknownKey,
+            format!("the key {key} is not listed"),
+        )),
         (Question::Lineage(from), _) => {
             let json = serde_json::to_vec(&service.lineage(Some(from))?);
             Ok(json.expect("a lineage is plain data").into())
         }
         (Question::Checkpoint(from), Ok(Some(caller))) => {
             let query = Query::History(HistoryQuery::Checkpoint(from));
-            Ok(service.query(caller, query).await?.into_body().unwrap_or_default())
+            Ok(service
+                .query(caller, query)
+                .await?
+                .into_body()
+                .unwrap_or_default())
         }
         (Question::Checkpoint(_), Err(closed)) => Err(closed),
     }
@@ -85,7 +106,10 @@ impl Inquiry {
         self.ask(Question::Lineage(from)).await
     }
 
-    pub(super) async fn checkpoint(&self, from: Option<Seqno>) -> Result<SignedCheckpoint, Refusal> {
+    pub(super) async fn checkpoint(
+        &self,
+        from: Option<Seqno>,
+    ) -> Result<SignedCheckpoint, Refusal> {
         self.ask(Question::Checkpoint(from)).await
     }
 

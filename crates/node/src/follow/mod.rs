@@ -50,13 +50,26 @@ enum Heard {
 impl Search {
     pub fn new(network: Arc<dyn Network>, held: Anchor, own: &Fingerprint) -> Self {
         let turn = usize::from(u16::from_be_bytes([own.0[0], own.0[1]]));
-        let progress = Mutex::new(Progress { turn, lead: None, halt: None });
-        Self { network, held, progress }
+        let progress = Mutex::new(Progress {
+            turn,
+            lead: None,
+            halt: None,
+        });
+        Self {
+            network,
+            held,
+            progress,
+        }
     }
 
     /// Asks `nodes` until one answers, and then any replicas that answers have led to. A whole fleet
     /// looks during an outage, so each look asks few, and the next begins elsewhere.
-    pub async fn look<Seen>(&self, nodes: &[Member], pinned: Option<&Roster>, seen: impl Fn() -> Seen) -> Option<Successor>
+    pub async fn look<Seen>(
+        &self,
+        nodes: &[Member],
+        pinned: Option<&Roster>,
+        seen: impl Fn() -> Seen,
+    ) -> Option<Successor>
     where
         Seen: Future<Output = Option<Checkpoint>>,
     {
@@ -77,7 +90,13 @@ impl Search {
         self.progress.lock().halt.clone()
     }
 
-    async fn first_answer<Seen>(&self, nodes: &[Member], turn: usize, pinned: Option<&Roster>, seen: &impl Fn() -> Seen) -> Option<Successor>
+    async fn first_answer<Seen>(
+        &self,
+        nodes: &[Member],
+        turn: usize,
+        pinned: Option<&Roster>,
+        seen: &impl Fn() -> Seen,
+    ) -> Option<Successor>
     where
         Seen: Future<Output = Option<Checkpoint>>,
     {
@@ -92,7 +111,12 @@ impl Search {
         }
     }
 
-    async fn ask<Seen>(&self, node: &Member, pinned: Option<&Roster>, seen: &impl Fn() -> Seen) -> Heard
+    async fn ask<Seen>(
+        &self,
+        node: &Member,
+        pinned: Option<&Roster>,
+        seen: &impl Fn() -> Seen,
+    ) -> Heard
     where
         Seen: Future<Output = Option<Checkpoint>>,
     {
@@ -114,18 +138,27 @@ impl Search {
             }
             (Ok(signed), Some(seen)) => signed.holding(&seen, followed.anchor()).map(drop),
             (Ok(_), None) => Ok(()),
-            (Err(refusal), Some(seen)) if refusal.is(Code::HistoryDiverged) => Err(Halt::HistoryDiverged(seen.seqno)),
+            (Err(refusal), Some(seen)) if refusal.is(Code::HistoryDiverged) => {
+                Err(Halt::HistoryDiverged(seen.seqno))
+            }
             (Err(_), _) => return Heard::NoSuccessor,
         };
         match held {
-            Ok(()) => Heard::Successor(Box::new(Successor { followed, lineage, seen })),
+            Ok(()) => Heard::Successor(Box::new(Successor {
+                followed,
+                lineage,
+                seen,
+            })),
             Err(halt) => self.halted(node, &halt, &lineage),
         }
     }
 
     fn note_lead(&self, roster: &Roster) {
         let lead = &mut self.progress.lock().lead;
-        if lead.as_ref().is_none_or(|lead| lead.version < roster.version) {
+        if lead
+            .as_ref()
+            .is_none_or(|lead| lead.version < roster.version)
+        {
             *lead = Some(roster.clone());
         }
     }

@@ -34,13 +34,18 @@ impl Replica {
             }
             if let Ok(running) = self.open() {
                 let now = running.engine.core.applied.borrow().entry;
-                if std::mem::replace(&mut applied, now) != now || running.engine.catch_up().await.is_ok() {
+                if std::mem::replace(&mut applied, now) != now
+                    || running.engine.catch_up().await.is_ok()
+                {
                     continue;
                 }
             }
             let (directory, identity) = (self.known_directory(), anchor.fingerprint());
-            let pinned = (directory.as_ref()).and_then(|known| known.lineage().rosters_of(&identity).pop());
-            let found = search.look(&self.addresses(), pinned, || self.checkpoint(anchor)).await;
+            let pinned =
+                (directory.as_ref()).and_then(|known| known.lineage().rosters_of(&identity).pop());
+            let found = search
+                .look(&self.addresses(), pinned, || self.checkpoint(anchor))
+                .await;
             let trouble = match found {
                 Some(found) => self.adopt(anchor, found).await.err().map(|why| why.message),
                 None => search.halt(),
@@ -52,7 +57,9 @@ impl Replica {
     /// The replicas of the anchor's newest roster that this replica has noted.
     pub(super) fn rostered(&self) -> Vec<Member> {
         let durable_state = self.host.durable_state.get();
-        let noted = durable_state.lineages.get(&self.anchor.load().fingerprint());
+        let noted = durable_state
+            .lineages
+            .get(&self.anchor.load().fingerprint());
         let last = noted.and_then(|noted| noted.rosters.last());
         last.map_or(Vec::new(), |last| members(&last.statement))
     }
@@ -78,10 +85,14 @@ impl Replica {
 
     async fn adopt(&self, parent: &Anchor, found: Successor) -> Result<(), Refusal> {
         let (host, parent) = (self.host.clone(), parent.fingerprint());
-        let Successor { followed, lineage, .. } = found;
+        let Successor {
+            followed, lineage, ..
+        } = found;
         let identity = followed.anchor().fingerprint();
         if !followed.roster().keys().contains(&host.setup.key) {
-            return Err(Refusal::recovering(format!("the service has gone on as identity {identity}, without this replica")));
+            return Err(Refusal::recovering(format!(
+                "the service has gone on as identity {identity}, without this replica"
+            )));
         }
         offload(move || {
             (host.durable_state).update(|durable_state| durable_state.note_lineage(lineage))?;
@@ -98,7 +109,10 @@ fn committed_in(log: &Tail) -> Option<Checkpoint> {
     let commit = discard::signed_commit(log.entries(), &head.key);
     let block = (log.entries().rev().filter_map(Entry::block)).find(|block| block.last() <= commit);
     match block.and_then(|block| BlockHeader::verify(&block.signature, &head.key).ok()) {
-        Some(header) => Some(Checkpoint { seqno: header.size, root: header.root }),
+        Some(header) => Some(Checkpoint {
+            seqno: header.size,
+            root: header.root,
+        }),
         None => (head.start.size() > 0).then(|| Checkpoint::of(&head.start)),
     }
 }

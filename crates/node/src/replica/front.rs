@@ -128,7 +128,11 @@ impl Service for Replica {
             }
             Err(reason) => (Readiness::CatchingUp, Some(reason.message)),
         };
-        if let Some((message, why)) = status.message.as_mut().zip(self.outlook.lock().not_following.as_ref()) {
+        if let Some((message, why)) = status
+            .message
+            .as_mut()
+            .zip(self.outlook.lock().not_following.as_ref())
+        {
             *message = format!("{why}. Otherwise, {message}");
         }
         if let Some(running) = self.running() {

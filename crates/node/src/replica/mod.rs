@@ -207,8 +207,8 @@ impl Replica {
     fn contacts(&self) -> Vec<Member> {
         let mut known = self.host.setup.peers.clone();
         if self.open().is_err() {
- known.extend(self.rostered());
- }
+            known.extend(self.rostered());
+        }
         known.extend(self.host.peers.lock().contacts());
         if let Some(running) = self.running() {
             known.extend(running.engine.membership().members.into_values());

@@ -64,7 +64,12 @@ impl Arguments {
     pub async fn measure(&self, out: Output) -> anyhow::Result<Report> {
         let cluster = Cluster::at(&self.dir)?;
         // Copied before the command can publish another. An import has no succession to follow.
-        let (copies, is_import) = (tempfile::tempdir()?, self.command.iter().any(|word| word.as_encoded_bytes().starts_with(b"--import")));
+        let (copies, is_import) = (
+            tempfile::tempdir()?,
+            self.command
+                .iter()
+                .any(|word| word.as_encoded_bytes().starts_with(b"--import")),
+        );
         let following = (!is_import && !self.hand_out && cluster.folder.identity().exists())
             .then(|| Service::unprepared(&cluster, &self.traffic, Some(copies.path())))
             .transpose()?;
@@ -88,7 +93,8 @@ impl Arguments {
             while !cluster.folder.identity().exists() {
                 sleep(Duration::from_millis(2)).await;
             }
-            let service = following.map_or_else(|| Service::unprepared(&cluster, &self.traffic, None), Ok)?;
+            let service =
+                following.map_or_else(|| Service::unprepared(&cluster, &self.traffic, None), Ok)?;
             let running = service.start_on_new_channels();
             anyhow::Ok((service, running))
         };

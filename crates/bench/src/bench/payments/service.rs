@@ -1,7 +1,7 @@
 //! A service under test: its clients, its made-up accounts, and the traffic to send it.
 
-use std::path::Path;
 use std::ops::Range;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -83,7 +83,11 @@ impl Service {
 
     /// Calls nobody, so the service may be closed. With `copies`, each bank keeps a certificate of
     /// its own in that folder.
-    pub(super) fn unprepared(cluster: &Cluster, traffic: &Traffic, copies: Option<&Path>) -> anyhow::Result<Self> {
+    pub(super) fn unprepared(
+        cluster: &Cluster,
+        traffic: &Traffic,
+        copies: Option<&Path>,
+    ) -> anyhow::Result<Self> {
         let operator = Client::new(from_folder(&cluster.folder, None)?)?;
         let client = |bank| {
             let mut settings = from_folder(&cluster.folder, Some(&bank_name(bank)))?;
