@@ -31,4 +31,4 @@ A seventh would be 1.2 GB. The rest is deltas, in which opening the accounts wei
 
 ## What it does not do
 
-With every delta damaged, each replica executes its way to its ranges, and the replay is no quicker than undivided. `audit` and `rehearse` are not divided.
+With every delta damaged, each replica executes its way to its ranges, and the replay is no quicker than undivided. `rehearse` is not divided, since it already checks each segment on every core.

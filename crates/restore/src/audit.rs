@@ -4,6 +4,7 @@
 //! copy of anything is bad, so no source makes up for another here.
 
 mod files;
+mod ranges;
 mod segments;
 
 use kedge_books::State;
@@ -59,7 +60,7 @@ pub fn audit(
     let (ledger, sources) = (&origin.ledger, &origin.sources);
     let start = start_before(since, ledger, sources, progress)?;
     let first = start.state.seqno().next();
-    let (replayed, audited) = segments::check(ledger, start, tail.head(), progress, &mut found)?;
+    let (replayed, audited) = ranges::check(ledger, start, tail.head(), progress, &mut found)?;
     let truth = Truth {
         ledger: ledger.id,
         chain: &ledger.chain,

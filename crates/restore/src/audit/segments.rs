@@ -7,16 +7,15 @@
 use std::collections::{BTreeMap, HashSet};
 
 use kedge_books::{Executor, State};
-use kedge_ledger::{ProvenSegment, SegmentCopy, WholeFile};
+use kedge_ledger::{ProvenSegment, SegmentCopy, WholeFile, Window, prefetch};
 use kedge_store::{Cut, Entry, Head, Manifest, Sealer, SegmentName};
-use kedge_trust::{BlockHeader, Code, Epoch};
+use kedge_trust::{BlockHeader, Epoch};
 
-use super::Findings;
+use crate::Error;
 use crate::anchored::{AnchoredLedger, Recorded, confirms, in_batches};
-use crate::progress::{Phase, Progress};
-use crate::replay::{Crossed, Replayed, read_ahead, transactions};
+use crate::progress::Progress;
+use crate::replay::{Crossed, Replayed, transactions};
 use crate::restored::commit;
-use crate::{Error, Warning};
 
 /// A verified state at a cut, with that cut's manifest.
 pub(super) struct Start {
@@ -33,19 +32,63 @@ struct Copies {
     lacking: Vec<String>,
 }
 
-/// Audits the segments from `start` to `tail`, and gives the state there and their names. It stops at
-/// the first one that it cannot execute. Other copies' damage goes to `found`.
-pub(super) fn check(
+/// What was found in consecutive segments, whose first copies are sound.
+#[derive(Default)]
+pub(super) struct Audited {
+    pub crossed: Crossed,
+    pub names: HashSet<SegmentName>,
+    /// In other copies.
+    pub damage: Vec<Error>,
+    /// By source: how many it lacks, and the first.
+    pub lacking: BTreeMap<String, (u64, SegmentName)>,
+    first: Option<(Head, SegmentCopy)>,
+    /// The head that must follow, if any may.
+    next: Option<Head>,
+}
+
+impl Audited {
+    pub fn extend(&mut self, later: Audited) -> Result<(), Error> {
+        let Some((head, copy)) = later.first else {
+            return Ok(());
+        };
+        self.check_leads_to(&head, &copy)?;
+        self.first.get_or_insert((head, copy));
+        self.next = later.next;
+        self.crossed.join(later.crossed);
+        self.names.extend(later.names);
+        self.damage.extend(later.damage);
+        for (source, (count, first)) in later.lacking {
+            self.lacking.entry(source).or_insert((0, first)).0 += count;
+        }
+        Ok(())
+    }
+
+    /// Checks that `head`, which is that of `file`, is the one to come next.
+    pub fn check_leads_to(&self, head: &Head, file: impl ToString) -> Result<(), Error> {
+        let follows = match self.first {
+            Some(_) => self.next.as_ref() == Some(head),
+            // After a snapshot, nothing was read that the first head could be derived from.
+            None => {
+                head.start.size() > 0 || *head == Head::genesis(head.format, head.ledger, head.key)
+            }
+        };
+        let problem = "its head does not follow from the segment before";
+        follows
+            .then_some(())
+            .ok_or_else(|| Error::damaged(file, head.first(), problem))
+    }
+}
+
+/// Audits `segments`, which follow `start`, as one of so many `workers`. It stops at the first one
+/// that it cannot execute.
+pub(super) fn check_range(
     ledger: &AnchoredLedger,
     Start { state, manifest }: Start,
-    tail: &Head,
+    segments: impl Iterator<Item = Result<Recorded, Error>>,
+    workers: usize,
     progress: &Progress,
-    found: &mut Findings,
-) -> Result<(Replayed, HashSet<SegmentName>), Error> {
-    let from = state.seqno();
-    progress.begin(Phase::FullReplay, ledger.top.seqno().0 - from.0);
-    let (mut crossed, mut audited) = (Crossed::default(), HashSet::new());
-    let mut lacking = BTreeMap::<String, (u64, SegmentName)>::new();
+) -> Result<(Audited, Replayed), Error> {
+    let mut audited = Audited::default();
     let mut rebuild = Rebuild {
         ledger,
         executor: Executor::new(state),
@@ -53,10 +96,15 @@ pub(super) fn check(
         sealer: None,
         closed: false,
     };
-    in_batches(ledger.segments_after(from), |batch| {
-        let segments: Vec<_> = batch.iter().map(|next| &next.segment).collect();
-        let read = |segment: &ProvenSegment| read_copies(ledger, segment);
-        read_ahead(&ledger.reader, &segments, read, |files| {
+    in_batches(segments, |batch| {
+        let all = ledger
+            .reader
+            .windows_for(batch.iter().map(|next| &next.segment))
+            .bodies;
+        let window = Window::new(all.readers.div_ceil(workers), all.bytes / workers as u64);
+        let length = |next: &Recorded| next.segment.length();
+        let read = |next: &Recorded| read_copies(ledger, &next.segment);
+        prefetch(batch, window, length, read, |files| {
             batch.iter().zip(files).try_for_each(|(next, copies)| {
                 let (Recorded { segment, evidence }, copies) = (next, copies?);
                 let cut = rebuild.seal(&copies.copy, &copies.file)?;
@@ -65,34 +113,32 @@ pub(super) fn check(
                     let problem = "one of its derived sections is not what its transactions give";
                     return Err(Error::damaged(&copies.copy, segment.first(), problem));
                 }
-                found.damage.extend(copies.damage);
+                audited
+                    .first
+                    .get_or_insert_with(|| (copies.file.sealed.head().clone(), copies.copy));
+                audited.damage.extend(copies.damage);
                 for source in copies.lacking {
-                    lacking.entry(source).or_insert((0, segment.name())).0 += 1;
+                    audited
+                        .lacking
+                        .entry(source)
+                        .or_insert((0, segment.name()))
+                        .0 += 1;
                 }
-                audited.insert(segment.name());
-                crossed.add(segment);
-                crossed.segments_executed += 1;
+                audited.names.insert(segment.name());
+                audited.crossed.add(segment);
+                audited.crossed.segments_executed += 1;
                 progress.advance(transactions(segment))
             })
         })
     })?;
-    rebuild.check_leads_to(tail)?;
-    for (source, (count, first)) in lacking {
-        let message = format!("{source} lacks {count} of the sealed segments, from {first} on");
-        found
-            .warnings
-            .push(Warning::new(Code::HistoryIncomplete, message));
-    }
-    let executor = rebuild.executor;
+    audited.next = rebuild.next_head()?;
     let manifest = (rebuild.sealer).map_or(rebuild.manifest, |sealer| sealer.manifest().cloned());
-    Ok((
-        Replayed {
-            executor,
-            manifest,
-            crossed,
-        },
-        audited,
-    ))
+    let replayed = Replayed {
+        executor: rebuild.executor,
+        manifest,
+        crossed: audited.crossed,
+    };
+    Ok((audited, replayed))
 }
 
 fn read_copies(ledger: &AnchoredLedger, segment: &ProvenSegment) -> Result<Copies, Error> {
@@ -243,14 +289,11 @@ impl Rebuild<'_> {
         }))
     }
 
-    fn check_leads_to(&self, tail: &Head) -> Result<(), Error> {
-        let closed = self.sealer.as_ref().filter(|_| self.closed);
-        let next = closed.map(|sealer| sealer.open_part().head().clone());
-        let has_read_nothing = self.sealer.is_none() && tail.start.size() > 0;
-        if has_read_nothing || self.epoch_head(tail)?.or(next).as_ref() == Some(tail) {
-            return Ok(());
-        }
-        let problem = "its head does not follow from the segment before";
-        Err(Error::damaged(tail.open_name(), tail.first(), problem))
+    /// The head of the segment after the last one sealed, if any may follow it.
+    fn next_head(&self) -> Result<Option<Head>, Error> {
+        let Some(last) = self.sealer.as_ref().map(|sealer| sealer.open_part().head()) else {
+            return Ok(None);
+        };
+        Ok(self.epoch_head(last)?.or(self.closed.then(|| last.clone())))
     }
 }

@@ -8,6 +8,7 @@ use kedge_restore::{Options, ReplayStatus, Report, Sources, Workers, restore};
 use kedge_trust::{Code, Hash};
 use rand::prelude::*;
 
+use super::forger::SegmentParts;
 use super::history::{History, flip, remove};
 use crate::harness::Cluster;
 
@@ -142,6 +143,26 @@ fn ranges_done_by_others_are_not_executed_unless_they_fail_to_meet_or_stay_claim
         segments
     );
     assert_eq!(after(|other| other.job.0 = Hash([7; 32])), segments);
+}
+
+#[test]
+fn an_audit_on_many_cores_finds_a_false_head_wherever_its_ranges_begin() {
+    let history = History::small_in_format_1();
+    let sound = history.same_state(history.run("audit"));
+    assert_eq!(sound["segments_executed"], history.segments().len());
+    for segment in history.segments() {
+        // No hash covers the term of the entry before, so only the segment before can refute it.
+        let parts = SegmentParts::read(&history, &segment);
+        let mut forged = parts.clone();
+        let Some(previous) = &mut forged.summary.head.previous else {
+            continue;
+        };
+        previous.term.0 -= 1;
+        forged.replace(&history, &segment);
+        let refusal = history.run("audit").refused();
+        assert!(refusal.message.contains(segment.name()), "{refusal:?}");
+        parts.replace(&history, &segment);
+    }
 }
 
 #[test]
