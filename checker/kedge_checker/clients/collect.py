@@ -54,9 +54,7 @@ def collect(site: Site, directory: Path, program: Program) -> int:
 
 def last_seqno(site: Site) -> int:
     with site.operator(site.nodes) as operator:
-        as_of = operator.call("/v1/directory").json()["as_of"]
-        page = operator.call(f"/v1/transactions?from={as_of}&limit={PAGE}").json()
-    return int(page["transactions"][-1]["seqno"])
+        return int(operator.call("/v1/directory").json()["as_of"])
 
 
 def stretches(last: int, length: int) -> list[range]:
