@@ -118,7 +118,7 @@ class Payer:
             return None
         status, answer = sent.response.status, sent.json()
         kept = acknowledgement(answer["results"]) if status == 200 else answer
-        attempt = Attempt(request.id, node, sent.start, sent.end, status, kept)
+        attempt = Attempt(request.id, sent.node, sent.start, sent.end, status, kept)
         self._session.record.add(attempt)
         return attempt
 

@@ -52,7 +52,7 @@ class Reader:
         body = {} if status in (BROKEN, 503) else _kept(kind, sent)
         mirror = self._node in self._session.site.mirrors
         self._session.record.add(
-            Read(kind, target, caller, self._node, mirror, sent.start, sent.end, status, body)
+            Read(kind, target, caller, sent.node, mirror, sent.start, sent.end, status, body)
         )
 
 

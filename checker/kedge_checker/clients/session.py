@@ -39,6 +39,7 @@ class Session:
 
 @dataclass(frozen=True)
 class Exchange:
+    node: str
     start: float
     end: float
     response: Response
@@ -60,6 +61,7 @@ class Lines:
 
     def send(self, caller: str, node: str, path: str, body: Json | None = None) -> Exchange | None:
         """Makes one timed attempt. None means that nothing was sent."""
+        node = self._session.site.now_at(node)
         if (caller, node) not in self._open:
             credentials = self._session.site.credentials(caller, self._session.trusted / caller)
             self._open[caller, node] = Connection(node, credentials, self._timeout)
@@ -70,4 +72,4 @@ class Lines:
             return None
         except Broken:
             response = Response(BROKEN, b"{}")
-        return Exchange(start, time.monotonic(), response)
+        return Exchange(node, start, time.monotonic(), response)

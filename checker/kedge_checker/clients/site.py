@@ -1,6 +1,7 @@
 """Where the service is, and the keys with which to call it."""
 
 import contextlib
+import json
 import shutil
 import tempfile
 import time
@@ -15,6 +16,7 @@ from kedge.transport import Broken, Connection, Credentials, NotSent
 from kedge_checker.program import PATIENCE, Stalled
 from kedge_checker.record import OPERATOR
 
+MOVED = "moved.json"
 TIMEOUT = 1.5
 """Short, so that clients give up on attempts that are later applied."""
 
@@ -37,6 +39,21 @@ class Site:
 
     def banks(self) -> list[str]:
         return sorted(path.stem for path in (self.keys / "banks").glob("*.key"))
+
+    def now_at(self, url: str) -> str:
+        """The URL of the replica that has taken the place of the one that was first at `url`."""
+        while url in (moved := self._moved()):
+            url = moved[url]
+        return url
+
+    def note_move(self, old: str, new: str) -> None:
+        draft = self.keys / "moved.new"
+        draft.write_text(json.dumps(self._moved() | {old: new}))
+        draft.replace(self.keys / MOVED)
+
+    def _moved(self) -> dict[str, str]:
+        file = self.keys / MOVED
+        return dict(json.loads(file.read_text())) if file.exists() else {}
 
     def own_identity(self, bank: str) -> Path:
         """Where a bank that follows by itself keeps the service's certificate."""

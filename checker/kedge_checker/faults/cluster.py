@@ -28,10 +28,9 @@ class Cluster:
     def __init__(self, program: Program, directory: Path) -> None:
         self.program = program
         self.directory = directory
-        self.nodes = [
-            Node(each["name"], each["role"], each["url"], Path(each["data"]))
-            for each in self._listed()
-        ]
+        self.nodes = self._listed()
+        self.leaving: Node | None = None
+        """A replica whose removal may have begun, so that it may erase its keys and exit."""
         self.replicas = [node for node in self.nodes if node.role == "replica"]
         self.mirrors = [node for node in self.nodes if node.role == "mirror"]
         self.minority = (len(self.replicas) - 1) // 2
@@ -85,8 +84,31 @@ class Cluster:
         self.signal(nodes, signal.SIGCONT)
 
     def start(self, nodes: Iterable[Node]) -> None:
-        if chosen := names(nodes):
-            self.program.must("cluster", "start", "--dir", self.directory, *chosen)
+        command, starting = ("cluster", "start", "--dir", self.directory), list(nodes)
+        if staying := names(node for node in starting if node != self.leaving):
+            self.program.must(*command, *staying)
+        if self.leaving in starting:
+            self.program.run(*command, self.leaving.name)
+
+    def prepare_replica(self) -> Node:
+        """Starts a new one, which no client knows of and which has not been added."""
+        known = self._listed()
+        self.program.must("cluster", "add", "--dir", self.directory)
+        (new,) = set(self._listed()) - set(known)
+        self.nodes.append(new)
+        self.replicas.append(new)
+        return new
+
+    def retire(self, old: Node, new: Node) -> None:
+        """Destroys a removed replica's keys as the runbook asks, and sends clients to `new`."""
+        self.kill([old])
+        for key in old.data.parent.glob("*.key"):
+            key.unlink()
+        self.nodes.remove(old)
+        self.replicas.remove(old)
+        self.leaving = None
+        self.site = Site(self.site.keys, urls(self.replicas), urls(self.mirrors))
+        self.site.note_move(old.url, new.url)
 
     def change_replicas(self, verb: str, node: Node) -> list[object]:
         """The command that will `add` or `remove` a replica."""
@@ -110,8 +132,9 @@ class Cluster:
             "key", "add", "--dir", self.directory, "--operator", keys / "operator.pem"
         )
 
-    def _listed(self) -> list[dict[str, str]]:
-        return list(json.loads((self.directory / "cluster.json").read_text())["nodes"])
+    def _listed(self) -> list[Node]:
+        listed = json.loads((self.directory / "cluster.json").read_text())["nodes"]
+        return [Node(e["name"], e["role"], e["url"], Path(e["data"])) for e in listed]
 
 
 def names(nodes: Iterable[Node]) -> list[str]:

@@ -123,15 +123,14 @@ class Disasters:
 
     def replica_is_removed(self) -> None:
         """All die as the removal gets its 200. It comes back, and stays out of two recoveries."""
-        node = self._stage.some_replicas(1)[0]
-        self._stage.outcasts.remove(node)
-        self._stage.crash(self._cluster.nodes)
-        for when, banks in (("just after", EITHER_WAY), ("again after", BY_ITSELF)):
-            report = self._recover(f"recover {when} a removal", banks=banks)
-            self._cluster.start([node])
-            self._stage.linger(1.5, 2.5)
-            self._stage.outcasts.try_removed(node, report)
-        self._cluster.program.must(*self._cluster.change_replicas("add", node))
+        with self._stage.replacing_a_replica() as (node, _):
+            self._stage.outcasts.remove(node)
+            self._stage.crash(self._cluster.nodes)
+            for when, banks in (("just after", EITHER_WAY), ("again after", BY_ITSELF)):
+                report = self._recover(f"recover {when} a removal", banks=banks)
+                self._cluster.start([node])
+                self._stage.linger(1.5, 2.5)
+                self._stage.outcasts.try_removed(node, report)
 
     def operator_is_killed(self) -> None:
         self._recover("recover, command killed", interruptions=self._interrupt(nodes_too=False))

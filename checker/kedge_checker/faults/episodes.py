@@ -81,9 +81,9 @@ def fill_disks(stage: Stage) -> None:
 
 
 def kill_in_a_change(stage: Stage) -> None:
-    victims = stage.rng.choice([stage.cluster.replicas, [stage.cluster.leader()]])
+    leader = stage.rng.choice([None, stage.cluster.leader()])
     with stage.amid_a_change_of_replicas():
-        _kill(stage, "kill while replicas change", victims)
+        _kill(stage, "kill while replicas change", [leader] if leader else stage.cluster.replicas)
 
 
 def pause_some(stage: Stage) -> None:

@@ -21,13 +21,12 @@ EITHER_WAY: Outcomes = (None, "succession_invalid")
 class Followers:
     def __init__(self, cluster: Cluster, record: Writer) -> None:
         self._cluster = cluster
-        self._site = cluster.site
         self._record = record
         self._running: dict[str, subprocess.Popen[bytes]] = {}
 
     def start(self) -> None:
-        for bank in self._site.banks():
-            shutil.copy(self._site.identity, self._site.own_identity(bank))
+        for bank in self._cluster.site.banks():
+            shutil.copy(self._cluster.site.identity, self._cluster.site.own_identity(bank))
             self._running[bank] = self._cluster.program.start(*self._command(bank))
 
     def stop(self) -> None:
@@ -48,9 +47,12 @@ class Followers:
 
     def _wait(self, bank: str, after: str) -> bool:
         """Whether the bank's follower stopped."""
-        current, deadline = signers.of_certificate(self._site.identity), time.monotonic() + PATIENCE
+        current, deadline = (
+            signers.of_certificate(self._cluster.site.identity),
+            time.monotonic() + PATIENCE,
+        )
         while self._running[bank].poll() is None:
-            if signers.of_certificate(self._site.own_identity(bank)) == current:
+            if signers.of_certificate(self._cluster.site.own_identity(bank)) == current:
                 return False
             if time.monotonic() > deadline:
                 raise Stalled(f"{bank} neither followed nor stopped after {after}")
@@ -58,8 +60,14 @@ class Followers:
         return True
 
     def _command(self, bank: str) -> list[object]:
-        keys = self._site.credentials(bank)
+        keys = self._cluster.site.credentials(bank)
         return [
-            *("follow", "--url", ",".join(self._site.replicas), "--identity", keys.identity),
+            *(
+                "follow",
+                "--url",
+                ",".join(self._cluster.site.replicas),
+                "--identity",
+                keys.identity,
+            ),
             *("--cert", keys.certificate, "--key", keys.key),
         ]

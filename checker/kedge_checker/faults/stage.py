@@ -101,19 +101,35 @@ class Stage:
         return network.partition(self.cluster, cuts)
 
     @contextlib.contextmanager
+    def replacing_a_replica(self) -> Iterator[tuple[Node, Node]]:
+        """Gives an old replica and a new one, and afterwards completes the swap of the two."""
+        cluster = self.cluster
+        old = cluster.leaving = self.some_replicas(1)[0]
+        new = cluster.prepare_replica()
+        if self._volumes:
+            cluster.kill([new])
+            self._volumes[new.name] = volumes.Volume(new.data.parent)
+            cluster.start([new])
+        yield old, new
+        cluster.start([new])
+        cluster.program.must(*cluster.change_replicas("remove", old))
+        cluster.program.must(*cluster.change_replicas("add", new))
+        cluster.retire(old, new)
+        self.empty(old)
+        self.back_up(new)
+
+    @contextlib.contextmanager
     def amid_a_change_of_replicas(self) -> Iterator[None]:
-        """Runs the body while a replica is leaving or rejoining, and then has it vote again."""
-        program, node = self.cluster.program, self.some_replicas(1)[0]
-        remove, add = (self.cluster.change_replicas(verb, node) for verb in ("remove", "add"))
-        rejoining = self.rng.random() < 0.5
-        if rejoining:
-            program.must(*remove)
-        with program.start(*(add if rejoining else remove)) as change:
-            self.linger(0, 0.2)
-            change.kill()
-        yield
-        self.cluster.start([node])
-        program.must(*add)
+        """Runs the body while a replica is leaving, or another is joining in its place."""
+        program, change = self.cluster.program, self.cluster.change_replicas
+        with self.replacing_a_replica() as (old, new):
+            joining = self.rng.random() < 0.5
+            if joining:
+                program.must(*change("remove", old))
+            with program.start(*(change("add", new) if joining else change("remove", old))) as busy:
+                self.linger(0, 0.2)
+                busy.kill()
+            yield
 
     @contextlib.contextmanager
     def archive_unmounted(self) -> Iterator[None]:
