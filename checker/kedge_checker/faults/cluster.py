@@ -29,6 +29,8 @@ class Cluster:
         self.program = program
         self.directory = directory
         self.nodes = self._listed()
+        self.former: list[Node] = []
+        """Removed replicas. One that missed its removal keeps its keys and disk, and runs on."""
         self.leaving: Node | None = None
         """A replica whose removal may have begun, so that it may erase its keys and exit."""
         self.replicas = [node for node in self.nodes if node.role == "replica"]
@@ -48,7 +50,8 @@ class Cluster:
         `cluster.json` may lack one that a killed command started, or list a pid that has gone to
         a stranger, which must never get a signal.
         """
-        configs = {os.fsencode(node.data.parent / "node.toml"): node for node in self.nodes}
+        known = self.nodes + self.former
+        configs = {os.fsencode(node.data.parent / "node.toml"): node for node in known}
         found = {}
         for process in Path("/proc").glob("[0-9]*"):
             with contextlib.suppress(OSError):
@@ -100,10 +103,8 @@ class Cluster:
         return new
 
     def retire(self, old: Node, new: Node) -> None:
-        """Destroys a removed replica's keys as the runbook asks, and sends clients to `new`."""
-        self.kill([old])
-        for key in old.data.parent.glob("*.key"):
-            key.unlink()
+        """Sends the clients of a removed replica to the one in its place."""
+        self.former.append(old)
         self.nodes.remove(old)
         self.replicas.remove(old)
         self.leaving = None

@@ -51,7 +51,7 @@ class Stage:
             yield
         finally:
             self.followers.stop()
-            cluster.kill(cluster.nodes)
+            cluster.kill(cluster.nodes + cluster.former)
             for volume in self._volumes.values():
                 volume.unmount()
 
@@ -62,9 +62,10 @@ class Stage:
 
     def crash(self, nodes: Sequence[Node], power_loss_share: float = 0.7) -> None:
         """Kills the nodes, mostly by cutting their power. No command may be at work on them."""
-        self.cluster.kill(nodes)
+        everything = set(self.cluster.replicas) <= set(nodes)
+        self.cluster.kill([*nodes, *self.cluster.former * everything])
         if self.rng.random() < power_loss_share and self._volumes and nodes:
-            dark = names(nodes) + [ARCHIVE] * (set(self.cluster.replicas) <= set(nodes))
+            dark = names(nodes) + [ARCHIVE] * everything
             for name in self._volumes.keys() & dark:
                 self._volumes[name].lose_power()
             self.record.add(PowerLoss(names(nodes)))
@@ -115,7 +116,6 @@ class Stage:
         cluster.program.must(*cluster.change_replicas("remove", old))
         cluster.program.must(*cluster.change_replicas("add", new))
         cluster.retire(old, new)
-        self.empty(old)
         self.back_up(new)
 
     @contextlib.contextmanager

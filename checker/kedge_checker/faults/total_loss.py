@@ -38,7 +38,7 @@ def lose_every_disk(stage: Stage, collected: int) -> None:
     with stage.fault(NAME, cluster.nodes):
         struck = time.monotonic()
         stage.crash(cluster.nodes, power_loss_share=1)
-        for node in cluster.nodes:
+        for node in cluster.nodes + cluster.former:
             stage.empty(node)
         recover = ["cluster", "recover", "--dir", cluster.directory]
         refusal = cluster.program.run(*recover).output
