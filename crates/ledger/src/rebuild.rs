@@ -5,15 +5,11 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use kedge_books::{Block, parties};
-use kedge_store::{
-    Entry, EvidenceLeaf, FrameError, Head, Index, SegmentIndex, SegmentName, Stripe, TILE,
-};
-use kedge_trust::leaf::{self, Kind};
-use kedge_trust::merkle::{CompactRange, RangeProof};
+use kedge_store::{Entry, FrameError, Head, Index, SegmentIndex, SegmentName, Stripe, TILE};
+use kedge_trust::merkle::CompactRange;
 use kedge_trust::{Hash, Seqno};
 
 use crate::copy::last_of;
-use crate::description::Description;
 use crate::{Error, SegmentCopy};
 
 /// A file of unknown worth is read this much at a time, and no further than it makes sense.
@@ -21,11 +17,11 @@ const STEP: u64 = 8 << 20;
 
 /// A copy's entries, which hash to the root in its name.
 pub(crate) struct Rebuilt {
-    head: Head,
+    pub head: Head,
     pub entries: Vec<Entry>,
     /// Where the first entry begins in the file, and then where each one ends.
-    offsets: Vec<u64>,
-    leaf_hashes: Vec<Hash>,
+    pub offsets: Vec<u64>,
+    pub leaf_hashes: Vec<Hash>,
     pub range: CompactRange,
 }
 
@@ -73,28 +69,6 @@ impl Rebuilt {
             leaf_hashes,
             range,
         })
-    }
-
-    pub fn describe(&self, copy: &SegmentCopy) -> Description {
-        let blocks = || self.entries.iter().filter_map(Entry::block);
-        let leaves = (self.range.start()..).zip(blocks().flat_map(Block::leaves));
-        let evidence = leaves.filter(|(_, leaf)| leaf::kind(leaf) == Some(Kind::Evidence));
-        let evidence = evidence.filter_map(|(index, leaf)| {
-            Some(EvidenceLeaf {
-                proof: RangeProof::build(&self.range, &self.leaf_hashes, index)?,
-                leaf: Bytes::copy_from_slice(&leaf),
-            })
-        });
-        let last = blocks().next_back().expect("it holds a transaction");
-        Description {
-            copy: copy.clone(),
-            head: self.head.clone(),
-            range: self.range.clone(),
-            evidence: evidence.collect(),
-            signature: Bytes::copy_from_slice(&last.signature),
-            length: self.offsets[self.entries.len()],
-            sealed: None,
-        }
     }
 
     pub fn index(&self) -> SegmentIndex {

@@ -9,14 +9,12 @@ use bytes::{Bytes, BytesMut};
 use kedge_trust::Hash;
 use rayon::prelude::*;
 
+use super::CHUNK;
 use super::limits::{Limit, LimitColumn};
 use crate::cache::fetch;
 use crate::directory::BankNumber;
 use crate::limits::MAX_AMOUNT;
 use crate::wire::{self, Malformed, Put, Reader};
-
-/// Accounts in a chunk: its balances, 128 KiB, stay in one core's cache while deltas are applied.
-pub(crate) const CHUNK: usize = 16_384;
 
 /// An account's place in the order of opening.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

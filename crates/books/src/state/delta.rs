@@ -12,7 +12,8 @@ use bytes::Bytes;
 use kedge_trust::{Format, Hash, Seqno, Time};
 use rayon::prelude::*;
 
-use super::accounts::{AccountNumber, Accounts, CHUNK, Chunk};
+use super::CHUNK;
+use super::accounts::{AccountNumber, Accounts, Chunk};
 use super::channels::{Channel, Channels};
 use super::limits::LimitColumn;
 use super::{State, links};

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::accounts::CHUNK;
+use super::CHUNK;
 use crate::limits::MAX_AMOUNT;
 use crate::wire::{Malformed, Put, Reader};
 

@@ -30,6 +30,9 @@ use self::channels::Channels;
 use crate::directory::{BankNumber, Directory};
 use crate::wire::{self, Malformed};
 
+/// Accounts in a chunk: its balances, 128 KiB, stay in one core's cache while deltas are applied.
+pub(crate) const CHUNK: usize = 16_384;
+
 /// Why pieces or deltas did not make the state that was expected of them.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StateError {

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use kedge_trust::merkle::Frontier;
 use kedge_trust::{Hash, Link, Seqno};
 
-use super::accounts::{BalanceColumn, CHUNK, Chunk, TermsColumn};
+use super::CHUNK;
+use super::accounts::{BalanceColumn, Chunk, TermsColumn};
 use super::channels::Bucket;
 use super::limits::LimitColumn;
 use super::{Delta, State, StateError, Unverified, delta, expect_consecutive, links};

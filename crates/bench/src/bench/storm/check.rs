@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
-use kedge_books::{Detail, NewAccount, Payment};
+use kedge_books::{Detail, Member, NewAccount, Payment};
 use kedge_client::wire::{PaymentStatus, Status};
 use kedge_client::{Channel, Client};
 use kedge_commands::cluster::bank_name;
 use kedge_trust::{Hash, Seqno};
 
-use super::watch::Watcher;
+use crate::bench::payments::Service;
 
 const PAYER: &str = "storm-payer";
 const PAYEE: &str = "storm-payee";
@@ -64,8 +64,11 @@ async fn evidence_for(operator: &Client, cut: Seqno) -> anyhow::Result<Hash> {
 
 /// Pays, and at once reads the payee on mirrors, which must show the payment. Returns how long
 /// each mirror took, which bounds its lag.
-pub async fn fresh_reads(watcher: &Watcher) -> anyhow::Result<Vec<Duration>> {
-    let service = &watcher.service;
+pub async fn fresh_reads(
+    service: &Service,
+    mirrors: &[Member],
+    client_of: impl Fn(&Member) -> anyhow::Result<Client>,
+) -> anyhow::Result<Vec<Duration>> {
     let open = |id: &str| NewAccount {
         id: id.into(),
         bank: bank_name(1),
@@ -79,10 +82,10 @@ pub async fn fresh_reads(watcher: &Watcher) -> anyhow::Result<Vec<Duration>> {
     let mut channel = service.banks[0].channel("storm").await?;
     let mut balance = service.operator.account(PAYEE).await?.balance;
     let mut lags = Vec::new();
-    for group in watcher.mirrors.chunks(GROUP) {
+    for group in mirrors.chunks(GROUP) {
         let mirrors = group
             .iter()
-            .map(|mirror| watcher.client_of(mirror))
+            .map(&client_of)
             .collect::<anyhow::Result<Vec<_>>>()?;
         // The first read opens the connection.
         try_join_all(

@@ -106,7 +106,8 @@ impl Watcher {
             })
             .await?;
         check::digests(&self.service.operator, &executed).await?;
-        let lags = check::fresh_reads(self).await?;
+        let client_of = |mirror: &Member| self.client_of(mirror);
+        let lags = check::fresh_reads(&self.service, &self.mirrors, client_of).await?;
         let tally = payments.stop().await?;
 
         let seeded = Seeded::between(
