@@ -58,7 +58,9 @@ fn margin(replicas: &[&Witness]) -> (String, Option<usize>) {
     let voters = newest.map_or(&[][..], |status| &status.voters);
     let works = |voter: &&String| confirming().any(|status| status.name == **voter);
     let (working, failed): (Vec<_>, Vec<_>) = voters.iter().partition(works);
-    let spare = working.len().checked_sub(voters.len() / 2 + 1);
+    let spare = working
+        .len()
+        .checked_sub(kedge_trust::majority(voters.len()));
     let (Some(spare), true) = (spare, replicas.len() >= voters.len()) else {
         let words = "The service takes payments. Too few of its replicas were asked, or answered, \
             to tell how many failures it survives.";

@@ -108,7 +108,8 @@ impl Core {
         let mut times: Vec<_> = readings.map(|reading| reading.time).collect();
         times.sort_unstable();
         let middle = times.len() / 2;
-        (times.len() > voters.len() / 2).then(|| (times[(times.len() - 1) / 2], times[middle]))
+        (times.len() >= kedge_trust::majority(voters.len()))
+            .then(|| (times[(times.len() - 1) / 2], times[middle]))
     }
 
     /// What a replica would read now: what it last read, and the time that has passed here since.

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use kedge_store::{Membership, ReplicaId};
+use kedge_trust::{majority, spare_majority};
 use serde::{Deserialize, Serialize};
 
 /// The voters of a membership: one set, or the old and the new in mid-change, when each must agree.
@@ -29,7 +30,7 @@ impl Quorum {
 
     /// Whether these replicas' votes make a leader. Two such sets meet, and each meets every commit.
     pub fn may_elect(&self, has: impl Fn(&ReplicaId) -> bool) -> bool {
-        self.reaches(has, |size| (size / 2 + 1).max(size + 1 - committers(size)))
+        self.reaches(&has, majority) && self.meets_every_commit(has)
     }
 
     /// Whether nothing can have been committed without one of these replicas.
@@ -42,7 +43,7 @@ impl Quorum {
     /// Four of seven hold a payment. One of the four is rolled back, and meets the other three.
     /// They are a majority, and none has the payment. A fifth disk would have it.
     pub fn outlasts_a_rollback(&self, has: impl Fn(&ReplicaId) -> bool) -> bool {
-        self.reaches(has, kedge_trust::spare_majority)
+        self.reaches(has, spare_majority)
     }
 
     /// Whether `id` votes, in either set.
@@ -76,7 +77,7 @@ impl Quorum {
 
 /// How many of `size` voters commit an entry. Raft's library counts the same way.
 fn committers(size: usize) -> usize {
-    size / 2 + 1
+    majority(size)
 }
 
 #[cfg(test)]
