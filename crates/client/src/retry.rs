@@ -10,6 +10,7 @@
 
 use std::time::{Duration, Instant};
 
+use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use bytes::Bytes;
 use kedge_trust::Code;
 use tokio::time::{sleep, sleep_until, timeout};
@@ -44,7 +45,7 @@ impl Client {
         hold: Duration,
     ) -> Result<Bytes, Error> {
         let (started, writes) = (Instant::now(), body.is_some());
-        let mut in_doubt = false;
+        let (mut in_doubt, mut pauses) = (false, Pauses::default());
         loop {
             let time_left = self.patience.saturating_sub(started.elapsed());
             let limit = time_left.clamp(SHORTEST_ATTEMPT, LONGEST_ATTEMPT);
@@ -87,7 +88,7 @@ impl Client {
                     return Err(Error::Refused { status, problem });
                 }
             }
-            let pause = pause(started.elapsed(), overloaded);
+            let pause = pauses.next(started.elapsed(), overloaded);
             let is_over = started.elapsed() + pause >= self.patience + hold;
             let halted = match (self.route.verdict(started), &failure) {
                 (Verdict::Halted(halted), _) if halted.is_credible || is_over => Some(halted),
@@ -197,11 +198,29 @@ fn given_up(failure: Failure, in_doubt: bool) -> Error {
     }
 }
 
-/// A pause that grows with the time waited, jittered so that callers do not return together.
-fn pause(waited: Duration, overloaded: bool) -> Duration {
-    let longest = match overloaded {
-        true => waited.clamp(FIRST_PAUSE, LONGEST_PAUSE_WHEN_OVERLOADED),
-        false => (waited / PAUSE_SHARE).clamp(FIRST_PAUSE, LONGEST_PAUSE),
-    };
-    longest.mul_f64(rand::random_range(0.25..=1.0))
+/// The pauses of one call, jittered so that callers do not return together.
+#[derive(Default)]
+struct Pauses {
+    usual: Option<ExponentialBackoff>,
+    when_overloaded: Option<ExponentialBackoff>,
+}
+
+impl Pauses {
+    fn next(&mut self, waited: Duration, overloaded: bool) -> Duration {
+        let (pauses, share, longest) = match overloaded {
+            true => (&mut self.when_overloaded, 1, LONGEST_PAUSE_WHEN_OVERLOADED),
+            false => (&mut self.usual, PAUSE_SHARE, LONGEST_PAUSE),
+        };
+        // The jitter adds up to as much again.
+        let pauses = pauses.get_or_insert_with(|| {
+            ExponentialBuilder::new()
+                .with_min_delay(FIRST_PAUSE.max(waited / share) / 2)
+                .with_max_delay(longest / 2)
+                .with_factor(1.0 + 0.5 / share as f32)
+                .with_jitter()
+                .without_max_times()
+                .build()
+        });
+        pauses.next().expect("the pauses have no end")
+    }
 }

@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use backon::{BackoffBuilder, ExponentialBuilder};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{GetRange, path::Path};
@@ -187,6 +188,8 @@ impl Bucket {
         order.rotate_left(usize::from(u16::from_be_bytes([high, low])) % self.gateways.len());
         order.sort_by_cached_key(|gateway| gateway.is_shunned());
         let (mut attempt, mut silences) = (0, 0);
+        let pauses = ExponentialBuilder::new().with_min_delay(FIRST_BACKOFF);
+        let mut pauses = pauses.with_max_times(ATTEMPTS - 1).build();
         loop {
             let gateway = order[attempt % order.len()];
             let error = match request(gateway).await {
@@ -202,7 +205,7 @@ impl Bucket {
             }
             gateway.note_failure();
             silences += usize::from(error.kind() == ErrorKind::TimedOut);
-            if attempt == ATTEMPTS || silences == most_silences {
+            let Some(pause) = pauses.next().filter(|_| silences != most_silences) else {
                 if silences == most_silences {
                     *self.silent_at.lock() = Some(Instant::now());
                 }
@@ -211,9 +214,9 @@ impl Bucket {
                     self.location
                 );
                 return Err(io::Error::new(error.kind(), message));
-            }
+            };
             tracing::debug!(%path, %error, "trying the archive again");
-            tokio::time::sleep(FIRST_BACKOFF * (1 << (attempt - 1))).await;
+            tokio::time::sleep(pause).await;
         }
     }
 
