@@ -15,7 +15,7 @@ use kedge_trust::{
 };
 use parking_lot::Mutex;
 
-use crate::checkpoint::Checkpoint;
+use crate::proven_cut::ProvenCut;
 use crate::{Error, Sources, tail};
 
 /// A cut's evidence is looked for in this many of the segments after it. It is nearly always in
@@ -37,7 +37,7 @@ pub(crate) struct AnchoredLedger {
     pub top: Tree,
     /// What the tail records, by the cut that it describes.
     pub evidence: BTreeMap<Seqno, ProvenEvidence>,
-    pub newest_checkpoint: Mutex<Option<Checkpoint>>,
+    pub newest_proven_cut: Mutex<Option<ProvenCut>>,
 }
 
 /// A sealed segment, with what the ledger records about the cut that ends it.
@@ -77,7 +77,7 @@ impl AnchoredLedger {
             known_links,
             epoch: head.epoch,
             format: head.format,
-            newest_checkpoint: Mutex::default(),
+            newest_proven_cut: Mutex::default(),
             top: proven.start,
             evidence: by_cut(proven.evidence).collect(),
         })

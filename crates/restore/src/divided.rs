@@ -59,8 +59,8 @@ pub(crate) fn divided_replay(
     progress: &Progress,
 ) -> Result<Option<Replayed>, Stopped> {
     let ranges = workers.ranges(ledger.top.seqno().0);
-    let checkpoint = (ranges > 1).then(|| ledger.newest_checkpoint(Seqno(0)));
-    let Some(end) = checkpoint.transpose()?.flatten() else {
+    let newest = (ranges > 1).then(|| ledger.newest_proven_cut(Seqno(0)));
+    let Some(end) = newest.transpose()?.flatten() else {
         return Ok(None);
     };
     progress.begin(Phase::FullReplay, end.seqno().0);

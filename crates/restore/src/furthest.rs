@@ -8,7 +8,7 @@
 //! This cannot show that the history is complete. It does say when a file shows that it is not.
 
 mod runs;
-mod survey;
+mod scan;
 
 use std::cell::Cell;
 use std::cmp::Reverse;
@@ -18,7 +18,7 @@ use kedge_store::snapshot::SnapshotFile;
 use kedge_store::{FileSource, Head, Index, Tail};
 use kedge_trust::{Anchor, BlockHeader, Code, Seqno, Term, TrustedRoot};
 
-use self::survey::{Offer, Origin, Survey};
+use self::scan::{Offer, Origin, Scan};
 use crate::own_log::without_a_log;
 use crate::{Error, Finished, Options, Sources, Warning, restore};
 
@@ -61,25 +61,25 @@ enum Cure {
 /// Finds the furthest history of `anchor`, unless a source shows that a later identity has opened.
 pub fn furthest(sources: &Sources, anchor: &Anchor) -> Result<Furthest, Error> {
     let reader = Reader::new(sources.sources.clone());
-    let mut surveys = survey_all(sources, anchor, false);
-    let mut best = choose(&mut surveys, &reader, anchor);
+    let mut scans = scan_all(sources, anchor, false);
+    let mut best = choose(&mut scans, &reader, anchor);
     // An archive's newest runs led nowhere, so all of its names are needed after all.
-    if surveys.iter().any(|survey| survey.needs_listing) {
-        surveys = survey_all(sources, anchor, true);
-        best = choose(&mut surveys, &reader, anchor);
+    if scans.iter().any(|scan| scan.needs_listing) {
+        scans = scan_all(sources, anchor, true);
+        best = choose(&mut scans, &reader, anchor);
     }
     let Some(chosen) = best else {
-        return Err(nothing_signed(surveys, anchor)?);
+        return Err(nothing_signed(scans, anchor)?);
     };
-    let is_noted = (surveys.iter().flat_map(|survey| survey.mark))
-        .any(|mark| mark.identity == anchor.fingerprint());
+    let is_noted =
+        (scans.iter().flat_map(|scan| scan.mark)).any(|mark| mark.identity == anchor.fingerprint());
     let (mut warnings, mut faults) = (Vec::new(), Vec::new());
-    for mut survey in surveys {
-        let strays = survey.check_not_superseded(&chosen.tail)?.into_iter();
+    for mut scan in scans {
+        let strays = scan.check_not_superseded(&chosen.tail)?.into_iter();
         warnings.extend(strays.map(|stray| Warning::new(Code::StrayFile, stray)));
-        warnings.append(&mut survey.warnings);
-        let ahead = snapshot_ahead(&survey, anchor, &chosen);
-        for Fault { error, cure } in survey.faults.into_iter().chain(ahead) {
+        warnings.append(&mut scan.warnings);
+        let ahead = snapshot_ahead(&scan, anchor, &chosen);
+        for Fault { error, cure } in scan.faults.into_iter().chain(ahead) {
             let code = match error.code() {
                 Code::StorageFailed => Code::SourceUnread,
                 code => code,
@@ -135,18 +135,16 @@ pub fn drill(
 }
 
 /// Object stores come last, so that they need list nothing below what the others hold.
-fn survey_all<'a>(sources: &'a Sources, anchor: &Anchor, lists_all: bool) -> Vec<Survey<'a>> {
+fn scan_all<'a>(sources: &'a Sources, anchor: &Anchor, lists_all: bool) -> Vec<Scan<'a>> {
     let all = sources.sources.iter().map(|source| &**source);
     let (stores, others): (Vec<_>, Vec<_>) = all.partition(|source| source.is_object_store());
-    let mut surveys = read_all(&others, |source| {
-        Survey::of(*source, anchor, None, lists_all)
-    });
-    let starts = surveys.iter().flat_map(|survey| &survey.offers);
+    let mut scans = read_all(&others, |source| Scan::of(*source, anchor, None, lists_all));
+    let starts = scans.iter().flat_map(|scan| &scan.offers);
     let from = starts.map(|offer| offer.head().first()).max();
-    surveys.extend(read_all(&stores, |source| {
-        Survey::of(*source, anchor, from, lists_all)
+    scans.extend(read_all(&stores, |source| {
+        Scan::of(*source, anchor, from, lists_all)
     }));
-    surveys
+    scans
 }
 
 struct Chosen {
@@ -160,16 +158,16 @@ struct Chosen {
 
 /// Takes the best offer that holds up. Of equals, it is a log before a sealed segment, and then the
 /// first source's.
-fn choose(surveys: &mut [Survey], reader: &Reader, anchor: &Anchor) -> Option<Chosen> {
-    let logs: Vec<Tail> = (surveys.iter().flat_map(|survey| &survey.offers))
+fn choose(scans: &mut [Scan], reader: &Reader, anchor: &Anchor) -> Option<Chosen> {
+    let logs: Vec<Tail> = (scans.iter().flat_map(|scan| &scan.offers))
         .filter_map(|offer| offer.log().cloned())
         .collect();
     let mut ranked = Vec::new();
-    for (place, survey) in surveys.iter_mut().enumerate() {
-        for mut offer in std::mem::take(&mut survey.offers) {
+    for (place, scan) in scans.iter_mut().enumerate() {
+        for mut offer in std::mem::take(&mut scan.offers) {
             match ground(&mut offer, &logs, reader, anchor) {
                 Ok(end) => ranked.push((end, place, offer)),
-                Err(error) => survey.reject(&offer, error),
+                Err(error) => scan.reject(&offer, error),
             }
         }
     }
@@ -184,19 +182,19 @@ fn choose(surveys: &mut [Survey], reader: &Reader, anchor: &Anchor) -> Option<Ch
             )
         };
         let (end, place, offer) = ranked.remove((0..ranked.len()).max_by_key(rank)?);
-        let survey = &mut surveys[place];
-        match offer.read(survey.source) {
+        let scan = &mut scans[place];
+        match offer.read(scan.source) {
             Ok(tail) => {
                 let closes = tail.segments[tail.segments.len() - 1].next_head().is_some();
                 return Some(Chosen {
                     lacks_open_segment: offer.log().is_none() && closes,
                     tail,
                     end,
-                    place: survey.source.label(),
+                    place: scan.source.label(),
                     file: offer.file,
                 });
             }
-            Err(error) => survey.reject(&offer, error),
+            Err(error) => scan.reject(&offer, error),
         }
     }
 }
@@ -228,7 +226,7 @@ fn ground(
             _ => break,
         }
     }
-    match survey::signed_end(log) {
+    match scan::signed_end(log) {
         Some(end) => Ok(end),
         None => signed_before(reader, anchor, log.head(), &offer.file),
     }
@@ -257,20 +255,18 @@ fn signed_before(
 }
 
 /// A snapshot that the anchor signed shows that the ledger went as far as its receipt.
-fn snapshot_ahead(survey: &Survey, anchor: &Anchor, chosen: &Chosen) -> Option<Fault> {
+fn snapshot_ahead(scan: &Scan, anchor: &Anchor, chosen: &Chosen) -> Option<Fault> {
     let found = chosen.tail.last_seqno();
-    let newest_first = survey.snapshots.iter().rev();
+    let newest_first = scan.snapshots.iter().rev();
     let mut beyond = newest_first.take_while(|listed| listed.seqno > found);
     beyond.find_map(|listed| {
-        let receipt = SnapshotFile::read(survey.source, &listed.name)
-            .ok()?
-            .receipt;
+        let receipt = SnapshotFile::read(scan.source, &listed.name).ok()?.receipt;
         receipt.verify(anchor, None).ok()?;
         (receipt.size() > found).then(|| Fault {
             error: Error::CutShort {
                 file: chosen.file.clone(),
                 found,
-                witness: place(survey.source, &listed.name),
+                witness: place(scan.source, &listed.name),
                 known: receipt.size(),
             },
             // A copy made while the node ran is like this, and is a sound ledger as far as it goes.
@@ -280,14 +276,14 @@ fn snapshot_ahead(survey: &Survey, anchor: &Anchor, chosen: &Chosen) -> Option<F
 }
 
 /// The most telling reason why no source holds a block of the anchor's.
-fn nothing_signed(surveys: Vec<Survey>, anchor: &Anchor) -> Result<Error, Error> {
+fn nothing_signed(scans: Vec<Scan>, anchor: &Anchor) -> Result<Error, Error> {
     let mut reasons = Vec::new();
-    for survey in surveys {
-        let archived = survey.newest_archived();
-        let mut faults = survey.faults.into_iter().map(|fault| fault.error);
+    for scan in scans {
+        let archived = scan.newest_archived();
+        let mut faults = scan.faults.into_iter().map(|fault| fault.error);
         reasons.push(match faults.next() {
             Some(fault) => (fault, None),
-            None => without_a_log(survey.source, anchor, archived)?,
+            None => without_a_log(scan.source, anchor, archived)?,
         });
     }
     let rank = |(error, epoch): &(Error, _)| {

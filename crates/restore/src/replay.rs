@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 
 use crate::Error;
 use crate::anchored::{AnchoredLedger, Recorded, in_batches};
-use crate::checkpoint::Checkpoint;
 use crate::progress::{Phase, Progress};
+use crate::proven_cut::ProvenCut;
 use crate::reseal::reseal;
 
 /// Deltas are applied this many bytes at a time, which passes over the state once for all of them.
@@ -83,7 +83,7 @@ impl<E: Into<Error>> From<E> for Stopped {
 }
 
 /// Takes `state`, which stands at a cut with `manifest`, to the tail's start, and checks it on the
-/// way against the newest checkpoint.
+/// way against the newest proven cut.
 pub(crate) fn replay(
     ledger: &AnchoredLedger,
     (state, manifest): (State, Option<Manifest>),
@@ -91,8 +91,8 @@ pub(crate) fn replay(
     progress: &Progress,
 ) -> Result<Replayed, Stopped> {
     let from = state.seqno();
-    let newest = ledger.newest_checkpoint(from)?;
-    let checked = newest.as_ref().map_or(from, Checkpoint::seqno);
+    let newest = ledger.newest_proven_cut(from)?;
+    let checked = newest.as_ref().map_or(from, ProvenCut::seqno);
     let phase = match mode {
         Mode::Full => Phase::FullReplay,
         Mode::Deltas => Phase::CatchingUp,

@@ -1,4 +1,4 @@
-//! Crosses the sealed segments after the newest checkpoint as the replicas did: entry by entry,
+//! Crosses the sealed segments after the newest proven cut as the replicas did: entry by entry,
 //! through a sealer. That is the only way to a manifest for which no evidence has been recorded yet,
 //! or of which no good copy is left.
 

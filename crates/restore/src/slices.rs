@@ -1,4 +1,4 @@
-//! Jumps from an old state to a checkpoint by the last rotation of slices, whatever lies between.
+//! Jumps from an old state to a proven cut by the last rotation of slices, whatever lies between.
 //!
 //! The manifest names every read, so all are made at once. If one has no good copy, the rotation
 //! that ends before that segment is tried, and the caller crosses the rest by deltas or execution.
@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 
 use crate::Error;
 use crate::anchored::AnchoredLedger;
-use crate::checkpoint::Checkpoint;
 use crate::progress::{Phase, Progress};
+use crate::proven_cut::ProvenCut;
 
 /// So many rotations are tried, before the deltas of the whole ledger.
 const MOST_ROTATIONS: usize = 8;
@@ -31,10 +31,10 @@ pub(crate) struct Slices<'a> {
     fetched: Mutex<HashMap<(SegmentName, u64), Option<Fetched>>>,
 }
 
-/// A state that has its checkpoint's digest.
+/// A state that has its proven cut's digest.
 pub(crate) struct Jumped {
     pub state: State,
-    pub to: Checkpoint,
+    pub to: ProvenCut,
     pub jump: Jump,
 }
 
@@ -73,14 +73,14 @@ impl<'a> Slices<'a> {
     /// Fetches what a jump will need if a snapshot of `cut` with `full_chunks` verifies, while that
     /// is being found out. Stops early if `in_vain` is set.
     pub fn read_ahead(&self, cut: Seqno, full_chunks: u32, in_vain: &AtomicBool) {
-        let newest = self.ledger.newest_checkpoint(cut).ok().flatten();
+        let newest = self.ledger.newest_proven_cut(cut).ok().flatten();
         let image = newest.and_then(|to| Image::new(&to.manifest?, cut, full_chunks));
         if let Some(mut image) = image.filter(is_worth_it) {
             _ = self.fill(&mut image, in_vain);
         }
     }
 
-    /// The state at the newest checkpoint that slices lead to, unless deltas are as quick.
+    /// The state at the newest proven cut that slices lead to, unless deltas are as quick.
     pub fn jump(&self, older: Older<'_>) -> Result<Option<Jumped>, Error> {
         let (state, terms) = match older {
             Older::State(state) => (Some(state), None),
@@ -90,7 +90,7 @@ impl<'a> Slices<'a> {
         let full_chunks = state
             .map(State::full_chunks)
             .or(terms.map(FullTerms::count));
-        let mut next = self.ledger.newest_checkpoint(floor)?;
+        let mut next = self.ledger.newest_proven_cut(floor)?;
         for _ in 0..MOST_ROTATIONS {
             let Some(to) = next else { break };
             let image = (to.manifest.as_ref())
@@ -105,7 +105,7 @@ impl<'a> Slices<'a> {
             let extents = match filled {
                 Ok(extents) => extents,
                 Err(Failed::At(first)) => {
-                    next = self.ledger.checkpoint_before(floor, first)?;
+                    next = self.ledger.proven_cut_before(floor, first)?;
                     continue;
                 }
                 Err(Failed::Wholly) => break,

@@ -194,7 +194,7 @@ impl Engine {
     }
 
     /// Confirms that this replica holds the committed entry `base`, or else goes to fetch it.
-    pub async fn reach(&self, leader: Vote, base: EntryId) -> Result<Vote, Refusal> {
+    pub async fn check_log_start(&self, leader: Vote, base: EntryId) -> Result<Vote, Refusal> {
         let probe = Append {
             leader,
             previous: Some(base),

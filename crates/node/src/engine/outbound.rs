@@ -23,7 +23,7 @@ use super::Core;
 use super::types::{self, RaftVote, Types};
 use crate::Refusal;
 use crate::protocol::{
-    Append, Appended, Connection, PreVote, Reach, Request, ServiceCall, TakeOver, VoteAsked,
+    Append, Appended, Connection, LogStart, PreVote, Request, ServiceCall, TakeOver, VoteAsked,
     VoteGiven,
 };
 
@@ -107,7 +107,7 @@ impl Peer {
         request: AppendEntriesRequest<Types>,
     ) -> impl Future<Output = Result<AppendResult<Types>, RPCError<Types>>> {
         let carries_entries = !request.entries.is_empty();
-        let patience = if carries_entries {
+        let idle_timeout = if carries_entries {
             ENTRIES_TIMEOUT
         } else {
             BRIEF
@@ -121,7 +121,7 @@ impl Peer {
         let is_stuck = !carries_entries && self.core.log.is_unreadable_after(append.previous);
         let reply = self
             .own
-            .send(&append.under(self.core.identity), patience)
+            .send(&append.under(self.core.identity), idle_timeout)
             .await;
         async move {
             let (answer, reading) = reply.await.map_err(unreachable)?;
@@ -291,7 +291,7 @@ impl RaftNetworkV2<Types> for Peer {
                 .last_log_id
                 .expect("only a base is a snapshot"),
         );
-        let call = Reach {
+        let call = LogStart {
             vote: types::vote(vote),
             base,
         }

@@ -155,14 +155,14 @@ impl Engine {
         &self,
         request: R,
         connect: fn(&Host, &Member) -> Arc<Connection>,
-        patience: Duration,
+        idle_timeout: Duration,
     ) -> Result<R::Reply, Refusal> {
         let leader = self.leader().ok_or_else(Refusal::no_leader)?;
         let connection = connect(&self.core.host, &leader);
         let call = request.under(self.core.identity);
         tokio::select! {
             biased;
-            reply = connection.ask(&call, patience) => reply,
+            reply = connection.ask(&call, idle_timeout) => reply,
             () = self.until_leader(|now| now != Some(connection.id())) => Err(Refusal::outcome_unknown()),
         }
     }

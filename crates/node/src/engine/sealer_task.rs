@@ -87,7 +87,7 @@ impl Feed {
                 committed,
                 _room,
             })
-            .map_err(|_| io::Error::other("the keeper stopped"))
+            .map_err(|_| io::Error::other("the sealer stopped"))
     }
 }
 

@@ -126,11 +126,11 @@ impl Files {
                 Write::Flush => {}
                 Write::Close => {
                     self.log.sync()?;
-                    let reach = HighWaterMark {
+                    let mark = HighWaterMark {
                         identity: self.identity,
                         seqno: self.log.last_seqno(),
                     };
-                    reach.write(&*self.host.setup.disk)?;
+                    mark.write(&*self.host.setup.disk)?;
                 }
             }
         }

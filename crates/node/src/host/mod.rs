@@ -43,7 +43,7 @@ pub(crate) struct Host {
     pub addresses: Arc<AddressBook>,
     pub connections: Connections,
     /// Forwarded requests travel apart, so that a brief call neither waits behind them nor, by
-    /// running out of patience, ends their connection.
+    /// timing out, ends their connection.
     forwarding: Connections,
     pub peers: Mutex<Peers>,
     /// The clearance under the one identity that has any.

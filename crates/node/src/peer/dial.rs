@@ -135,11 +135,11 @@ impl<C: Serialize + Sync, R: DeserializeOwned> Dialer<C, R> {
         &self.peer
     }
 
-    /// Sends a call and waits for its reply, until nothing has moved for `patience`.
-    pub async fn call(&self, call: &C, patience: Duration) -> Result<R, CallError> {
-        let sent = timeout(patience, self.send(call)).await;
+    /// Sends a call and waits for its reply, until nothing has moved for `idle_timeout`.
+    pub async fn call(&self, call: &C, idle_timeout: Duration) -> Result<R, CallError> {
+        let sent = timeout(idle_timeout, self.send(call)).await;
         let pending = sent.map_err(|late| CallError::NotSent(late.into()))??;
-        pending.reply(patience).await
+        pending.reply(idle_timeout).await
     }
 
     /// See [`Network::call_in_place`].
@@ -217,12 +217,12 @@ pub struct Pending<R> {
 }
 
 impl<R: DeserializeOwned> Pending<R> {
-    /// Waits for the reply, until nothing has moved for `patience`. That ends the connection, since
+    /// Waits for the reply, until nothing has moved for `idle_timeout`. That ends the connection, since
     /// one that crossed a partition can stay silent for minutes after the network has healed.
-    pub async fn reply(mut self, patience: Duration) -> Result<R, CallError> {
-        let (patience, mut since) = (patience + self.connection.handshake, Instant::now());
+    pub async fn reply(mut self, idle_timeout: Duration) -> Result<R, CallError> {
+        let (idle_timeout, mut since) = (idle_timeout + self.connection.handshake, Instant::now());
         let frame = loop {
-            if let Ok(frame) = timeout_at(since + patience, &mut self.frame).await {
+            if let Ok(frame) = timeout_at(since + idle_timeout, &mut self.frame).await {
                 break frame.map_err(|_| CallError::NoReply)?;
             }
             let mut inbox = self.connection.inbox.lock();
@@ -258,7 +258,7 @@ mod tests {
     use super::*;
     use crate::peer::{Limits, serve};
 
-    const PATIENCE: Duration = Duration::from_millis(500);
+    const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 
     /// An echo behind 100 kB/s and deep buffers, slower to connect to than any caller will wait.
     /// It never answers an empty call.
@@ -275,7 +275,7 @@ mod tests {
     #[async_trait]
     impl Network for SlowEcho {
         async fn connect(&self, _: &Member) -> io::Result<Stream> {
-            sleep(PATIENCE + PATIENCE / 2).await;
+            sleep(IDLE_TIMEOUT + IDLE_TIMEOUT / 2).await;
             let ((near, near_wire), (far, far_wire)) = (duplex(8 << 20), duplex(8 << 20));
             let (near_wire, far_wire) = (tokio::io::split(near_wire), tokio::io::split(far_wire));
             tokio::spawn(trickle(near_wire.0, far_wire.1));
@@ -305,18 +305,22 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_slow_link_costs_time_and_no_call() {
         let (dialer, long) = (dialer(), Bytes::from(vec![7; 4 << 20]));
-        let too_soon = dialer.call(&long, PATIENCE).await;
+        let too_soon = dialer.call(&long, IDLE_TIMEOUT).await;
         assert!(matches!(too_soon, Err(CallError::NotSent(_))));
-        assert_eq!(dialer.call(&long, PATIENCE).await.unwrap(), long);
+        assert_eq!(dialer.call(&long, IDLE_TIMEOUT).await.unwrap(), long);
     }
 
     #[tokio::test(start_paused = true)]
     async fn replies_to_later_calls_do_not_hide_one_that_is_stuck() {
         let (dialer, short) = (dialer(), Bytes::from("x"));
-        let stuck = dialer.send(&Bytes::new()).await.unwrap().reply(PATIENCE);
+        let stuck = dialer
+            .send(&Bytes::new())
+            .await
+            .unwrap()
+            .reply(IDLE_TIMEOUT);
         let chatter = async {
             for _ in 0..1000 {
-                let _ = dialer.call(&short, PATIENCE).await;
+                let _ = dialer.call(&short, IDLE_TIMEOUT).await;
             }
         };
         tokio::select! {

@@ -39,9 +39,9 @@ impl Connection {
     pub async fn ask<T: DeserializeOwned>(
         &self,
         call: &TypedCall<T>,
-        patience: Duration,
+        idle_timeout: Duration,
     ) -> Result<T, Refusal> {
-        open(&self.peer().name, self.0.call(&call.0, patience).await)
+        open(&self.peer().name, self.0.call(&call.0, idle_timeout).await)
     }
 
     /// See [`Network::call_in_place`].
@@ -56,10 +56,10 @@ impl Connection {
     pub async fn send<T: DeserializeOwned>(
         &self,
         call: &TypedCall<T>,
-        patience: Duration,
+        idle_timeout: Duration,
     ) -> impl Future<Output = Result<T, Refusal>> + use<T> {
         let (sent, name) = (self.0.send(&call.0).await, self.peer().name.clone());
-        async move { open(&name, async { sent?.reply(patience).await }.await) }
+        async move { open(&name, async { sent?.reply(idle_timeout).await }.await) }
     }
 }
 

@@ -16,7 +16,7 @@ requests! {
         Append(Append) -> (Appended, Reading),
         Vote(VoteAsked) -> VoteGiven,
         PreVote(PreVote) -> VoteGiven,
-        Reach(Reach) -> Vote,
+        LogStart(LogStart) -> Vote,
         Promise(Promise) -> (),
         Permit(Permit) -> (),
         Vouch(Vouch) -> EntryId,
@@ -38,7 +38,7 @@ pub struct PreVote(pub VoteAsked);
 
 /// The leader's log starts after `base`. A follower that lacks it refuses, and fetches a snapshot.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Reach {
+pub struct LogStart {
     pub vote: Vote,
     pub base: EntryId,
 }

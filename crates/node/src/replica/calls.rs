@@ -11,7 +11,7 @@ use super::{Replica, Running, files, loss, planned_stop};
 use crate::Refusal;
 use crate::protocol::{
     Append, AskHoldings, AskOperators, AskReplay, Call, CallRoll, Compare, Confirm, Dismiss,
-    FetchEntries, FetchKey, FileCall, LeaveToken, OwnEvidence, Permit, PreVote, Promise, Reach,
+    FetchEntries, FetchKey, FileCall, LeaveToken, LogStart, OwnEvidence, Permit, PreVote, Promise,
     Redeem, ReplicaCall, Reply, ReportLoss, Request, Roll, ServiceCall, SignRoster, Submit,
     TakeOver, VoteAsked, Vouch,
 };
@@ -171,7 +171,9 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
         ServiceCall::Append(append) => Append::reply(engine.append(append).await.await),
         ServiceCall::Vote(asked) => VoteAsked::reply(engine.vote(asked, true).await),
         ServiceCall::PreVote(PreVote(asked)) => PreVote::reply(engine.vote(asked, false).await),
-        ServiceCall::Reach(Reach { vote, base }) => Reach::reply(engine.reach(vote, base).await),
+        ServiceCall::LogStart(LogStart { vote, base }) => {
+            LogStart::reply(engine.check_log_start(vote, base).await)
+        }
         ServiceCall::Promise(Promise {
             candidacy,
             last,

@@ -35,13 +35,13 @@ const LONGEST_REST: Duration = Duration::from_secs(2);
 const SIDECARS_DELAY: Duration = Duration::from_millis(500);
 
 pub struct MaintenanceHandle {
-    upkeep: Arc<Upkeep>,
+    shared: Arc<Shared>,
     stopping: CancellationToken,
     task: TaskTracker,
 }
 
 /// What the handle shares with its task.
-struct Upkeep {
+struct Shared {
     history: History,
     maintenance: Maintenance,
     index: AccountIndex,
@@ -67,7 +67,7 @@ impl MaintenanceHandle {
             disk_budget: setup.disk_budget,
             counts: engine.log_summary().counts,
         };
-        let upkeep = Arc::new(Upkeep {
+        let shared = Arc::new(Shared {
             maintenance: Maintenance::new(&history, settings),
             index: AccountIndex::new(setup.secret, Shape::default()),
             history,
@@ -79,7 +79,7 @@ impl MaintenanceHandle {
         let maintenance = MaintenanceTask {
             replica: replica.clone(),
             engine: engine.clone(),
-            upkeep: upkeep.clone(),
+            shared: shared.clone(),
         };
         let peers = Peers::new(replica, engine.core.identity, &stopping);
         task.spawn(
@@ -89,7 +89,7 @@ impl MaintenanceHandle {
         );
         task.close();
         Self {
-            upkeep,
+            shared,
             stopping,
             task,
         }
@@ -97,12 +97,12 @@ impl MaintenanceHandle {
 
     /// The committed history, as far as the sealer task has come.
     pub fn history(&self) -> History {
-        self.upkeep.history()
+        self.shared.history()
     }
 
     /// The committed history, once it reaches `seqno`.
     pub async fn history_to(&self, seqno: Seqno) -> Result<History, Refusal> {
-        let mut seal_progress = self.upkeep.seal_progress.clone();
+        let mut seal_progress = self.shared.seal_progress.clone();
         seal_progress.borrow().hurry_to(seqno);
         let reached = seal_progress
             .wait_for(|seal_progress| seal_progress.seqno >= seqno)
@@ -113,22 +113,22 @@ impl MaintenanceHandle {
     }
 
     pub fn index(&self) -> AccountIndex {
-        self.upkeep.index.clone()
+        self.shared.index.clone()
     }
 
     pub fn status(&self) -> MaintenanceStatus {
-        self.upkeep.status.borrow().clone()
+        self.shared.status.borrow().clone()
     }
 
     pub fn holdings(&self) -> Option<Holdings> {
-        self.upkeep.maintenance.holdings()
+        self.shared.maintenance.holdings()
     }
 
     /// Adds how the history stands to an otherwise finished `status`, which may then not say `open`.
     pub fn describe(&self, status: &mut Status) {
         let own = self.status();
         // Until it has caught up, a replica does not know how much history there is.
-        status.index_complete = self.upkeep.index.is_complete();
+        status.index_complete = self.shared.index.is_complete();
         status.history_complete =
             own.coverage == Coverage::Complete && status.state == Readiness::Open;
         (status.history_copies, status.unarchived) = (own.copies, own.unarchived);
@@ -173,17 +173,17 @@ impl MaintenanceHandle {
         status.message = Some(message);
     }
 
-    /// Returns once upkeep no longer touches the ledger's files. A step in flight is abandoned, so
+    /// Returns once shared no longer touches the ledger's files. A step in flight is abandoned, so
     /// that a fence never waits for the archive.
     pub async fn stop(&self) {
         self.stopping.cancel();
         self.task.wait().await;
-        let maintenance = self.upkeep.maintenance.clone();
+        let maintenance = self.shared.maintenance.clone();
         offload(move || maintenance.release_disk()).await;
     }
 }
 
-impl Upkeep {
+impl Shared {
     fn history(&self) -> History {
         self.history.at(self.seal_progress.borrow().open.clone())
     }
@@ -192,17 +192,17 @@ impl Upkeep {
 struct MaintenanceTask {
     replica: Arc<Replica>,
     engine: Arc<Engine>,
-    upkeep: Arc<Upkeep>,
+    shared: Arc<Shared>,
 }
 
 impl MaintenanceTask {
     async fn run(self, peers: Peers) {
-        let Upkeep {
+        let Shared {
             history,
             maintenance,
             index,
             ..
-        } = &*self.upkeep;
+        } = &*self.shared;
         let mut workers = maintenance.workers(history);
         workers.push(maintenance.indexer(index, self.replica.host.setup.disk_budget));
         let working = join_all(workers.into_iter().map(|worker| self.work(worker)));
@@ -210,13 +210,13 @@ impl MaintenanceTask {
     }
 
     async fn work(&self, mut worker: Box<dyn Worker>) {
-        let mut seqno = self.upkeep.history.seqno();
+        let mut seqno = self.shared.history.seqno();
         loop {
             let (history, began, is_urgent) =
-                (self.upkeep.history(), Instant::now(), worker.is_urgent());
+                (self.shared.history(), Instant::now(), worker.is_urgent());
             let (before, now) = (
                 std::mem::replace(&mut seqno, history.seqno()),
-                self.upkeep.began.elapsed(),
+                self.shared.began.elapsed(),
             );
             let step = move || {
                 let pace = worker.step(&history, now);
@@ -228,9 +228,9 @@ impl MaintenanceTask {
                 false => in_background(step).await,
             };
             self.publish();
-            let is_busy = before < self.upkeep.seal_progress.borrow().seqno;
+            let is_busy = before < self.shared.seal_progress.borrow().seqno;
             match pace {
-                Pace::Idle => sleep(IDLE.min(self.upkeep.began.elapsed() / 4 + IDLE / 10)).await,
+                Pace::Idle => sleep(IDLE.min(self.shared.began.elapsed() / 4 + IDLE / 10)).await,
                 Pace::Yield if is_busy => {
                     sleep(LONGEST_REST.min(began.elapsed() * BUSY_REST)).await
                 }
@@ -244,14 +244,14 @@ impl MaintenanceTask {
         // After a recovery onto new machines, only replicas that no longer vote hold early history.
         let mut former = self.replica.contacts();
         former.retain(|_| !self.engine.core.chain.is_drill());
-        let Upkeep {
+        let Shared {
             history,
             maintenance,
             status,
             seal_progress,
             began,
             ..
-        } = &*self.upkeep;
+        } = &*self.shared;
         loop {
             let is_complete = status.borrow().coverage == Coverage::Complete;
             let heard = peers.update(
@@ -272,13 +272,13 @@ impl MaintenanceTask {
     }
 
     fn publish(&self) {
-        let Upkeep {
+        let Shared {
             maintenance,
             status,
             seal_progress,
             began,
             ..
-        } = &*self.upkeep;
+        } = &*self.shared;
         let now = maintenance.status(seal_progress.borrow().seqno, began.elapsed());
         if now
             .arrival
@@ -287,7 +287,7 @@ impl MaintenanceTask {
             maintenance.note_open();
         }
         if now.coverage == Coverage::Complete && self.replica.host.setup.disk_budget.is_none() {
-            self.upkeep.index.note_ledger_at_hand();
+            self.shared.index.note_ledger_at_hand();
         }
         let before = status.send_replace(now.clone());
         if now.repaired > before.repaired {

@@ -72,13 +72,13 @@ impl Protocol {
             .heard
             .iter_mut()
             .for_each(|heard| heard.answered = false);
-        for survey in replica
-            .surveys
+        for report in replica
+            .reports
             .iter_mut()
             .flatten()
-            .filter(|survey| !survey.recorded)
+            .filter(|report| !report.recorded)
         {
-            survey.has_restarted = true;
+            report.has_restarted = true;
         }
         if !self.keeps(FenceSurvivesRestart) {
             replica.disk.iter_mut().for_each(|store| store.fence = None);

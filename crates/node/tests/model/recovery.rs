@@ -90,7 +90,7 @@ impl Protocol {
             return None;
         };
         let replica = &mut world.replicas[at];
-        require(replica.surveys[attempt].is_none())?;
+        require(replica.reports[attempt].is_none())?;
         let store = &mut replica.disk[anchor];
         store.fence = Some(self.raised(store, ballot)?);
         if let Some(stop) = replica
@@ -100,7 +100,7 @@ impl Protocol {
         {
             stop.deposit = None;
         }
-        replica.surveys[attempt] = Some(DiskReport {
+        replica.reports[attempt] = Some(DiskReport {
             store: Store {
                 vote: Store::empty().vote,
                 ..store.clone()
@@ -129,26 +129,26 @@ impl Protocol {
         let (holder, chosen) = self.best(&log_summaries)?;
         require(
             word != Word::DisksIntact
-                || surveys(world, attempt).all(|(_, survey)| !survey.rolled_back),
+                || reports(world, attempt).all(|(_, report)| !report.rolled_back),
         )?;
         let attestation = Attestation {
             disks_intact: word == Word::DisksIntact || !self.keeps(RecoveryNeedsMargin),
             accept_loss_after: (word == Word::AcceptLoss).then_some(chosen.seqno),
         };
         let grounds = disks::completeness(&log_summaries, chosen, attestation).ok()?;
-        let unrestarted = surveys(world, attempt)
-            .filter(|(_, survey)| !survey.has_restarted)
+        let unrestarted = reports(world, attempt)
+            .filter(|(_, report)| !report.has_restarted)
             .map(|(id, _)| id)
             .collect();
         require(
             disks::fences_stand(&log_summaries, chosen, &unrestarted)
                 || !self.keeps(FencesAreConfirmed),
         )?;
-        let fences = surveys(world, attempt).filter_map(|(_, survey)| survey.store.fence.as_ref());
+        let fences = reports(world, attempt).filter_map(|(_, report)| report.store.fence.as_ref());
         let successor = match fence::adopted(fences).filter(|_| self.keeps(RecordsAreAdopted)) {
             Some(&recorded) => recorded,
             None => {
-                let log = world.replicas[position(holder)].surveys[attempt]
+                let log = world.replicas[position(holder)].reports[attempt]
                     .as_ref()?
                     .store
                     .log;
@@ -160,26 +160,26 @@ impl Protocol {
             successor,
             loss_accepted,
         };
-        for survey in world
+        for report in world
             .replicas
             .iter_mut()
-            .filter_map(|replica| replica.surveys[attempt].as_mut())
+            .filter_map(|replica| replica.reports[attempt].as_mut())
         {
             // Forgetting what no later step reads makes more states equal.
-            (survey.store.fence, survey.rolled_back) = (None, false);
+            (report.store.fence, report.rolled_back) = (None, false);
         }
         Some(())
     }
 
     fn log_summaries(&self, world: &World, attempt: usize) -> LogSummaries {
-        let describe = |(id, survey): (ReplicaId, &DiskReport)| {
-            let mut log_summary = world.log_summary(&survey.store, survey.cleared)?;
+        let describe = |(id, report): (ReplicaId, &DiskReport)| {
+            let mut log_summary = world.log_summary(&report.store, report.cleared)?;
             if !self.keeps(BothMembershipsAreCounted) {
                 log_summary.quorum = log_summary.quorum.before_change();
             }
             Some((id, log_summary))
         };
-        surveys(world, attempt).filter_map(describe).collect()
+        reports(world, attempt).filter_map(describe).collect()
     }
 
     fn best<'a>(&self, log_summaries: &'a LogSummaries) -> Option<(ReplicaId, &'a LogSummary)> {
@@ -223,14 +223,14 @@ impl Protocol {
         else {
             return None;
         };
-        let Replica { disk, surveys, .. } = &mut world.replicas[at];
-        let survey = surveys[attempt]
+        let Replica { disk, reports, .. } = &mut world.replicas[at];
+        let report = reports[attempt]
             .as_mut()
-            .filter(|survey| !survey.recorded)?;
-        require(!survey.has_restarted || !self.keeps(RecordNeedsSameStart))?;
+            .filter(|report| !report.recorded)?;
+        require(!report.has_restarted || !self.keeps(RecordNeedsSameStart))?;
         let mut fence = self.raised(&disk[anchor], ballot)?;
         fence.record(ballot, successor).ok()?;
-        (disk[anchor].fence, survey.recorded) = (Some(fence), true);
+        (disk[anchor].fence, report.recorded) = (Some(fence), true);
         Some(())
     }
 
@@ -244,8 +244,8 @@ impl Protocol {
         };
         let log_summaries = self.log_summaries(world, attempt);
         let (_, chosen) = disks::best(&log_summaries)?;
-        let recorded: BTreeSet<_> = surveys(world, attempt)
-            .filter(|(_, survey)| survey.recorded)
+        let recorded: BTreeSet<_> = reports(world, attempt)
+            .filter(|(_, report)| report.recorded)
             .map(|(id, _)| id)
             .collect();
         let is_final = match self.keeps(RecordNeedsMargin) || loss_accepted {
@@ -260,7 +260,7 @@ impl Protocol {
         world
             .replicas
             .iter_mut()
-            .for_each(|replica| replica.surveys[attempt] = None);
+            .for_each(|replica| replica.reports[attempt] = None);
         Some(())
     }
 }
@@ -278,7 +278,7 @@ fn begin(world: &mut World, anchor: Identity) -> Option<()> {
     world
         .replicas
         .iter_mut()
-        .for_each(|replica| replica.surveys.push(None));
+        .for_each(|replica| replica.reports.push(None));
     Some(())
 }
 
@@ -295,8 +295,8 @@ fn anchor(world: &mut World, at: At, identity: Identity) -> Option<()> {
     Some(())
 }
 
-fn surveys(world: &World, attempt: usize) -> impl Iterator<Item = (ReplicaId, &DiskReport)> {
+fn reports(world: &World, attempt: usize) -> impl Iterator<Item = (ReplicaId, &DiskReport)> {
     world
         .everyone()
-        .filter_map(move |at| Some((id(at), world.replicas[at].surveys[attempt].as_ref()?)))
+        .filter_map(move |at| Some((id(at), world.replicas[at].reports[attempt].as_ref()?)))
 }

@@ -122,7 +122,7 @@ pub struct Replica {
     /// By the name of the candidate or leader.
     pub heard: [Heard; MOST_REPLICAS],
     /// By attempt.
-    pub surveys: Vec<Option<DiskReport>>,
+    pub reports: Vec<Option<DiskReport>>,
 }
 
 impl Replica {
@@ -253,7 +253,7 @@ impl World {
             stop: None,
             name: None,
             heard: Default::default(),
-            surveys: Vec::new(),
+            reports: Vec::new(),
         };
         let mut replicas = vec![replica; replicas];
         if budget.changes > 0 {

@@ -195,9 +195,9 @@ impl World {
         }
     }
 
-    /// Runs until `is_done`, for at most `patience`, and says which it was.
-    pub fn run_until(&mut self, patience: Duration, is_done: impl Fn(&Self) -> bool) -> bool {
-        let end = self.now + patience;
+    /// Runs until `is_done`, for at most `limit`, and says which it was.
+    pub fn run_until(&mut self, limit: Duration, is_done: impl Fn(&Self) -> bool) -> bool {
+        let end = self.now + limit;
         while !is_done(self) {
             if self.now >= end {
                 return false;

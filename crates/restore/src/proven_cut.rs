@@ -9,48 +9,48 @@ use crate::anchored::{AnchoredLedger, by_cut};
 
 /// A cut with proved evidence and, in format 2, the manifest that the evidence names.
 #[derive(Clone)]
-pub(crate) struct Checkpoint {
+pub(crate) struct ProvenCut {
     pub tree: Tree,
     pub evidence: ProvenEvidence,
     pub manifest: Option<Manifest>,
 }
 
-impl Checkpoint {
+impl ProvenCut {
     pub fn seqno(&self) -> Seqno {
         self.tree.seqno()
     }
 }
 
 impl AnchoredLedger {
-    /// The newest checkpoint after `floor`. It is nearly always the tail's start.
-    pub fn newest_checkpoint(&self, floor: Seqno) -> Result<Option<Checkpoint>, Error> {
-        let mut newest = self.newest_checkpoint.lock();
+    /// The newest proven cut after `floor`. It is nearly always the tail's start.
+    pub fn newest_proven_cut(&self, floor: Seqno) -> Result<Option<ProvenCut>, Error> {
+        let mut newest = self.newest_proven_cut.lock();
         if newest.is_none() {
-            *newest = self.checkpoint_in(self.top.clone(), floor, self.top.seqno())?;
+            *newest = self.proven_cut_in(self.top.clone(), floor, self.top.seqno())?;
         }
         Ok(newest.clone().filter(|newest| newest.seqno() > floor))
     }
 
-    /// The newest checkpoint after `floor` that is before the segment that holds `seqno`.
-    pub fn checkpoint_before(
+    /// The newest proven cut after `floor` that is before the segment that holds `seqno`.
+    pub fn proven_cut_before(
         &self,
         floor: Seqno,
         seqno: Seqno,
-    ) -> Result<Option<Checkpoint>, Error> {
+    ) -> Result<Option<ProvenCut>, Error> {
         if seqno <= floor.next() {
             return Ok(None);
         }
         let segment = self.reader.segment(&self.top, seqno)?;
-        self.checkpoint_in(segment.end().clone(), floor, segment.start().seqno())
+        self.proven_cut_in(segment.end().clone(), floor, segment.start().seqno())
     }
 
     /// Goes back from the end of `tree`, since a cut's evidence lies after it.
-    fn checkpoint_in(
+    fn proven_cut_in(
         &self,
         mut tree: Tree,
         floor: Seqno,
         latest: Seqno,
-    ) -> Result<Option<Checkpoint>, Error> {
+    ) -> Result<Option<ProvenCut>, Error> {
         let mut recorded = self.evidence.clone();
         while tree.seqno() > floor {
             let segment = self.reader.last_segment(&tree)?;
@@ -60,7 +60,7 @@ impl AnchoredLedger {
                     .manifest
                     .map(|_| self.reader.manifest(&segment, &evidence));
                 if let Ok(manifest) = manifest.transpose() {
-                    return Ok(Some(Checkpoint {
+                    return Ok(Some(ProvenCut {
                         tree,
                         evidence,
                         manifest,

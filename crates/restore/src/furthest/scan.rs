@@ -39,7 +39,7 @@ pub(super) enum Origin {
     Sealed(Box<Sealed>),
 }
 
-pub(super) struct Survey<'a> {
+pub(super) struct Scan<'a> {
     pub source: &'a dyn FileSource,
     pub offers: Vec<Offer>,
     pub faults: Vec<Fault>,
@@ -55,7 +55,7 @@ pub(super) struct Survey<'a> {
     other_runs: Vec<UnsealedName>,
 }
 
-impl<'a> Survey<'a> {
+impl<'a> Scan<'a> {
     /// Unless it `lists_all`, segments are listed only from the source's log, its newest run or `from`.
     pub fn of(
         source: &'a dyn FileSource,
@@ -63,7 +63,7 @@ impl<'a> Survey<'a> {
         from: Option<Seqno>,
         lists_all: bool,
     ) -> Self {
-        let mut survey = Survey {
+        let mut scan = Scan {
             source,
             offers: Vec::new(),
             faults: Vec::new(),
@@ -75,10 +75,10 @@ impl<'a> Survey<'a> {
             has_all_names: true,
             other_runs: Vec::new(),
         };
-        if let Err(error) = survey.look(anchor, from, lists_all) {
-            survey.fault(error, Cure::Unneeded);
+        if let Err(error) = scan.look(anchor, from, lists_all) {
+            scan.fault(error, Cure::Unneeded);
         }
-        survey
+        scan
     }
 
     fn look(&mut self, anchor: &Anchor, from: Option<Seqno>, lists_all: bool) -> Result<(), Error> {
