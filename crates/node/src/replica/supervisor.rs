@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use backon::{BackoffBuilder, ExponentialBuilder};
 use kedge_trust::{Anchor, Code, Fingerprint, ServiceKey};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -120,7 +121,11 @@ impl Replica {
             self.set_anchor(anchor.clone());
         }
         self.outlook.lock().serving_since = Some(Instant::now());
-        let (mut loader, mut wait) = (Loader::new(self, anchor, job), INTERVAL);
+        let backoff = ExponentialBuilder::new()
+            .with_min_delay(INTERVAL)
+            .with_max_delay(LONGEST_WAIT)
+            .without_max_times();
+        let (mut loader, mut waits) = (Loader::new(self, anchor, job), backoff.build());
         while !job.cancelled.is_cancelled() {
             job.cancelled
                 .run_until_cancelled(self.idle(anchor.fingerprint()))
@@ -134,18 +139,17 @@ impl Replica {
             {
                 _ if self.host.has_failed() => job.cancel(),
                 Ok(ending) => {
-                    (loader.is_behind, wait) = (self.note_ending(anchor, ending), INTERVAL)
+                    (loader.is_behind, waits) = (self.note_ending(anchor, ending), backoff.build())
                 }
                 Err(_) if job.cancelled.is_cancelled() => {}
                 Err(refusal) => {
                     let was_cheap = refusal.is(Code::CatchingUp);
                     self.wait_because(refusal);
+                    let wait = waits.next().expect("the waits have no end");
                     job.cancelled.run_until_cancelled(sleep(wait)).await;
-                    wait = if was_cheap {
-                        INTERVAL
-                    } else {
-                        LONGEST_WAIT.min(wait * 2)
-                    };
+                    if was_cheap {
+                        waits = backoff.build();
+                    }
                 }
             }
         }
