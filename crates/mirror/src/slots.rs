@@ -1,6 +1,6 @@
 //! A hard limit on the streams that one node serves.
 //!
-//! When every slot is taken, a mirror with a better claim unseats the one with the worst. So the
+//! When every slot is taken, a mirror with a better claim displaces the one with the worst. So the
 //! mirrors nearest the replicas are the lowest in rank, and whoever is refused is referred to
 //! living mirrors that it may follow.
 
@@ -19,7 +19,7 @@ pub enum Claim {
     /// The node is the mirror's own parent in the tree.
     Child,
     Stranger,
-    /// A stranger that has others to ask. It unseats nobody.
+    /// A stranger that has others to ask. It displaces nobody.
     Passing,
 }
 
@@ -56,7 +56,7 @@ pub struct StreamSlots(Arc<Mutex<Vec<Occupant>>>);
 pub struct StreamSlot(CancellationToken);
 
 impl StreamSlots {
-    /// Seats `member`, or returns those who keep it out. A mirror holds one seat at most, so its
+    /// Gives `member` a slot, or returns those who keep it out. A mirror holds one slot at most, so its
     /// new stream replaces one that died silently.
     pub fn take(
         &self,
@@ -82,8 +82,8 @@ impl StreamSlots {
         let kept = capacity.min(occupants.len());
         occupants
             .drain(kept..)
-            .for_each(|unseated| unseated.vacated.cancel());
-        // Once seated, it is a stranger like any other.
+            .for_each(|displaced| displaced.vacated.cancel());
+        // Once it has a slot, it is a stranger like any other.
         for occupant in occupants.iter_mut() {
             occupant.claim = occupant.claim.min(Claim::Stranger);
         }
@@ -137,7 +137,7 @@ mod tests {
     use crate::position::tests::members;
 
     #[test]
-    fn a_better_claim_unseats_the_worst_and_the_refused_learn_whom_to_ask() {
+    fn a_better_claim_displaces_the_worst_and_the_refused_learn_whom_to_ask() {
         let (slots, fleet) = (StreamSlots::default(), members("mirror", 12));
         let child = slots.take(&fleet[11], Claim::Child, 2).unwrap();
         let stranger = slots.take(&fleet[5], Claim::Stranger, 2).unwrap();
@@ -155,10 +155,10 @@ mod tests {
         let (slots, fleet) = (StreamSlots::default(), members("mirror", 12));
         let take =
             |mirror: usize, insists| slots.take(&fleet[mirror], Claim::at_replica(insists), 1);
-        let seated = take(5, false).unwrap();
+        let accepted = take(5, false).unwrap();
         assert!(take(1, false).is_err());
         assert!(take(9, true).is_err());
-        assert!(!seated.is_lost());
+        assert!(!accepted.is_lost());
         assert!(take(1, true).is_ok());
     }
 

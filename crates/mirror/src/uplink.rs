@@ -142,7 +142,7 @@ impl Uplink {
         nodes: &[Member],
         attempts: usize,
         call: &Call,
-        patience: Duration,
+        idle_timeout: Duration,
     ) -> Result<(Fingerprint, Reply), Refusal> {
         let mut refusal = no_replica();
         for _ in 0..attempts.min(nodes.len()) {
@@ -150,10 +150,10 @@ impl Uplink {
             let name = &caller.peer().name;
             // An introduction may come from a mirror, which could trickle bytes without end.
             let replied = match call {
-                Call::Introduce { .. } => timeout(patience, caller.call(call, patience))
+                Call::Introduce { .. } => timeout(idle_timeout, caller.call(call, idle_timeout))
                     .await
                     .unwrap_or(Err(CallError::NoReply)),
-                _ => caller.call(call, patience).await,
+                _ => caller.call(call, idle_timeout).await,
             };
             let answered = replied.is_ok();
             refusal = match replied {

@@ -129,7 +129,7 @@ pub enum Feed {
     /// It no longer holds the blocks asked for.
     Gone,
     /// The first message to a mirror that has a slot, and the heartbeat.
-    Seated,
+    Accepted,
     /// A signed `Dispatch`, which its blocks follow.
     Run(Bytes),
     /// The receipt of the newest snapshot.

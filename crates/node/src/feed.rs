@@ -41,7 +41,7 @@ pub struct Served {
 pub trait Source: Send + Sync {
     /// How the replica stands now, or `None` while it has no verified state or lacks the service
     /// key. It needs no leader. Called for every message, so it must be cheap.
-    fn situation(&self) -> Option<ReplicaStatus>;
+    fn replica_status(&self) -> Option<ReplicaStatus>;
 
     /// The newest snapshot on the replica's disk. May block. Called only when the replica has
     /// published none lately.

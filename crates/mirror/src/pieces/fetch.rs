@@ -118,7 +118,7 @@ impl Fetch<'_> {
     pub async fn choose(&mut self, floor: Seqno) -> Result<Verified, Unavailable> {
         let began = Instant::now();
         let mut from_replicas: BTreeMap<usize, Verified> = BTreeMap::new();
-        let mut patience = EARLIER_REPLICA_AT_MOST;
+        let mut longest_wait = EARLIER_REPLICA_AT_MOST;
         let mut absent = BTreeSet::new();
         // If a replica has nothing so new, the floor is to blame, and another introduction mends it.
         let mut longest = HOPELESS;
@@ -142,13 +142,13 @@ impl Fetch<'_> {
             let is_heard = |index: &usize| {
                 from_replicas.contains_key(index) || absent.contains(&SourceId::Replica(*index))
             };
-            if 2 * (0..replicas).filter(is_heard).count() > replicas {
-                patience = patience.min(EARLIER_REPLICA + began.elapsed() * 3);
+            if (0..replicas).filter(is_heard).count() >= kedge_trust::majority(replicas) {
+                longest_wait = longest_wait.min(EARLIER_REPLICA + began.elapsed() * 3);
             }
             if let Some(first) = from_replicas.first_entry() {
                 let none_earlier =
                     (0..*first.key()).all(|index| absent.contains(&SourceId::Replica(index)));
-                if none_earlier || began.elapsed() > patience {
+                if none_earlier || began.elapsed() > longest_wait {
                     return Ok(first.remove());
                 }
             }

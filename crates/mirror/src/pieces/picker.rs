@@ -294,8 +294,8 @@ impl Picker {
         let replica_idle = |(id, source): (&SourceId, &Source)| {
             matches!(id, SourceId::Replica(_)) && source.owed.is_empty()
         };
-        let patience = WIDEN_AFTER.max(self.usual_wait * 2);
-        if now - self.last_change > patience && self.sources.iter().any(replica_idle) {
+        let longest_wait = WIDEN_AFTER.max(self.usual_wait * 2);
+        if now - self.last_change > longest_wait && self.sources.iter().any(replica_idle) {
             self.desperate = self.share.width >= self.share.of;
             self.share.width = self.share.of.min(self.share.width * 2);
             self.seedable = (0..self.pieces.len()).collect();

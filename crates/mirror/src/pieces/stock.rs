@@ -18,14 +18,14 @@ const NEWEST: usize = 2;
 /// For how long after its first use a snapshot is kept and recommended in place of newer ones.
 const RALLY: Duration = Duration::from_secs(15);
 
-struct Stocked {
+struct Entry {
     held_snapshot: Arc<HeldSnapshot>,
     /// The snapshot before it.
     previous: Option<Seqno>,
     first_used: Option<Instant>,
 }
 
-impl Stocked {
+impl Entry {
     fn rallies(&self) -> bool {
         self.first_used.is_some_and(|since| since.elapsed() < RALLY)
     }
@@ -33,21 +33,21 @@ impl Stocked {
 
 /// Oldest first.
 #[derive(Default)]
-pub struct Stock(watch::Sender<Vec<Stocked>>);
+pub struct Stock(watch::Sender<Vec<Entry>>);
 
 impl Stock {
     /// Adds a snapshot, and lets go of those that nobody needs.
     pub fn add(&self, held_snapshot: Arc<HeldSnapshot>) {
         self.0.send_modify(|all| {
-            all.retain(|stocked| stocked.held_snapshot.seqno() != held_snapshot.seqno());
-            let seqnos = all.iter().map(|stocked| stocked.held_snapshot.seqno());
+            all.retain(|entry| entry.held_snapshot.seqno() != held_snapshot.seqno());
+            let seqnos = all.iter().map(|entry| entry.held_snapshot.seqno());
             let previous = seqnos.filter(|seqno| *seqno < held_snapshot.seqno()).max();
-            all.push(Stocked {
+            all.push(Entry {
                 held_snapshot,
                 previous,
                 first_used: None,
             });
-            all.sort_by_key(|stocked| stocked.held_snapshot.seqno());
+            all.sort_by_key(|entry| entry.held_snapshot.seqno());
             thin(all, NEWEST);
         });
     }
@@ -60,7 +60,7 @@ impl Stock {
 
     pub fn remove(&self, seqno: Seqno) {
         self.0
-            .send_modify(|all| all.retain(|stocked| stocked.held_snapshot.seqno() != seqno));
+            .send_modify(|all| all.retain(|entry| entry.held_snapshot.seqno() != seqno));
     }
 
     pub fn clear(&self) {
@@ -71,7 +71,7 @@ impl Stock {
         self.0
             .borrow()
             .last()
-            .map(|stocked| stocked.held_snapshot.clone())
+            .map(|entry| entry.held_snapshot.clone())
     }
 
     /// The oldest snapshot that is kept, if only for one slow peer.
@@ -79,17 +79,17 @@ impl Stock {
         self.0
             .borrow()
             .first()
-            .map(|stocked| stocked.held_snapshot.seqno())
+            .map(|entry| entry.held_snapshot.seqno())
     }
 
     /// The oldest snapshot that is still worth starting on. Another node may have rallied a moment
     /// before this one, to the previous snapshot, so that will do too.
     pub fn floor(&self) -> Option<Seqno> {
         let all = self.0.borrow();
-        let worth = |(age, stocked): (usize, &Stocked)| {
-            let own = stocked.held_snapshot.seqno();
-            match stocked.rallies() {
-                true => stocked.previous.or(Some(own)),
+        let worth = |(age, entry): (usize, &Entry)| {
+            let own = entry.held_snapshot.seqno();
+            match entry.rallies() {
+                true => entry.previous.or(Some(own)),
                 false => (age < NEWEST).then_some(own),
             }
         };
@@ -110,12 +110,12 @@ impl Stock {
     pub async fn hold(&self, seqno: Seqno) -> Arc<HeldSnapshot> {
         self.take(|all| {
             all.iter()
-                .position(|stocked| stocked.held_snapshot.seqno() == seqno)
+                .position(|entry| entry.held_snapshot.seqno() == seqno)
         })
         .await
     }
 
-    async fn take(&self, choose: impl Fn(&[Stocked]) -> Option<usize>) -> Arc<HeldSnapshot> {
+    async fn take(&self, choose: impl Fn(&[Entry]) -> Option<usize>) -> Arc<HeldSnapshot> {
         let mut changes = self.0.subscribe();
         loop {
             match self.take_now(&choose) {
@@ -125,7 +125,7 @@ impl Stock {
         }
     }
 
-    fn take_now(&self, choose: impl Fn(&[Stocked]) -> Option<usize>) -> Option<Arc<HeldSnapshot>> {
+    fn take_now(&self, choose: impl Fn(&[Entry]) -> Option<usize>) -> Option<Arc<HeldSnapshot>> {
         let mut taken = None;
         self.0.send_if_modified(|all| {
             if let Some(index) = choose(all) {
@@ -138,16 +138,16 @@ impl Stock {
     }
 }
 
-fn recommend(all: &[Stocked]) -> Option<usize> {
+fn recommend(all: &[Entry]) -> Option<usize> {
     all.iter()
-        .rposition(Stocked::rallies)
+        .rposition(Entry::rallies)
         .or(all.len().checked_sub(1))
 }
 
-fn thin(all: &mut Vec<Stocked>, newest: usize) {
+fn thin(all: &mut Vec<Entry>, newest: usize) {
     let mut newer = all.len();
-    all.retain(|stocked| {
+    all.retain(|entry| {
         newer -= 1;
-        newer < newest || stocked.rallies() || Arc::strong_count(&stocked.held_snapshot) > 1
+        newer < newest || entry.rallies() || Arc::strong_count(&entry.held_snapshot) > 1
     });
 }

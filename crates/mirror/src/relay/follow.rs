@@ -51,7 +51,7 @@ pub struct Follower {
 type Locate<'a> = dyn Fn() -> Arc<Position> + Sync + 'a;
 
 enum Answer {
-    Seated(Reader),
+    Accepted(Reader),
     Full(Vec<Member>),
     Gone,
 }
@@ -112,7 +112,7 @@ impl Follower {
         let ask = |candidate| async move { (self.ask(&candidate).await, candidate) };
         while let Some((answer, candidate)) = race.next(|| search.next().map(ask)).await {
             match answer {
-                Ok(Answer::Seated(reader)) => return Ok(Some((candidate.member, reader))),
+                Ok(Answer::Accepted(reader)) => return Ok(Some((candidate.member, reader))),
                 Ok(Answer::Full(others)) => search.referred(&candidate.member, others),
                 Ok(Answer::Gone) if position.replicas.contains(&candidate.member) => {
                     return Err(Gone);
@@ -134,10 +134,10 @@ impl Follower {
             let stream = wire::open(&*self.network, &candidate.member, opening).await?;
             let (mut reader, _) = wire::split(stream, Arc::default());
             match reader.message().await? {
-                Feed::Seated => Ok(Answer::Seated(reader)),
+                Feed::Accepted => Ok(Answer::Accepted(reader)),
                 Feed::Full(others) => Ok(Answer::Full(others)),
                 Feed::Gone => Ok(Answer::Gone),
-                _ => Err(lie("the feed began without a seat")),
+                _ => Err(lie("the feed began without a slot")),
             }
         };
         timeout(ANSWER_WITHIN, answer).await?
@@ -190,7 +190,7 @@ impl Follower {
                 member,
                 insist: false,
             };
-            if let Ok(Answer::Seated(reader)) = self.ask(&candidate).await {
+            if let Ok(Answer::Accepted(reader)) = self.ask(&candidate).await {
                 return (candidate.member, reader);
             }
         }
@@ -204,7 +204,7 @@ impl Follower {
                 () = self.keeps_a_read_waiting() => return Err(io::ErrorKind::TimedOut.into()),
             };
             match message {
-                Feed::Seated => {}
+                Feed::Accepted => {}
                 Feed::Run(signed) => {
                     self.keep(Run::receive(signed, &mut reader, &self.anchor).await?)?
                 }

@@ -23,7 +23,7 @@ pub async fn serve<T>(
 ) -> io::Result<()> {
     let mut changes = relay.subscribe();
     let mut announced = None;
-    writer.send(&Feed::Seated).await?;
+    writer.send(&Feed::Accepted).await?;
     loop {
         let published = changes.borrow_and_update().published.clone();
         let Ok(runs) = supply.runs_after(sent).await else {
@@ -41,7 +41,7 @@ pub async fn serve<T>(
         }
         writer.flush().await?;
         if runs.is_empty() && timeout(HEARTBEAT, changes.changed()).await.is_err() {
-            writer.send(&Feed::Seated).await?;
+            writer.send(&Feed::Accepted).await?;
         }
     }
 }

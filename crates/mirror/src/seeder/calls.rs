@@ -37,12 +37,12 @@ impl Visit {
     }
 
     async fn answer(&self, call: Call) -> Replied {
-        let situation = self.source.situation();
-        let situation = situation
+        let replica = self.source.replica_status();
+        let replica = replica
             .ok_or_else(|| Refusal::catching_up("the replica has no verified ledger yet"))?;
         let reply = match call {
             Call::Introduce { spki } => {
-                Reply::Introduction(Box::new(self.introduce(situation.clone(), spki).await?))
+                Reply::Introduction(Box::new(self.introduce(replica.clone(), spki).await?))
             }
             Call::Confirm => Reply::Confirmed(self.source.confirm().await?),
             Call::Query(caller, query) => {
@@ -54,16 +54,16 @@ impl Visit {
                 Reply::Answer(self.source.query(caller, query).await?)
             }
         };
-        Ok((situation.signer.key.public().fingerprint(), reply))
+        Ok((replica.signer.key.public().fingerprint(), reply))
     }
 
     async fn introduce(
         &self,
-        situation: ReplicaStatus,
+        replica: ReplicaStatus,
         spki: Vec<u8>,
     ) -> Result<Introduction, Refusal> {
         let mirror = self.mirror.clone();
-        let place = move || place(&mirror, &situation, &spki);
+        let place = move || place(&mirror, &replica, &spki);
         let (position, certificate) = Pool::Introductions.run(place).await?;
         self.stock_up().await;
         self.seeder.stock.rally();
@@ -81,7 +81,7 @@ impl Visit {
 /// host that the operator admitted, so a mirror can pass for nobody else.
 fn place(
     mirror: &Member,
-    situation: &ReplicaStatus,
+    replica: &ReplicaStatus,
     spki: &[u8],
 ) -> Result<(Position, Vec<u8>), Refusal> {
     let unknown = || {
@@ -93,9 +93,9 @@ fn place(
     if Fingerprint::of_spki(spki) != mirror.key {
         return Err(unknown());
     }
-    let position = Position::in_directory(&mirror.key, &situation.directory).ok_or_else(unknown)?;
+    let position = Position::in_directory(&mirror.key, &replica.directory).ok_or_else(unknown)?;
     let (host, _port) = host_and_port(&mirror.url)?;
-    let certificate = situation.signer.key.issue(spki, &[host]);
+    let certificate = replica.signer.key.issue(spki, &[host]);
     let certificate = certificate.map_err(|error| Refusal::new(error.code(), error.to_string()))?;
     Ok((position, certificate))
 }

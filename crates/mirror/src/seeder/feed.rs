@@ -18,7 +18,10 @@ impl Visit {
     /// Whether a mirror may follow on from `seqno`. From further back, a snapshot is cheaper.
     pub(super) fn reaches_back_to(&self, seqno: Seqno) -> bool {
         let in_memory = self.seeder.relay.borrow().read(seqno, 0).is_ok();
-        let recovered_at = self.source.situation().and_then(|now| now.recovered_at);
+        let recovered_at = self
+            .source
+            .replica_status()
+            .and_then(|now| now.recovered_at);
         let reach = recovered_at
             .filter(|last| rejoin_from(*last) <= seqno)
             .map_or(seqno, |last| last.max(seqno));
@@ -54,7 +57,7 @@ impl Supply for Visit {
         if blocks.is_empty() {
             return Ok(Vec::new());
         }
-        let situation = self.source.situation().ok_or(Gone)?;
-        Ok(offload(move || runs_of(&blocks, &situation.signer)).await)
+        let replica = self.source.replica_status().ok_or(Gone)?;
+        Ok(offload(move || runs_of(&blocks, &replica.signer)).await)
     }
 }

@@ -152,7 +152,7 @@ impl Subscriber for Seeder {
     async fn serve(self: Arc<Self>, source: Arc<dyn Source>, key: Fingerprint, stream: Stream) {
         let admitted = || {
             source
-                .situation()
+                .replica_status()
                 .and_then(|now| super::admitted(&now.directory, &key))
         };
         let Some(mirror) = admitted() else { return };
@@ -177,12 +177,15 @@ impl Subscriber for Seeder {
 impl Visit {
     async fn serve(&self, mut stream: Stream) -> io::Result<()> {
         let opening = wire::opening(&mut stream).await?;
-        let situation = self.source.situation().ok_or(io::ErrorKind::NotConnected)?;
-        let replicas = situation.directory.replicas().len().max(1);
-        let spared = situation.leading && replicas > 1;
+        let replica = self
+            .source
+            .replica_status()
+            .ok_or(io::ErrorKind::NotConnected)?;
+        let replicas = replica.directory.replicas().len().max(1);
+        let spared = replica.leading && replicas > 1;
         let meter = self.seeder.meter.clone();
         match opening {
-            opening if !opening.suits(&situation.signer.key.public().fingerprint()) => Ok(()),
+            opening if !opening.suits(&replica.signer.key.public().fingerprint()) => Ok(()),
             StreamPurpose::Calls => self.answer_calls(stream).await,
             StreamPurpose::Pieces { insist: false, .. }
             | StreamPurpose::Feed { insist: false, .. }
@@ -253,7 +256,7 @@ impl Visit {
 impl Gate for Visit {
     async fn pass(&self, packed: u64, plain: u64, of: &HeldSnapshot) {
         let replicas = loop {
-            match self.source.situation() {
+            match self.source.replica_status() {
                 Some(now) if !now.strained => break now.directory.replicas().len(),
                 _ => sleep(RECHECK).await,
             }

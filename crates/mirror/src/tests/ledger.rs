@@ -235,7 +235,7 @@ impl LedgerState {
 
 #[async_trait]
 impl Source for Ledger {
-    fn situation(&self) -> Option<ReplicaStatus> {
+    fn replica_status(&self) -> Option<ReplicaStatus> {
         let books = self.books.lock();
         let (signer, directory) = (
             books.signer.clone(),

@@ -61,12 +61,12 @@ async fn deceive(
     }
     let (mut reader, mut writer) = wire::split(stream, Arc::default());
     if let StreamPurpose::Feed { after, .. } = opening {
-        writer.send(&Feed::Seated).await?;
+        writer.send(&Feed::Accepted).await?;
         if let Lie::WrongBytes = lie {
             forged_run(after).put(&mut writer).await?;
         }
         loop {
-            writer.send(&Feed::Seated).await?;
+            writer.send(&Feed::Accepted).await?;
             sleep(HEARTBEAT).await;
         }
     }

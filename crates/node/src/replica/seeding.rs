@@ -41,7 +41,7 @@ impl Running {
 
 #[async_trait]
 impl Source for Running {
-    fn situation(&self) -> Option<ReplicaStatus> {
+    fn replica_status(&self) -> Option<ReplicaStatus> {
         let core = &self.engine.core;
         Some(ReplicaStatus {
             signer: core.signer.clone(),
