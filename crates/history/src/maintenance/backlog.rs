@@ -50,6 +50,9 @@ pub(super) struct Backlog {
     put_off: Seqnos,
     /// The part of that which could not even be proved.
     gaps: Seqnos,
+    /// The part that has failed at a later try too, and why. A first failure often means only that
+    /// a source had yet to answer.
+    pub lasting: Seqnos,
     pub problem: Option<String>,
     /// The waits before further tries, once one has been made.
     waits: Option<ExponentialBackoff>,
@@ -90,6 +93,7 @@ impl Backlog {
     /// What is left of `wanted` without the failures that are still resting.
     fn due(&mut self, wanted: &Seqnos, now: Duration) -> Option<Seqnos> {
         self.failed = std::mem::take(&mut self.failed) & wanted;
+        self.lasting = std::mem::take(&mut self.lasting) & wanted;
         if self.failed.is_empty() {
             (self.problem, self.waits, self.retry_at) = (None, None, None);
             (self.put_off, self.gaps) = Default::default();
@@ -141,17 +145,22 @@ impl Backlog {
 
     /// What could not be proved even at a later try. One failed read can leave a gap of any size.
     pub fn lasting_gaps(&self) -> Seqnos {
-        match self.waits.is_none() {
-            true => Seqnos::default(),
-            false => self.gaps.clone() & &self.failed,
-        }
+        self.gaps.clone() & &self.lasting
+    }
+
+    /// Takes the failures so far for first ones.
+    pub fn excuse(&mut self) {
+        (self.lasting, self.problem, self.waits) = Default::default();
     }
 
     /// Leaves `seqnos` until all else is done, and then for longer each time.
     pub fn put_off(&mut self, seqnos: RangeInclusive<Seqno>, error: &Error) {
         self.put_off.insert(seqnos.clone());
-        self.failed.insert(seqnos);
-        self.problem = Some(error.to_string());
+        self.failed.insert(seqnos.clone());
+        if self.waits.is_some() || matches!(error, Error::Storage { .. }) {
+            self.lasting.insert(seqnos);
+            self.problem = Some(error.to_string());
+        }
     }
 }
 

@@ -15,7 +15,7 @@ use super::backlog::{Backlog, Batch, Wanted};
 use super::check::{Found, examine_own, fetch};
 use super::inventory::{Arrival, Inventory, NOTE};
 use super::scrub::{self, Scrub};
-use super::state::{Recognition, State, seqnos_of};
+use super::state::{ArchiveState, Recognition, State, seqnos_of};
 use super::{Maintenance, Pace, Worker};
 use crate::seqnos::Seqnos;
 use crate::{Error, History};
@@ -67,8 +67,16 @@ impl Worker for DiskWorker {
             .or_else(|| self.obtain(history, &reader, now))
             .or_else(|| self.scrub(history, &reader, now));
         self.save(now);
-        let work = &mut self.maintenance.state.lock().disk.work;
-        (work.failed, work.problem) = (self.missing.failed.clone(), self.missing.problem.clone());
+        let mut state = self.maintenance.state.lock();
+        // What only the archive has is not missed before the archive has been asked.
+        let is_unasked = |archive: &ArchiveState| {
+            archive.recognition(now) == Recognition::Unknown && !archive.has_answered
+        };
+        if state.archive.as_ref().is_some_and(is_unasked) {
+            self.missing.excuse();
+        }
+        let work = &mut state.disk.work;
+        (work.failed, work.problem) = (self.missing.lasting.clone(), self.missing.problem.clone());
         pace.unwrap_or(Pace::Idle)
     }
 

@@ -49,7 +49,7 @@ pub(super) struct DiskInventory {
 }
 
 /// How far a scrub has come.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ScrubPlace {
     pub left: Seqnos,
     /// The transactions that this pass began with.

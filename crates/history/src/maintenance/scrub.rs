@@ -24,6 +24,18 @@ const SAMPLE_BYTES: u64 = 256 << 20;
 /// What a small segment counts for, which makes a sample 1,024 segments at most.
 const LEAST_BYTES: u64 = SAMPLE_BYTES >> 10;
 
+/// Verifying the copies for the first time is the first pass.
+impl Default for ScrubPlace {
+    fn default() -> Self {
+        Self {
+            left: Seqnos::default(),
+            total: 0,
+            rest: SCRUB_INTERVAL,
+            passes: 0,
+        }
+    }
+}
+
 pub(super) struct Scrub {
     sample_left: u64,
     /// The time up to which the rest has been counted down.

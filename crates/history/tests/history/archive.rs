@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use kedge_history::Coverage;
 use kedge_store::{
     Archive, Disk, FileSource, Index, Marker, Payload, UNSEALED, Unsealed, UnsealedName,
     write_atomic,
@@ -294,5 +295,19 @@ fn a_copy_on_the_disk_with_a_false_signature_never_counts() {
         rig.donors.push(LEDGER.disk(|_| true));
         rig.settle();
         assert!(rig.is_complete() && disk.files() == LEDGER.files);
+    }
+}
+
+#[test]
+fn nothing_is_called_missing_before_the_archive_has_been_asked() {
+    for budget in [None, Some(u64::MAX)] {
+        let (disk, archive) = (LEDGER.disk(|number| number == 20), LEDGER.disk(|_| true));
+        let mut rig = Rig::new(&disk, Some(&archive), budget);
+        for _ in 0..20 {
+            rig.step_the_disks_worker();
+            let status = rig.status();
+            assert_eq!((status.problem, status.coverage), (None, Coverage::Partial));
+        }
+        assert_eq!(rig.settle().coverage, Coverage::Complete);
     }
 }

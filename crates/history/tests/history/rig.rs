@@ -66,6 +66,14 @@ impl Rig {
         }
     }
 
+    /// A step while the archive's workers are still waiting for their first answer.
+    pub fn step_the_disks_worker(&mut self) {
+        self.maintenance
+            .hear(&self.history, Vec::new(), None, self.now);
+        self.workers[0].step(&self.history, self.now);
+        self.now += TICK;
+    }
+
     pub fn run_for(&mut self, span: Duration) -> MaintenanceStatus {
         run_together(std::slice::from_mut(self), span);
         self.status()
