@@ -15,7 +15,7 @@ Each of seven replicas read and executed the whole ledger: over nine minutes for
 The ranges are compared by the digests that the workers computed, not by evidence. So a cut needs no evidence, and workers need not agree on which copies are good.
 
 There is no coordinator, which would be one more thing to die. Each replica shows its claim and all results that it knows of, and polls the others. Two that take the
-same range find out while they apply the deltas that lead to it. A state only moves forwards, so a dead replica's range is taken last, from genesis.
+same range find out while they apply the deltas that lead to it. A state only moves forwards, so a worker that must go back starts from genesis.
 
 ## Measured
 
@@ -28,6 +28,14 @@ same range find out while they apply the deltas that lead to it. A state only mo
 | 7 | 1.5 to 1.9 GB | 14.6 s |
 
 A seventh would be 1.2 GB. The rest is deltas, in which opening the accounts weighs much in so short a ledger.
+
+## Neighbouring ranges failed on a real archive
+
+At first each replica took the next free range. On separate machines, 204 GB was only 33% done after 190 s, which is no faster than undivided. The replicas
+used 0.4 to 2.1 cores each. Neighbouring segments lay on the same three or four of the store's twelve machines, which gave about 550 MB/s in all. And reading stopped at the end of
+each range, so only two or three replicas were reading at a time. The figures above are of that version.
+
+Now the replicas start a seventh of the ledger apart, and read ahead across ranges.
 
 ## What it does not do
 

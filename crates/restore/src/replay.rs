@@ -131,7 +131,7 @@ pub(crate) fn replay(
 /// A state that is crossing segments.
 pub(crate) struct Run<'a> {
     reader: &'a Reader,
-    pub mode: Mode,
+    mode: Mode,
     progress: &'a Progress,
     pub state: ReplayState,
     pub crossed: Crossed,
@@ -201,15 +201,19 @@ impl<'a> Run<'a> {
                     run => self.apply(run)?,
                 }
                 for (segment, _) in run {
-                    self.crossed.add(segment);
-                    self.progress.advance(transactions(segment))?;
+                    self.count(segment)?;
                 }
             }
             Ok(())
         })
     }
 
-    fn execute(&mut self, segment: &ProvenSegment, entries: &[Entry]) -> Result<(), Error> {
+    pub fn count(&mut self, segment: &ProvenSegment) -> Result<(), Error> {
+        self.crossed.add(segment);
+        self.progress.advance(transactions(segment))
+    }
+
+    pub fn execute(&mut self, segment: &ProvenSegment, entries: &[Entry]) -> Result<(), Error> {
         // No hash covers an empty block, and none is needed.
         let blocks = entries.iter().filter_map(Entry::block);
         let blocks: Vec<Block> = blocks.filter(|block| block.count > 0).cloned().collect();

@@ -16,7 +16,7 @@ use crate::protocol::{AskReplay, Connection, TypedCall};
 
 /// A shorter ledger is replayed in a moment by each replica alone.
 const FEWEST_TRANSACTIONS: u64 = 250_000;
-/// Each range costs a pause in reading, and the slowest replica's last one is waited for.
+/// Each range costs a digest, and the slowest replica's last one is waited for.
 const RANGES_EACH: u64 = 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// After this much silence a replica's range is free again.
@@ -68,6 +68,10 @@ impl Workers for Replicas {
 
     fn rank(&self) -> u32 {
         self.rank
+    }
+
+    fn count(&self) -> u32 {
+        self.others.len() as u32 + 1
     }
 
     fn publish(&self, status: &ReplayStatus) {

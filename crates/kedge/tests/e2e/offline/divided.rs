@@ -17,6 +17,7 @@ type Board = Arc<Mutex<BTreeMap<u32, ReplayStatus>>>;
 #[derive(Debug)]
 struct Worker {
     rank: u32,
+    count: u32,
     ranges: u32,
     board: Board,
 }
@@ -28,6 +29,10 @@ impl Workers for Worker {
 
     fn rank(&self) -> u32 {
         self.rank
+    }
+
+    fn count(&self) -> u32 {
+        self.count
     }
 
     fn publish(&self, status: &ReplayStatus) {
@@ -66,6 +71,7 @@ fn together(
                     history,
                     Some(Worker {
                         rank,
+                        count: workers,
                         ranges,
                         board,
                     }),
