@@ -73,3 +73,10 @@ What is left: if the new epoch's first leader dies just after its first commit, 
 ## Entry ids do not name a planted log
 
 A test cut a log's last block and padded it with blank entries. Where that block was an empty one, the padded log won, fairly: it lacked no transaction. The others then extended their own logs from it by entry id, reached the same state, and sealed different bytes, so the opening was refused. A request for entries now carries a digest of the ids and lengths that the caller has, and replicas must agree on the manifest as well as the state.
+
+## Memory can be wrong
+
+The chaos simulation corrupted a balance in one replica's memory, and then recovered. That replica went on
+from memory, its digest differed, and with too few others to do without it the recovery was refused. Nothing
+false opened, but a restore from files would have healed it. On any such disagreement the command now begins
+again, and every replica reads its files.

@@ -1,17 +1,19 @@
 //! Who is who: the keys of the operator, the banks and the nodes, as the ledger records them.
 //!
 //! Invariants: a key has one role; a node's name is unique among replicas and mirrors; banks keep
-//! their numbers for ever; once there is an operator key, there is always one.
+//! their numbers for ever; once there is an operator key, there is always one, and as many as
+//! must approve a change.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kedge_trust::{
-    Epoch, Fingerprint, Format, LineageRecords, Roster, RosterEntry, Signed, Succession,
+    Approval, Epoch, Fingerprint, Format, LineageRecords, Roster, RosterEntry, Signed, Succession,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::approvals::Policy;
 use crate::limits::{self, MAX_BANKS, MAX_KEYS, MAX_URL_BYTES};
 use crate::wire::{self, Malformed};
 
@@ -108,6 +110,12 @@ pub enum Change {
     /// The replicas' word for a recovery. Only the service itself records one.
     #[schema(value_type = Object)]
     Succession(Box<Signed<Succession>>),
+    /// How many different operators must approve a recovery, or a change to operators, replicas, a
+    /// bank's keys or this number.
+    OperatorsNeeded(u32),
+    /// The operators' approval of the changes that follow it, or of the recovery whose opening it is in.
+    #[schema(value_type = Object)]
+    Approved(Box<Signed<Approval>>),
 }
 
 impl Change {
@@ -126,6 +134,7 @@ impl Change {
         match self {
             Self::AddAuditor { .. } | Self::AcknowledgeLoss { .. } => Format::V2,
             Self::Roster(_) | Self::Succession(_) => Format::V2,
+            Self::OperatorsNeeded(_) | Self::Approved(_) => Format::V2,
             _ => Format::V1,
         }
     }
@@ -147,6 +156,8 @@ pub struct Directory {
     additions: Additions,
     #[serde(skip)]
     lineage: Arc<LineageRecords>,
+    #[serde(skip)]
+    policy: Policy,
 }
 
 /// What format 2 adds. It is stored after the rest, and only if it holds anything, so a directory
@@ -162,6 +173,7 @@ struct Additions {
 #[derive(Serialize, Deserialize)]
 enum Section {
     Lineage(LineageRecords),
+    Policy(Policy),
 }
 
 impl Default for Directory {
@@ -174,6 +186,7 @@ impl Default for Directory {
             snapshot_every: Self::DEFAULT_SNAPSHOT_EVERY,
             additions: Additions::default(),
             lineage: Arc::default(),
+            policy: Policy::default(),
         }
     }
 }
@@ -236,6 +249,10 @@ impl Directory {
         &self.lineage
     }
 
+    pub fn policy(&self) -> Policy {
+        self.policy
+    }
+
     pub(crate) fn encode(&self) -> Vec<u8> {
         [wire::pack(self), self.encode_additions()].concat()
     }
@@ -244,6 +261,9 @@ impl Directory {
         let mut sections = Vec::new();
         if *self.lineage != LineageRecords::default() {
             sections.push(Section::Lineage((*self.lineage).clone()));
+        }
+        if self.policy != Policy::default() {
+            sections.push(Section::Policy(self.policy));
         }
         if sections.is_empty() && self.additions == Additions::default() {
             return Vec::new();
@@ -265,6 +285,7 @@ impl Directory {
             (section, unread) = wire::unpack_first(unread, UNREADABLE)?;
             match section {
                 Section::Lineage(records) => directory.lineage = Arc::new(records),
+                Section::Policy(policy) => directory.policy = policy,
             }
         }
         (directory.encode_additions() == rest)
@@ -283,8 +304,21 @@ impl Directory {
                 Some(_) => Ok(self.additions.acknowledged.insert((bank.clone(), *epoch))),
                 None => Err(format!("there is no bank {bank:?}")),
             },
-            Change::Roster(_) | Change::Succession(_) if !change.fits() => {
+            Change::Roster(_) | Change::Succession(_) | Change::Approved(_) if !change.fits() => {
                 Err(format!("a change takes at most {MAX_CHANGE_BYTES} bytes"))
+            }
+            Change::OperatorsNeeded(needed)
+                if !(1..=self.operators().len()).contains(&(*needed as usize)) =>
+            {
+                Err(format!(
+                    "{needed} operators cannot be needed: it must be from 1 to the {} that there are",
+                    self.operators().len()
+                ))
+            }
+            Change::OperatorsNeeded(_) | Change::Approved(_) => {
+                let before = self.policy;
+                self.policy.follow(change);
+                Ok(self.policy != before)
             }
             Change::Roster(roster) => Arc::make_mut(&mut self.lineage).add_roster(roster),
             Change::Succession(signed) => Arc::make_mut(&mut self.lineage).add_succession(signed),
@@ -358,6 +392,12 @@ impl Directory {
             Some(Principal::Operator) if self.keys_of(&Principal::Operator).count() == 1 => Err(
                 format!("{key} is the last operator key; add another before revoking it"),
             ),
+            Some(Principal::Operator) if self.operators().len() <= self.policy.needed as usize => {
+                Err(format!(
+                    "without {key} there would be fewer operators than the {} that must approve; add another first",
+                    self.policy.needed
+                ))
+            }
             Some(node @ (Principal::Replica(_) | Principal::Mirror(_))) => Err(format!(
                 "the key {key} belongs to {node}; remove that node instead"
             )),

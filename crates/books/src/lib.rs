@@ -10,6 +10,7 @@
 //!   segment's [`Delta`] and the evidence for both.
 
 mod account;
+mod approvals;
 mod batch;
 mod bits;
 mod block;
@@ -28,6 +29,7 @@ mod transaction;
 mod wire;
 
 pub use account::{Account, AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount};
+pub use approvals::{Plan, Policy, Proposal, RecoveryPlan, outdated};
 pub use batch::Batch;
 pub use block::{Block, Records, TILE};
 pub use directory::{Change, Directory, Member, Principal};

@@ -51,6 +51,7 @@ pub enum Code {
     NoReply,
     Unreachable,
     NotAdmitted,
+    NotApproved,
     OpeningInvalid,
     StorageFailed,
     Cancelled,

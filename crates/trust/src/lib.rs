@@ -19,6 +19,7 @@
 //! Suggested reading order: `merkle`, `envelope`, `link`, `chain`, `proven`, `receipt`. The byte
 //! formats are in `docs/formats/signed.md`.
 
+mod approval;
 mod block;
 mod certificate;
 mod chain;
@@ -45,6 +46,7 @@ mod signed;
 mod succession;
 mod time;
 
+pub use approval::Approval;
 pub use block::BlockHeader;
 pub use certificate::{
     Anchor, Credentials, certificate_fingerprint, certificate_from_pem, certificate_spki,

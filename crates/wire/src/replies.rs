@@ -231,6 +231,10 @@ pub struct Listing {
     pub replicas: Vec<Member>,
     pub mirrors: Vec<Member>,
     pub snapshot_every: u64,
+    /// How many operators must approve a recovery, or a change to operators, replicas or banks' keys.
+    pub operators_needed: u32,
+    /// How many approved plans have been carried out. An approval names it.
+    pub version: u64,
     #[schema(value_type = u64)]
     pub as_of: Seqno,
 }

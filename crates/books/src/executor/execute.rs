@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use kedge_trust::leaf::Kind;
-use kedge_trust::{Format, Link, Seqno};
+use kedge_trust::{Format, Link, PublicKey, Seqno};
 
 use super::format;
 use super::rules::{IndexedState, Plan, Sent, Turn};
@@ -22,7 +22,7 @@ use crate::wire;
 pub(super) fn execute(
     books: &mut IndexedState,
     requests: &[Request],
-    stamp: Stamp,
+    (stamp, identity): (Stamp, &PublicKey),
     effects: &mut Effects,
 ) -> (Block, Vec<Reply>) {
     let first = Seqno(books.state.seqno().0 + 1);
@@ -39,6 +39,12 @@ pub(super) fn execute(
         leaves,
     };
     let mut replies = Vec::with_capacity(requests.len());
+    // An opening's changes are the recovery's own, which was approved as a whole.
+    let is_opening = matches!(
+        requests.first(),
+        Some(Request::Genesis { .. } | Request::Endorsement(_))
+    );
+    let asked_under = (!is_opening).then_some(identity);
     let is_payments = |request: &Request| matches!(request, Request::Payments(_));
     for run in requests.chunk_by(|a, b| is_payments(a) && is_payments(b)) {
         match &run[0] {
@@ -57,7 +63,9 @@ pub(super) fn execute(
                 replies.push(Reply::Accounts(outcomes.collect()));
             }
             Request::AccountChanges(changes) => replies.push(draft.change_accounts(&changes.0)),
-            Request::Changes(changes) => replies.push(Reply::Changes(draft.change(changes))),
+            Request::Changes(changes) => {
+                replies.push(Reply::Changes(draft.change(changes, asked_under)))
+            }
             Request::Evidence(evidence) => {
                 replies.push(draft.record(Kind::Evidence, &evidence.encode()))
             }
@@ -207,7 +215,14 @@ impl Draft<'_> {
         Reply::AccountChanges(changes.iter().map(change).collect())
     }
 
-    fn change(&mut self, changes: &[Change]) -> Result<(), String> {
+    fn change(
+        &mut self,
+        changes: &[Change],
+        asked_under: Option<&PublicKey>,
+    ) -> Result<(), String> {
+        let directory = &self.books.state.directory;
+        let authorize = |identity: &PublicKey| directory.authorize(identity.fingerprint(), changes);
+        let changes = asked_under.map_or(Ok(changes), authorize)?;
         for change in self.books.change(changes, self.effects)? {
             self.record(Kind::Change, &change.encode());
         }

@@ -164,7 +164,12 @@ impl Executor {
     ) -> (Block, Vec<Reply>) {
         let commit = self.committed().seqno();
         let mut effects = self.journal(requests.iter().map(Request::items).sum());
-        let (mut block, replies) = execute::execute(&mut self.books, requests, stamp, &mut effects);
+        let (mut block, replies) = execute::execute(
+            &mut self.books,
+            requests,
+            (stamp, &signer.key.public()),
+            &mut effects,
+        );
         let (leaf_hashes, tiles) = block.grow(&mut effects.frontier);
         let header = BlockHeader {
             ledger: signer.ledger,

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! service.pem  operator.pem  operator.key  operator.toml
+//! operators/operatorN.pem  operators/operatorN.key
 //! banks/NAME.pem  banks/NAME.key
 //! nodes/NAME/     node.toml  node.pem  node.key  service.pem  operator.pem  data/
 //! ```
@@ -62,6 +63,15 @@ impl Folder {
         }
     }
 
+    /// One of several operators, counting from 1. The first is also [`Self::operator`].
+    pub fn nth_operator(&self, number: u32) -> KeyFiles {
+        let file = |ending| self.0.join(format!("operators/operator{number}.{ending}"));
+        KeyFiles {
+            certificate: file("pem"),
+            key: file("key"),
+        }
+    }
+
     pub fn bank(&self, name: &str) -> KeyFiles {
         let file = |ending| self.0.join("banks").join(format!("{name}.{ending}"));
         KeyFiles {
@@ -110,6 +120,15 @@ impl KeyFiles {
         })?;
         replace(&self.certificate, &credentials.certificate_pem)?;
         self.fingerprint()
+    }
+
+    /// Writes a copy of both files. An existing key is never replaced.
+    pub fn copy_to(&self, other: &Self) -> anyhow::Result<()> {
+        let secret = read(&self.key)?;
+        write(&other.key, |path| {
+            files::create(path, &secret, Readers::Owner)
+        })?;
+        replace(&other.certificate, read(&self.certificate)?)
     }
 
     pub fn fingerprint(&self) -> anyhow::Result<Fingerprint> {

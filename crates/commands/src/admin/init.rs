@@ -3,7 +3,7 @@
 //! No key is ever overwritten, so a mistaken second run harms nothing.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
@@ -12,7 +12,7 @@ use kedge_node::config::{ClusterConfig, Machine, NodeConfig, NodeRole, OperatorC
 use kedge_node::host::KeyFolder;
 use kedge_node::replica;
 use kedge_store::LocalDisk;
-use kedge_trust::{Anchor, Code, Epoch, LedgerId, ServiceKey};
+use kedge_trust::{Anchor, Code, Epoch, Fingerprint, LedgerId, ServiceKey};
 use rayon::prelude::*;
 use serde::Serialize;
 use serde_json::json;
@@ -77,6 +77,12 @@ pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<M
         bail!(Refusal::new(Code::AlreadyInitialised, message));
     }
     folder.operator().generate("operator")?;
+    if cluster.operators.is_some() || cluster.operators() > 1 {
+        folder.operator().copy_to(&folder.nth_operator(1))?;
+    }
+    for number in 2..=cluster.operators() {
+        (folder.nth_operator(number)).generate(&format!("operator{number}"))?;
+    }
     cluster
         .banks
         .par_iter()
@@ -86,6 +92,7 @@ pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<M
         certificate: folder::OPERATOR_CERTIFICATE.into(),
         key: folder::OPERATOR_KEY.into(),
         replicas: Vec::new(),
+        spares: Vec::new(),
         mirrors: Vec::new(),
     };
     prepare_nodes(folder, cluster, nobody)
@@ -93,18 +100,9 @@ pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<M
 
 /// Prepares, with empty disks, the nodes of `cluster` that the folder does not know yet.
 pub fn add_nodes(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<Member>> {
-    let mut operator = OperatorConfig::load(&folder.config())?;
+    let operator = OperatorConfig::load(&folder.config())?;
     let anchor = folder::anchor_in(&operator.identity)?;
     folder::usable_key_in(&operator.certificate)?;
-    let OperatorConfig {
-        identity,
-        certificate,
-        key,
-        ..
-    } = &mut operator;
-    for path in [identity, certificate, key] {
-        *path = path.strip_prefix(folder.path()).unwrap_or(path).into();
-    }
     let nodes = prepare_nodes(folder, cluster, operator)?;
     hand_out(folder, &nodes, &anchor)?;
     Ok(nodes)
@@ -119,6 +117,10 @@ pub fn admissions(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Ve
             key: folder.operator().fingerprint()?,
         },
     ];
+    let others = other_operators(folder, cluster)?.into_iter();
+    changes.extend(others.map(|key| Change::AddOperator { key }));
+    let needed = cluster.operators_needed();
+    changes.extend((needed > 1).then_some(Change::OperatorsNeeded(needed)));
     for name in &cluster.banks {
         changes.push(Change::AddBank {
             name: name.clone(),
@@ -150,7 +152,7 @@ pub fn found(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<()> {
     })?;
     hand_out(
         folder,
-        &[operator.replicas, operator.mirrors].concat(),
+        &[operator.replicas, operator.spares, operator.mirrors].concat(),
         &anchor,
     )?;
     folder::replace(&folder.identity(), anchor.pem())
@@ -176,16 +178,24 @@ fn prepare_nodes(
         })
     });
     let nodes = nodes.collect::<anyhow::Result<Vec<_>>>()?;
-    for ((role, _), node) in machines.iter().zip(&nodes) {
-        for list in [&mut operator.replicas, &mut operator.mirrors] {
+    for ((role, machine), node) in machines.iter().zip(&nodes) {
+        for list in [
+            &mut operator.replicas,
+            &mut operator.spares,
+            &mut operator.mirrors,
+        ] {
             list.retain(|earlier| earlier.url != node.url);
         }
         match role {
+            NodeRole::Replica if cluster.spares.contains(machine) => {
+                operator.spares.push(node.clone())
+            }
             NodeRole::Replica => operator.replicas.push(node.clone()),
             NodeRole::Mirror => operator.mirrors.push(node.clone()),
         }
     }
     let certificate = folder::read(&folder.path().join(&operator.certificate))?;
+    let other_operators = other_operators(folder, cluster)?;
     machines.par_iter().try_for_each(|&(role, machine)| {
         let node = folder.node(&machine.name);
         fs::create_dir_all(node.data())?;
@@ -196,10 +206,13 @@ fn prepare_nodes(
         write_settings(
             node.config(),
             "node",
-            &node_config(cluster, role, machine, &operator.replicas)?,
+            &NodeConfig {
+                other_operators: other_operators.clone(),
+                ..node_config(cluster, role, machine, &operator.replicas)?
+            },
         )
     })?;
-    write_settings(folder.config(), "recover", &operator)?;
+    write_operator_config(&folder.config(), operator)?;
     Ok(nodes)
 }
 
@@ -246,6 +259,7 @@ fn node_config(
         certificate: folder::NODE_CERTIFICATE.into(),
         identity: folder::IDENTITY.into(),
         operator: folder::OPERATOR_CERTIFICATE.into(),
+        other_operators: Vec::new(),
         archive: cluster.archive.clone().filter(|_| keeps_history),
         disk_budget: cluster.disk_budget.filter(|_| keeps_history),
         peers: replicas
@@ -254,6 +268,26 @@ fn node_config(
             .cloned()
             .collect(),
     })
+}
+
+/// The keys of the operators after the first, as far as the folder still has their certificates.
+fn other_operators(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<Fingerprint>> {
+    let others = (2..=cluster.operators()).map(|number| folder.nth_operator(number));
+    let present = others.filter(|files| files.certificate.exists());
+    present.map(|files| files.fingerprint()).collect()
+}
+
+/// Writes `operator.toml` at an absolute `path`, with the paths in its own folder relative, so that the folder can move.
+pub fn write_operator_config(path: &Path, mut operator: OperatorConfig) -> anyhow::Result<()> {
+    let folder = path.parent().unwrap_or(path);
+    for file in [
+        &mut operator.identity,
+        &mut operator.certificate,
+        &mut operator.key,
+    ] {
+        *file = file.strip_prefix(folder).unwrap_or(file).into();
+    }
+    write_settings(path.into(), "recover", &operator)
 }
 
 fn write_settings(path: PathBuf, command: &str, settings: &impl Serialize) -> anyhow::Result<()> {

@@ -1,5 +1,6 @@
 //! Creating, running and recovering a service on real machines.
 
+pub mod approve;
 mod certificate;
 pub mod folder;
 pub mod init;
@@ -18,12 +19,15 @@ pub enum Command {
     Node(node::Arguments),
     /// Recover the service from a disaster, under a new identity
     Recover(recover::Arguments),
+    /// Show a plan in words, and add your signature as an operator to it
+    Approve(approve::Arguments),
 }
 
 impl Command {
     pub fn run(self, out: Output) -> anyhow::Result<()> {
         match self {
             Self::Init(arguments) => arguments.run(out),
+            Self::Approve(arguments) => arguments.run(out),
             Self::Node(arguments) => arguments.run(out),
             Self::Recover(arguments) => crate::block_on(arguments.run(out)),
         }

@@ -153,6 +153,7 @@ impl Node {
             secret: key.secret(),
             host: host_and_port(&config.url)?.0,
             operator: folder::key_in_certificate(&config.operator)?,
+            other_operators: config.other_operators.clone(),
             peers,
             disk,
             archive: config

@@ -3,17 +3,18 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::bail;
-use kedge_books::{Change, Member};
+use anyhow::{bail, ensure};
+use kedge_books::{Change, Member, Proposal, RecoveryPlan};
 use kedge_node::config::{ClusterConfig, OperatorConfig};
-use kedge_node::recovery::{self, Attestation, Choices, Milestone, Outcome, Plan, Preview};
+use kedge_node::recovery::{self, Attestation, Choices, Milestone, Outcome, Plan};
 use kedge_node::tls::{NodeKey, TlsNetwork};
+use kedge_restore::Warning;
 use kedge_trust::{Code, Seqno};
 use rustix::process::{Signal, getpid, kill_process};
 
 use super::certificate::Published;
 use super::folder::{self, Folder};
-use super::init;
+use super::{approve, init};
 use crate::output::{Output, Refusal};
 
 /// A smaller state is restored from files in some tens of milliseconds. That costs less than a
@@ -32,15 +33,9 @@ pub struct Arguments {
     /// from `kedge synth`, with the keys that `kedge init` made from this cluster file
     #[arg(long, value_name = "CLUSTER_FILE", requires = "identity")]
     import: Option<PathBuf>,
-    /// Say what the recovery would do and whom it would stop, and change nothing
-    #[arg(long)]
-    dry_run: bool,
-    /// Save what the dry run says in this file
-    #[arg(long, value_name = "FILE", requires = "dry_run")]
-    plan: Option<PathBuf>,
     /// Practise on spare machines: restore onto them alone, as an identity that is marked as a
     /// drill, calls no other node and writes to no archive
-    #[arg(long, conflicts_with = "import")]
+    #[arg(long, conflicts_with_all = ["import", "approved", "plan"])]
     drill: bool,
     #[command(flatten)]
     flags: Flags,
@@ -68,6 +63,15 @@ pub struct Flags {
     /// start again with their data
     #[arg(long, value_name = "SEQNO")]
     pub accept_loss_after: Option<u64>,
+    /// Say what the recovery would do and whom it would stop, and change nothing
+    #[arg(long)]
+    pub dry_run: bool,
+    /// Save the dry run's plan in this file, for `kedge approve`
+    #[arg(long, value_name = "FILE", requires = "dry_run")]
+    pub plan: Option<PathBuf>,
+    /// Carry out this plan, which enough operators have approved
+    #[arg(long, value_name = "FILE")]
+    pub approved: Option<PathBuf>,
     /// For drills: kill this command after that step, as a power cut would
     #[arg(long, value_name = "STEP")]
     pub die_after: Option<RecoverCommand>,
@@ -91,26 +95,58 @@ pub struct Recovery {
 
 impl Arguments {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
-        let operator = OperatorConfig::load(&self.config)?;
+        let config = std::path::absolute(&self.config)?;
+        let operator = OperatorConfig::load(&config)?;
         let mut recovery = Recovery::new(&operator, &self.flags)?;
         if let Some(cluster) = &self.import {
             let folder = Folder::new(&self.config.with_file_name("."))?;
             recovery.import(init::admissions(&folder, &ClusterConfig::load(cluster)?)?);
         }
         if !self.onto.is_empty() {
-            recovery.plan.replicas = Some(named(&operator.replicas, &self.onto)?);
+            let (onto, plan) = (named(&operator, &self.onto)?, &mut recovery.plan);
+            let planned = plan.replicas.replace(onto.clone()).unwrap_or_default();
+            let is_same =
+                planned.len() == onto.len() && onto.iter().all(|one| planned.contains(one));
+            if let Some((path, approved)) = self.flags.approved.as_ref().zip(plan.approval.as_ref())
+            {
+                ensure!(is_same, approve::differs(path, approved));
+            }
         }
         if self.drill {
             recovery.drill();
         }
-        if !self.dry_run {
-            return print_report(out, &recovery.run().await?, recovery.published.path());
+        if self.flags.dry_run {
+            return recovery.preview(&self.flags, out).await;
         }
-        let preview = recovery.dry_run().await?;
-        if let Some(path) = &self.plan {
-            folder::replace(path, serde_json::to_string_pretty(&preview)? + "\n")?;
+        let mut outcome = recovery.run().await?;
+        if !self.drill
+            && let Err(error) = update_config(&config, &outcome)
+        {
+            let message = format!("{error:#}; list the new replicas there, and drop the lost ones");
+            outcome
+                .report
+                .warnings
+                .push(Warning::new(Code::IoError, message));
         }
-        out.print(&preview, format_args!("{preview}\nNothing was changed."))
+        print_report(out, &outcome, recovery.published.path())
+    }
+}
+
+/// Makes the spares that now serve replicas in the operator's file, and drops those that were lost.
+fn update_config(path: &Path, outcome: &Outcome) -> anyhow::Result<()> {
+    let before = OperatorConfig::load(path)?;
+    let mut after = before.clone();
+    after
+        .replicas
+        .retain(|replica| !outcome.lost.contains(&replica.name));
+    (after.replicas).extend(
+        after
+            .spares
+            .extract_if(.., |spare| outcome.onto.contains(spare)),
+    );
+    match after == before {
+        true => Ok(()),
+        false => init::write_operator_config(path, after),
     }
 }
 
@@ -121,6 +157,8 @@ impl Recovery {
             anchor: folder::anchor_in(flags.identity.as_ref().unwrap_or(&operator.identity))?,
             contacts: operator.replicas.clone(),
             replicas: None,
+            spares: operator.spares.clone(),
+            approval: None,
             choices: Choices {
                 snapshot: flags
                     .snapshot
@@ -144,11 +182,41 @@ impl Recovery {
                 }
             }),
         };
-        Ok(Self {
+        let mut recovery = Self {
             published: Published::new(operator.identity.clone(), plan.anchor.clone()),
             plan,
             key: NodeKey::load(&operator.certificate, &operator.key)?,
-        })
+        };
+        if let Some(path) = &flags.approved {
+            recovery.adopt(path)?;
+        }
+        Ok(recovery)
+    }
+
+    /// Takes its replicas and attestations from an approved plan. Flags may only repeat those.
+    fn adopt(&mut self, path: &Path) -> anyhow::Result<()> {
+        let (proposal, plan) = (approve::read(path)?, &mut self.plan);
+        let kedge_books::Plan::Recovery(approved) = &proposal.plan else {
+            bail!(approve::differs(path, &proposal));
+        };
+        let Attestation {
+            disks_intact,
+            accept_loss_after,
+        } = plan.attestation;
+        let has_moved = |one: &Member| {
+            (plan.contacts.iter().chain(&plan.spares)).any(|own| own.key == one.key && own != one)
+        };
+        let agrees = (approved.disks_intact || !disks_intact)
+            && (accept_loss_after.is_none() || accept_loss_after == approved.accept_loss_after)
+            && !approved.onto.iter().any(has_moved);
+        ensure!(agrees, approve::differs(path, &proposal));
+        plan.replicas = Some(approved.onto.clone());
+        plan.attestation = Attestation {
+            disks_intact: approved.disks_intact,
+            accept_loss_after: approved.accept_loss_after,
+        };
+        plan.approval = Some(proposal);
+        Ok(())
     }
 
     /// Takes over another service's history, whose keys give way to `admissions`.
@@ -157,13 +225,22 @@ impl Recovery {
         self.plan.import = Some(admissions);
     }
 
-    /// Makes it a drill on the replicas named, or else on all that are listed.
+    /// Makes it a drill on the replicas named, or else on the spares, or else on all that are listed.
     fn drill(&mut self) {
         let plan = &mut self.plan;
         plan.drill = true;
-        let spares = plan.replicas.get_or_insert_with(|| plan.contacts.clone());
+        let unnamed = if plan.spares.is_empty() {
+            &plan.contacts
+        } else {
+            &plan.spares
+        };
+        let spares = plan.replicas.get_or_insert_with(|| unnamed.clone());
         // A file that lists other replicas too is the service's own, and so is its certificate.
-        if spares.len() < plan.contacts.len() {
+        if plan
+            .contacts
+            .iter()
+            .any(|replica| !spares.contains(replica))
+        {
             let path = self.published.path().with_file_name("drill.pem");
             self.published = Published::new(path, plan.anchor.clone());
         }
@@ -179,11 +256,24 @@ impl Recovery {
         outcome.map_err(|refusal| self.explain(refusal))
     }
 
-    async fn dry_run(&self) -> Result<Preview, Refusal> {
+    /// Says what it would do, and saves that as a plan if `flags` ask for one.
+    pub async fn preview(&self, flags: &Flags, out: Output) -> anyhow::Result<()> {
         let network = Arc::new(TlsNetwork::new(&self.key));
         let preview = recovery::dry_run(&self.plan, network).await;
         let preview = preview.map_err(|refusal| self.explain(refusal))?;
-        self.published.check_folder().map(|()| preview)
+        self.published.check_folder()?;
+        if let Some(path) = &flags.plan {
+            let plan = kedge_books::Plan::Recovery(RecoveryPlan {
+                onto: preview.onto.clone(),
+                disks_intact: self.plan.attestation.disks_intact,
+                accept_loss_after: self.plan.attestation.accept_loss_after,
+            });
+            approve::write(
+                path,
+                &Proposal::new(preview.identity, preview.version, plan),
+            )?;
+        }
+        out.print(&preview, format_args!("{preview}\nNothing was changed."))
     }
 
     /// Adds to a refusal what only the operator's files show.
@@ -229,7 +319,8 @@ pub fn print_report(out: Output, outcome: &Outcome, identity: &Path) -> anyhow::
     out.print(&value, text)
 }
 
-fn named(replicas: &[Member], names: &[String]) -> anyhow::Result<Vec<Member>> {
+fn named(operator: &OperatorConfig, names: &[String]) -> anyhow::Result<Vec<Member>> {
+    let replicas = Vec::from_iter(operator.may_vote().cloned());
     if let Some(name) = names
         .iter()
         .find(|name| !replicas.iter().any(|known| known.name == **name))

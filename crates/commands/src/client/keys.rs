@@ -7,6 +7,7 @@ use kedge_client::Change;
 use kedge_trust::{Code, Fingerprint};
 use serde_json::json;
 
+use super::changes::Changer;
 use super::connection::Connection;
 use crate::admin::folder::{KeyFiles, key_in_certificate, usable_key_in};
 use crate::output::{Output, Refusal};
@@ -20,7 +21,7 @@ pub enum Bank {
         #[arg(value_name = "CERTIFICATE")]
         first_key: String,
         #[command(flatten)]
-        connection: Connection,
+        changer: Changer,
     },
 }
 
@@ -47,7 +48,7 @@ pub enum Key {
         #[arg(long, conflicts_with = "operator")]
         auditor: bool,
         #[command(flatten)]
-        connection: Connection,
+        changer: Changer,
     },
     /// Replace a key with another, in one step (operator)
     Rotate {
@@ -56,7 +57,7 @@ pub enum Key {
         /// The certificate or fingerprint of the key that takes its place
         new: String,
         #[command(flatten)]
-        connection: Connection,
+        changer: Changer,
     },
     /// Revoke keys of banks, auditors or the operator, on open connections too (operator)
     Revoke {
@@ -64,7 +65,13 @@ pub enum Key {
         #[arg(value_name = "CERTIFICATE", required = true)]
         keys: Vec<String>,
         #[command(flatten)]
-        connection: Connection,
+        changer: Changer,
+    },
+    /// Say how many operators must approve a recovery, or a change of keys or replicas (operator)
+    Require {
+        operators: u32,
+        #[command(flatten)]
+        changer: Changer,
     },
 }
 
@@ -73,11 +80,13 @@ impl Bank {
         let Self::Add {
             name,
             first_key,
-            connection,
+            changer,
         } = self;
         let key = new_key(&first_key)?;
         let text = format!("The bank {name} may call with the key {key}.");
-        apply(&connection, &[Change::AddBank { name, key }], &text, out).await
+        changer
+            .apply(&[Change::AddBank { name, key }], &text, out)
+            .await
     }
 }
 
@@ -89,12 +98,13 @@ impl Key {
                 new,
                 bank,
                 auditor,
-                connection,
+                changer,
                 ..
             } => {
                 let key = new_key(&new)?;
                 if let Some(name) = &bank
-                    && !connection
+                    && !changer
+                        .connection
                         .client()?
                         .directory()
                         .await?
@@ -109,61 +119,41 @@ impl Key {
                     None if auditor => Holder::Auditor,
                     None => Holder::Operator,
                 };
-                apply(
-                    &connection,
-                    &[grant(holder, key)],
-                    &format!("Added the key {key}."),
-                    out,
-                )
-                .await
+                changer
+                    .apply(&[grant(holder, key)], &format!("Added the key {key}."), out)
+                    .await
             }
-            Self::Rotate {
-                old,
-                new,
-                connection,
-            } => {
+            Self::Rotate { old, new, changer } => {
                 let (old, new) = (fingerprint(&old)?, new_key(&new)?);
                 anyhow::ensure!(old != new, "the old key and the new one are the same");
                 let changes = [
-                    grant(holder(&connection, old).await?, new),
+                    grant(holder(&changer.connection, old).await?, new),
                     Change::RevokeKey { key: old },
                 ];
-                apply(
-                    &connection,
-                    &changes,
-                    &format!("The key {new} has replaced {old}."),
-                    out,
-                )
-                .await
+                changer
+                    .apply(&changes, &format!("The key {new} has replaced {old}."), out)
+                    .await
             }
-            Self::Revoke { keys, connection } => {
+            Self::Require { operators, changer } => {
+                let done = format!("Operators who must approve: {operators}.");
+                changer
+                    .apply(&[Change::OperatorsNeeded(operators)], &done, out)
+                    .await
+            }
+            Self::Revoke { keys, changer } => {
                 let mut changes = Vec::new();
                 for key in &keys {
                     let key = fingerprint(key)?;
                     // A mistyped fingerprint must not pass for a revocation.
-                    holder(&connection, key).await?;
+                    holder(&changer.connection, key).await?;
                     changes.push(Change::RevokeKey { key });
                 }
-                apply(
-                    &connection,
-                    &changes,
-                    &format!("Revoked {}.", keys.join(", ")),
-                    out,
-                )
-                .await
+                changer
+                    .apply(&changes, &format!("Revoked {}.", keys.join(", ")), out)
+                    .await
             }
         }
     }
-}
-
-pub async fn apply(
-    connection: &Connection,
-    changes: &[Change],
-    done: &str,
-    out: Output,
-) -> anyhow::Result<()> {
-    connection.client()?.change(changes).await?;
-    out.print(&json!({ "applied": changes }), done)
 }
 
 enum Holder {

@@ -1,6 +1,7 @@
 //! Commands that call a running service, through the same client that banks use.
 
 mod accounts;
+mod changes;
 pub mod connection;
 mod follow;
 mod keys;

@@ -13,8 +13,7 @@ use kedge_client::{Change, Client, Member};
 use kedge_trust::Code;
 use serde_json::json;
 
-use super::connection::Connection;
-use super::keys::apply;
+use super::changes::Changer;
 use super::rows;
 use crate::output::{Output, Refusal};
 
@@ -26,20 +25,20 @@ pub enum Replica {
     Add {
         name: String,
         #[command(flatten)]
-        connection: Connection,
+        changer: Changer,
     },
     /// Remove a replica, and wait until it no longer votes
     Remove {
         name: String,
         #[command(flatten)]
-        connection: Connection,
+        changer: Changer,
     },
     /// Add NEW, wait until it votes, then remove OLD
     Replace {
         old: String,
         new: String,
         #[command(flatten)]
-        connection: Connection,
+        changer: Changer,
     },
 }
 
@@ -56,7 +55,7 @@ pub enum Mirror {
         #[arg(long)]
         file: Option<PathBuf>,
         #[command(flatten)]
-        connection: Connection,
+        changer: Changer,
     },
     /// Revoke mirrors
     Revoke {
@@ -66,21 +65,18 @@ pub enum Mirror {
         #[arg(long)]
         all: bool,
         #[command(flatten)]
-        connection: Connection,
+        changer: Changer,
     },
 }
 
 impl Replica {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
-        let (old, new, connection) = match self {
-            Self::Add { name, connection } => (None, Some(name), connection),
-            Self::Remove { name, connection } => (Some(name), None, connection),
-            Self::Replace {
-                old,
-                new,
-                connection,
-            } => (Some(old), Some(new), connection),
+        let (old, new, changer) = match self {
+            Self::Add { name, changer } => (None, Some(name), changer),
+            Self::Remove { name, changer } => (Some(name), None, changer),
+            Self::Replace { old, new, changer } => (Some(old), Some(new), changer),
         };
+        let connection = &changer.connection;
         anyhow::ensure!(old != new, "a replica cannot replace itself");
         let client = connection.client()?;
         let listed = client.directory().await?.replicas;
@@ -90,23 +86,38 @@ impl Replica {
             // Removed already, unless the name is mistyped.
             find(&connection.prepared()?.replicas, old)?;
         }
-        let mut voters = Vec::new();
+        let mut adding = None;
         if let Some(name) = &new {
-            let member = find(&connection.prepared()?.replicas, name)?;
+            let member = find(
+                &Vec::from_iter(connection.prepared()?.may_vote().cloned()),
+                name,
+            )?;
             if !listed.contains(&member) {
                 connection.check_prepared(&member)?;
-                client.change(&[Change::AddReplica(member)]).await?;
+                adding = Some(Change::AddReplica(member));
             }
+        }
+        let removing = old.clone().filter(|name| find(&listed, name).is_ok());
+        let mut removing = removing.map(|name| Change::RemoveReplica { name });
+        // One approval serves one request, so an approved replacement is asked for all at once.
+        let at_once = changer.only_plans() || changer.is_approved();
+        let first = Vec::from_iter(adding.into_iter().chain(removing.take_if(|_| at_once)));
+        if changer.only_plans() {
+            return changer.apply(&first, "", out).await;
+        }
+        if !first.is_empty() {
+            changer.make(&first).await?;
+        }
+        let mut voters = Vec::new();
+        if let Some(name) = &new {
             out.say(format_args!(
                 "Waiting for {name} to catch up; it must be running."
             ));
             voters = wait_for_voters(&client, |voters| voters.contains(name)).await?;
         }
         if let Some(name) = &old {
-            if find(&listed, name).is_ok() {
-                client
-                    .change(&[Change::RemoveReplica { name: name.clone() }])
-                    .await?;
+            if let Some(removal) = removing {
+                changer.make(&[removal]).await?;
             }
             out.say(format_args!("Waiting until {name} no longer votes."));
             voters = wait_for_voters(&client, |voters| !voters.contains(name)).await?;
@@ -143,8 +154,9 @@ impl Mirror {
                 names,
                 all,
                 file,
-                connection,
+                changer,
             } => {
+                let connection = &changer.connection;
                 let mirrors = match file {
                     Some(file) => rows::read(&file)?,
                     None => {
@@ -154,29 +166,30 @@ impl Mirror {
                     }
                 };
                 let changes: Vec<_> = mirrors.into_iter().map(Change::AddMirror).collect();
-                apply(
-                    &connection,
-                    &changes,
-                    &format!("Mirrors admitted: {}.", changes.len()),
-                    out,
-                )
-                .await
+                changer
+                    .apply(
+                        &changes,
+                        &format!("Mirrors admitted: {}.", changes.len()),
+                        out,
+                    )
+                    .await
             }
             Self::Revoke {
                 names,
                 all,
-                connection,
+                changer,
             } => {
+                let connection = &changer.connection;
                 let mirrors = choose(connection.client()?.directory().await?.mirrors, &names, all)?;
                 let revoke = |mirror: Member| Change::RemoveMirror { name: mirror.name };
                 let changes: Vec<_> = mirrors.into_iter().map(revoke).collect();
-                apply(
-                    &connection,
-                    &changes,
-                    &format!("Mirrors revoked: {}.", changes.len()),
-                    out,
-                )
-                .await
+                changer
+                    .apply(
+                        &changes,
+                        &format!("Mirrors revoked: {}.", changes.len()),
+                        out,
+                    )
+                    .await
             }
         }
     }

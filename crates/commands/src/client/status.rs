@@ -285,6 +285,16 @@ impl Directory {
                     .map(|node| row(role, &node.name, &node.key, &node.url)),
             );
         }
-        out.print(&listing, layout(["role", "name", "key", "url"], rows))
+        let table = layout(["role", "name", "key", "url"], rows);
+        match listing.operators_needed {
+            1 => out.print(&listing, table),
+            needed => out.print(
+                &listing,
+                format_args!(
+                    "{}\nOperators who must approve: {needed}.",
+                    table.trim_end()
+                ),
+            ),
+        }
     }
 }

@@ -100,6 +100,9 @@ impl Command {
                 };
                 add(&place.cluster()?, role, out).await
             }
+            Self::Recover { place, flags } if flags.dry_run => {
+                place.cluster()?.preview(&flags, out).await
+            }
             Self::Recover { place, flags } => {
                 let cluster = place.cluster()?;
                 print_report(

@@ -11,7 +11,7 @@ mod process;
 mod readiness;
 mod recover;
 
-use std::num::NonZeroU64;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
 
 use anyhow::bail;
@@ -51,6 +51,12 @@ pub struct Shape {
     /// Past this size, a replica drops sealed segments that the archive holds
     #[arg(long, value_name = "SIZE", requires = "archive")]
     pub disk_budget: Option<ByteSize>,
+    /// Operators to make keys for, as operators/operator1.pem and so on [default: those needed]
+    #[arg(long, value_name = "N")]
+    pub operators: Option<NonZeroU32>,
+    /// How many of them must approve a recovery or a change of keys or replicas [default: 1]
+    #[arg(long, value_name = "N")]
+    pub operators_needed: Option<NonZeroU32>,
 }
 
 impl Default for Shape {
@@ -63,6 +69,8 @@ impl Default for Shape {
             snapshot_every,
             archive: None,
             disk_budget: None,
+            operators: None,
+            operators_needed: None,
         }
     }
 }
@@ -190,6 +198,9 @@ impl Cluster {
             snapshot_every: shape.snapshot_every,
             archive: shape.archive.clone(),
             disk_budget: shape.disk_budget,
+            operators: shape.operators,
+            operators_needed: shape.operators_needed,
+            spares: Vec::new(),
             replicas: machines(NodeRole::Replica, shape.replicas),
             mirrors: machines(NodeRole::Mirror, shape.mirrors),
         };

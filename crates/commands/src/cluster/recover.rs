@@ -8,6 +8,7 @@ use kedge_trust::Code;
 
 use super::{Cluster, Launch};
 use crate::admin::recover::{Flags, Recovery};
+use crate::output::Output;
 
 /// How often to start over because a replica's process ended under the recovery. The held nodes
 /// of a command that was just killed do that.
@@ -20,6 +21,16 @@ impl Cluster {
         let recovery = Recovery::new(&OperatorConfig::load(&self.folder.config())?, flags)?;
         self.carry_out(&recovery, &Launch::Hold { from: None })
             .await
+    }
+
+    /// Says what a recovery would do. Stopped replicas are started on hold, and stopped again.
+    pub(super) async fn preview(&self, flags: &Flags, out: Output) -> anyhow::Result<()> {
+        let replicas = self.listing()?.names(NodeRole::Replica);
+        let recovery = Recovery::new(&OperatorConfig::load(&self.folder.config())?, flags)?;
+        let held = self.start(&replicas, &Launch::Hold { from: None }).await?;
+        let previewed = recovery.preview(flags, out).await;
+        let names = Vec::from_iter(held.iter().map(|node| node.name.clone()));
+        self.stop(&names).await.and(previewed)
     }
 
     pub(super) async fn carry_out(

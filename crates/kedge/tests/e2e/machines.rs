@@ -2,6 +2,7 @@
 
 mod archive;
 mod recovery;
+mod spares;
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::num::NonZeroU64;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::path::Path;
 
 use bytesize::ByteSize;
@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::{ConfigError, NodeRole, Settings, check_url, load, settle_archive};
 
 const MAX_NAME_BYTES: usize = 64;
+/// An approval that all of them have signed must fit in one transaction.
+const MAX_OPERATORS: u32 = 64;
 
 /// `cluster.toml`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -24,7 +26,14 @@ pub struct ClusterConfig {
     pub archive: Option<String>,
     #[serde(default, serialize_with = "super::node::exact_size")]
     pub disk_budget: Option<ByteSize>,
+    /// How many operators must approve a recovery, or a change to operators, replicas or banks' keys.
+    pub operators_needed: Option<NonZeroU32>,
+    /// How many operators to make keys for. By default, as many as are needed.
+    pub operators: Option<NonZeroU32>,
     pub replicas: Vec<Machine>,
+    /// Prepared like replicas, but left waiting for a recovery.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub spares: Vec<Machine>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mirrors: Vec<Machine>,
 }
@@ -55,10 +64,20 @@ impl ClusterConfig {
         self.settle(folder).map(|()| self)
     }
 
+    pub fn operators_needed(&self) -> u32 {
+        self.operators_needed.map_or(1, NonZeroU32::get)
+    }
+
+    pub fn operators(&self) -> u32 {
+        self.operators
+            .map_or(self.operators_needed(), NonZeroU32::get)
+    }
+
     pub fn machines(&self) -> impl Iterator<Item = (NodeRole, &Machine)> {
         let replicas = self
             .replicas
             .iter()
+            .chain(&self.spares)
             .map(|machine| (NodeRole::Replica, machine));
         replicas.chain(
             self.mirrors
@@ -86,11 +105,22 @@ impl Settings for ClusterConfig {
                 "it lists no replica; add a [[replicas]] table with a name and a url".into(),
             );
         }
-        for machine in self.replicas.iter_mut().chain(&mut self.mirrors) {
+        for machine in self
+            .replicas
+            .iter_mut()
+            .chain(&mut self.spares)
+            .chain(&mut self.mirrors)
+        {
             machine
                 .url
                 .truncate(machine.url.trim_end_matches('/').len());
             check_url(&machine.url)?;
+        }
+        let (operators, needed) = (self.operators(), self.operators_needed());
+        if !(needed..=MAX_OPERATORS).contains(&operators) {
+            return Err(format!(
+                "operators is {operators}, and must be from operators_needed ({needed}) to {MAX_OPERATORS}"
+            ));
         }
         let names = self.machines().map(|(_, machine)| &machine.name);
         check_names("node", names)?;

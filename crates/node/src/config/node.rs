@@ -33,6 +33,9 @@ pub struct NodeConfig {
     pub identity: PathBuf,
     /// The certificate of the operator who may recover onto this node while it has no ledger.
     pub operator: PathBuf,
+    /// The keys of the other operators who may.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_operators: Vec<kedge_trust::Fingerprint>,
     pub archive: Option<String>,
     /// Past this size, sealed segments that the archive holds are dropped from `data`.
     #[serde(default, serialize_with = "exact_size")]

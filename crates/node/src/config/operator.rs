@@ -17,6 +17,9 @@ pub struct OperatorConfig {
     pub key: PathBuf,
     /// Every replica that has been prepared, whether or not it votes today.
     pub replicas: Vec<Member>,
+    /// Machines that wait, empty, for a recovery to put them in the places of lost replicas.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub spares: Vec<Member>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mirrors: Vec<Member>,
 }
@@ -27,7 +30,12 @@ impl OperatorConfig {
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &Member> {
-        self.replicas.iter().chain(&self.mirrors)
+        self.may_vote().chain(&self.mirrors)
+    }
+
+    /// The replicas and the spares.
+    pub fn may_vote(&self) -> impl Iterator<Item = &Member> {
+        self.replicas.iter().chain(&self.spares)
     }
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
-use kedge_books::{Directory, Principal};
+use kedge_books::{Directory, Policy, Principal};
 use kedge_trust::{Fingerprint, Seqno};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,15 @@ pub struct OperatorsNote {
     identity: Fingerprint,
     seqno: Seqno,
     keys: BTreeSet<Fingerprint>,
+    /// Stored after the rest, and only if it is not the default, so a note of 0.1.0 keeps its bytes.
+    #[serde(skip)]
+    pub(super) policy: Policy,
+}
+
+impl OperatorsNote {
+    pub(super) fn with_policy(self, policy: Policy) -> Self {
+        Self { policy, ..self }
+    }
 }
 
 pub struct Operators {
@@ -61,7 +70,15 @@ impl Operators {
     pub fn noted(&self) -> Option<(Fingerprint, OperatorsAt)> {
         let note = self.note.load_full()?;
         let (seqno, keys) = (note.seqno, note.keys.clone());
-        Some((note.identity, OperatorsAt { seqno, keys }))
+        let policy = note.policy;
+        Some((
+            note.identity,
+            OperatorsAt {
+                seqno,
+                keys,
+                policy,
+            },
+        ))
     }
 
     /// Whether the machine's administrator has named a key since a ledger last spoke.
@@ -72,8 +89,9 @@ impl Operators {
     pub fn agrees_with(&self, directory: &Directory) -> bool {
         let note = self.note.load();
         let listed = directory.keys_of(&Principal::Operator);
-        note.as_ref()
-            .is_some_and(|note| listed.eq(note.keys.iter().copied()))
+        note.as_ref().is_some_and(|note| {
+            listed.eq(note.keys.iter().copied()) && note.policy == directory.policy()
+        })
     }
 
     /// Whether the note is from later than `seqno`. A cleared replica that restarts its engine
@@ -102,6 +120,7 @@ impl Operators {
             identity,
             seqno,
             keys,
+            policy: directory.policy(),
         };
         self.vault.put_operators(&note)?;
         self.note.store(Some(Arc::new(note)));

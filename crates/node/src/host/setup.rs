@@ -24,6 +24,8 @@ pub struct Setup {
     pub secret: [u8; 32],
     /// The operator's key, which is trusted until a ledger says who the operator is.
     pub operator: Fingerprint,
+    /// The other operators' keys, which are trusted likewise, but cannot replace a ledger's.
+    pub other_operators: Vec<Fingerprint>,
     /// The other replicas, likewise.
     pub peers: Vec<Member>,
     pub disk: Arc<dyn Disk>,

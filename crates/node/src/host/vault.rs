@@ -80,7 +80,10 @@ impl Vault for KeyFolder {
     }
 
     fn operators(&self) -> Result<Option<OperatorsNote>, Refusal> {
-        read_note(&LocalDisk::new(&self.0), OPERATORS).map_err(|error| {
+        let folder = LocalDisk::new(&self.0);
+        let join = |(note, policy)| OperatorsNote::with_policy(note, policy);
+        let with_policy = read_note(&folder, OPERATORS).map(|found| found.map(join));
+        with_policy.or_else(|_| read_note(&folder, OPERATORS)).map_err(|error| {
             let message = format!(
                 "{error}. Check that operator.pem is the operator's current certificate, then remove {}",
                 self.0.join(OPERATORS).display()
@@ -90,7 +93,11 @@ impl Vault for KeyFolder {
     }
 
     fn put_operators(&self, note: &OperatorsNote) -> Result<(), Refusal> {
-        Ok(write_note(&LocalDisk::new(&self.0), OPERATORS, note)?)
+        let folder = LocalDisk::new(&self.0);
+        Ok(match note.policy == Default::default() {
+            true => write_note(&folder, OPERATORS, note),
+            false => write_note(&folder, OPERATORS, &(note, note.policy)),
+        }?)
     }
 
     fn planned_stop(&self) -> Option<u64> {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use kedge_books::{Change, Member};
+use kedge_books::{Change, Member, Policy, Proposal};
 use kedge_restore::{FirstSegment, Report, Warning};
 use kedge_store::{Entry, EntryId};
 use kedge_trust::{Code, Completeness, Hash, Lineage, Signature, Signed, Term};
@@ -79,6 +79,7 @@ pub struct RaiseFence {
     pub everyone: Vec<Member>,
     /// A log on disk counts only once all its signatures are checked, which takes a while.
     pub verify: bool,
+    pub approval: Option<Proposal>,
 }
 
 /// Asks how far the restore has come. Changes nothing.
@@ -175,6 +176,8 @@ pub struct DiskReport {
     pub fence: Option<Fence<Successor>>,
     /// Whether the replica itself saw a later identity open.
     pub saw_replaced: bool,
+    /// How many operators it knows to be needed.
+    pub policy: Policy,
     /// What is wrong with this disk, or with this identity.
     pub trouble: Option<Refusal>,
     /// Behind a fence only: the replica's word on all this, and what it has noted of the lineage.

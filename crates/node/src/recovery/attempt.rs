@@ -33,6 +33,8 @@ pub enum Conclusion {
     Adopted(Anchor),
     /// A replica fell silent, and a new attempt can do without it.
     Stalled,
+    /// The replicas' states differ, and some may have come from memory that has gone wrong.
+    Disagreed,
 }
 
 /// A successor that is final and published.
@@ -96,6 +98,7 @@ impl<'a> Attempt<'a> {
     async fn take_steps(&mut self) -> Result<Conclusion, Setback> {
         let contacts = self.contacts;
         let seen = look::look(contacts, false).await?;
+        seen.check_approved(contacts.plan)?;
         self.published.check_replaceable()?;
         self.stopwatch.lap("look");
 
@@ -120,6 +123,10 @@ impl<'a> Attempt<'a> {
         // The chosen log may be a false one, which only a second, slower fence will not count.
         if restored.is_err() && self.stalls == 0 && new.lacked_a_true_log() {
             return Err(Setback::Stalled);
+        }
+        if restored.is_err() && new.disagree() && contacts.plan.choices.reuse_from < u64::MAX {
+            self.stopwatch.lap("stalled");
+            return Ok(Conclusion::Disagreed);
         }
         let (minter, ()) = restored?;
         self.pass(Milestone::Choose, "restore");
@@ -263,6 +270,7 @@ async fn fence<'a>(
         ballot,
         everyone: contacts.listed().values().cloned().collect(),
         verify,
+        approval: contacts.plan.approval.clone(),
     };
     let mut fences = contacts.round(contacts.listed().keys().copied(), step);
     // A replica that was silent a moment ago is not waited for a second time.

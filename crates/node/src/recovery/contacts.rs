@@ -55,6 +55,8 @@ pub struct Contacts<'a> {
     connections: Connections,
     listed: BTreeMap<ReplicaId, Member>,
     signs: Mutex<BTreeMap<ReplicaId, Signs>>,
+    /// The spare for each replica that the look found lost.
+    pub stand_ins: Mutex<BTreeMap<ReplicaId, Member>>,
     began: Instant,
     /// When progress was last told.
     told: Mutex<Instant>,
@@ -72,14 +74,16 @@ struct Signs {
 
 impl<'a> Contacts<'a> {
     pub fn new(plan: &'a Plan, network: Arc<dyn Network>) -> Self {
-        let old = plan.contacts.iter().filter(|_| !plan.drill);
-        let listed = old.chain(plan.replicas.iter().flatten());
+        let is_named = |member: &&Member| plan.replicas.iter().flatten().any(|one| one == *member);
+        let listed = plan.contacts.iter().chain(&plan.spares);
+        let listed = listed.filter(|member| !plan.drill || is_named(member));
         Self {
             plan,
             connections: Connections::new(network.clone()),
             network,
             listed: (listed.map(|member| (id_of(member), member.clone()))).collect(),
             signs: Mutex::default(),
+            stand_ins: Mutex::default(),
             began: Instant::now(),
             told: Mutex::new(Instant::now()),
         }
@@ -97,7 +101,9 @@ impl<'a> Contacts<'a> {
     /// The new identity's replicas, if the directory lists `recovered`.
     pub fn new_members(&self, recovered: &[Member]) -> Vec<Member> {
         let members = admission::replicas_after(self.plan.replicas.as_deref(), recovered);
-        members.iter().map(|one| self.corrected(one)).collect()
+        let stand_ins = self.stand_ins.lock();
+        let place = |one| self.corrected(stand_ins.get(&id_of(one)).unwrap_or(one));
+        members.iter().map(place).collect()
     }
 
     /// `member` at the operator's address for it, which overrides the ledger's.

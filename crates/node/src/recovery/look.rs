@@ -2,15 +2,18 @@
 
 use std::time::Duration;
 
+use kedge_books::{Policy, Proposal};
 use kedge_trust::Code;
 use tokio::time::Instant;
 
 use super::contacts::{Contacts, are_enough};
 use super::gather::Gathered;
 use super::reports::{Choice, Reports, ample};
-use super::{choose_log, refusals};
+use super::spares::{SPARE_GRACE, stand_ins};
+use super::{Plan, choose_log, refusals};
 use crate::Refusal;
 use crate::protocol::steps::{Look, Rehearse, Watch};
+use crate::rules::approvals::{self, Subject};
 use crate::rules::fence::Ballot;
 
 /// Once enough replicas have reported, the others that are alive get this long.
@@ -22,6 +25,30 @@ pub struct Seen {
 }
 
 impl Seen {
+    /// The newest rule for approvals that any replica knows.
+    pub fn policy(&self) -> Policy {
+        let known = self.reports.answers.values().map(|report| report.policy);
+        (known.max_by_key(|policy| (policy.version, policy.needed))).unwrap_or_default()
+    }
+
+    /// Refuses what the replicas would, before any that knows less has been fenced.
+    pub fn check_approved(&self, plan: &Plan) -> Result<(), Refusal> {
+        let policy = self.policy();
+        if policy.needed == 1 || plan.drill {
+            return Ok(());
+        }
+        let check = |proposal: &Proposal| {
+            if proposal.identity == plan.anchor.fingerprint() {
+                approvals::check_version(proposal, Subject::Same, &policy)?;
+            }
+            // Only the replicas know who the operators are.
+            let approval = proposal.approval();
+            policy.check_signers(&approval, &approval.signers())
+        };
+        let checked = (plan.approval.as_ref()).map_or_else(|| Err(policy.unapproved()), check);
+        checked.map_err(|why| Refusal::new(Code::NotApproved, why))
+    }
+
     /// A ballot above every one that was seen.
     pub fn ballot(&self, attempt: u64) -> Ballot {
         let fences = (self.reports.answers.values()).filter_map(|report| report.fence.as_ref());
@@ -39,8 +66,10 @@ pub async fn look(contacts: &Contacts<'_>, everyone: bool) -> Result<Seen, Refus
     let is_enough = |got: &Reports| {
         let replicas = ample(&got.answers).map(|report| &report.replicas);
         let can_open = |guess: &Vec<_>| {
-            let members = contacts.new_members(guess);
-            are_enough(&members, |id| got.answers.contains_key(id))
+            let (members, spared) = (contacts.new_members(guess), stand_ins(contacts, got, guess));
+            are_enough(&members, |id| {
+                got.answers.contains_key(id) || spared.contains_key(id)
+            })
         };
         !everyone && replicas.is_some_and(can_open)
     };
@@ -52,6 +81,14 @@ pub async fn look(contacts: &Contacts<'_>, everyone: bool) -> Result<Seen, Refus
     looks.beside(alive.linger(grace, all_answer)).await;
     let all_report = |got: &Reports| alive.got.answers.keys().all(|id| got.has(id));
     looks.linger(LONGEST_GRACE, all_report).await;
+
+    if !plan.spares.is_empty() && plan.replicas.is_none() {
+        alive.beside(looks.linger(SPARE_GRACE, |_| false)).await;
+        // One that is alive is never replaced, however slow its disk.
+        looks
+            .until(|got| alive.got.answers.keys().all(|id| got.has(id)))
+            .await;
+    }
 
     // A replica that turns the key away says so only to the first call on the connection.
     alive
@@ -66,6 +103,7 @@ pub async fn look(contacts: &Contacts<'_>, everyone: bool) -> Result<Seen, Refus
         refusals::check_spares(contacts, &reports)?;
     }
     let choice = choose_log::choose(contacts, &reports).await?;
+    *contacts.stand_ins.lock() = stand_ins(contacts, &reports, &choice.replicas);
     refusals::check_running(contacts, &reports, &choice.replicas)?;
     check_receipts(contacts, &choice).await?;
     Ok(Seen { reports, choice })

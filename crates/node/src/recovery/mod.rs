@@ -28,12 +28,13 @@ mod outcome;
 mod refusals;
 mod reports;
 mod signatures;
+mod spares;
 mod stopwatch;
 mod successor;
 
 use std::sync::Arc;
 
-use kedge_books::{Change, Member};
+use kedge_books::{Change, Member, Proposal};
 use kedge_trust::Anchor;
 
 pub use anchor_file::{AnchorFile, AnchorPath};
@@ -59,6 +60,10 @@ pub struct Plan {
     pub contacts: Vec<Member>,
     /// The new epoch's replicas. `None` takes those of the recovered ledger.
     pub replicas: Option<Vec<Member>>,
+    /// Machines that wait to take the places of those replicas of the ledger that do not answer.
+    pub spares: Vec<Member>,
+    /// The operators' signatures, where more than one is needed.
+    pub approval: Option<Proposal>,
     pub choices: Choices,
     pub attestation: Attestation,
     /// Make a practice copy on `replicas`, and call no other node.
@@ -100,6 +105,11 @@ pub async fn recover(
         match contacts.watching(attempt.run()).await? {
             Conclusion::Opened(outcome) => return Ok(*outcome),
             Conclusion::Adopted(successor) => plan.anchor = successor,
+            Conclusion::Disagreed => {
+                tracing::warn!("the replicas' states differ; beginning again from their files");
+                // Under another number, no replica keeps what it has just built.
+                (plan.choices.reuse_from, plan.attempt) = (u64::MAX, plan.attempt.wrapping_add(1));
+            }
             Conclusion::Stalled => {
                 tracing::info!("a replica has fallen silent or has a false log; beginning again");
                 stalls += 1;

@@ -63,6 +63,10 @@ impl<'a> NewReplicas<'a> {
             .collect()
     }
 
+    pub fn disagree(&self) -> bool {
+        BTreeSet::from_iter(self.restored().values().map(Prepared::digests)).len() > 1
+    }
+
     /// Lets the slower replicas finish their steps for as long as `work` takes.
     pub async fn beside<T>(&mut self, work: impl Future<Output = T>) -> T {
         self.restores.beside(self.installs.beside(work)).await

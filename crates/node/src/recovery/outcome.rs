@@ -30,6 +30,10 @@ pub struct Outcome {
     pub replicas: Vec<ReplicaWork>,
     /// The replicas on which the old identity was ended.
     pub stopped: Vec<String>,
+    /// The replicas of the new identity.
+    pub onto: Vec<Member>,
+    /// The parent's replicas that did not answer, and are not among those.
+    pub lost: Vec<String>,
     /// Where the time went, in order, up to the first commit.
     pub steps: Vec<StepTime>,
 }
@@ -57,6 +61,9 @@ pub struct Preview {
     pub stops: Vec<String>,
     /// The replicas of the new identity.
     pub onto: Vec<Member>,
+    /// How many operators must approve it, and the version of the directory that they would sign for.
+    pub operators_needed: u32,
+    pub version: u64,
     pub warnings: Vec<Warning>,
 }
 
@@ -79,6 +86,10 @@ impl Outcome {
                 seconds: report.seconds,
             })
         };
+        let is_lost = |old: &&Member| {
+            !stopped.contains(&id_of(old)) && new.members.iter().all(|one| one.key != old.key)
+        };
+        let lost = new.restored()[&minter].replicas.iter().filter(is_lost);
         let link = minted.opening.head.link.as_ref();
         let mut report = new.restored()[&minter].report.clone();
         report.warnings.extend(choice.warnings.iter().cloned());
@@ -87,6 +98,8 @@ impl Outcome {
             completeness: link.map_or(choice.completeness, |link| link.claims().completeness),
             replicas: new.members.iter().filter_map(work).collect(),
             stopped: names(contacts, stopped),
+            onto: new.members.clone(),
+            lost: lost.map(|member| member.name.clone()).collect(),
             steps: Vec::new(),
             followed: false,
         }
@@ -123,8 +136,11 @@ impl Outcome {
 }
 
 impl Preview {
-    pub(super) fn of(contacts: &Contacts<'_>, Seen { reports, choice }: &Seen) -> Self {
+    pub(super) fn of(contacts: &Contacts<'_>, seen: &Seen) -> Self {
+        let (Seen { reports, choice }, policy) = (seen, seen.policy());
         Self {
+            operators_needed: policy.needed,
+            version: policy.version,
             identity: contacts.plan.anchor.fingerprint(),
             seqno: choice.log.seqno,
             holder: contacts.name(&choice.holder).into(),
@@ -164,6 +180,15 @@ fn grounds(completeness: Completeness) -> String {
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}\n{}.", self.report, grounds(self.completeness))?;
+        if !self.lost.is_empty() {
+            let onto = Vec::from_iter(self.onto.iter().map(|member| member.name.as_str()));
+            writeln!(
+                f,
+                "It runs on {}, without {}.",
+                onto.join(", "),
+                self.lost.join(", ")
+            )?;
+        }
         let time = |step: &StepTime| format!("{} {:.2}", step.name, step.seconds);
         let steps = Vec::from_iter(self.steps.iter().map(time));
         write!(f, "Seconds in each step: {}.", steps.join(", "))
@@ -183,6 +208,13 @@ impl fmt::Display for Preview {
             self.identity, self.holder, self.seqno
         )?;
         writeln!(f, "{}.", grounds(self.completeness))?;
+        if self.operators_needed > 1 {
+            writeln!(
+                f,
+                "It needs the approval of {} operators.",
+                self.operators_needed
+            )?;
+        }
         write!(f, "It would open a new identity on {}.", onto.join(", "))
     }
 }

@@ -59,7 +59,11 @@ pub fn check_nothing_is_withheld(
     reports: &Reports,
 ) -> Result<(), Refusal> {
     let troubles = troubles(contacts, reports);
-    for code in [Code::RecoverySuperseded, Code::NotAdmitted] {
+    for code in [
+        Code::RecoverySuperseded,
+        Code::NotAdmitted,
+        Code::NotApproved,
+    ] {
         if let Some(refusal) = troubles.iter().find(|trouble| trouble.is(code)) {
             return Err(refusal.clone());
         }

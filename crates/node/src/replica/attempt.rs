@@ -146,11 +146,14 @@ impl Attempt {
         &mut self,
         replica: &Arc<Replica>,
         operator: Fingerprint,
-        step: Mint,
+        mut step: Mint,
     ) -> Result<Minted, Refusal> {
         let this = replica.clone();
         let minting = self.with_restored(&replica.host, step.ballot, move |restored| {
             let operators = this.operators_after(operator, &restored.finished)?;
+            let approval =
+                this.approval_for((&restored.finished, restored.log.1), &step, &operators)?;
+            step.changes.extend(approval);
             succession::mint(
                 &this.host,
                 &mut restored.finished,

@@ -69,6 +69,7 @@ impl Replica {
             voted: vote.map_or(Term(0), |(_, vote)| vote.term),
             fence: durable_state.fences.get(&identity).cloned(),
             saw_replaced: trouble.is_some(),
+            policy: (self.known_operators().map(|view| view.policy)).unwrap_or_default(),
             trouble,
             signed: None,
             lineage: None,

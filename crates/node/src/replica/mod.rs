@@ -5,6 +5,7 @@
 //! starts engines and runs steps, one thing at a time, so they never share the disk.
 
 mod access;
+mod approvals;
 mod attempt;
 mod calls;
 mod campaign;
@@ -87,6 +88,8 @@ pub struct Replica {
     archive_cache: Mutex<Weak<shared_archive::ArchiveCache>>,
     /// Who may recover this replica.
     admission: operators::Admission,
+    /// The identity that was last fenced, with the plan that came with that fence.
+    approval: Mutex<Option<(Fingerprint, kedge_books::Proposal)>>,
     at_hand: reuse::AtHand,
     outlook: Mutex<Lasting>,
     orders: mpsc::Sender<Order>,
@@ -117,6 +120,7 @@ impl Replica {
             replay_status: Arc::default(),
             archive_cache: Mutex::default(),
             admission: Default::default(),
+            approval: Mutex::default(),
             at_hand: Default::default(),
             outlook: Mutex::default(),
             orders,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::{Change, Detail, Directory, Member, Principal, Transaction};
+use kedge_books::{Change, Detail, Directory, Member, Policy, Principal, Transaction};
 use kedge_restore::{Finished, verify_blocks};
 use kedge_store::{Entry, ReplicaId, Tail};
 use kedge_trust::leaf::{self, Kind};
@@ -38,6 +38,7 @@ pub struct Admission {
 /// The operators of the identity that a recovery opens.
 pub struct NewOperators {
     pub keys: BTreeSet<Fingerprint>,
+    pub policy: Policy,
     /// On the word of root alone.
     pub are_replaced: bool,
 }
@@ -59,8 +60,12 @@ pub fn changes_in<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<(Seqn
 }
 
 fn operators_at(seqno: Seqno, directory: &Directory) -> OperatorsAt {
-    let keys = directory.keys_of(&Principal::Operator).collect();
-    OperatorsAt { seqno, keys }
+    let (keys, policy) = (directory.operators(), directory.policy());
+    OperatorsAt {
+        seqno,
+        keys,
+        policy,
+    }
 }
 
 impl Replica {
@@ -80,14 +85,18 @@ impl Replica {
     /// Whether to take a recovery's steps from `key`, by what the replica knows already.
     pub(super) fn may_recover(&self, key: &Fingerprint) -> bool {
         let identity = self.anchor.load().fingerprint();
-        let own = match self.engine(&identity) {
+        (self.known_operators()).map_or(self.host.operators.admits(key), |own| {
+            admission::may_recover(key, &own, &self.views_of_peers(&identity))
+        })
+    }
+
+    /// This replica's own view, unless the machine's administrator has overruled it.
+    pub(super) fn known_operators(&self) -> Option<OperatorsView> {
+        match self.engine(&self.anchor.load().fingerprint()) {
             _ if self.host.operators.is_overruled() && self.open().is_err() => None,
             Some(engine) => Some(self.view_of(&engine)),
             None => self.admission.own.lock().clone().map(|(_, view)| view),
-        };
-        own.map_or(self.host.operators.admits(key), |own| {
-            admission::may_recover(key, &own, &self.views_of_peers(&identity))
-        })
+        }
     }
 
     /// The same for a new connection, once the replica has read its log and, if need be, asked its
@@ -157,7 +166,12 @@ impl Replica {
         let after =
             |by_root| admission::operators_after(caller, &recovered, notes.clone(), by_root);
         let are_replaced = after(false).is_none();
-        let operators = after(is_named_by_root).map(|keys| NewOperators { keys, are_replaced });
+        let operators =
+            after(is_named_by_root).map(|OperatorsAt { keys, policy, .. }| NewOperators {
+                keys,
+                policy,
+                are_replaced,
+            });
         operators.ok_or_else(|| {
             let message = format!(
                 "the recovered ledger does not list key {caller} as an operator's at its end, seqno \
@@ -194,12 +208,21 @@ impl Replica {
 
     /// What the note says of `identity`. One that an earlier identity left holds from its start.
     fn noted_under(&self, identity: &Fingerprint) -> OperatorsAt {
-        let (seqno, keys) = match self.host.operators.noted() {
-            Some((under, note)) if under == *identity => return note,
-            Some((_, note)) => (Seqno(0), note.keys),
-            None => (Seqno(0), [self.host.setup.operator].into()),
-        };
-        OperatorsAt { seqno, keys }
+        let (setup, seqno) = (&self.host.setup, Seqno(0));
+        match self.host.operators.noted() {
+            Some((under, note)) if under == *identity => note,
+            Some((_, note)) => OperatorsAt { seqno, ..note },
+            None => OperatorsAt {
+                seqno,
+                keys: (setup
+                    .other_operators
+                    .iter()
+                    .copied()
+                    .chain([setup.operator]))
+                .collect(),
+                policy: Policy::default(),
+            },
+        }
     }
 
     fn view_of(&self, engine: &Engine) -> OperatorsView {

@@ -60,6 +60,12 @@ impl Replica {
 
     /// The signature must not leave this replica until the record is durable.
     pub(super) fn sign_succession(&self, identity: Fingerprint, step: &Record) -> Judgement {
+        if !self.may_sign_for(&identity, &step.successor) {
+            return Judgement {
+                was_checked: false,
+                signature: Err("it is not the successor that the operators approved".into()),
+            };
+        }
         let judge = || {
             let Successor { certificate, .. } = &step.successor;
             let grounds = step.successor.grounds.as_ref()?;

@@ -1,6 +1,5 @@
 //! Minting and installing a new identity on a restored state.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kedge_books::{Change, Directory, Member, Principal, Signer};
@@ -24,7 +23,8 @@ const NOTED_STEPS: usize = 4;
 
 /// The changes that make the directory name exactly these replicas and `operators`, around the
 /// operator's own.
-fn opening_changes(old: &Directory, step: &Mint, operators: &BTreeSet<Fingerprint>) -> Vec<Change> {
+fn opening_changes(old: &Directory, step: &Mint, new: &NewOperators) -> Vec<Change> {
+    let operators = &new.keys;
     let (replicas, mut own) = (&step.replicas, step.changes.clone());
     for &key in operators {
         let admission = Change::AddOperator { key };
@@ -63,11 +63,24 @@ fn opening_changes(old: &Directory, step: &Mint, operators: &BTreeSet<Fingerprin
     let dismissed = mirrors.map(|mirror| Change::RemoveMirror {
         name: mirror.name.clone(),
     });
+    // Keys can be revoked only while few enough are needed. A drill's copy needs nobody's approval.
+    let is_own_count = |change: &&Change| matches!(change, Change::OperatorsNeeded(_));
+    let needed = match own.iter().rfind(is_own_count) {
+        Some(Change::OperatorsNeeded(needed)) => *needed,
+        _ if step.completeness.is_drill() => 1,
+        _ => new.policy.needed,
+    };
+    let before = old.policy().needed;
+    let is_changing = needed != before || !revoked.is_empty();
+    let lowered = (is_changing && before > 1).then_some(Change::OperatorsNeeded(1));
+    let raised = (is_changing && needed > 1).then_some(Change::OperatorsNeeded(needed));
     (removed
+        .chain(lowered)
         .chain(dismissed)
         .chain(added)
         .chain(own)
-        .chain(revoked))
+        .chain(revoked)
+        .chain(raised))
     .collect()
 }
 
@@ -94,7 +107,7 @@ pub fn mint(
         signer.key.public(),
     );
     let (records, roster) = with_roster(finished, parent, &step.lineages, identity, &step.replicas);
-    let mut changes = opening_changes(&directory, &step, &operators.keys);
+    let mut changes = opening_changes(&directory, &step, operators);
     changes.retain(|change| !change.is_lineage());
     // Format 1 cannot record them, so there they wait in the replicas' notes for the upgrade.
     if finished.executor.committed().format() >= Format::V2 {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use kedge_books::{Change, Member};
+use kedge_books::{Change, Member, Policy};
 use kedge_store::EntryId;
 use kedge_trust::{Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub struct OperatorsAt {
     pub seqno: Seqno,
     pub keys: BTreeSet<Fingerprint>,
+    pub policy: Policy,
 }
 
 /// All that one replica knows of one identity's operators.
@@ -24,6 +25,7 @@ pub struct OperatorsView {
     pub committed: OperatorsAt,
     /// The keys once the rest of its log is applied too.
     pub keys: BTreeSet<Fingerprint>,
+    pub policy: Policy,
     /// Where its log ends.
     pub end: (Option<EntryId>, Seqno),
 }
@@ -38,18 +40,19 @@ impl OperatorsView {
         changes: impl IntoIterator<Item = &'a (Seqno, Change)>,
         end: (Option<EntryId>, Seqno),
     ) -> Self {
-        let mut keys = committed.keys.clone();
+        let (mut keys, mut policy) = (committed.keys.clone(), committed.policy);
         for (seqno, change) in changes {
             match change {
                 _ if *seqno <= committed.seqno => {}
                 Change::AddOperator { key } => _ = keys.insert(*key),
                 Change::RevokeKey { key } => _ = keys.remove(key),
-                _ => {}
+                other => policy.follow(other),
             }
         }
         Self {
             committed,
             keys,
+            policy,
             end,
         }
     }
@@ -84,13 +87,20 @@ pub fn operators_after<'a>(
     recovered: &'a OperatorsAt,
     notes: impl IntoIterator<Item = &'a OperatorsAt>,
     is_named_by_root: bool,
-) -> Option<BTreeSet<Fingerprint>> {
+) -> Option<OperatorsAt> {
     let later = (notes.into_iter()).filter(|note| note.seqno > recovered.seqno);
     let newest = later.max_by_key(|note| note.seqno).unwrap_or(recovered);
     if newest.keys.contains(&caller) {
-        return Some(newest.keys.clone());
+        return Some(newest.clone());
     }
-    is_named_by_root.then(|| [caller].into())
+    is_named_by_root.then(|| OperatorsAt {
+        keys: [caller].into(),
+        policy: Policy {
+            needed: 1,
+            ..newest.policy
+        },
+        ..*newest
+    })
 }
 
 /// The replicas of the new identity: those that the operator `named`, or else those that the

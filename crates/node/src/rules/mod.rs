@@ -3,6 +3,7 @@
 //! Replicas, the recovery command and the model check call these same functions.
 
 pub mod admission;
+pub mod approvals;
 pub mod choice;
 pub mod clearance;
 pub mod discard;

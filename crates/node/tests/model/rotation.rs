@@ -77,6 +77,7 @@ fn operators(is_changed: bool) -> OperatorsAt {
     OperatorsAt {
         seqno: Seqno(seqno),
         keys: [key].into(),
+        policy: Default::default(),
     }
 }
 
@@ -122,7 +123,8 @@ impl Rights {
         let (recovered, note) = (operators(has_entry), operators(minter.has_noted));
         let notes = self.keeps(LaterNotesOutrankTheLedger).then_some(&note);
         let is_root = !self.keeps(LedgerHasTheLastWord);
-        let operators = admission::operators_after([OLD, NEW][key], &recovered, notes, is_root)?;
+        let operators =
+            admission::operators_after([OLD, NEW][key], &recovered, notes, is_root)?.keys;
         let is_voted_out = has_entry && state.has_voters_changed;
         let listed = members(if self.keeps(DirectoryNamesTheReplicas) {
             has_entry

@@ -4,15 +4,15 @@ use std::fs;
 
 use kedge_books::Member;
 use kedge_node::protocol::statements::Grounds;
-use kedge_node::protocol::steps::{Install, LogEnd, Mint, RaiseFence, Record, Verdict};
+use kedge_node::protocol::steps::{Install, LogEnd, Mint, Open, RaiseFence, Record, Verdict};
 use kedge_node::protocol::{Choices, DiskReport, Prepare, RecoveryStep, Request, Successor};
 use kedge_node::rules::fence::Ballot;
-use kedge_trust::{Anchor, Completeness, Signed};
+use kedge_trust::{Anchor, Code, Completeness, Signed};
 use serde::de::DeserializeOwned;
 
 use super::busy_cluster;
 use super::rights::{ask, key_at, key_of};
-use crate::harness::{Cluster, Node, eventually};
+use crate::harness::{Cluster, Node, Witness, eventually};
 
 struct Command<'a> {
     cluster: &'a Cluster,
@@ -44,6 +44,7 @@ impl Command<'_> {
             ballot,
             everyone: self.members(),
             verify: true,
+            approval: None,
         };
         (self.nodes.iter().map(|node| self.ask(node, step.clone()))).collect()
     }
@@ -168,6 +169,58 @@ fn the_replicas_sign_no_shortened_history_whatever_the_command_shows_them() {
     assert_doubted(4, &forged, "show less than the link claims");
     // Even the true history is not signed over records that may be of another successor.
     assert_doubted(5, &whole, "another successor may be final");
+}
+
+#[test]
+fn no_step_of_one_operator_stops_a_service_that_needs_two() {
+    let cluster = Cluster::up("--replicas 3 --banks 1 --operators 3 --operators-needed 2");
+    let witness = Witness::of(&cluster);
+    witness.pay(1);
+    let anchor = Anchor::from_pem(&fs::read(cluster.identity()).unwrap()).unwrap();
+    let (identity, pem) = (anchor.fingerprint(), anchor.pem().to_owned());
+    let command = Command {
+        cluster: &cluster,
+        nodes: cluster.replicas(),
+        anchor,
+    };
+    let members = command.members();
+    let ballot = Ballot {
+        round: 1,
+        attempt: 0,
+    };
+    let fence = RaiseFence {
+        anchor: pem.clone(),
+        ballot,
+        everyone: members.clone(),
+        verify: true,
+        approval: None,
+    };
+    let prepare = Prepare {
+        anchor: pem.clone(),
+        ballot,
+        holder: members[0].clone(),
+        log: LogEnd::Entry(None, Default::default()),
+        shared: None,
+        sources: members,
+        choices: Choices::default(),
+    };
+    let open = Open {
+        certificate: pem,
+        first: true,
+        lineage: None,
+    };
+    let operator = key_at(&cluster.dir().join("operators/operator1"));
+    for node in &command.nodes {
+        for refusal in [
+            ask(&operator, node, &fence.clone().under(identity)).err(),
+            ask(&operator, node, &prepare.clone().under(identity)).err(),
+            ask(&operator, node, &open.clone().under(identity)).err(),
+        ] {
+            assert_eq!(refusal, Some(Code::NotApproved));
+        }
+    }
+    witness.pay(1);
+    witness.check();
 }
 
 struct Held(std::process::Child);

@@ -1,5 +1,6 @@
 //! Disasters that have happened to other ledgers, replayed on real clusters.
 
+mod approvals;
 mod archive;
 mod copies;
 mod counting;

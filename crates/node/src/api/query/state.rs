@@ -91,6 +91,8 @@ fn listing(view: &View) -> Listing {
         replicas: directory.replicas().cloned().collect(),
         mirrors: directory.mirrors().cloned().collect(),
         snapshot_every: directory.snapshot_every(),
+        operators_needed: directory.policy().needed,
+        version: directory.policy().version,
         as_of: view.seqno(),
     };
     for (key, holder) in directory.keys() {

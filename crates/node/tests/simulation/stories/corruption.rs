@@ -52,3 +52,21 @@ fn a_follower_that_computes_false_outcomes_raises_an_alarm_and_rebuilds() {
 fn a_leader_that_computes_false_outcomes_commits_none_of_them() {
     for_seeds(SEEDS, |seed| is_found_out(seed, 0, "A0"));
 }
+
+#[test]
+fn a_recovery_that_meets_a_wrong_state_in_memory_goes_on_from_the_files() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = busy(seed, 3);
+        let victim = world.by_rank()[seed as usize % 3];
+        world.banks.stop_reading();
+        world.machines[victim]
+            .request(|replica| async move { replica.corrupt(DORMANT, -1 << 40).await });
+        world.until_acknowledged(3);
+        let report = world.recover(|plan| plan.choices.reuse_from = 0).unwrap();
+        // A snapshot that falls before the fence finds the fault first, and the replica rebuilds.
+        let was_found = !world.status(victim).alarms.is_empty();
+        assert!(was_found || report.path != kedge_restore::Path::Memory);
+        world.until_acknowledged(20);
+        world.finish();
+    });
+}

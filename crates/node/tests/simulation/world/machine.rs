@@ -150,6 +150,7 @@ impl Machine {
                 .to_vec(),
             host: self.member.name.clone(),
             operator: OPERATOR,
+            other_operators: Vec::new(),
             peers: members
                 .into_iter()
                 .filter(|peer| *peer != self.member)

@@ -60,6 +60,8 @@ impl Operator {
             anchor: self.certificate.get(),
             contacts: self.contacts.clone(),
             replicas: None,
+            spares: Vec::new(),
+            approval: None,
             choices: Choices {
                 reuse_from: [0, u64::MAX][self.random.random_range(0..2)],
                 ..Choices::default()

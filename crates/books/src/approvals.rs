@@ -1,0 +1,200 @@
+//! What several operators must agree to, and the rule for changes to the directory.
+//!
+//! Invariant: once more than one operator is needed, every guarded change is made together with an
+//! approval, and each approval moves the version on. So none is valid twice, or after any other.
+
+use std::collections::BTreeSet;
+
+use kedge_trust::{Approval, Fingerprint, Hash, Seqno, Signature, Signed};
+use serde::{Deserialize, Serialize};
+
+use crate::directory::{Change, Directory, Member, Principal};
+use crate::wire;
+
+/// How many operators must approve, and how many plans they have. It is part of the state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Policy {
+    pub needed: u32,
+    pub version: u64,
+    /// The plan that was approved last.
+    pub last: Option<Hash>,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self {
+            needed: 1,
+            version: 0,
+            last: None,
+        }
+    }
+}
+
+impl Policy {
+    /// Takes up a change that the directory has accepted.
+    pub fn follow(&mut self, change: &Change) {
+        match change {
+            Change::OperatorsNeeded(needed) => self.needed = *needed,
+            Change::Approved(approval) => {
+                self.version = self.version.saturating_add(1);
+                self.last = Some(approval.statement.plan);
+            }
+            _ => {}
+        }
+    }
+
+    /// Refuses unless enough different `operators` have signed.
+    pub fn check_signers(
+        &self,
+        approval: &Signed<Approval>,
+        operators: &BTreeSet<Fingerprint>,
+    ) -> Result<(), String> {
+        let (signed, needed) = (
+            approval.signers().intersection(operators).count(),
+            self.needed,
+        );
+        (signed >= needed as usize).then_some(()).ok_or_else(|| {
+            format!(
+                "{needed} different operators must approve this plan, and {signed} of today's have; \
+                 have more of them run `kedge approve` on its file"
+            )
+        })
+    }
+
+    /// What to say to an operator who has brought no approval.
+    pub fn unapproved(&self) -> String {
+        format!(
+            "{} operators must approve this. Save it with --dry-run --plan FILE, have each of them \
+             run `kedge approve FILE`, and repeat the command with --approved FILE",
+            self.needed
+        )
+    }
+}
+
+/// What operators are asked to approve. The order of variants and fields is part of the format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Plan {
+    Changes(Vec<Change>),
+    Recovery(RecoveryPlan),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RecoveryPlan {
+    /// The replicas of the new identity.
+    pub onto: Vec<Member>,
+    pub disks_intact: bool,
+    pub accept_loss_after: Option<Seqno>,
+}
+
+impl Plan {
+    pub fn hash(&self) -> Hash {
+        Hash::sha256(&wire::pack(self))
+    }
+}
+
+/// A plan with the signatures so far, as it passes from one operator to the next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proposal {
+    pub identity: Fingerprint,
+    pub version: u64,
+    pub plan: Plan,
+    pub signatures: Vec<Signature>,
+}
+
+impl Proposal {
+    pub fn new(identity: Fingerprint, version: u64, plan: Plan) -> Self {
+        Self {
+            identity,
+            version,
+            plan,
+            signatures: Vec::new(),
+        }
+    }
+
+    /// What the operators sign, and the ledger keeps.
+    pub fn approval(&self) -> Signed<Approval> {
+        let statement = Approval {
+            identity: self.identity,
+            version: self.version,
+            plan: self.plan.hash(),
+        };
+        Signed {
+            statement,
+            signatures: self.signatures.clone(),
+        }
+    }
+}
+
+impl Directory {
+    pub fn operators(&self) -> BTreeSet<Fingerprint> {
+        self.keys_of(&Principal::Operator).collect()
+    }
+
+    /// Whether one operator could spend as a bank, or take over the service, by this change.
+    fn guards(&self, change: &Change) -> bool {
+        match change {
+            Change::RevokeKey { key } => self.principal(key) != Some(Principal::Auditor),
+            Change::AddBank { .. }
+            | Change::AddOperator { .. }
+            | Change::AddReplica(_)
+            | Change::RemoveReplica { .. }
+            | Change::OperatorsNeeded(_)
+            | Change::Approved(_) => true,
+            Change::AddMirror(_)
+            | Change::RemoveMirror { .. }
+            | Change::SnapshotEvery(_)
+            | Change::AddAuditor { .. }
+            | Change::AcknowledgeLoss { .. }
+            | Change::Roster(_)
+            | Change::Succession(_) => false,
+        }
+    }
+
+    /// Those of a caller's `changes` that are to be made under `identity`: all, or none if this is
+    /// a resend of the plan that was just carried out. An approval comes first, and covers the rest.
+    pub(crate) fn authorize<'a>(
+        &self,
+        identity: Fingerprint,
+        changes: &'a [Change],
+    ) -> Result<&'a [Change], String> {
+        let policy = self.policy();
+        let is_approval = |change: &Change| matches!(change, Change::Approved(_));
+        let (approval, rest) = match changes {
+            [Change::Approved(approval), rest @ ..] if !rest.iter().any(is_approval) => {
+                (approval, rest)
+            }
+            _ if changes.iter().any(is_approval) => {
+                return Err("a request has one approval at most, before its changes".into());
+            }
+            _ if policy.needed > 1 && changes.iter().any(|change| self.guards(change)) => {
+                return Err(policy.unapproved());
+            }
+            _ => return Ok(changes),
+        };
+        let Approval { version, plan, .. } = approval.statement;
+        if (approval.statement.identity, plan) != (identity, Plan::Changes(rest.to_vec()).hash()) {
+            return Err(format!(
+                "the approval is not of these changes under identity {identity}"
+            ));
+        }
+        if policy.last == Some(plan) && policy.version.checked_sub(1) == Some(version) {
+            return Ok(&[]);
+        }
+        if version != policy.version {
+            return Err(outdated(version, policy.version));
+        }
+        policy.check_signers(approval, &self.operators())?;
+        Ok(changes)
+    }
+}
+
+/// Why an approval of the directory's version `approved` is no good at version `now`.
+pub fn outdated(approved: u64, now: u64) -> String {
+    format!(
+        "the approval is for version {approved} of the directory, which is now at {now}: it has been \
+         used, or another plan was carried out since. Make a new plan"
+    )
+}

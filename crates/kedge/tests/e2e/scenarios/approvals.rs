@@ -1,0 +1,296 @@
+//! Two of three operators must agree. One alone can neither recover nor change a key.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, Kedge, Node, Witness, kedge};
+
+fn two_of_three(replicas: usize) -> (Cluster, Witness) {
+    let cluster = Cluster::up(&format!(
+        "--replicas {replicas} --banks 1 --operators 3 --operators-needed 2"
+    ));
+    let witness = Witness::of(&cluster);
+    witness.pay(5);
+    (cluster, witness)
+}
+
+fn approve_as(plan: &Path, credentials: &Path) -> Value {
+    let [cert, key] = ["pem", "key"].map(|ending| credentials.with_extension(ending));
+    kedge("approve")
+        .arg(plan)
+        .with("--cert", cert)
+        .with("--key", key)
+        .ok()
+}
+
+fn approve(cluster: &Cluster, plan: &Path, operators: &[u32]) {
+    for number in operators {
+        approve_as(
+            plan,
+            &cluster.dir().join(format!("operators/operator{number}")),
+        );
+    }
+}
+
+/// Saves `command`'s plan under `name`, and has these operators approve it.
+fn planned(cluster: &Cluster, command: Kedge, name: &str, operators: &[u32]) -> PathBuf {
+    let plan = cluster.dir().join(name);
+    command.arg("--dry-run").with("--plan", &plan).ok();
+    approve(cluster, &plan, operators);
+    plan
+}
+
+fn change(cluster: &Cluster, words: &str) -> Kedge {
+    kedge(words).with("--dir", cluster.dir())
+}
+
+fn recover(cluster: &Cluster) -> Kedge {
+    kedge("recover").with("--config", cluster.dir().join("operator.toml"))
+}
+
+fn json_in(path: &Path) -> Value {
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+}
+
+#[test]
+fn one_operator_changes_no_key_replica_or_number() {
+    let (cluster, _) = two_of_three(3);
+    let (key, bank) = ("ab".repeat(32), cluster.dir().join("banks/bank01.pem"));
+    for command in [
+        change(&cluster, &format!("key add --bank bank01 {key}")),
+        change(&cluster, &format!("key add --operator {key}")),
+        change(&cluster, "key revoke").arg(bank),
+        change(&cluster, "key require 1"),
+        change(&cluster, "replica remove replica3"),
+    ] {
+        let refusal = command.refused();
+        assert!(
+            refusal.message.contains("2 operators must approve"),
+            "{refusal:?}"
+        );
+    }
+
+    let add = || change(&cluster, &format!("bank add late {key}"));
+    let plan = planned(&cluster, add(), "plan.json", &[1, 1]);
+    let said = approve_as(&plan, &cluster.dir().join("banks/bank01"));
+    assert!(said["words"].to_string().contains(&key), "{said}");
+    let refusal = add().with("--approved", &plan).refused();
+    assert!(
+        refusal.message.contains("and 1 of today's have"),
+        "{refusal:?}"
+    );
+    change(&cluster, &format!("key add --auditor {key}")).ok();
+}
+
+#[test]
+fn an_approval_makes_its_own_change_once_and_the_ledger_keeps_it() {
+    let (cluster, witness) = two_of_three(3);
+    let (key, other) = ("ab".repeat(32), "cd".repeat(32));
+    let add = |key: &str| change(&cluster, &format!("key add --bank bank01 {key}"));
+    let plan = planned(&cluster, add(&key), "add.json", &[2, 3]);
+    let rival = planned(&cluster, add(&other), "rival.json", &[1, 2]);
+    assert_eq!(
+        add(&other).with("--approved", &plan).refused().code,
+        "not_approved"
+    );
+    add(&key).with("--approved", &plan).ok();
+    for (key, plan) in [(&key, &plan), (&other, &rival)] {
+        assert_eq!(
+            add(key).with("--approved", plan).refused().code,
+            "not_approved"
+        );
+    }
+    let revoke = || change(&cluster, &format!("key revoke {key}"));
+    let revocation = planned(&cluster, revoke(), "revoke.json", &[1, 3]);
+    revoke().with("--approved", revocation).ok();
+
+    // The same, past the command's own checks: the approval that the ledger kept is sent again.
+    let ledger = witness.check();
+    let mut kept = ledger
+        .iter()
+        .map(|found| &found["change"])
+        .filter(|change| change["approved"].is_object());
+    let (first, second) = (kept.next().unwrap(), kept.next().unwrap());
+    assert_eq!(
+        first["approved"]["signatures"],
+        json_in(&plan)["signatures"]
+    );
+    let addition = json!({"add_bank": {"name": "bank01", "key": key}});
+    for (approval, why) in [(first, "has been used"), (second, "not of these changes")] {
+        let body = json!({"changes": [approval, addition]});
+        let reply = cluster
+            .operator()
+            .post(&cluster.leader().url, "/v1/directory", &body)
+            .unwrap();
+        assert!(
+            reply.json()["error"]["message"].to_string().contains(why),
+            "{reply:?}"
+        );
+    }
+    assert!(
+        !witness
+            .read("/v1/directory")
+            .json()
+            .to_string()
+            .contains(&key)
+    );
+}
+
+#[test]
+fn there_are_never_fewer_operators_than_must_approve() {
+    let (cluster, _) = two_of_three(3);
+    let certificate = |n| cluster.dir().join(format!("operators/operator{n}.pem"));
+    let revoke = || {
+        change(&cluster, "key revoke")
+            .arg(certificate(2))
+            .arg(certificate(3))
+    };
+    let plan = planned(&cluster, revoke(), "revoke.json", &[1, 2]);
+    assert_eq!(
+        revoke().with("--approved", plan).refused().code,
+        "change_refused"
+    );
+    let require = |n| change(&cluster, &format!("key require {n}"));
+    let plan = planned(&cluster, require(4), "four.json", &[1, 2]);
+    assert_eq!(
+        require(4).with("--approved", plan).refused().code,
+        "change_refused"
+    );
+    let plan = planned(&cluster, require(1), "one.json", &[1, 2]);
+    require(1).with("--approved", plan).ok();
+    revoke().ok();
+}
+
+#[test]
+fn an_approved_replacement_of_a_replica_takes_one_plan() {
+    let (cluster, witness) = two_of_three(3);
+    cluster.command("add").ok();
+    let replace = || change(&cluster, "replica replace replica1 replica4");
+    let plan = planned(&cluster, replace(), "plan.json", &[1, 2]);
+    let mut voters = replace().with("--approved", plan).ok()["voters"].take();
+    voters.as_array_mut().unwrap().sort_by_key(Value::to_string);
+    assert_eq!(voters, json!(["replica2", "replica3", "replica4"]));
+    witness.move_to(vec![cluster.node("replica4").url]);
+    witness.pay(1);
+}
+
+#[test]
+fn one_operator_stops_nothing_and_an_approval_serves_one_recovery() {
+    let (cluster, witness) = two_of_three(3);
+    let identity = || fs::read(cluster.identity()).unwrap();
+    let assert_refused = |command: Kedge| {
+        let before = identity();
+        assert_eq!(command.refused().code, "not_approved");
+        witness.pay(1);
+        assert_eq!(identity(), before);
+    };
+    assert_refused(recover(&cluster));
+    let plan = planned(&cluster, recover(&cluster), "plan.json", &[1]);
+    let approved = || recover(&cluster).with("--approved", &plan);
+    assert_refused(approved());
+    // Two signatures get past the command, so here it is the replicas that refuse.
+    approve_as(&plan, &cluster.dir().join("banks/bank01"));
+    assert_refused(approved());
+    approve(&cluster, &plan, &[3]);
+    assert_refused(approved().words("--accept-loss-after 3"));
+    assert_refused(approved().words("--onto replica1,replica2"));
+    let (mut edited, copy) = (json_in(&plan), cluster.dir().join("edited.json"));
+    edited["plan"]["recovery"]["disks_intact"] = true.into();
+    fs::write(&copy, edited.to_string()).unwrap();
+    assert_refused(recover(&cluster).with("--approved", copy));
+
+    let report = approved().ok();
+    assert_eq!(report["followed"], true, "{report}");
+    cluster.settle();
+    assert_refused(approved());
+    let opening = &witness.check()[report["seqno"].as_u64().unwrap() as usize..];
+    assert!(
+        opening
+            .iter()
+            .any(|found| found["change"]["approved"].is_object())
+    );
+}
+
+#[test]
+fn a_recovery_approved_before_the_directory_changed_is_refused() {
+    let (cluster, witness) = two_of_three(3);
+    let plan = planned(&cluster, recover(&cluster), "plan.json", &[1, 2]);
+    let add = || change(&cluster, &format!("bank add late {}", "ab".repeat(32)));
+    add()
+        .with("--approved", planned(&cluster, add(), "add.json", &[1, 2]))
+        .ok();
+    assert_eq!(
+        recover(&cluster).with("--approved", plan).refused().code,
+        "not_approved"
+    );
+    witness.pay(1);
+}
+
+#[test]
+fn one_approval_covers_every_rerun_of_a_recovery_that_dies() {
+    let (cluster, witness) = two_of_three(3);
+    cluster.crash();
+    let plan = planned(&cluster, cluster.command("recover"), "plan.json", &[2, 3]);
+    let approved = || cluster.command("recover").with("--approved", &plan);
+    for step in ["fence", "mint", "record", "publish", "publish"] {
+        let output = approved().with("--die-after", step).output();
+        assert_eq!(output.status.code(), None, "{step}: {output:?}");
+        cluster.crash();
+    }
+    approved().ok();
+    witness.pay(1);
+    witness.check();
+}
+
+#[test]
+fn a_loss_needs_its_own_approval_even_on_machines_that_remember_nothing() {
+    let (cluster, witness) = two_of_three(3);
+    cluster.settle();
+    let lossless = planned(&cluster, recover(&cluster), "lossless.json", &[1, 2]);
+    let last = cluster.wait_open(&cluster.leader())["commit"].clone();
+    cluster.crash();
+    let nodes = cluster.replicas();
+    nodes[1..].iter().for_each(Node::empty_disk);
+    for node in &nodes {
+        fs::remove_file(node.data.with_file_name("operators")).unwrap();
+    }
+    let lossy = || cluster.command(&format!("recover --accept-loss-after {last}"));
+    assert_eq!(lossy().refused().code, "not_approved");
+    assert_eq!(
+        lossy().with("--approved", lossless).refused().code,
+        "not_approved"
+    );
+
+    let plan = planned(&cluster, lossy(), "lossy.json", &[1]);
+    let said = approve_as(&plan, &cluster.dir().join("operators/operator2"));
+    assert!(
+        said["words"].to_string().contains("ACCEPT THE LOSS"),
+        "{said}"
+    );
+    lossy().with("--approved", plan).ok();
+    witness.check();
+    assert_eq!(witness.read("/v1/directory").json()["operators_needed"], 2);
+}
+
+#[test]
+fn root_on_the_replicas_replaces_lost_operators_and_nobody_follows() {
+    let (cluster, witness) = two_of_three(3);
+    cluster.command("down").ok();
+    for ending in ["pem", "key"] {
+        fs::remove_file(cluster.dir().join("operator").with_extension(ending)).unwrap();
+    }
+    kedge("key new").arg(cluster.dir().join("operator")).ok();
+    for node in cluster.replicas() {
+        fs::copy(
+            cluster.dir().join("operator.pem"),
+            node.data.with_file_name("operator.pem"),
+        )
+        .unwrap();
+    }
+    assert_eq!(cluster.command("recover").ok()["followed"], false);
+    let listing = witness.read("/v1/directory").json();
+    assert_eq!(listing["operator"].as_array().unwrap().len(), 1);
+    assert_eq!(listing["operators_needed"], 1);
+}
