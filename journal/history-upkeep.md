@@ -82,6 +82,10 @@ busy that gain is not established.
   backwards fetched everything back, which at 3 TB fills the disk. It now stops at the budget.
 - **Taking a gap for damage.** One failed read of a summary can leave all the rest of a walk unproved,
   and the scrub struck that off on every replica. Now a gap must last, while the archive answers.
+- **A snapshot's pieces one at a time,** five requests each. With 1,250 pieces and a restart every
+  20 s, an archive on S3 still had no snapshot after a minute. They now go 32 at once.
+- **A new note made a pass due at once,** so everything was read twice: the figures above include that
+  second pass. Verifying for the first time now counts as the first pass.
 - **The first story for the waves lost nothing without the rule,** because a simulated refill is
   quicker than being cleared. It now keeps one segment out of reach for a second.
 
