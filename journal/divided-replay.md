@@ -40,3 +40,8 @@ Now the replicas start a seventh of the ledger apart, and read ahead across rang
 ## What it does not do
 
 With every delta damaged, each replica executes its way to its ranges, and the replay is no quicker than undivided. `rehearse` is not divided, since it already checks each segment on every core.
+
+## The audit
+
+An audit seals each segment again, which is serial, so it gives ranges to threads in the same way. On the same 9.7 GB, at a load of 135 to 220, one run each: 45.3 s and 2.2 GB
+before, 21.5 s and 6.7 GB after, with the same processor time. `rehearse --full-replay` took 12.1 s.

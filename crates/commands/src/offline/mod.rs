@@ -84,6 +84,14 @@ impl Command {
 
 impl Ledger {
     pub fn locate(&self) -> anyhow::Result<Located> {
+        let mut located = self.open()?;
+        let links = self.data.iter().flat_map(|path| links_in(path));
+        located.warnings.splice(..0, links);
+        Ok(located)
+    }
+
+    /// [`Self::locate`] without the search for links, which passes over every file's name.
+    fn open(&self) -> anyhow::Result<Located> {
         let mut located = Located {
             anchor: anchor_in(&self.identity)?,
             data: (self.data.as_ref()).map(|data| Arc::new(LocalDisk::new(data))),
@@ -93,7 +101,6 @@ impl Ledger {
         let sources = &mut located.sources.sources;
         if let Some((path, disk)) = self.data.as_ref().zip(located.data.clone()) {
             check_data_directory(path)?;
-            located.warnings.extend(links_in(path));
             sources.push(disk);
         }
         let noted = located
@@ -185,7 +192,7 @@ fn sidecars(ledger: &Ledger, out: Output) -> anyhow::Result<()> {
         sources,
         anchor,
         ..
-    } = ledger.locate()?;
+    } = ledger.open()?;
     let disk = data.context("sidecars are written to a data directory; name one with --data")?;
     let tail = own_log(&*disk, &anchor)?;
     let progress = Arc::default();
