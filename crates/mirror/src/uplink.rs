@@ -231,12 +231,19 @@ impl Uplink {
 
     /// Whether to try another node after this refusal. In an election or a recovery none would
     /// answer, and a fleet that kept going round them would bury them in handshakes.
+    ///
+    /// No refusal of an introduction is final: it may come from a removed replica or a lying mirror.
     fn is_worth_moving(&self, call: &Call, refusal: &Refusal) -> bool {
-        let about_the_node =
-            [Code::Recovering, Code::CatchingUp, Code::NoLeader].contains(&refusal.code);
+        let about_the_node = [
+            Code::Recovering,
+            Code::CatchingUp,
+            Code::NoLeader,
+            Code::NotAdmitted,
+        ]
+        .contains(&refusal.code);
         let moved = self.current.lock().last_failure;
         let settled = moved.is_none_or(|at| at.elapsed() > CONFIRM_WITHIN);
-        about_the_node && (settled || matches!(call, Call::Introduce { .. }))
+        matches!(call, Call::Introduce { .. }) || (about_the_node && settled)
     }
 }
 

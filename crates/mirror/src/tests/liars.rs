@@ -7,16 +7,17 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use kedge_books::{Block, Signer};
+use kedge_node::Refusal;
 use kedge_node::peer::{self, Stream};
 use kedge_node::service::Service;
 use kedge_store::MemoryDisk;
-use kedge_trust::{Epoch, LedgerId, Seqno, ServiceKey};
+use kedge_trust::{Code, Epoch, LedgerId, Seqno, ServiceKey};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
-use super::fleet::{Fleet, Running};
+use super::fleet::{Fleet, Running, until};
 use super::seconds;
 use crate::Mirror;
 use crate::packing::pack;
@@ -189,6 +190,36 @@ async fn a_lying_introducer_cannot_make_a_read_stale() {
     let dupe = [fleet.start_with(1, Arc::new(MemoryDisk::new(0)), fleet.mirrors[..1].to_vec())];
     fleet.all_current(&dupe, seconds(30)).await;
     assert_ne!(dupe[0].mirror.certificate(), Some(vec![1]));
+}
+
+/// A removed replica may run on at a configured address, and know nothing of the mirror.
+#[tokio::test(start_paused = true)]
+async fn peers_that_refuse_a_mirror_do_not_keep_it_from_the_one_that_would_introduce_it() {
+    for (willing, code) in [Code::NotAdmitted, Code::BadRequest, Code::NotAdmitted]
+        .into_iter()
+        .enumerate()
+    {
+        let fleet = Fleet::new(3, 1);
+        let others = fleet
+            .seeders
+            .iter()
+            .enumerate()
+            .filter(|(number, _)| *number != willing);
+        for (_, (_, port)) in others {
+            port.listen(move |_, mut stream| async move {
+                let refuse =
+                    |_: Call| ready(ready(Replied::Err(Refusal::new(code, "who is this?"))));
+                if let Ok(StreamPurpose::Calls) = wire::opening(&mut stream).await {
+                    let _ended = peer::serve(stream, wire::CALL_LIMITS, refuse).await;
+                }
+            });
+        }
+        let mirror = fleet.start(0);
+        until(seconds(60), "the mirror is introduced", || {
+            mirror.mirror.position().is_some()
+        })
+        .await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
