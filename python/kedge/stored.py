@@ -80,11 +80,12 @@ class Files:
         self.certificate = certificate
 
     def read(self) -> tuple[Identity, Stored]:
-        """The certificate, and the state if it belongs to it. Any other is a person's choice."""
+        """The certificate and its state. One that the state does not name is a person's choice."""
         identity = identity_in(self.certificate.read_text("latin-1"))
         stored = self._read_state() if identity.fingerprint else Stored()
-        belongs = identity.fingerprint in (stored.identity, stored.replaces)
-        return identity, stored if belongs else Stored()
+        if stored.identity and identity.fingerprint not in (stored.identity, stored.replaces):
+            stored = Stored(identity.fingerprint, decisions=stored.decisions + 1)
+        return identity, stored
 
     @contextmanager
     def locked(self) -> Iterator[None]:

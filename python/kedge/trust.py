@@ -113,6 +113,8 @@ class Trust:
                 if is_due and self._identity.fingerprint:
                     with self.files.locked():
                         self._write()
+            except BlockingIOError:
+                self._save_soon()
             except OSError as error:
                 if not self._has_warned:
                     warning = "cannot write beside %s, so what is learnt stays in memory: %s"
@@ -141,7 +143,8 @@ class Trust:
         if not was_due:
             timer = threading.Timer(SAVE_GAP, self.save)
             timer.daemon = True
-            timer.start()
+            with suppress(RuntimeError):  # The interpreter is exiting.
+                timer.start()
 
     def _reread(self) -> None:
         """A certificate that cannot be used, as while it is being copied, changes nothing."""
@@ -151,11 +154,13 @@ class Trust:
                 is_new = not (identity.is_same(self._in_file) or identity.is_same(self._identity))
                 is_decided = stored.decisions > self._decisions
                 self._in_file, self._stored = identity, stored
-                if is_new or is_decided:
+                # Another process may have stored a step that this one has already gone beyond.
+                is_behind = stored.roster and _is_before(stored.roster, self._pinned)
+                if (is_new and not is_behind) or is_decided:
                     own = self._checkpoint, self._owed
                     self._begin_afresh()
                     # Another process has followed, but was not asked for what this one has seen.
-                    if stored.identity and not is_decided:
+                    if stored.roster and not is_decided:
                         self._checkpoint, self._owed = own
 
     def _begin_afresh(self) -> None:
@@ -169,6 +174,10 @@ class Trust:
 
 def _newest(*checkpoints: Checkpoint | None) -> Checkpoint | None:
     return max((each for each in checkpoints if each), default=None)
+
+
+def _is_before(roster: Json, own: Json | None) -> bool:
+    return bool(own and roster["ledger"] == own["ledger"] and roster["version"] < own["version"])
 
 
 def _later(*rosters: Json | None) -> Json | None:

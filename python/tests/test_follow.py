@@ -103,9 +103,15 @@ def test_a_bank_stops_when_every_disk_was_rolled_back_until_a_person_accepts(
 def test_a_bank_does_not_follow_an_accepted_loss_until_it_is_handed_the_certificate(cluster, held):
     with bank(cluster, held) as client:
         channel = client.channel("loss")
+        data, image = cluster.home / "nodes/replica1/data", held.with_name("image")
+        cluster.do("down")
+        shutil.copytree(data, image)
+        cluster.do("up")
         (last,) = channel.pay(ONE)
         before = held.read_bytes()
         cluster.do("down")
+        shutil.rmtree(data)
+        shutil.copytree(image, data)
         for name in ("replica2", "replica3"):
             shutil.rmtree(cluster.home / "nodes" / name / "data")
         cluster.recover_with_loss()
@@ -114,4 +120,6 @@ def test_a_bank_does_not_follow_an_accepted_loss_until_it_is_handed_the_certific
         assert raised.value.claimed == fingerprint(cluster.identity)
         assert held.read_bytes() == before
         shutil.copy(cluster.identity, held)
+        with bank(cluster, held) as first_to_notice:
+            first_to_notice.channel("after").pay(ONE)
         assert client.account(PAYER).id == PAYER

@@ -42,14 +42,16 @@ impl Files {
         }
     }
 
-    /// The certificate, and the state if it belongs to it. Any other certificate is a person's choice.
+    /// The certificate, and its state. A certificate that the state does not name is a person's decision.
     pub(crate) fn read(&self) -> Result<(Anchor, Option<Stored>), Error> {
         let pem = tls::read(&self.certificate)?;
         let anchor = Anchor::from_pem(&pem).map_err(unusable(&self.certificate))?;
-        let identity = Some(anchor.fingerprint());
-        let belongs =
-            |stored: &Stored| [Some(stored.identity), stored.replaces].contains(&identity);
-        Ok((anchor, self.read_state().filter(belongs)))
+        let identity = anchor.fingerprint();
+        let stored = self.read_state().map(|stored| match stored.identity == identity || stored.replaces == Some(identity) {
+            true => stored,
+            false => Stored { identity, replaces: None, roster: None, checkpoint: None, owed: None, decisions: stored.decisions.saturating_add(1) },
+        });
+        Ok((anchor, stored))
     }
 
     /// Keeps other writers out, `kedge recover` among them, until it is dropped.

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kedge_trust::{Anchor, Checkpoint, Fingerprint, Followed, Roster};
@@ -29,9 +30,13 @@ pub(crate) struct Era(u64);
 
 pub(crate) struct Trust {
     files: Files,
-    /// Held while the files are read or written, and taken before `belief`.
+    /// Held through a save. Locks are taken in this order, with the folder's after this one.
+    saving: Mutex<()>,
+    /// Held while the files are read or written.
     seen: Mutex<SeenInFiles>,
     belief: Mutex<Belief>,
+    /// Whether a task saves until nothing is due. It changes under `belief`.
+    has_saver: AtomicBool,
 }
 
 struct SeenInFiles {
@@ -79,8 +84,10 @@ impl Trust {
         let belief = Belief::afresh(Era::default(), anchor, stored);
         Ok(Self {
             files,
-            seen: seen.into(),
+            saving: Mutex::default(),
+ seen: seen.into(),
             belief: belief.into(),
+ has_saver: false.into(),
         })
     }
 
@@ -175,9 +182,9 @@ impl Trust {
             };
             belief.era
         };
-        match *anchor == held.anchor {
-            true => self.save_soon(),
-            false => self.blocking(Self::save_or_warn).await,
+        self.save_soon();
+        if *anchor != held.anchor {
+            self.blocking(Self::save_or_warn).await;
         }
         Some(era)
     }
@@ -196,8 +203,8 @@ impl Trust {
 
     /// A person's decision: `anchor` is the service, whatever it has lost.
     pub(crate) fn accept(&self, anchor: Anchor) -> Result<(), Error> {
-        let mut seen = self.seen.lock();
         let _lock = self.files.lock().map_err(unusable(self.path()))?;
+        let mut seen = self.seen.lock();
         self.reread(&mut seen);
         let mut decided = Belief::afresh(Era::default(), anchor, None);
         decided.decisions = self.belief.lock().decisions + 1;
@@ -210,9 +217,11 @@ impl Trust {
 
     /// Brings the files up to date. Blocks.
     pub(crate) fn save(&self) -> io::Result<()> {
-        let mut seen = self.seen.lock();
-        self.belief.lock().is_save_due = false;
-        let _lock = self.files.lock()?;
+        let _saving = self.saving.lock();
+        let lock = self.files.lock();
+        let is_busy = |error: &io::Error| error.kind() == io::ErrorKind::WouldBlock;
+        self.belief.lock().is_save_due = lock.as_ref().is_err_and(is_busy);
+        let (_lock, mut seen) = (lock?, self.seen.lock());
         self.reread(&mut seen);
         let (anchor, mut stored) = {
             let belief = self.belief.lock();
@@ -232,7 +241,7 @@ impl Trust {
 
     pub(crate) fn save_if_due(&self) {
         // A save that has begun is waited for, since the process may be about to end.
-        drop(self.seen.lock());
+        drop(self.saving.lock());
         if self.belief.lock().is_save_due {
             self.save_or_warn();
         }
@@ -240,6 +249,7 @@ impl Trust {
 
     fn save_or_warn(&self) {
         if let Err(error) = self.save()
+            && error.kind() != io::ErrorKind::WouldBlock
             && !std::mem::replace(&mut self.seen.lock().has_warned, true)
         {
             tracing::warn!(
@@ -250,13 +260,23 @@ impl Trust {
     }
 
     fn save_soon(self: &Arc<Self>) {
-        if !std::mem::replace(&mut self.belief.lock().is_save_due, true) {
-            let trust = self.clone();
-            tokio::spawn(async move {
-                tokio::time::sleep(SAVE_GAP).await;
-                trust.blocking(Self::save_if_due).await;
-            });
+        let mut belief = self.belief.lock();
+        belief.is_save_due = true;
+        if self.has_saver.swap(true, Ordering::Relaxed) {
+            return;
         }
+        let trust = Arc::downgrade(self);
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(SAVE_GAP).await;
+                let Some(trust) = trust.upgrade() else { return };
+                trust.blocking(Self::save_if_due).await;
+                let belief = trust.belief.lock();
+                if !belief.is_save_due {
+                    return trust.has_saver.store(false, Ordering::Relaxed);
+                }
+            }
+        });
     }
 
     /// Takes in what a person or another process has put in the files. A certificate that cannot be
@@ -270,14 +290,15 @@ impl Trust {
             .as_ref()
             .is_some_and(|stored| stored.decisions > belief.decisions);
         let is_new = anchor.fingerprint() != seen.identity;
-        let is_followed =
-            (stored.as_ref()).is_some_and(|stored| stored.identity == anchor.fingerprint());
+        let theirs = stored.as_ref().and_then(|stored| stored.roster.as_ref());
+        // Another process may have stored a step that this one has already gone beyond.
+        let is_behind = (theirs.zip(belief.pinned.as_ref())).is_some_and(|(theirs, own)| theirs.ledger == own.ledger && theirs.version < own.version);
         seen.identity = anchor.fingerprint();
-        if is_decided || is_new && anchor != belief.anchor {
+        if is_decided || is_new && !is_behind && anchor != belief.anchor {
             let own = belief.proved;
             *belief = Belief::afresh(Era(belief.era.0 + 1), anchor, stored.clone());
             // Another process has followed, but it was not asked for what only this one has seen.
-            if is_followed && !is_decided {
+            if theirs.is_some() && !is_decided {
                 belief.proved = own;
             }
         }
