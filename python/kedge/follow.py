@@ -99,8 +99,8 @@ class Check:
         except Rejected as why:
             if is_vouched and not lineage.get("links") and not held.pinned:
                 return held.identity
-            # An identity that has not opened may never open, and its successor may yet be followed.
-            if not is_vouched and (closed := node.send("/v1/checkpoint")).status == 503:
+            # A closed node may lack the newest roster, or be under an identity that never opens.
+            if (closed := node.send("/v1/checkpoint")).status == 503:
                 raise Answered(closed) from why
             is_credible = any(one["key"] == key for one in self._trust.replicas())
             if is_vouched:  # A replica that lags may lack the newest roster.

@@ -155,11 +155,10 @@ impl Check<'_> {
             .map_err(|halt| self.halt(halt, Some(anchor.clone())))
     }
 
-    /// An identity that has not opened may never open, and its successor may yet be followed.
+    /// A closed node may lack the newest roster, or be under an identity that never opens.
     async fn halt_if_open(&self, halt: Halt, claimed: Option<Anchor>) -> Failure {
-        if !self.is_vouched
-            && let Err(closed @ Failure::Answered { status: 503, .. }) =
-                self.node.ask("/v1/checkpoint").await
+        if let Err(closed @ Failure::Answered { status: 503, .. }) =
+            self.node.ask("/v1/checkpoint").await
         {
             return closed;
         }

@@ -47,9 +47,18 @@ impl Files {
         let pem = tls::read(&self.certificate)?;
         let anchor = Anchor::from_pem(&pem).map_err(unusable(&self.certificate))?;
         let identity = anchor.fingerprint();
-        let stored = self.read_state().map(|stored| match stored.identity == identity || stored.replaces == Some(identity) {
-            true => stored,
-            false => Stored { identity, replaces: None, roster: None, checkpoint: None, owed: None, decisions: stored.decisions.saturating_add(1) },
+        let stored = self.read_state().map(|stored| {
+            match stored.identity == identity || stored.replaces == Some(identity) {
+                true => stored,
+                false => Stored {
+                    identity,
+                    replaces: None,
+                    roster: None,
+                    checkpoint: None,
+                    owed: None,
+                    decisions: stored.decisions.saturating_add(1),
+                },
+            }
         });
         Ok((anchor, stored))
     }

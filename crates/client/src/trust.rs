@@ -85,9 +85,9 @@ impl Trust {
         Ok(Self {
             files,
             saving: Mutex::default(),
- seen: seen.into(),
+            seen: seen.into(),
             belief: belief.into(),
- has_saver: false.into(),
+            has_saver: false.into(),
         })
     }
 
@@ -292,7 +292,9 @@ impl Trust {
         let is_new = anchor.fingerprint() != seen.identity;
         let theirs = stored.as_ref().and_then(|stored| stored.roster.as_ref());
         // Another process may have stored a step that this one has already gone beyond.
-        let is_behind = (theirs.zip(belief.pinned.as_ref())).is_some_and(|(theirs, own)| theirs.ledger == own.ledger && theirs.version < own.version);
+        let is_behind = (theirs.zip(belief.pinned.as_ref())).is_some_and(|(theirs, own)| {
+            theirs.ledger == own.ledger && theirs.version < own.version
+        });
         seen.identity = anchor.fingerprint();
         if is_decided || is_new && !is_behind && anchor != belief.anchor {
             let own = belief.proved;

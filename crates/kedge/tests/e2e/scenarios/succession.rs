@@ -254,7 +254,9 @@ fn nobody_follows_a_drill_and_the_replicas_left_behind_point_to_the_new_ones() {
         assert_stops(&shown, &held, Code::SuccessionInvalid);
         let copy = cluster.save_identity("bank's.pem");
         let follow = kedge("follow --once --as bank01").with("--dir", cluster.dir());
-        let follow = follow.with("--url", &practice.url).with("--identity", &copy);
+        let follow = follow
+            .with("--url", &practice.url)
+            .with("--identity", &copy);
         assert_eq!(follow.refused().code, "succession_invalid");
         assert_eq!(anchor_in(&copy), held);
     }));
