@@ -9,13 +9,12 @@ use std::thread;
 
 use kedge_books::State;
 use kedge_ledger::{ProvenSegment, Reader, Tree, Walk};
-use kedge_store::{Prefix, SegmentName, Tail};
+use kedge_store::{Manifest, Prefix, SegmentName, Tail};
 use kedge_trust::{
     Anchor, Chain, Epoch, Evidence, Format, LedgerId, Link, ProvenEvidence, Seqno, Sidecar, merkle,
 };
 use parking_lot::Mutex;
 
-use crate::proven_cut::ProvenCut;
 use crate::{Error, Sources, tail};
 
 /// A cut's evidence is looked for in this many of the segments after it. It is nearly always in
@@ -180,6 +179,20 @@ pub(crate) fn confirms(
             ),
         )),
         recorded => Ok(recorded.is_some()),
+    }
+}
+
+/// A cut with proved evidence and, in format 2, the manifest that the evidence names.
+#[derive(Clone)]
+pub(crate) struct ProvenCut {
+    pub tree: Tree,
+    pub evidence: ProvenEvidence,
+    pub manifest: Option<Manifest>,
+}
+
+impl ProvenCut {
+    pub fn seqno(&self) -> Seqno {
+        self.tree.seqno()
     }
 }
 

@@ -21,7 +21,8 @@ use serde::{Deserialize, Serialize};
 use crate::Error;
 use crate::anchored::{AnchoredLedger, Recorded};
 use crate::progress::{Phase, Progress};
-use crate::replay::{Mode, Replayed, Run, Stopped, read_ahead, replay};
+use crate::replay::{Mode, Run, read_ahead, replay};
+use crate::replayed::{Replayed, Stopped};
 
 /// So many summaries are held at a time.
 const BATCH: usize = 1024;

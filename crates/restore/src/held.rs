@@ -6,7 +6,7 @@ use kedge_books::{Committed, Executor};
 use kedge_store::{Cut, Entry, Sealer};
 use kedge_trust::{BlockHeader, Chain, Evidence, leaf};
 
-use crate::restored::commit;
+use crate::reseal::commit;
 use crate::{Error, Finished, Loss, Path, Report};
 
 /// What a stopped engine leaves. It was verified when it was restored, and by every block since.

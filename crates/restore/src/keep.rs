@@ -8,7 +8,8 @@ use kedge_store::{Disk, FileSource, SegmentName, write_atomic};
 
 use crate::anchored::in_batches;
 use crate::progress::Phase;
-use crate::replay::{read_ahead, transactions};
+use crate::replay::read_ahead;
+use crate::replayed::transactions;
 use crate::restored::{Snapshot, StateOrigin};
 use crate::{Error, Restored};
 

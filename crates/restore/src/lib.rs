@@ -33,6 +33,7 @@ mod progress;
 mod proven_cut;
 mod receipts;
 mod replay;
+mod replayed;
 mod report;
 mod reseal;
 mod restore;

@@ -1,25 +1,11 @@
 //! The cuts at which a restore can check its state, and from which a sealer can go on.
 
 use kedge_ledger::Tree;
-use kedge_store::Manifest;
-use kedge_trust::{ProvenEvidence, Seqno};
+use kedge_trust::Seqno;
 
 use crate::Error;
+pub(crate) use crate::anchored::ProvenCut;
 use crate::anchored::{AnchoredLedger, by_cut};
-
-/// A cut with proved evidence and, in format 2, the manifest that the evidence names.
-#[derive(Clone)]
-pub(crate) struct ProvenCut {
-    pub tree: Tree,
-    pub evidence: ProvenEvidence,
-    pub manifest: Option<Manifest>,
-}
-
-impl ProvenCut {
-    pub fn seqno(&self) -> Seqno {
-        self.tree.seqno()
-    }
-}
 
 impl AnchoredLedger {
     /// The newest proven cut after `floor`. It is nearly always the tail's start.

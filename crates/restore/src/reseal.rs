@@ -4,14 +4,13 @@
 
 use kedge_books::Executor;
 use kedge_ledger::{ProvenSegment, SegmentCopy};
-use kedge_store::{Entry, Head, Index, Manifest, Sealer};
+use kedge_store::{Cut, Entry, Head, Index, Manifest, Sealer};
 use kedge_trust::{Evidence, Seqno};
 
 use crate::Error;
 use crate::anchored::{AnchoredLedger, Recorded, confirms};
 use crate::progress::Progress;
-use crate::replay::{Replayed, Stopped, prefer_another_copy, transactions};
-use crate::restored::commit;
+use crate::replayed::{Replayed, Stopped, prefer_another_copy, transactions};
 
 /// Takes `replayed` from a cut to the tail's start.
 pub(crate) fn reseal(
@@ -109,4 +108,19 @@ fn seal(
     executor.begin_epoch();
     let cut = cut.or_else(|| sealer.end_epoch());
     Ok(cut.expect("a proved segment holds a transaction").evidence)
+}
+
+/// Takes the next entry as committed, and gives the cut that it makes if it closes its segment.
+pub(crate) fn commit(
+    executor: &mut Executor,
+    sealer: &mut Sealer,
+    entry: &Entry,
+) -> Result<Option<Cut>, Error> {
+    let Some(block) = entry.block() else {
+        return Ok(sealer.feed(entry, None));
+    };
+    executor
+        .replay(block)
+        .map_err(|divergence| Error::diverged(divergence.seqno, divergence.detail))?;
+    Ok(sealer.feed(entry, Some(&executor.commit())))
 }

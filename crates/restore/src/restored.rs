@@ -6,14 +6,15 @@ use std::time::Instant;
 use kedge_books::Executor;
 use kedge_ledger::Meter;
 use kedge_store::snapshot::SnapshotFile;
-use kedge_store::{Cut, Entry, FileSource, Sealer, SegmentFile, SegmentName, Tail};
+use kedge_store::{Entry, FileSource, Sealer, SegmentFile, SegmentName, Tail};
 use kedge_trust::{Anchor, Chain, Seqno};
 
 use crate::anchored::AnchoredLedger;
 use crate::candidate::Candidate;
 use crate::progress::Phase;
-use crate::replay::Replayed;
+use crate::replayed::Replayed;
 use crate::report::{Path, Rejected, SnapshotUsed, Warning};
+use crate::reseal::commit;
 use crate::slices::Jump;
 use crate::timeline::Timeline;
 use crate::{Error, Finished, Loss, Options, Report, Sources, receipts, tail};
@@ -213,21 +214,6 @@ impl Restored {
             unrecorded,
         })
     }
-}
-
-/// Takes the next entry as committed, and gives the cut that it makes if it closes its segment.
-pub(crate) fn commit(
-    executor: &mut Executor,
-    sealer: &mut Sealer,
-    entry: &Entry,
-) -> Result<Option<Cut>, Error> {
-    let Some(block) = entry.block() else {
-        return Ok(sealer.feed(entry, None));
-    };
-    executor
-        .replay(block)
-        .map_err(|divergence| Error::diverged(divergence.seqno, divergence.detail))?;
-    Ok(sealer.feed(entry, Some(&executor.commit())))
 }
 
 /// The length of the sealed ledger. A manifest knows that of format 2, and the format 1 before it is

@@ -14,8 +14,9 @@ use kedge_trust::Seqno;
 use kedge_trust::leaf::Kind;
 use rayon::prelude::*;
 
+use super::divergence::Divergence;
 use super::format;
-use super::replay::{self, Divergence, Prepared, ReplayStep};
+use super::replay::{self, Prepared, ReplayStep};
 use super::rules::{IndexedState, Plan, credited, debited};
 use crate::batch::RequestOrigin;
 use crate::block::Block;

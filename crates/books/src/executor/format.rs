@@ -8,7 +8,7 @@ use std::sync::Arc;
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Format, Link, Seqno};
 
-use super::replay::Divergence;
+use super::divergence::Divergence;
 use crate::block::Block;
 use crate::state::State;
 

@@ -4,6 +4,7 @@
 //! can be rolled back, the oldest committed, and a [`View`] sees none of them.
 
 mod bulk;
+mod divergence;
 mod execute;
 mod format;
 mod ids;
@@ -21,8 +22,8 @@ use kedge_trust::leaf::{self, Kind};
 use kedge_trust::merkle::{CompactRange, Frontier};
 use kedge_trust::{BlockHeader, Epoch, Hash, LedgerId, Receipt, Seqno, ServiceKey, Term};
 
+pub use self::divergence::Divergence;
 pub use self::ids::AccountIds;
-pub use self::replay::Divergence;
 pub use self::view::View;
 pub use format::BORDER;
 

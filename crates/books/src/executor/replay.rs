@@ -6,6 +6,7 @@
 use kedge_trust::leaf::Kind;
 use kedge_trust::{Format, Hash, Seqno, Time};
 
+use super::divergence::Divergence;
 use super::format;
 use super::rules::{IndexedState, Plan, Sent, Turn};
 use crate::account::AccountOutcome;
@@ -20,24 +21,6 @@ use crate::stamp::Stamp;
 use crate::state::channels::Channel;
 use crate::transaction::Transaction;
 use crate::wire::Malformed;
-
-/// A block that does not follow from the state that it was given to.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the ledger and the state disagree at seqno {seqno}: {detail}")]
-pub struct Divergence {
-    pub seqno: Seqno,
-    pub detail: String,
-}
-
-impl Divergence {
-    #[cold]
-    pub(super) fn at(seqno: Seqno, detail: impl ToString) -> Self {
-        Self {
-            seqno,
-            detail: detail.to_string(),
-        }
-    }
-}
 
 /// Executes the next block, leaving the tree to the caller. After an error, `effects` hold what
 /// must be undone.

@@ -19,7 +19,8 @@ use super::Findings;
 use super::segments::{Audited, Start, check_range};
 use crate::anchored::{AnchoredLedger, Recorded};
 use crate::progress::{Phase, Progress};
-use crate::replay::{Mode, Replayed, Run, transactions};
+use crate::replay::{Mode, Run};
+use crate::replayed::{Replayed, transactions};
 use crate::{Error, Warning};
 
 /// Each holds two copies of the balances and an index: 300 MB for 10 million accounts.

@@ -14,8 +14,8 @@ use kedge_trust::{BlockHeader, Epoch};
 use crate::Error;
 use crate::anchored::{AnchoredLedger, Recorded, confirms, in_batches};
 use crate::progress::Progress;
-use crate::replay::{Crossed, Replayed, transactions};
-use crate::restored::commit;
+use crate::replayed::{Crossed, Replayed, transactions};
+use crate::reseal::commit;
 
 /// A verified state at a cut, with that cut's manifest.
 pub(super) struct Start {
