@@ -118,23 +118,15 @@ fn known_loss(log_summaries: &LogSummaries, chosen: &LogSummary) -> Option<(Seqn
     losses.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)))
 }
 
-/// Whether the old service is surely over, given the replicas that have not restarted between their
-/// own fence and the last answer of all. Until then the chosen log may not be the last.
-///
-/// One that lost its disk and rejoined in between has forgotten its fence. Even a record that never
-/// becomes final must wait for this, since a later attempt would adopt it.
-pub fn fences_stand(
-    fenced: &LogSummaries,
-    chosen: &LogSummary,
-    unrestarted: &BTreeSet<ReplicaId>,
-) -> bool {
-    is_final(fenced, chosen, unrestarted)
-}
-
 /// Whether a successor that `recorded` hold is final: every later recovery will find it.
 ///
 /// It takes as many disks as the count rested on. A bare majority of five would let a rolled-back
 /// disk be the only one shared with a rival, and would leave one fence answer unconfirmed.
+///
+/// The same count says that the old service is surely over, when it is given the replicas that have
+/// not restarted between their own fence and the last answer of all. One that lost its disk and
+/// rejoined in between has forgotten its fence. Even a record that never becomes final must wait for
+/// that, since a later attempt would adopt it.
 pub fn is_final(
     fenced: &LogSummaries,
     chosen: &LogSummary,

@@ -141,7 +141,7 @@ impl Protocol {
             .map(|(id, _)| id)
             .collect();
         require(
-            disks::fences_stand(&log_summaries, chosen, &unrestarted)
+            disks::is_final(&log_summaries, chosen, &unrestarted)
                 || !self.keeps(FencesAreConfirmed),
         )?;
         let fences = reports(world, attempt).filter_map(|(_, report)| report.store.fence.as_ref());
