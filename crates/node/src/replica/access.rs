@@ -10,7 +10,7 @@ impl Replica {
     pub(super) fn peer(&self, key: Fingerprint) -> Option<Peer> {
         let is_in_own_log = match self.phase.load().running() {
             Some(running) => running.engine.is_member(&key),
-            None => (self.outlook.lock().restoring.iter()).any(|log| log.members.contains(&key)),
+            None => (self.lasting.lock().restoring.iter()).any(|log| log.members.contains(&key)),
         };
         self.host.peers.lock().listing().peer(key, is_in_own_log)
     }

@@ -50,7 +50,7 @@ impl Replica {
                 Some(found) => self.adopt(anchor, found).await.err().map(|why| why.message),
                 None => search.halt(),
             };
-            self.outlook.lock().not_following = trouble;
+            self.lasting.lock().not_following = trouble;
         }
     }
 

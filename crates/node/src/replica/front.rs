@@ -114,7 +114,7 @@ impl Service for Replica {
             Role::Follower,
             self.anchor.load().fingerprint(),
         );
-        let served = self.outlook.lock().served;
+        let served = self.lasting.lock().served;
         (status.snapshot_bytes_served, status.bytes_served) = (served.snapshot_bytes, served.bytes);
         status.alarms = self.host.alarms();
         match self.running() {
@@ -131,7 +131,7 @@ impl Service for Replica {
         if let Some((message, why)) = status
             .message
             .as_mut()
-            .zip(self.outlook.lock().not_following.as_ref())
+            .zip(self.lasting.lock().not_following.as_ref())
         {
             *message = format!("{why}. Otherwise, {message}");
         }
@@ -153,7 +153,7 @@ impl Service for Replica {
     }
 
     fn certificate(&self) -> Option<Vec<u8>> {
-        self.outlook.lock().certificate.clone()
+        self.lasting.lock().certificate.clone()
     }
 
     fn lineage(&self, from: Option<Fingerprint>) -> Result<Lineage, Refusal> {

@@ -88,7 +88,7 @@ impl<'a> Loader<'a> {
                 .get()
                 .counts_for
                 .contains(&identity);
-            replica.outlook.lock().restoring = Some(Restoring {
+            replica.lasting.lock().restoring = Some(Restoring {
                 identity,
                 committed: counts.then(|| discard::signed_commit(tail.entries(), &anchor.key())),
                 members: membership
@@ -164,7 +164,7 @@ impl<'a> Loader<'a> {
         let Self {
             replica, anchor, ..
         } = *self;
-        replica.outlook.lock().restoring = None;
+        replica.lasting.lock().restoring = None;
         let (host, own_anchor) = (replica.host.clone(), anchor.clone());
         let own = offload(move || {
             host.durable_state.remove_partial_files()?;

@@ -91,7 +91,7 @@ pub struct Replica {
     /// The identity that was last fenced, with the plan that came with that fence.
     approval: Mutex<Option<(Fingerprint, kedge_books::Proposal)>>,
     at_hand: reuse::AtHand,
-    outlook: Mutex<Lasting>,
+    lasting: Mutex<Lasting>,
     orders: mpsc::Sender<Order>,
     /// What the supervisor is doing.
     job: Mutex<SupervisorJob>,
@@ -122,7 +122,7 @@ impl Replica {
             admission: Default::default(),
             approval: Mutex::default(),
             at_hand: Default::default(),
-            outlook: Mutex::default(),
+            lasting: Mutex::default(),
             orders,
             job: Mutex::default(),
             stopping: CancellationToken::new(),

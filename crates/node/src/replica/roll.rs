@@ -165,8 +165,8 @@ impl Replica {
                 self.host.peers.lock().stored_grant()
             }
         };
-        let outlook = self.outlook.lock();
-        let restoring = outlook
+        let lasting = self.lasting.lock();
+        let restoring = lasting
             .restoring
             .as_ref()
             .filter(|log| log.identity == *identity);
@@ -180,7 +180,7 @@ impl Replica {
             },
             leading: engine.is_some_and(Engine::has_majority),
             elected: engine.is_some_and(Engine::is_leading),
-            serving_for: outlook
+            serving_for: lasting
                 .serving_since
                 .map_or(Duration::ZERO, |since| since.elapsed()),
             promised_ago: engine.and_then(Engine::promised_ago),

@@ -98,8 +98,8 @@ impl Replica {
     pub(super) fn set_anchor(&self, anchor: Anchor) {
         let key = self.host.setup.vault.get(&anchor.fingerprint());
         self.certify(key.as_ref());
-        self.outlook.lock().restoring = None;
-        self.outlook.lock().not_following = None;
+        self.lasting.lock().restoring = None;
+        self.lasting.lock().not_following = None;
         self.host.set_anchor(&anchor);
         self.anchor.store(Arc::new(anchor));
     }
@@ -112,15 +112,15 @@ impl Replica {
             .map(issue)
             .transpose()
             .inspect_err(|error| tracing::error!("{error}"));
-        self.outlook.lock().certificate = issued.unwrap_or_default();
+        self.lasting.lock().certificate = issued.unwrap_or_default();
     }
 
     /// Runs engines under `anchor`, one after another, until `job` is called off.
     async fn serve(self: &Arc<Self>, anchor: &Anchor, job: &SupervisorJob, mut handover: Handover) {
-        if self.outlook.lock().certificate.is_none() {
+        if self.lasting.lock().certificate.is_none() {
             self.set_anchor(anchor.clone());
         }
-        self.outlook.lock().serving_since = Some(Instant::now());
+        self.lasting.lock().serving_since = Some(Instant::now());
         let backoff = ExponentialBuilder::new()
             .with_min_delay(INTERVAL)
             .with_max_delay(LONGEST_WAIT)
@@ -198,7 +198,7 @@ impl Replica {
     ) -> Result<Option<Ending>, Refusal> {
         self.at_hand.forget();
         let key = loader.key().await?;
-        if self.outlook.lock().certificate.is_none() {
+        if self.lasting.lock().certificate.is_none() {
             self.certify(Some(&key));
         }
         let loaded = match handover.loaded {
@@ -211,7 +211,7 @@ impl Replica {
             maintenance: MaintenanceHandle::start(self, &engine),
         });
         self.enter(Phase::of(running.clone()));
-        self.outlook.lock().restoring = None;
+        self.lasting.lock().restoring = None;
         let ending = tokio::select! {
             biased;
             () = job.cancelled.cancelled() => None,
@@ -233,7 +233,7 @@ impl Replica {
         }
         let (served, total) = (
             engine.core.subscriber.served(),
-            &mut self.outlook.lock().served,
+            &mut self.lasting.lock().served,
         );
         total.snapshot_bytes += served.snapshot_bytes;
         total.bytes += served.bytes;
