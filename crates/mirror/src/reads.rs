@@ -209,7 +209,9 @@ impl Service for Mirror {
         let (applied, own) = (applied.ok_or_else(not_ready)?, anchor.fingerprint());
         let (from, links) = (from.unwrap_or(own), applied.links());
         match kedge_trust::links_between(&links, from, anchor) {
-            Some(links) => Ok(applied.directory.lineage().lineage(anchor, links)),
+            Some(links) => Some(applied.directory.lineage().lineage(anchor, links))
+                .filter(|lineage| !lineage.lacks_last_succession())
+                .ok_or_else(kedge_node::service::no_succession_yet),
             None => Err(kedge_node::service::no_ancestor(from, own)),
         }
     }

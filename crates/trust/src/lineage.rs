@@ -170,6 +170,17 @@ impl Lineage {
         }
     }
 
+    /// Whether the last link could have a succession, and has none here. A node may simply not have
+    /// been given it yet.
+    pub fn lacks_last_succession(&self) -> bool {
+        self.links.last().is_some_and(|link| {
+            let parent = link.claims().previous.fingerprint();
+            link.claims().may_be_followed()
+                && (self.rosters.iter()).any(|one| one.statement.identity == parent)
+                && !(self.successions.iter()).any(|one| one.statement.link == *link)
+        })
+    }
+
     /// The part from the identity `from` on, if that is in it.
     pub fn since(&self, from: Fingerprint) -> Option<Self> {
         let anchor = Anchor::from_pem(self.certificate.as_bytes()).ok()?;

@@ -28,6 +28,14 @@ pub fn no_ancestor(from: Fingerprint, own: Fingerprint) -> Refusal {
     Refusal::new(Code::NotFound, message)
 }
 
+/// The answer of a node whose lineage [may be incomplete](Lineage::lacks_last_succession).
+pub fn no_succession_yet() -> Refusal {
+    Refusal::catching_up(
+        "this node has not seen the replicas' signatures on the last recovery; a replica that is \
+         open can say whether there are any",
+    )
+}
+
 /// A running node, apart from its sockets.
 #[async_trait]
 pub trait Service: Send + Sync + 'static {

@@ -3,14 +3,31 @@
 //! The ledger has them all, but a succession is signed only after the opening block is made. So the
 //! replica's note keeps the last steps, until and after a leader has recorded them.
 
+use std::time::Duration;
+
 use kedge_trust::{Code, Fingerprint, Lineage, links_between};
 
 use super::Replica;
 use crate::Refusal;
-use crate::service::no_ancestor;
+use crate::service::{no_ancestor, no_succession_yet};
+
+/// By then a replica that holds a succession has had the ledger record it.
+const RECORDING_TIME: Duration = Duration::from_secs(5);
 
 impl Replica {
+    /// Only a majority store a succession before it is published. If one of the others said that
+    /// there is none, a bank that heard it first would stop and call for a person.
     pub(super) fn lineage_from(&self, from: Fingerprint) -> Result<Lineage, Refusal> {
+        let lineage = self.known_lineage(from)?;
+        let since = self.outlook.lock().serving_since;
+        let would_know = since.is_some_and(|since| since.elapsed() > RECORDING_TIME);
+        match lineage.lacks_last_succession() && !(would_know && self.open().is_ok()) {
+            true => Err(no_succession_yet()),
+            false => Ok(lineage),
+        }
+    }
+
+    fn known_lineage(&self, from: Fingerprint) -> Result<Lineage, Refusal> {
         let (anchor, durable_state) = (self.anchor.load(), self.host.durable_state.get());
         let identity = anchor.fingerprint();
         let onward = durable_state.onward(&identity, &self.host.setup.key);

@@ -400,3 +400,26 @@ fn a_disaster_in_the_middle_of_a_change_of_replicas_is_followed() {
     }
     witness.check();
 }
+
+#[test]
+fn a_replica_that_missed_the_signatures_does_not_say_that_there_are_none() {
+    let (cluster, _witness) = busy_cluster(3);
+    let (held, node) = (anchor_in(&cluster.identity()), &cluster.replicas()[0]);
+    let settings = cluster.dir().join("operator.toml");
+    let recover = |step| kedge("recover --die-after").arg(step).with("--config", &settings);
+    recover("record").output();
+    cluster.crash();
+    let before = crate::harness::Backup::of(&node.data);
+    cluster.start(&cluster.replicas());
+    recover("publish").output();
+    cluster.crash();
+    before.restore(&node.data);
+    fs::copy(cluster.identity(), beside(node, "service.pem")).unwrap();
+
+    cluster.start(std::slice::from_ref(node));
+    let path = format!("/v1/succession?from={}", held.fingerprint());
+    let reply = eventually("an answer", || unverifying(&cluster).get(&node.url, &path).ok());
+    assert_eq!(reply.status, 503, "{reply:?}");
+    cluster.command("recover").ok();
+    follows(&cluster, node, &held);
+}
