@@ -193,6 +193,14 @@ impl Lineage {
         ))
     }
 
+    /// No more than the last `steps` recoveries.
+    #[must_use]
+    pub fn last(&self, steps: usize) -> Self {
+        let first = self.links.get(self.links.len().saturating_sub(steps));
+        let part = first.and_then(|link| self.since(link.claims().previous.fingerprint()));
+        part.unwrap_or_else(|| self.clone())
+    }
+
     /// Picks out what belongs to `links`, which are oldest first and lead to `anchor`.
     pub(crate) fn along(
         anchor: &Anchor,

@@ -18,6 +18,10 @@ use crate::Refusal;
 use crate::rules::disks::LogSummary;
 use crate::rules::fence::{Ballot, Fence};
 
+/// How many recoveries back a new replica can answer for before it has restored its state. They are
+/// written again with each of its votes.
+pub const NOTED_STEPS: usize = 4;
+
 requests! {
     /// One step for the identity that is being recovered.
     #[derive(Clone)]

@@ -20,7 +20,7 @@ use super::reports::{Reports, ample};
 use super::stopwatch::Stopwatch;
 use super::{AnchorFile, Milestone, refusals, signatures};
 use crate::Refusal;
-use crate::protocol::steps::{Deliver, RaiseFence, Verdict};
+use crate::protocol::steps::{Deliver, NOTED_STEPS, RaiseFence, Verdict};
 use crate::protocol::{DiskReport, Successor};
 use crate::rules::quorum::Quorum;
 
@@ -144,7 +144,7 @@ impl<'a> Attempt<'a> {
         let successor = Successor {
             certificate: minted.certificate.clone(),
             replicas: members,
-            lineage: Some(minted.lineage.clone()),
+            lineage: Some(minted.lineage.last(NOTED_STEPS)),
             grounds: signatures::grounds(&fenced, &minted, new.attested()),
         };
         let concluding = new.beside(self.conclude(&fenced, &successor));
@@ -155,12 +155,17 @@ impl<'a> Attempt<'a> {
         } = fences.beside(concluding).await?;
         // Callers know only the old addresses, so the replicas that stay behind point the way.
         let behind = &fences.got.ids() - &successor.replicas.iter().map(id_of).collect();
-        let mut told = deliver(contacts, behind, lineage.as_ref());
+        let whole = lineage.as_ref().map(|signed| {
+            let mut whole = minted.lineage.clone();
+            whole.successions.extend(signed.successions.last().cloned());
+            whole
+        });
+        let mut told = deliver(contacts, behind, whole.as_ref());
         let opening = new.open(&anchor, lineage.as_ref(), self.stopwatch);
         told.beside(fences.beside(opening)).await?;
         let stopped = fences.got.ids();
         let mut outcome = Outcome::new(contacts, &fenced.choice, &minted, &new, minter, &stopped);
-        let lineage = lineage.as_ref().unwrap_or(&minted.lineage);
+        let lineage = whole.as_ref().unwrap_or(&minted.lineage);
         outcome.note_following(signatures::warning(self.held, lineage, doubt.as_ref()));
         let is_archived = outcome.completeness.is_drill() || new.is_archived(&anchor).await;
         Ok(Conclusion::Opened(Box::new(

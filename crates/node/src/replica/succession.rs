@@ -16,10 +16,10 @@ use crate::engine::{Loaded, changes_between};
 use crate::host::Host;
 use crate::protocol::Minted;
 use crate::protocol::statements::{Installation, certificate_hash};
-use crate::protocol::steps::{LogEnd, Mint};
+use crate::protocol::steps::{LogEnd, Mint, NOTED_STEPS};
 
-/// How many recoveries back a replica can answer for before it has restored its state.
-const NOTED_STEPS: usize = 4;
+/// How many recoveries back a replica that stays behind can answer for.
+const MINTED_STEPS: usize = 100;
 
 /// The changes that make the directory name exactly these replicas and `operators`, around the
 /// operator's own.
@@ -157,7 +157,7 @@ pub fn install(
     let chain = finished.store(&*host.setup.disk, &successor, opening)?;
     host.durable_state.update(|durable_state| {
         durable_state.counts_for.insert(successor.fingerprint());
-        durable_state.note_lineage(last_steps(&records, &successor, &finished.chain, opening));
+        durable_state.note_lineage(last_steps(&records, &successor, &finished.chain, opening).last(NOTED_STEPS));
     })?;
     // A replica that is named as the minter must not become one by signing.
     let minter = minted.installation.statement.minter;
@@ -190,7 +190,7 @@ fn last_steps(
     earlier: &Chain,
     opening: &FirstSegment,
 ) -> Lineage {
-    let skipped = earlier.links().len().saturating_sub(NOTED_STEPS - 1);
+    let skipped = earlier.links().len().saturating_sub(MINTED_STEPS - 1);
     let links = earlier
         .links()
         .iter()

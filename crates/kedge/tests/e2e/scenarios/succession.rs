@@ -223,6 +223,9 @@ fn nobody_follows_attested_disks_an_accepted_loss_or_operators_that_root_replace
 fn nobody_follows_a_drill_and_the_replicas_left_behind_point_to_the_new_ones() {
     let cluster = Cluster::up("--replicas 1 --banks 1");
     let held = anchor_in(&cluster.identity());
+    for _ in 0..5 {
+        cluster.command("recover").ok();
+    }
     cluster.command("add").ok();
     let (old, spare) = (cluster.node("replica1"), cluster.node("replica2"));
     let recover = |words: &str| {
