@@ -54,7 +54,7 @@ pub async fn run(engine: Arc<Engine>) {
 
 /// Tells each replica that has left, once. It may have heard nothing since the voters began to change.
 pub async fn dismiss(engine: Arc<Engine>) {
-    let (call, mut told) = (&Dismiss.under(engine.core.identity), BTreeSet::new());
+    let mut told = BTreeSet::new();
     loop {
         sleep(DISMISS_INTERVAL).await;
         if engine.core.clearance() != Clearance::Cleared {
@@ -62,6 +62,11 @@ pub async fn dismiss(engine: Arc<Engine>) {
         }
         let mut due = engine.dismissible();
         due.retain(|member| told.insert(member.key));
+        if due.is_empty() {
+            continue;
+        }
+        let rosters = engine.core.directory.load().lineage().rosters().to_vec();
+        let call = &Dismiss(rosters).under(engine.core.identity);
         let tell = async |member: Member| {
             let connection = engine.core.host.connection(&member);
             connection.ask(call, CALL_TIMEOUT).await
@@ -90,7 +95,7 @@ impl Engine {
     }
 
     /// The replicas that the committed roster and directory have dropped.
-    pub fn departed(&self) -> Vec<Member> {
+    fn departed(&self) -> Vec<Member> {
         let directory = self.core.directory.load();
         let rosters = directory.lineage().rosters_of(&self.core.identity);
         let listed = Vec::from_iter(directory.replicas().map(RosterEntry::from));
@@ -107,6 +112,25 @@ impl Engine {
             return Vec::new();
         }
         departed
+    }
+
+    /// Whether `rosters` lead on from this replica's own to one without it. On a peer's word alone,
+    /// a thief of one key could have every other key erased.
+    pub fn is_dropped_by(&self, rosters: &[Signed<Roster>]) -> bool {
+        let (identity, own) = (self.core.identity, self.core.host.setup.key);
+        let mut records = self.core.directory.load().lineage().clone();
+        // An identity's first roster is unsigned, so it must be this replica's own.
+        if self.roster().is_none() {
+            return false;
+        }
+        for roster in rosters
+            .iter()
+            .filter(|one| one.statement.identity == identity)
+        {
+            let _unfit = records.add_roster(roster);
+        }
+        let departed = succession::departed(&records.rosters_of(&identity), &[]);
+        departed.iter().any(|entry| entry.key == own)
     }
 
     /// Why the operator should recover although the service is healthy.

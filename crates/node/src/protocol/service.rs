@@ -2,7 +2,7 @@
 
 use kedge_store::{EntryId, ReplicaId};
 pub use kedge_trust::Checkpoint;
-use kedge_trust::{Evidence, Fingerprint, Roster, Seqno, Signature, Term};
+use kedge_trust::{Evidence, Fingerprint, Roster, Seqno, Signature, Signed, Term};
 use serde::{Deserialize, Serialize};
 
 use super::request::requests;
@@ -105,8 +105,9 @@ pub struct Acknowledgement {
 pub struct Confirm;
 
 /// Tells a replica that was removed that the voters have changed, so that it may erase its keys.
+/// It is shown the rosters, since it may have been cut off before it saw the last one commit.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Dismiss;
+pub struct Dismiss(pub Vec<Signed<Roster>>);
 
 /// Asks the replica to sign the next roster with its own key.
 #[derive(Debug, Serialize, Deserialize)]

@@ -226,10 +226,8 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
             .await))
         }
         ServiceCall::SignRoster(SignRoster(next)) => SignRoster::reply(engine.sign_roster(&next)),
-        ServiceCall::Dismiss(_) => {
-            // On a peer's word alone, a thief of one key could have every other key erased.
-            let own = replica.host.setup.key;
-            if engine.departed().iter().any(|member| member.key == own) {
+        ServiceCall::Dismiss(Dismiss(rosters)) => {
+            if engine.is_dropped_by(&rosters) {
                 replica.dismissed.cancel();
             }
             Dismiss::reply(Ok(()))

@@ -157,7 +157,9 @@ pub fn install(
     let chain = finished.store(&*host.setup.disk, &successor, opening)?;
     host.durable_state.update(|durable_state| {
         durable_state.counts_for.insert(successor.fingerprint());
-        durable_state.note_lineage(last_steps(&records, &successor, &finished.chain, opening).last(NOTED_STEPS));
+        durable_state.note_lineage(
+            last_steps(&records, &successor, &finished.chain, opening).last(NOTED_STEPS),
+        );
     })?;
     // A replica that is named as the minter must not become one by signing.
     let minter = minted.installation.statement.minter;

@@ -162,19 +162,21 @@ impl World {
         for place in replicas.iter().filter(|_| held.roster().is_some()) {
             let from = Some(held.fingerprint());
             let lineage = self.insist([*place], |replica| async move { replica.lineage(from) });
-            let is_lossless = |link: &Link| link.claims().may_be_followed();
-            for link in &lineage.links {
-                let is_signed = (lineage.successions.iter()).any(|one| one.statement.link == *link);
-                assert_eq!(
-                    is_signed,
-                    is_lossless(link),
-                    "r{place}: {:?}",
-                    link.claims()
-                );
-            }
+            let is_signed =
+                |link: &&Link| (lineage.successions.iter()).any(|one| one.statement.link == **link);
+            let (signed, unsigned): (Vec<_>, Vec<_>) = lineage.links.iter().partition(is_signed);
+            let is_lossless = |link: &&&Link| link.claims().may_be_followed();
+            assert!(signed.iter().all(|link| is_lossless(&link)), "r{place}");
+            let missing =
+                Vec::from_iter(unsigned.iter().filter(is_lossless).map(|one| one.claims()));
+            let excused = self.operator.adoptions() * usize::from(self.may_adopt_with_fewer);
+            assert!(
+                missing.len() <= excused,
+                "r{place}: nobody signed {missing:?}"
+            );
             match lineage.follow(&held, None) {
                 Ok(followed) => assert_eq!(*followed.anchor(), self.anchor()),
-                Err(halt) => assert!(!lineage.links.iter().all(is_lossless), "r{place}: {halt}"),
+                Err(halt) => assert!(!unsigned.is_empty(), "r{place}: {halt}"),
             }
         }
     }

@@ -409,7 +409,11 @@ fn a_replica_that_missed_the_signatures_does_not_say_that_there_are_none() {
     let (cluster, _witness) = busy_cluster(3);
     let (held, node) = (anchor_in(&cluster.identity()), &cluster.replicas()[0]);
     let settings = cluster.dir().join("operator.toml");
-    let recover = |step| kedge("recover --die-after").arg(step).with("--config", &settings);
+    let recover = |step| {
+        kedge("recover --die-after")
+            .arg(step)
+            .with("--config", &settings)
+    };
     recover("record").output();
     cluster.crash();
     let before = crate::harness::Backup::of(&node.data);
@@ -421,7 +425,9 @@ fn a_replica_that_missed_the_signatures_does_not_say_that_there_are_none() {
 
     cluster.start(std::slice::from_ref(node));
     let path = format!("/v1/succession?from={}", held.fingerprint());
-    let reply = eventually("an answer", || unverifying(&cluster).get(&node.url, &path).ok());
+    let reply = eventually("an answer", || {
+        unverifying(&cluster).get(&node.url, &path).ok()
+    });
     assert_eq!(reply.status, 503, "{reply:?}");
     cluster.command("recover").ok();
     follows(&cluster, node, &held);
