@@ -19,7 +19,7 @@ impl Replica {
     /// there is none, a bank that heard it first would stop and call for a person.
     pub(super) fn lineage_from(&self, from: Fingerprint) -> Result<Lineage, Refusal> {
         let lineage = self.known_lineage(from)?;
-        let since = self.outlook.lock().serving_since;
+        let since = self.lasting.lock().serving_since;
         let would_know = since.is_some_and(|since| since.elapsed() > RECORDING_TIME);
         match lineage.lacks_last_succession() && !(would_know && self.open().is_ok()) {
             true => Err(no_succession_yet()),
