@@ -189,16 +189,19 @@ fn a_full_disk_spoils_no_snapshot_and_keeps_no_scraps() {
 
 #[test]
 fn a_damaged_or_missing_file_is_never_built_on() {
-    for (victim, remove) in (0..14).flat_map(|victim| [(victim, false), (victim, true)]) {
+    for (victim, bit) in
+        (0..14).flat_map(|victim| [None, Some(13), Some(77)].map(|bit| (victim, bit)))
+    {
         let disk = MemoryDisk::new(0);
         let mut node = node(&disk, MANY);
         node.snapshot().unwrap();
         let newest = node.snapshot().unwrap().seqno;
         let files = files_of(&disk, newest);
         let name = files[victim % files.len()].name();
-        match remove {
-            true => disk.remove(&name).unwrap(),
-            false => disk.flip_bit(&name, 13).unwrap(),
+        let bits = disk.length(&name).unwrap() * 8;
+        match bit {
+            None => disk.remove(&name).unwrap(),
+            Some(bit) => disk.flip_bit(&name, bit % bits).unwrap(),
         }
         assert!(matches!(
             digest_of(&[&disk], newest),

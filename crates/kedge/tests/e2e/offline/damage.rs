@@ -9,6 +9,10 @@ use super::history::{History, edit, remove};
 
 const TINY: &str = "--size 150KB --accounts 40 --snapshot-every 60 --recoveries 3 --crashed 2";
 
+fn in_each_format(flags: &str) -> [History; 2] {
+    ["", "--format-1 1GB"].map(|format| History::synth(&format!("{TINY} {flags} {format}")))
+}
+
 /// Damages the file in one way, often near one of its ends, where its structure is.
 fn damage(path: &Path, rng: &mut SmallRng) {
     let length = fs::metadata(path).unwrap().len() as usize;
@@ -62,41 +66,45 @@ fn same_state_or_a_refusal(history: &History, command: &str, damaged: &Path) {
 
 #[test]
 fn damage_gives_the_same_state_or_a_refusal_from_the_newest_snapshot() {
-    let history = History::synth(TINY);
-    with_each_file_damaged(&history, 1, |path| {
-        same_state_or_a_refusal(&history, "rehearse", path)
-    });
+    for history in in_each_format("") {
+        with_each_file_damaged(&history, 1, |path| {
+            same_state_or_a_refusal(&history, "rehearse", path)
+        });
+    }
 }
 
 #[test]
 fn damage_gives_the_same_state_or_a_refusal_from_the_oldest_snapshot() {
-    let history = History::synth(&format!("{TINY} --snapshots ends"));
-    history.keep_only_snapshot(0);
-    with_each_file_damaged(&history, 2, |path| {
-        same_state_or_a_refusal(&history, "rehearse", path)
-    });
+    for history in in_each_format("--snapshots ends") {
+        history.keep_only_snapshot(0);
+        with_each_file_damaged(&history, 2, |path| {
+            same_state_or_a_refusal(&history, "rehearse", path)
+        });
+    }
 }
 
 #[test]
 fn damage_gives_the_same_state_or_a_refusal_by_full_replay() {
-    let history = History::synth(&format!("{TINY} --snapshots ends"));
-    with_each_file_damaged(&history, 3, |path| {
-        same_state_or_a_refusal(&history, "rehearse --full-replay", path)
-    });
+    for history in in_each_format("--snapshots ends") {
+        with_each_file_damaged(&history, 3, |path| {
+            same_state_or_a_refusal(&history, "rehearse --full-replay", path)
+        });
+    }
 }
 
 #[test]
 fn the_audit_refuses_any_damage_to_the_ledger() {
-    let history = History::synth(&format!("{TINY} --snapshots ends"));
-    let mut ledger: Vec<_> = history
-        .segments()
-        .iter()
-        .map(|segment| history.file_of(segment))
-        .collect();
-    ledger.push(history.tail_file());
-    with_each_file_damaged(&history, 4, |path| {
-        if ledger.iter().any(|file| file == path) {
-            assert_eq!(history.run("audit").refused().code, "ledger_damaged");
-        }
-    });
+    for history in in_each_format("--snapshots ends") {
+        let mut ledger: Vec<_> = history
+            .segments()
+            .iter()
+            .map(|segment| history.file_of(segment))
+            .collect();
+        ledger.push(history.tail_file());
+        with_each_file_damaged(&history, 4, |path| {
+            if ledger.iter().any(|file| file == path) {
+                assert_eq!(history.run("audit").refused().code, "ledger_damaged");
+            }
+        });
+    }
 }

@@ -142,6 +142,20 @@ fn a_forged_sidecar_is_thrown_away_when_early_history_is_missing_or_damaged() {
 #[test]
 fn a_forged_sidecar_is_thrown_away_when_the_older_snapshots_lie_before_a_gap() {
     let history = History::small_in_format_1();
+    let snapshot = forge_a_sidecar_after_a_gap(&history);
+    assert_used(&history.rehearse(), &snapshot, "ledger");
+}
+
+#[test]
+fn a_forged_sidecar_after_a_gap_changes_no_state_in_format_2() {
+    let history = History::small();
+    forge_a_sidecar_after_a_gap(&history);
+    let report = history.rehearse();
+    assert_eq!(rejections(&report)[0], "chain_forged", "{report}");
+}
+
+/// Gives the newest snapshot, whose sidecar is forged and whose last segment is gone.
+fn forge_a_sidecar_after_a_gap(history: &History) -> std::path::PathBuf {
     let (snapshots, segments) = (history.snapshots(), history.segments());
     snapshots[4..].iter().for_each(remove);
     edit_sidecar(&snapshots[3], forge);
@@ -160,7 +174,7 @@ fn a_forged_sidecar_is_thrown_away_when_the_older_snapshots_lie_before_a_gap() {
                 .unwrap(),
         ),
     );
-    assert_used(&history.rehearse(), &snapshots[3], "ledger");
+    snapshots[3].clone()
 }
 
 #[test]

@@ -11,6 +11,7 @@ use kedge_trust::{Anchor, Epoch, Link, ServiceKey, Sidecar};
 use serde_json::Value;
 use tempfile::TempDir;
 
+use super::forger::SegmentParts;
 use crate::harness::{Kedge, Refusal, kedge, scratch};
 
 /// A few dozen segments over seven epochs.
@@ -30,6 +31,17 @@ impl History {
     /// One without slices, in which a restore from an old snapshot crosses every later segment.
     pub fn small_in_format_1() -> Self {
         Self::synth(&format!("{SMALL} --format-1 1GB"))
+    }
+
+    /// One in format 2 whose slices are all lost, so that such a restore crosses them too.
+    pub fn small_without_slices() -> Self {
+        let history = Self::small();
+        for segment in history.segments() {
+            let mut parts = SegmentParts::read(&history, &segment);
+            parts.slice.clear();
+            parts.replace(&history, &segment);
+        }
+        history
     }
 
     pub fn synth(flags: &str) -> Self {

@@ -108,7 +108,15 @@ fn a_drill_and_an_audit_change_no_file() {
 
 #[test]
 fn a_bad_delta_costs_executing_its_segment_and_nothing_else() {
-    let history = History::small_in_format_1();
+    bad_deltas_are_executed(&History::small_in_format_1());
+}
+
+#[test]
+fn a_bad_delta_costs_the_same_in_format_2_once_the_slices_are_lost() {
+    bad_deltas_are_executed(&History::small_without_slices());
+}
+
+fn bad_deltas_are_executed(history: &History) {
     history.keep_only_snapshot(0);
     let applied = history.rehearse()["deltas_applied"].as_u64().unwrap();
     let segments = history.segments();

@@ -98,7 +98,14 @@ fn a_false_receipt_neither_verifies_nor_is_found_in_the_ledger() {
 
 #[test]
 fn a_false_segment_is_ignored_beside_the_true_one_and_refused_in_its_place() {
-    let history = History::small_in_format_1();
+    with_each_false_segment(History::small_in_format_1(), |history| {
+        assert_eq!(history.run("rehearse").refused().code, "ledger_damaged");
+    });
+}
+
+/// Runs `check` with a true segment gone, and with each forgery in its place. A full replay and an
+/// audit must refuse them all.
+fn with_each_false_segment(history: History, check: impl Fn(&History)) {
     let forgery = Forgery::of(&history);
     history.keep_only_snapshot(0);
     forgery.cut.write_copy(&history.disk()).unwrap();
@@ -119,7 +126,8 @@ fn a_false_segment_is_ignored_beside_the_true_one_and_refused_in_its_place() {
     ];
     for forge in forgeries {
         forge();
-        for command in commands {
+        check(&history);
+        for command in &commands[1..] {
             assert_eq!(history.run(command).refused().code, "ledger_damaged");
         }
     }
@@ -127,19 +135,22 @@ fn a_false_segment_is_ignored_beside_the_true_one_and_refused_in_its_place() {
 
 #[test]
 fn a_false_segment_that_slices_lead_past_changes_nothing_and_fails_the_audit() {
-    let history = History::small();
-    let forgery = Forgery::of(&history);
-    history.keep_only_snapshot(0);
-    forgery.segment().replace(&history, &forgery.truth);
-    assert!(!warned(&history.rehearse(), "history_unread").is_empty());
-    for command in ["rehearse --full-replay", "audit"] {
-        assert_eq!(history.run(command).refused().code, "ledger_damaged");
-    }
+    with_each_false_segment(History::small(), |history| {
+        assert!(!warned(&history.rehearse(), "history_unread").is_empty());
+    });
 }
 
 #[test]
 fn a_false_delta_is_not_applied_even_with_false_evidence_for_it() {
-    let history = History::small_in_format_1();
+    false_delta_is_not_applied(History::small_in_format_1());
+}
+
+#[test]
+fn a_false_delta_is_not_applied_in_format_2_once_the_slices_are_lost() {
+    false_delta_is_not_applied(History::small_without_slices());
+}
+
+fn false_delta_is_not_applied(history: History) {
     let forgery = Forgery::of(&history);
     history.keep_only_snapshot(0);
     let mut parts = SegmentParts::read(&history, &forgery.truth);
@@ -167,7 +178,21 @@ fn a_false_delta_is_not_applied_even_with_false_evidence_for_it() {
 
 #[test]
 fn a_false_link_in_the_ledger_is_never_collected() {
-    let history = History::small_in_format_1();
+    let (history, _) = with_false_links(History::small_in_format_1());
+    assert_replayed(&history.rehearse(), &["not_endorsed"]);
+}
+
+#[test]
+fn a_false_link_in_format_2_is_never_collected() {
+    let (history, truth) = with_false_links(History::small());
+    history.rehearse();
+    history.run("sidecars").ok();
+    let oldest = &history.snapshots()[0];
+    assert!(!sidecar_of(oldest).exists() || read_sidecar(oldest).links == truth);
+}
+
+/// Falsifies one epoch's link, removes the sidecars, and gives the links that the oldest held.
+fn with_false_links(history: History) -> (History, Vec<Link>) {
     let oldest = history.keep_only_snapshot(0);
     let key = history.signer(Epoch(3)).key;
     for segment in history
@@ -187,9 +212,10 @@ fn a_false_link_in_the_ledger_is_never_collected() {
         parts.replace(&history, segment);
     }
     assert_used(&history.rehearse(), &oldest, "sidecar");
+    let truth = read_sidecar(&oldest).links;
     history.remove_sidecars();
-    assert_replayed(&history.rehearse(), &["not_endorsed"]);
     assert_eq!(history.run("audit").refused().code, "ledger_damaged");
+    (history, truth)
 }
 
 #[test]
