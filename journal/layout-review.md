@@ -34,14 +34,16 @@ branches can have the same term, and then the longer wins.
 | Three backoffs written by hand: the client's, the supervisor's and the archive's | `backon`. Only the client's jitter differs: from a half to the whole, where it was from a quarter. |
 | A majority was worked out in six places | `trust::majority`. |
 | `Quorum::meets_every_commit` had no caller, and only the model called `fences_stand` | `may_elect` asks the first. The second was an alias, and is gone. |
-| Two `Roster`s, two `Checkpoint`s, two `Reach`es | The recover command's replicas are `Contacts`, restore's cut is a `ProvenCut`, and the leader's call is `LogStart`. |
-| `Survey`, `Upkeep`, `Stocked`, `Seated`, `outlook`, `situation`, and `patience` in the node and the mirror | Plain words. |
+| Two each of `Roster`, `Checkpoint`, `Succession` and `Reach` | The recover command's replicas are `Contacts`, restore has a `ProvenCut` and an `EpochPlan`, and the leader's call is `LogStart`. |
+| `Survey`, `Upkeep`, `Stocked`, `Seated`, `PeerStanding`, `outlook`, `situation`, `condition`, and `patience` in the node and the mirror | Plain words. |
 
 ## What was left
 
 - `patience` is a setting of both released clients, and `standing` and `reach` are the names of stored files.
   `lanes` in the executor and the timeline are the usual words there.
 - Many short names, such as `Loss`, `Plan` and `Verdict`, recur in different modules.
+- In `books`, `directory.rs` and `approvals.rs` import each other: the directory holds the policy, which judges
+  changes to it. Approvals, spares and the divided replay arrived during the review, and were not read.
 - `Replica` is still one object whose methods lie in many files, and `replica/clearing.rs` still polls.
 - When a loss is accepted, `Fenced::is_final` also requires every fenced disk to hold the record. That decision is
   outside `rules`, so the model does not see it.

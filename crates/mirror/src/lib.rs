@@ -94,7 +94,7 @@ struct Mirror {
     piece_slots: StreamSlots,
     call_slots: StreamSlots,
     meter: Arc<Meter>,
-    condition: Mutex<MirrorStatus>,
+    mirror_status: Mutex<MirrorStatus>,
     stopped: CancellationToken,
 }
 
@@ -173,7 +173,7 @@ impl Mirror {
                 piece_slots: StreamSlots::default(),
                 call_slots: StreamSlots::default(),
                 meter: Arc::default(),
-                condition: Mutex::default(),
+                mirror_status: Mutex::default(),
                 stopped: stopped.clone(),
             }
         });

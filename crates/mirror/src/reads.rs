@@ -12,9 +12,7 @@ use kedge_books::{Principal, Request};
 use kedge_node::Refusal;
 use kedge_node::api::query::{Answer, Query, from_state};
 use kedge_node::peer::Stream;
-use kedge_node::service::{
-    Acknowledgement, PeerStanding, Progress, Readiness, Role, Service, Status,
-};
+use kedge_node::service::{Acknowledgement, PeerKind, Progress, Readiness, Role, Service, Status};
 use kedge_trust::{Code, Fingerprint, Seqno};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -42,7 +40,7 @@ pub(super) async fn confirm(mirror: Option<Arc<Mirror>>) -> Result<Seqno, Refusa
     let (applied, mirror) = known.ok_or_else(not_ready)?;
     let replicas = applied.replicas().ok_or_else(not_ready)?;
     let gap = CONFIRMATION_GAP * applied.directory.mirrors().len() as u32;
-    let due = mirror.condition.lock().next_confirmation;
+    let due = mirror.mirror_status.lock().next_confirmation;
     if let Some(due) = due.filter(|due| *due > Instant::now()) {
         tokio::time::sleep_until(due).await;
     }
@@ -53,7 +51,7 @@ pub(super) async fn confirm(mirror: Option<Arc<Mirror>>) -> Result<Seqno, Refusa
     } else {
         AFTER_REFUSAL
     };
-    mirror.condition.lock().next_confirmation = Some(asked + pause);
+    mirror.mirror_status.lock().next_confirmation = Some(asked + pause);
     confirmed
 }
 
@@ -71,7 +69,7 @@ impl Mirror {
         loop {
             self.books.opened().await;
             let verdict = self.check().await;
-            self.condition.lock().checked(verdict.as_ref().err());
+            self.mirror_status.lock().checked(verdict.as_ref().err());
             if verdict.is_err() {
                 backoff.wait().await;
                 continue;
@@ -120,7 +118,7 @@ impl Mirror {
         self.forget_introduction();
         let replicas = applied.replicas().ok_or_else(not_ready)?;
         let issuer = self
-            .condition
+            .mirror_status
             .lock()
             .certificate
             .as_ref()
@@ -174,17 +172,17 @@ impl Service for Mirror {
         }
         let served = self.meter.served();
         (status.snapshot_bytes_served, status.bytes_served) = (served.snapshot_bytes, served.bytes);
-        let condition = self.condition.lock();
-        if condition.current && applied.is_some() {
+        let mirror_status = self.mirror_status.lock();
+        if mirror_status.current && applied.is_some() {
             status.state = Readiness::Open;
         }
-        let since = condition
+        let since = mirror_status
             .open_since
             .and_then(|since| since.duration_since(UNIX_EPOCH).ok());
         status.open_since = since.map(|since| since.as_secs_f64());
         Status {
-            message: condition.message.clone(),
-            alarms: condition.alarms.clone(),
+            message: mirror_status.message.clone(),
+            alarms: mirror_status.alarms.clone(),
             ..status
         }
     }
@@ -199,7 +197,7 @@ impl Service for Mirror {
     }
 
     fn certificate(&self) -> Option<Vec<u8>> {
-        let issued = self.condition.lock().certificate.clone();
+        let issued = self.mirror_status.lock().certificate.clone();
         issued.map(|(_, certificate)| certificate)
     }
 
@@ -247,15 +245,13 @@ impl Service for Mirror {
         self.books.reached(seqno.next()).await;
     }
 
-    fn peer_standing(&self, key: &Fingerprint) -> PeerStanding {
+    fn peer_kind(&self, key: &Fingerprint) -> PeerKind {
         let peer = self
             .fleet
             .borrow()
             .as_ref()
             .and_then(|fleet| fleet.admitted(key));
-        peer.map_or(PeerStanding::Unknown, |peer| {
-            PeerStanding::Mirror(peer.name)
-        })
+        peer.map_or(PeerKind::Unknown, |peer| PeerKind::Mirror(peer.name))
     }
 
     async fn serve_peer(&self, key: Fingerprint, stream: Stream) {

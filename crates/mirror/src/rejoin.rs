@@ -16,7 +16,7 @@ use kedge_node::api::query::{Answer, Query};
 use kedge_node::follow::{Search, Successor, members, unless_inquiry};
 use kedge_node::peer::Stream;
 use kedge_node::recovery::AnchorFile;
-use kedge_node::service::{Acknowledgement, PeerStanding, Service, Status};
+use kedge_node::service::{Acknowledgement, PeerKind, Service, Status};
 use kedge_node::tasks::offload;
 use kedge_trust::{Anchor, Fingerprint, Seqno};
 use parking_lot::Mutex;
@@ -120,7 +120,7 @@ impl MirrorNode {
             if has_parted {
                 mirror.doubt.notify_waiters();
             }
-            if has_parted || !mirror.condition.lock().current {
+            if has_parted || !mirror.mirror_status.lock().current {
                 let (mirrors, others) = mirror.contacts.mirrors_and_others();
                 let pinned = noted.or_later(mirror).roster;
                 let first = std::pin::pin!(among_replicas.look(&others, pinned.as_ref(), seen));
@@ -223,8 +223,8 @@ impl Service for MirrorNode {
         self.mirror.load_full().committed_beyond(seqno).await;
     }
 
-    fn peer_standing(&self, key: &Fingerprint) -> PeerStanding {
-        self.mirror.load().peer_standing(key)
+    fn peer_kind(&self, key: &Fingerprint) -> PeerKind {
+        self.mirror.load().peer_kind(key)
     }
 
     async fn serve_peer(&self, key: Fingerprint, stream: Stream) {

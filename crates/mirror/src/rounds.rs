@@ -86,16 +86,16 @@ impl Mirror {
     }
 
     fn note(&self, setback: &Setback) {
-        let mut condition = self.condition.lock();
+        let mut mirror_status = self.mirror_status.lock();
         let message = setback.to_string();
-        if condition.message.as_ref() != Some(&message) {
+        if mirror_status.message.as_ref() != Some(&message) {
             tracing::warn!("{message}");
         }
-        if matches!(setback, Setback::Diverged(_)) && condition.alarms.len() < ALARMS_KEPT {
-            condition.alarms.push(message.clone());
+        if matches!(setback, Setback::Diverged(_)) && mirror_status.alarms.len() < ALARMS_KEPT {
+            mirror_status.alarms.push(message.clone());
         }
-        condition.current = false;
-        condition.message = Some(message);
+        mirror_status.current = false;
+        mirror_status.message = Some(message);
     }
 
     /// Takes no snapshot from before `least`.
@@ -127,7 +127,7 @@ impl Mirror {
     pub(super) async fn introduce(&self, peers: &[Member]) -> Result<Introduction, Refusal> {
         let (from, introduction) = self.uplink.introduce(peers, self.spki.clone()).await?;
         if let Some(certificate) = &introduction.certificate {
-            self.condition.lock().certificate = Some((from, certificate.clone()));
+            self.mirror_status.lock().certificate = Some((from, certificate.clone()));
         }
         Ok(introduction)
     }
@@ -150,7 +150,7 @@ impl Mirror {
         let Some(floor) = introduction.floor else {
             return Ok((Executor::new(State::empty()), self.follow_from(Seqno(0))));
         };
-        self.condition.lock().message = Some("fetching a snapshot".into());
+        self.mirror_status.lock().message = Some("fetching a snapshot".into());
         let began = Instant::now();
         // If connections are slow to start just now, opening more of them would make that worse.
         let mut fetch = self.swarm.fetch(&position, LONGEST_GRACE.min(took * 2));
@@ -159,7 +159,7 @@ impl Mirror {
         let following = self.follow_from(seqno);
         let Fetched { pieces, tally } = fetch.complete(&verified.held_snapshot).await?;
         let fetched = began.elapsed();
-        self.condition.lock().message = Some("catching up with the ledger".into());
+        self.mirror_status.lock().message = Some("catching up with the ledger".into());
         let state = offload(move || verified.load(pieces))
             .await
             .map_err(Setback::diverged)?;

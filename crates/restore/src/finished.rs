@@ -9,7 +9,7 @@ use kedge_store::{Cut, Disk, Draft, Head, Membership, Sealer, SegmentName};
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, Chain, Completeness, Endorsement, Evidence};
 
-use crate::opening::{Succession, endorsement};
+use crate::opening::{EpochPlan, endorsement};
 use crate::{Error, FirstSegment, Report, tail};
 
 /// The executor and the sealer both stand at the epoch's end.
@@ -54,17 +54,17 @@ impl Finished {
         membership: Membership,
         changes: Vec<Change>,
     ) -> Result<FirstSegment, Error> {
-        self.succeed_by(signer, self.succession(completeness, membership, changes))
+        self.succeed_by(signer, self.epoch_plan(completeness, membership, changes))
     }
 
     /// What [`Self::succeed`] would open with, for a caller that has more to say.
-    pub fn succession(
+    pub fn epoch_plan(
         &self,
         completeness: Completeness,
         membership: Membership,
         changes: Vec<Change>,
-    ) -> Succession {
-        Succession {
+    ) -> EpochPlan {
+        EpochPlan {
             completeness,
             operators_replaced: false,
             membership,
@@ -76,10 +76,10 @@ impl Finished {
     pub fn succeed_by(
         &mut self,
         signer: &Signer,
-        succession: Succession,
+        epoch_plan: EpochPlan,
     ) -> Result<FirstSegment, Error> {
         let last = self.sealer.open_part().head();
-        FirstSegment::after(&mut self.executor, last, signer, succession)
+        FirstSegment::after(&mut self.executor, last, signer, epoch_plan)
     }
 
     /// [`Self::store`], then [`Self::enter`].

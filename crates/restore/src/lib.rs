@@ -56,7 +56,7 @@ pub use held::Held;
 pub use identities::{Identity, identities};
 pub use inspect::{Gap, Inspection, Kinship, Reason, Reign, SnapshotVerdict, Verdict, inspect};
 pub use loss::Loss;
-pub use opening::{FirstSegment, Succession};
+pub use opening::{EpochPlan, FirstSegment};
 pub use own_log::{intact_log, own_log};
 pub use progress::{Phase, Progress, Reading};
 pub use report::{ChainFrom, Path, Rejected, Report, SnapshotUsed, Warning};

@@ -20,7 +20,7 @@ pub struct FirstSegment {
 
 /// What a recovery decides about the epoch that it opens.
 #[derive(Clone, Debug)]
-pub struct Succession {
+pub struct EpochPlan {
     pub completeness: Completeness,
     pub operators_replaced: bool,
     pub membership: Membership,
@@ -67,20 +67,20 @@ impl FirstSegment {
         executor: &mut Executor,
         parent: &Head,
         signer: &Signer,
-        succession: Succession,
+        epoch_plan: EpochPlan,
     ) -> Result<Self, Error> {
         let claims = Endorsement {
-            operators_replaced: succession.operators_replaced,
-            ..endorsement(parent, executor.state(), succession.completeness)
+            operators_replaced: epoch_plan.operators_replaced,
+            ..endorsement(parent, executor.state(), epoch_plan.completeness)
         };
         let link = Link::sign(&claims, &signer.key);
         let mut requests = vec![
             Request::Endorsement(link.clone()),
-            Request::Changes(succession.changes),
+            Request::Changes(epoch_plan.changes),
         ];
-        requests.extend(succession.evidence.into_iter().map(Request::Evidence));
+        requests.extend(epoch_plan.evidence.into_iter().map(Request::Evidence));
         let head = parent.next_epoch(executor.state().frontier(), signer.key.public(), link);
-        Self::sign(executor, signer, head, succession.membership, &requests)
+        Self::sign(executor, signer, head, epoch_plan.membership, &requests)
     }
 
     fn sign(

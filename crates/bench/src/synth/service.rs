@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kedge_books::{Change, Committed, Executor, Member, Request, Signer, Stamp, State};
-use kedge_restore::{FirstSegment, Succession};
+use kedge_restore::{EpochPlan, FirstSegment};
 use kedge_store::{Entry, EntryId, Index, Membership, Payload};
 use kedge_trust::leaf;
 use kedge_trust::merkle::{Frontier, Nodes};
@@ -143,14 +143,14 @@ impl<'a> Service<'a> {
 
     fn succeed(&mut self, end: &End) -> anyhow::Result<(Signer, FirstSegment)> {
         let signer = mint(self.signer.ledger, self.signer.epoch.next());
-        let succession = Succession {
+        let epoch_plan = EpochPlan {
             operators_replaced: false,
             completeness: Completeness::Quorum { disks: 1, of: 1 },
             membership: self.membership.clone(),
             changes: Vec::new(),
             evidence: vec![end.evidence],
         };
-        let opening = FirstSegment::after(&mut self.executor, &end.head, &signer, succession)?;
+        let opening = FirstSegment::after(&mut self.executor, &end.head, &signer, epoch_plan)?;
         Ok((signer, opening))
     }
 

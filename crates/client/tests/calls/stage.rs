@@ -10,7 +10,7 @@ use kedge_books::{Outcome, Payment, Principal, Reply, Request};
 use kedge_client::{Client, Settings};
 use kedge_node::api::query::{Answer, Query};
 use kedge_node::peer::Stream;
-use kedge_node::service::PeerStanding;
+use kedge_node::service::PeerKind;
 use kedge_node::service::{Acknowledgement, Readiness, Role, Service, Status};
 use kedge_node::tls::NodeKey;
 use kedge_node::{Refusal, api};
@@ -212,8 +212,8 @@ impl Service for Node {
 
     async fn committed_beyond(&self, _: Seqno) {}
 
-    fn peer_standing(&self, _: &Fingerprint) -> PeerStanding {
-        PeerStanding::Trusted
+    fn peer_kind(&self, _: &Fingerprint) -> PeerKind {
+        PeerKind::Trusted
     }
 
     /// Tells the peer which key it proved.

@@ -10,7 +10,7 @@ use kedge_books::{
     Batch, Change, Executor, Member, NewAccount, Payment, Request, Signer, State, parties,
 };
 use kedge_history::{History, Page, Vetted};
-use kedge_restore::{FirstSegment, Succession};
+use kedge_restore::{EpochPlan, FirstSegment};
 use kedge_store::{
     Archive, Cut, Disk, DiskFile, Entry, EntryId, FileSource, Index, Membership, MemoryDisk,
     OpenPart, Payload, Sealed, Sealer, write_atomic,
@@ -108,7 +108,7 @@ impl Writer {
         );
         self.note(cut);
         self.executor.begin_epoch();
-        let succession = Succession {
+        let epoch_plan = EpochPlan {
             operators_replaced: false,
             completeness: Completeness::Quorum { disks: 1, of: 1 },
             membership: membership(),
@@ -116,7 +116,7 @@ impl Writer {
             evidence: std::mem::take(&mut self.unrecorded),
         };
         let opening =
-            FirstSegment::after(&mut self.executor, &parent, &signer(epoch), succession).unwrap();
+            FirstSegment::after(&mut self.executor, &parent, &signer(epoch), epoch_plan).unwrap();
         self.sealer.begin_epoch(opening.head.clone());
         opening
     }

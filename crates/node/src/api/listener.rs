@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::connection::Connection;
-use super::service::{PeerStanding, Service};
+use super::service::{PeerKind, Service};
 use super::shares::Shares;
 use super::strangers::{Place, Strangers};
 use super::{Api, http1, http2, routes};
@@ -117,13 +117,13 @@ impl Listener {
         let service = &self.api.service;
         stream.get_mut().0.read_ahead();
         let serving = service.serve_peer(key, Box::new(stream));
-        let _socket = match service.peer_standing(&key) {
-            PeerStanding::Trusted => None,
-            PeerStanding::Mirror(name) => {
+        let _socket = match service.peer_kind(&key) {
+            PeerKind::Trusted => None,
+            PeerKind::Mirror(name) => {
                 let socket = self.sockets.take(Some(Principal::Mirror(name)), 1);
                 Some(socket.ok_or_else(over_share)?)
             }
-            PeerStanding::Unknown => {
+            PeerKind::Unknown => {
                 let place = self.move_to_unlisted(handshake, from).await;
                 return place.hold(serving).await.ok_or_else(displaced);
             }

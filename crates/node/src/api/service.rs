@@ -12,7 +12,7 @@ pub use crate::protocol::Acknowledgement;
 
 /// What a node takes the other end of a peer connection for. It decides what the connection counts
 /// against, and grants nothing.
-pub enum PeerStanding {
+pub enum PeerKind {
     /// A replica or the operator, which the node must never turn away for lack of room.
     Trusted,
     Mirror(String),
@@ -73,7 +73,7 @@ pub trait Service: Send + Sync + 'static {
     /// Returns once this node has committed a transaction after `seqno`, or has closed.
     async fn committed_beyond(&self, seqno: Seqno);
 
-    fn peer_standing(&self, key: &Fingerprint) -> PeerStanding;
+    fn peer_kind(&self, key: &Fingerprint) -> PeerKind;
 
     /// Serves a node-to-node connection, whose other end proved that it holds `key`, to its end.
     async fn serve_peer(&self, key: Fingerprint, stream: Stream);

@@ -232,16 +232,16 @@ impl<'a> Attempt<'a> {
         is_stuck: impl Fn(&BTreeSet<ReplicaId>) -> bool,
         work: impl Future<Output = Result<T, Refusal>>,
     ) -> Result<T, Setback> {
-        let (patience, began) = (STALL_TIMEOUT * (1 << self.stalls), Instant::now());
+        let (stall_timeout, began) = (STALL_TIMEOUT * (1 << self.stalls), Instant::now());
         let has_stalled = || {
-            let live = self.contacts.live(patience);
+            let live = self.contacts.live(stall_timeout);
             self.stalls < MOST_STALLS
                 && is_stuck(&live)
                 && fenced.could_do_with(&live)
                 && are_enough(members, |id| live.contains(id))
         };
         let stall = async {
-            while began.elapsed() < patience || !has_stalled() {
+            while began.elapsed() < stall_timeout || !has_stalled() {
                 sleep(WATCH_INTERVAL / 4).await;
             }
         };

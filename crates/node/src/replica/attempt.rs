@@ -17,7 +17,7 @@ use tokio::time::sleep;
 use super::Replica;
 use super::job::{Handover, SupervisorJob};
 use super::steps::{admit, change_fence, interrupted};
-use super::{chosen_log, key, succession};
+use super::{chosen_log, key, minting};
 use crate::Refusal;
 use crate::host::Host;
 use crate::protocol::steps::{Install, LogEnd, Mint, Open, Prepared, RaiseFence};
@@ -154,7 +154,7 @@ impl Attempt {
             let approval =
                 this.approval_for((&restored.finished, restored.log.1), &step, &operators)?;
             step.changes.extend(approval);
-            succession::mint(
+            minting::mint(
                 &this.host,
                 &mut restored.finished,
                 &restored.log,
@@ -181,7 +181,7 @@ impl Attempt {
         let installing = self.with_restored(&replica.host, step.ballot, move |restored| {
             let RestoredLog { finished, log, .. } = restored;
             finished.draft = draft.and_then(Result::ok).flatten();
-            let (chain, signature) = succession::install(&host, finished, log, &minted)?;
+            let (chain, signature) = minting::install(&host, finished, log, &minted)?;
             Ok(((minted.opening, chain), signature))
         });
         let (installed, signature) = installing.await?;
@@ -212,7 +212,7 @@ impl Attempt {
         let installed =
             (ended.installed).filter(|(opening, _)| opening.head.key == successor.key());
         let enter = |((opening, chain), restored): (_, RestoredLog)| {
-            succession::enter(restored.finished, chain, &opening)
+            minting::enter(restored.finished, chain, &opening)
         };
         replica.release();
         replica.import.lock().take();

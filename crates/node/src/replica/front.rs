@@ -14,7 +14,7 @@ use crate::engine::Engine;
 use crate::follow;
 use crate::peer::{self, Stream};
 use crate::protocol;
-use crate::service::{Acknowledgement, PeerStanding, Progress, Readiness, Role, Service, Status};
+use crate::service::{Acknowledgement, PeerKind, Progress, Readiness, Role, Service, Status};
 use crate::tasks::offload;
 
 impl query::ReadState for Engine {
@@ -194,11 +194,11 @@ impl Service for Replica {
         }
     }
 
-    fn peer_standing(&self, key: &Fingerprint) -> PeerStanding {
+    fn peer_kind(&self, key: &Fingerprint) -> PeerKind {
         match self.principal(key) {
-            Ok(Some(Principal::Mirror(name))) => PeerStanding::Mirror(name),
-            _ if self.file_reader(*key).is_some() || self.is_operator(key) => PeerStanding::Trusted,
-            _ => PeerStanding::Unknown,
+            Ok(Some(Principal::Mirror(name))) => PeerKind::Mirror(name),
+            _ if self.file_reader(*key).is_some() || self.is_operator(key) => PeerKind::Trusted,
+            _ => PeerKind::Unknown,
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kedge_books::{Change, Directory, Member, Principal, Signer};
-use kedge_restore::{Finished, FirstSegment, Installed, Succession};
+use kedge_restore::{EpochPlan, Finished, FirstSegment, Installed};
 use kedge_store::Membership;
 use kedge_trust::{
     Anchor, Chain, Completeness, Epoch, Fingerprint, Format, Hash, Lineage, LineageRecords, Link,
@@ -113,11 +113,11 @@ pub fn mint(
     if finished.executor.committed().format() >= Format::V2 {
         changes.extend(changes_between(directory.lineage(), &records));
     }
-    let succession = Succession {
+    let epoch_plan = EpochPlan {
         operators_replaced: operators.are_replaced,
-        ..finished.succession(step.completeness, Membership::of(step.replicas), changes)
+        ..finished.epoch_plan(step.completeness, Membership::of(step.replicas), changes)
     };
-    let opening = finished.succeed_by(&signer, succession)?;
+    let opening = finished.succeed_by(&signer, epoch_plan)?;
     host.setup.vault.put(&signer.key)?;
     let (successor, minter) = (signer.key.anchor_naming(&roster, epoch), host.setup.key);
     let installation = installation(&successor, &opening, *log, minter);
