@@ -51,8 +51,7 @@ pub struct Report {
     banks_followed: bool,
     longest_silence_seconds: f64,
     command_seconds: f64,
-    /// Seconds from the first payment until that second of the run from which every later one
-    /// carried 95% of the rate.
+    /// Seconds from the first payment to the start of the first second that carried 95% of the rate.
     full_rate_after_seconds: f64,
     payments_audited: u64,
     timeline: Vec<Figures>,
@@ -109,13 +108,10 @@ impl Arguments {
         let since_due = |at: Instant| at.saturating_duration_since(due).as_secs_f64();
         let mut timeline = tally.timeline();
         timeline.truncate((stopped - started).as_secs() as usize);
-        let is_slow =
-            |second: &Figures| second.payments_per_second * 20 < u64::from(self.traffic.rate) * 19;
-        let slow_seconds = timeline
-            .iter()
-            .rposition(is_slow)
-            .map_or(0, |last| last + 1);
-        let at_full_rate = started + Duration::from_secs(slow_seconds as u64);
+let is_full = |second: &Figures| second.payments_per_second * 20 >= u64::from(self.traffic.rate) * 19;
+let resumed = (tally.resumed - started).as_secs() as usize;
+let slow = timeline.iter().skip(resumed).take_while(|second| !is_full(second));
+let at_full_rate = started + Duration::from_secs((resumed + slow.count()) as u64);
         Ok(Report {
             first_payment_seconds: since_due(tally.resumed),
             every_bank_seconds: since_due(tally.all_resumed()),
