@@ -108,10 +108,14 @@ impl Arguments {
         let since_due = |at: Instant| at.saturating_duration_since(due).as_secs_f64();
         let mut timeline = tally.timeline();
         timeline.truncate((stopped - started).as_secs() as usize);
-let is_full = |second: &Figures| second.payments_per_second * 20 >= u64::from(self.traffic.rate) * 19;
-let resumed = (tally.resumed - started).as_secs() as usize;
-let slow = timeline.iter().skip(resumed).take_while(|second| !is_full(second));
-let at_full_rate = started + Duration::from_secs((resumed + slow.count()) as u64);
+        let is_full =
+            |second: &Figures| second.payments_per_second * 20 >= u64::from(self.traffic.rate) * 19;
+        let resumed = (tally.resumed - started).as_secs() as usize;
+        let slow = timeline
+            .iter()
+            .skip(resumed)
+            .take_while(|second| !is_full(second));
+        let at_full_rate = started + Duration::from_secs((resumed + slow.count()) as u64);
         Ok(Report {
             first_payment_seconds: since_due(tally.resumed),
             every_bank_seconds: since_due(tally.all_resumed()),
