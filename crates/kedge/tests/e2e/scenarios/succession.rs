@@ -261,7 +261,7 @@ fn nobody_follows_a_drill_and_the_replicas_left_behind_point_to_the_new_ones() {
             .with("--url", &practice.url)
             .with("--identity", &copy);
         assert_eq!(follow.refused().code, "succession_invalid");
-        assert_eq!(anchor_in(&copy), held);
+        assert_eq!(anchor_in(&copy), anchor_in(&cluster.identity()));
     }));
     running.kill().and_then(|()| running.wait()).unwrap();
     outcome.unwrap();
