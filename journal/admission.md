@@ -38,3 +38,19 @@ Looking the key up for each request is not enough, because a follower's director
 
 - A URL library in the client rewrote the path of an account named `..`, even when percent-encoded. The client uses hyper directly.
 - A 403 after a 504 looks like a definite refusal, and is not: the first attempt may have paid before the key was revoked. The client reports the outcome as unknown.
+
+## Callers who never read, and sockets that never speak
+
+Shares were taken in the handlers, so they missed whatever came before or after one: 8,000 requests with a window of 0 held
+9 MB a connection for a caller with no certificate. Now the connection takes a request's room on arrival, and the reply's
+bytes own it until they have left.
+
+- hyper's HTTP/2 server cannot refuse a stream except by a reply, which itself waits for the window. So the node uses `h2`
+  directly, which also gave `100 Continue`.
+- `h2` decodes all that it can read before it hands over one request, and HPACK lets one byte name a header. Reading is
+  therefore paced, 16 KiB at a time.
+- The first test run tripped an assertion in `h2`, which loses count of a stream that is let go while its reply waits. Such a
+  stream is now kept until the reply has gone.
+- The bound on handshakes was 4,096 whatever the limit on descriptors. Every bound now follows from that limit, and a
+  newcomer waits until the socket that it displaced has closed. With a limit of 64 and 400 idle sockets against each of three
+  replicas, none held more than 54 descriptors, and payments and a recovery went through.

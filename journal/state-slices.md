@@ -45,3 +45,21 @@ Every replica must seal the same bytes, so the cursor and the table must be reco
   2 to 9 times as much as those without. Even 200 accounts, whose slices are 24 KB, went from 7 to
   15 ms in one run and to 5.6 in another. At 10 million accounts the least disturbed run was 1.6 ms
   above the run before it, so a small cost is not ruled out: a seal now syncs 1.2 MB more beside the log.
+
+## The spoilt comparison
+
+A later one on a quiet machine is in `docs/performance/snapshots.md`.
+
+These are milliseconds in three alternating runs of
+`kedge bench payments --batch 1 --seconds 21` at 30,000 a second, against a build that writes no slices,
+on 16 cores for each cluster. The runs with slices waited 168, 101 and 36 core-seconds for the host's
+processors, and those without about 19 each.
+
+| accounts | replicas | traffic | without slices | with slices |
+| --- | --- | --- | --- | --- |
+| 200 | 3 | Zipf | 7.0, 11.5, 7.2 | 15.0, 9.0, 5.6 |
+| 200 | 3 | uniform | 7.0, 8.5, 7.4 | 15.0, 8.7, 5.9 |
+| 10 million | 3 | Zipf | 8.3, 6.7, 6.6 | 13.6, 15.3, 8.2 |
+| 10 million | 3 | uniform | 8.5, 6.6, 7.1 | 16.5, 14.9, 8.7 |
+| 50 million | 1 | Zipf | 4.6, 6.9, 4.1 | 5.5, 5.2, 9.6 |
+| 50 million | 1 | uniform | 4.5, 6.9, 4.0 | 4.2, 5.1, 9.6 |
