@@ -88,8 +88,39 @@ changes of names, and no write is torn. Those cases stay with the simulation's d
 
 ## The runs at the design load
 
-The runs on the final code are in [the promises](../docs/promises.md#what-the-checker-measured). Before
-them, on the same ten machines:
+The newest run is in [the promises](../docs/promises.md#what-the-checker-measured). These were the last
+before release 0.1.0.
+
+Each run had seven replicas and an archive. 56 payers offered 33,000 payments a second, and each node
+had a reader that gave up after 1.5 s. All 18 checks ran and held in each run. On one machine the
+command is `checker/check run`, the disks are in memory, and each disaster also counts as a fault.
+
+| where | commit | mirrors | faults survived | power losses | recoveries (killed and repeated) | payments acknowledged | a second: mean, upper quartile | lost |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| ten virtual machines: 4 cores a replica, 2 a mirror, 8 for the clients and S3 | `18ef9dc` | 2 | 23 | 10 of all replicas | 10 (5) | 3,080,855 | 23,164, 30,965 | 0 |
+| one with 8 cores: `--recoveries 16 --faults 24 --seed 501` | `b90e8a0` | 2 | 46 | 30 of some or all | 16 (4) | 2,654,647 | 16,909, 28,059 | 0 |
+| one with 8 cores: `--recoveries 4 --faults 40 --seed 502 --mirrors 16 --only cut_off_mirror spoil_mirror strand_leader cut_off_replica` | `b90e8a0` | 16 | 45 | 13 of some or all | 4 (2) | 4,448,157 | 22,353, 28,725 | 0 |
+| one with 8 cores: `--recoveries 16 --faults 24 --seed 201 --mirrors 16` | `e492bc8` | 16 | 46 | 33 of some or all | 16 (3) | 4,214,000 | 17,413, 28,560 | 0 |
+| one with 6 cores: `--recoveries 16 --faults 23 --seed 202 --disk-budget 20MB` | `e492bc8` | 2 | 44 | 31 of some or all | 16 (3) | 3,771,671 | 15,087, 28,778 | 0 |
+| one with 8 cores: `--recoveries 6 --faults 45 --seed 203 --mirrors 16 --only cut_off_mirror spoil_mirror strand_leader partition_at_random storm` | `e492bc8` | 16 | 69 | 48 of some or all | 6 (0) | 6,104,657 | 20,015, 29,392 | 0 |
+
+The rates count every second of the run, outages too. A power loss drops unsynced writes, and two of
+those on the ten machines struck in the middle of a recovery. Those machines also had partitions
+(one-way too), cut-off mirrors, a lossy network, a paused leader, slow and full disks, clocks that
+jumped ten years in both directions, tampered snapshots, and three disks emptied or rolled back at
+once. One replica was wiped, service key included, and installed again; no machine was destroyed. That
+run had two and a quarter minutes of load.
+
+In the two runs on `b90e8a0`, each mirror also had a second reader that waited 4 s, long enough for a
+cut-off mirror to refuse. Mirrors answered 31,558 reads in those runs, all rightly. Readers sent 28
+reads to mirrors that were cut off: 13 got a 503, 6 the right answer once the partition was over, and
+9 no answer.
+
+On `18ef9dc`, seeds 0 to 9,999 of [the simulation](../docs/internals/simulation.md) all passed, with
+173,716 faults, 10,879 recoveries and 5,573,340 acknowledged payments. On `e492bc8`, seeds 10,000 to
+12,999 all passed.
+
+Before those, on the same ten machines:
 
 | commit | faults | payments acknowledged | verdict |
 | --- | --- | --- | --- |
@@ -105,8 +136,22 @@ core, so there are now three.
 
 ## Planted bugs
 
-The results are in [the promises](../docs/promises.md#what-the-checker-measured). Each was a line or
-two in a scratch copy:
+These were planted before release 0.1.0.
+The checker is itself tested with bugs planted in a copy of the program. It caught each in its first
+run. The rows marked † were run before it had bulk payers.
+
+| planted bug | reported by |
+| --- | --- |
+| the leader acknowledges before a majority has the block | `survival` (400 of 472,967 lost), `order`, `conflicts` and the reads |
+| `fdatasync` does nothing, everywhere or only on the open segment | `progress`: after the power losses the replicas find damage and stay closed |
+| `fsync` and `fdatasync` do nothing (one power loss, on separate machines) † | `survival` (6,739 of 61,560 lost), `order`, `receipts` and others |
+| a leader answers reads without confirming that it still leads † | all three read checks |
+| a follower answers reads from what it has † | all three read checks |
+| a mirror answers when it cannot get a commit point † | `mirror-reads`, `cut-off-reads` |
+| the order of a chain's links is not checked | `chains` |
+| the signature on the anchor's link is not checked | `chains` |
+
+Each was a line or two in a scratch copy:
 
 | bug | change |
 | --- | --- |
@@ -139,3 +184,45 @@ mirrors got 20 reads and answered none during the cut. So that answer had never 
 | Leave the reader as it was, and give each mirror a second that waits 4 s (17835e8, kept) | The old reads are all still made. Of 28 reads sent to cut-off mirrors in two runs, 19 were answered and judged |
 
 The planted bug was not run again against the third.
+
+## Waves, outcasts, following and the loss of every disk
+
+Release 0.1.0 passed the checker, yet lost history when disks were replaced in waves, and gave rights
+back to revoked keys and removed replicas. The checker emptied only one minority at a time, always beside
+a whole archive, added each removed replica again at once, and revoked nothing. Each new check was run
+against that release, with `--no-archive --no-follow`, on a machine with a load of 100 to 300.
+
+| check | what 0.1.0 did |
+| --- | --- |
+| `history` | After one round of waves, no replica had the segment with seqno 1 (`--rate 400 --bulk-rate 0 --snapshot-every 20 --mirrors 0`, after a minute of other faults) |
+| `outcasts`, keys | The revoked operator's key recovered the service, and the new one then got `not_admitted` |
+| `outcasts`, replicas | The removed replica was listed, voted, served and held the new service key, after both recoveries |
+
+Wrong guess: that more load would show the waves' loss sooner. At 13,000 payments a second and a snapshot
+every 200, the first round came too early to lose anything. In another run the old release's reads timed out
+for two minutes, so the check failed, but a look at the disks found the segments there. Only the run above
+is evidence of a loss. It takes many small segments that were sealed before the first wave.
+
+The archive's folder is covered with an empty one during the waves, or it would serve what the replicas lost.
+
+An accepted loss reuses seqnos, and the judge rests on there being one ledger.
+
+| option | why not |
+| --- | --- |
+| lose every disk in mid-run, and excuse what lies beyond the loss | every check needs an exception, and each could hide a real fault |
+| lose them just before the ledger is collected | the ledger would come from the archive, and hide whatever the replicas had lost |
+| **collect first, then pay slowly for 20 s and lose them** | chosen. The whole ledger is read again and compared with the one collected. It does not test that disaster at full load |
+
+The banks follow with `kedge follow`, not with the Python client, because the payers must record each single
+attempt, and must keep hearing nodes under retired identities.
+
+What these runs found:
+
+- **A lossless recovery that sent every bank to the telephone.** The command died after publishing, and all
+  nodes lost power. Replicas that had not stored the succession then served their lineage without it, and
+  `kedge follow` took that as final.
+- **A mirror that stayed closed for good.** Removed replicas that had missed their removal ran on at its
+  configured addresses, and refused it as a stranger. It moved on from a busy node, but never from that refusal.
+- **Two waits.** `kedge follow` took 26 s to stop while one URL was a removed replica's. Once, after a total
+  restart, both mirrors took 15 s to reopen.
+- **A race in the checker.** The first fault could come while the clients were still opening their accounts.
