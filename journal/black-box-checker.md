@@ -225,4 +225,8 @@ What these runs found:
   configured addresses, and refused it as a stranger. It moved on from a busy node, but never from that refusal.
 - **Two waits.** `kedge follow` took 26 s to stop while one URL was a removed replica's. Once, after a total
   restart, both mirrors took 15 s to reopen.
+- **A removed replica that blocks an accepted loss.** One that runs on, is still in `operator.toml` and
+  missed a later rotation turns the new key away, so the recovery says `not_admitted` and offers no loss.
+  That is safe and documented, and the runbook has its table deleted, which the checker now does first. But the
+  message advises giving that replica the key, not deleting its table.
 - **A race in the checker.** The first fault could come while the clients were still opening their accounts.

@@ -84,6 +84,7 @@ class Disasters:
     def too_few_disks(self) -> None:
         """A majority of disks is away, and then one of those turns up, as it was."""
         self._stage.crash(self._cluster.nodes)
+        self._cluster.forget_former_replicas()
         found, *lost = self._stage.some_replicas(self._cluster.minority + 1)
         self._stage.back_up(found)
         for node in (found, *lost):
