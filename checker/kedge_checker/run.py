@@ -11,7 +11,7 @@ from pathlib import Path
 
 from kedge import KedgeError
 from kedge_checker.clients.collect import collect
-from kedge_checker.faults import episodes, volumes
+from kedge_checker.faults import episodes, tampering, volumes
 from kedge_checker.faults.cluster import ARCHIVE, Cluster, names
 from kedge_checker.faults.disasters import Disasters
 from kedge_checker.faults.drills import drill
@@ -66,7 +66,9 @@ def run(plan: Plan, no_sandbox: str | None) -> None:
             _strike_under_load(plan, stage)
             collected = collect(cluster.site, plan.directory, program)
             program.must("cluster", "down", "--dir", home)
-            drill(program, rng.choice(cluster.replicas).data, cluster.sources(), record)
+            # A replica that has only just joined has no snapshot to tamper with.
+            disks = [node.data for node in cluster.replicas if tampering.snapshots(node.data)]
+            drill(program, rng.choice(disks), cluster.sources(), record)
             if plan.archive and collected:
                 lose_every_disk(stage, collected)
     except (Stalled, KedgeError) as stall:
