@@ -35,7 +35,9 @@ At first each replica took the next free range. On separate machines, 204 GB was
 used 0.4 to 2.1 cores each. Neighbouring segments lay on the same three or four of the store's twelve machines, which gave about 550 MB/s in all. And reading stopped at the end of
 each range, so only two or three replicas were reading at a time. The figures above are of that version.
 
-Now the replicas start a seventh of the ledger apart, and read ahead across ranges.
+Now the replicas start a seventh of the ledger apart, and read ahead across ranges. On the same machines the first payment then came after 206 s (one run),
+against 546 to 593 s undivided in 0.1.0. That is under three times as quick, from seven times the readers: together they drew about 1.1 GB/s from the store.
+Whether the store or the replicas set that rate was not measured.
 
 ## What it does not do
 
