@@ -143,6 +143,9 @@ impl Chaos {
         tracing::info!("{:?}: the faults end", self.world.now);
         self.world.mend();
         self.world.run_for(SECOND);
+        self.world.expect("the planned stops end", |world| {
+            !world.machines.iter().any(|machine| machine.is_stopping())
+        });
         self.world.mend();
         let lacks_disks = !self.losses.is_empty() || self.latecomers.leave_too_few(&self.world);
         let world = &mut self.world;

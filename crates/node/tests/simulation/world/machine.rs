@@ -60,6 +60,7 @@ struct Running {
     exit: Task<Option<Refusal>>,
     /// For how long it has been paused, if it is.
     paused: Option<Duration>,
+    is_stopping: bool,
     process: Process,
 }
 
@@ -116,6 +117,7 @@ impl Machine {
             replica,
             exit: process.spawn(async move { Some(failing.failed().await) }),
             paused: None,
+            is_stopping: false,
             process,
         });
     }
@@ -208,6 +210,7 @@ impl Machine {
     pub fn stop(&mut self) {
         if let Some(running) = &mut self.running {
             let replica = running.replica.clone();
+            running.is_stopping = true;
             running.exit = running.process.spawn(async move {
                 replica.hand_over().await;
                 replica.shutdown().await;
@@ -283,6 +286,10 @@ impl Machine {
 
     pub fn is_running(&self) -> bool {
         self.running.is_some()
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        matches!(&self.running, Some(running) if running.is_stopping)
     }
 
     pub fn status(&self) -> Option<Status> {
