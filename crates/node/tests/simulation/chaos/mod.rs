@@ -143,9 +143,10 @@ impl Chaos {
         tracing::info!("{:?}: the faults end", self.world.now);
         self.world.mend();
         self.world.run_for(SECOND);
-        self.world.expect("the planned stops end", |world| {
+        let have_stopped = self.world.run_until(4 * SECOND, |world| {
             !world.machines.iter().any(|machine| machine.is_stopping())
         });
+        assert!(have_stopped, "a stop hangs\n{}", self.world.describe());
         self.world.mend();
         let lacks_disks = !self.losses.is_empty() || self.latecomers.leave_too_few(&self.world);
         let world = &mut self.world;
