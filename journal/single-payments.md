@@ -25,6 +25,24 @@ That leaves a few requests in a call. It is always on, since a lone request does
 Spreading is off by default: it adds 2.6 ms here, for nothing while the leader has cores. The batcher cannot be a
 default, because a program that must survive its own crash has to number its requests itself.
 
+## On separate machines
+
+Seven machines of 4 cores, 10 million accounts, runs of 15 s on three sets of machines.
+
+| design | p99 in ms |
+| --- | --- |
+| every payment to the leader | 129, 432, 250 |
+| the batcher alone | 17.5, 20.1, 20.4 |
+| spreading alone | 42, 47, 34 |
+| both | 74, 30, 30 |
+| mixed batches, to the leader | 41, 35, 40 |
+| mixed batches, spread (one run) | 52 |
+
+The order of the two is the opposite of what the leader's cores had suggested on one machine. Spreading adds a hop, and the
+tunnels between these machines use their cores; the batcher removes requests instead of moving them. Over ten minutes
+[the worst runs were worse](../docs/performance/payments.md#separate-machines) than these short ones, and no run met 20 ms. The tail
+was not profiled there.
+
 ## Feeds
 
 A feed that asks again as soon as it is answered costs a confirmation by a majority each time. On the busy machine

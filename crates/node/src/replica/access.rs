@@ -48,7 +48,7 @@ impl Replica {
         let message = format!(
             "{} does not know key {key} in that role; use the current key. If that is the \
              operator's and this replica missed its change, put the certificate in the replica's \
-             operator.pem and restart it",
+             operator.pem and restart it. If it was removed, delete its table from operator.toml",
             self.host.setup.name
         );
         Refusal::new(Code::NotAdmitted, message)
