@@ -105,6 +105,28 @@ Releasing together cost mixed traffic 2 ms at the median, where a bank sends too
 
 The goal of 20 ms is still far off for single payments there. The leader goes on sending more packets than replies would need if they were gathered well, probably because a thread that keeps up with the commit has only one reply ready at a time. A timer on the server would cure that, and cost every quick network a millisecond of a budget of ten. It was not built. Nagle's algorithm was ruled out without a trial, for its 40 ms stalls with delayed acknowledgements.
 
+## Slower than 0.1.0
+
+On 10 million accounts the program measured slower than release 0.1.0, at peak and at 30,000 single payments a second. Three suspects got a switch in a scratch build of 7949eb8: the worker that indexes accounts, the other maintenance workers, and the sequencer's wait for Raft to append each block. The rows ran in this order, within eight minutes on one fresh machine. Each is one peak run of 4 s and then one run of single payments of 6 s, and all passed their audit.
+
+| program | peak, payments a second | single payments | cores busy on a follower, single payments |
+| --- | --- | --- | --- |
+| 0.1.0 | 1,090,000 | 4.4 / 7.3 | |
+| unchanged | 334,000 | 5.4 / 236.5 | 0.80 to 0.88 |
+| no index | 358,000 | 4.4 / 8.8 | 0.51 to 0.55 |
+| 0.1.0 | 344,000 | 4.6 / 8.5 | |
+| no index, no maintenance, no wait for Raft (busy host) | 389,000 | 8.4 / 15.9 | 0.61 to 0.64 |
+| the index rests between stretches (busy host) | 635,000 | 12.5 / 30.6 | 0.82 to 0.86 |
+| 0.1.0 (busy host) | 842,000 | 12.7 / 24.2 | |
+
+The machine's cores waited for their host's 2 s in all in the first row, 28 s over the next two, 3 s in the fourth, 221 s over the next two and 109 s in the last. So the last three rows say little.
+
+**The peak is not explained.** The guess was the index, but the peak stayed low without it, and without all three suspects. 0.1.0 fell just as low in between, so the machine alone moves the peak threefold. In the three slow runs of the newer program a follower kept under 0.9 cores busy, against 1.8 at 635,000, which suggests a wait for the disk that all seven share. The disk itself was not measured. The newer program never had the first turn on a fresh machine, which is the next thing to try.
+
+**The index is the likeliest cause of the latency.** It costs a follower about 0.3 cores in these stretches, which follow the opening of 10 million accounts at once, and without it the latency was that of 0.1.0. That rests on one pair of runs, each just after a slow peak run, and the one with the index answered 32,600 a second, so it began with a backlog. The worker does not rest while it follows the ledger. Letting it rest was tried only on the busy host, where it showed no gain and used as much CPU, so it was not kept.
+
+Not tried: the root for each block's checkpoint, and the salts.
+
 ## Measuring
 
 - The async timer rounds to a millisecond, so the open loop is paced by a thread that sleeps.
