@@ -6,9 +6,9 @@
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 
-pub use kedge_node::Refusal;
 use kedge_node::config::ConfigError;
-use kedge_node::tls::KeyError;
+use kedge_peer::tls::KeyError;
+pub use kedge_protocol::Refusal;
 use kedge_trust::Code;
 use serde::Serialize;
 use serde_json::json;

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
+use kedge_api::query::{HistoryQuery, Query};
 use kedge_books::{Batch, Change, Member, NewAccount, Payment, Principal, Request, Signer};
 use kedge_mirror::wire;
-use kedge_node::api::query::{HistoryQuery, Query};
-use kedge_node::peer;
-use kedge_node::protocol::{self, Append, Call, ServiceCall, Submit, Vote, steps::Look};
-use kedge_node::rules::clearance::Candidacy;
+use kedge_peer as peer;
+use kedge_protocol::{self as protocol, Append, Call, ServiceCall, Submit, Vote, steps::Look};
 use kedge_restore::{FirstSegment, Report};
+use kedge_rules::clearance::Candidacy;
 use kedge_store::ReplicaId;
 use kedge_trust::{Epoch, Fingerprint, LedgerId, Seqno, ServiceKey, Term};
 use serde::Serialize;

@@ -9,10 +9,10 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kedge_api::query::ReadState;
 use kedge_books::{Block, Directory, Executor, Member, State, View};
-use kedge_node::api::query::ReadState;
-use kedge_node::rules::rights::OwnDirectory;
-use kedge_node::tasks::offload;
+use kedge_rules::rights::OwnDirectory;
+use kedge_tasks::offload;
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Epoch, Format, Seqno};
 use parking_lot::{RwLock, RwLockWriteGuard};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Executor;
-use kedge_node::follow::Successor;
+use kedge_follow::Successor;
 use kedge_trust::Seqno;
 use parking_lot::RwLock;
 use tokio::time::sleep;

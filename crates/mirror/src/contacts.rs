@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kedge_books::Member;
-use kedge_node::tasks::offload;
 use kedge_store::{Disk, read_note, write_note};
+use kedge_tasks::offload;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 

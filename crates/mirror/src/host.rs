@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::{Directory, Member};
-use kedge_node::Refusal;
-use kedge_node::peer::{self, Stream};
+use kedge_peer::{self as peer, Stream};
+use kedge_protocol::Refusal;
 use kedge_trust::{Fingerprint, Seqno};
 use tokio::time::timeout;
 

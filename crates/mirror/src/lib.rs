@@ -35,10 +35,10 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use kedge_books::{Directory, Member, Principal};
-use kedge_node::Refusal;
-use kedge_node::peer::{AddressBook, Network};
-use kedge_node::tasks::Batched;
+use kedge_peer::{AddressBook, Network};
+use kedge_protocol::Refusal;
 use kedge_store::Disk;
+use kedge_tasks::Batched;
 use kedge_trust::{Anchor, Fingerprint, Seqno};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};

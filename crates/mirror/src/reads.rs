@@ -8,11 +8,11 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
+use kedge_api::query::{Answer, Query, from_state};
+use kedge_api::service::{Acknowledgement, PeerKind, Progress, Readiness, Role, Service, Status};
 use kedge_books::{Principal, Request};
-use kedge_node::Refusal;
-use kedge_node::api::query::{Answer, Query, from_state};
-use kedge_node::peer::Stream;
-use kedge_node::service::{Acknowledgement, PeerKind, Progress, Readiness, Role, Service, Status};
+use kedge_peer::Stream;
+use kedge_protocol::Refusal;
 use kedge_trust::{Code, Fingerprint, Seqno};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -209,8 +209,8 @@ impl Service for Mirror {
         match kedge_trust::links_between(&links, from, anchor) {
             Some(links) => Some(applied.directory.lineage().lineage(anchor, links))
                 .filter(|lineage| !lineage.lacks_last_succession())
-                .ok_or_else(kedge_node::service::no_succession_yet),
-            None => Err(kedge_node::service::no_ancestor(from, own)),
+                .ok_or_else(kedge_api::service::no_succession_yet),
+            None => Err(kedge_api::service::no_ancestor(from, own)),
         }
     }
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::{Executor, Member, State};
-use kedge_node::Refusal;
-use kedge_node::tasks::offload;
+use kedge_protocol::Refusal;
+use kedge_tasks::offload;
 use kedge_trust::{Receipt, Seqno};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;

@@ -4,8 +4,8 @@
 
 use std::sync::Arc;
 
-use kedge_node::tasks::offload;
 use kedge_store::{Disk, read_note, write_note};
+use kedge_tasks::offload;
 use kedge_trust::{Checkpoint, Fingerprint, Roster};
 use serde::{Deserialize, Serialize};
 

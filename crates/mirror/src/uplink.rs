@@ -9,10 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use kedge_api::query::{Answer, Query};
 use kedge_books::{Member, Principal};
-use kedge_node::Refusal;
-use kedge_node::api::query::{Answer, Query};
-use kedge_node::peer::{CallError, Dialer, Network, Race, Stream};
+use kedge_peer::{CallError, Dialer, Network, Race, Stream};
+use kedge_protocol::Refusal;
 use kedge_trust::{Code, Fingerprint, Seqno};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};

@@ -10,10 +10,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
+use kedge_api::query::{Answer, Query};
 use kedge_books::{Member, Principal};
-use kedge_node::Refusal;
-use kedge_node::api::query::{Answer, Query};
-use kedge_node::peer::{Limits, Network, Stream};
+use kedge_peer::{Limits, Network, Stream};
+use kedge_protocol::Refusal;
 use kedge_trust::{Fingerprint, Seqno};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -39,7 +39,7 @@ pub const SILENCE: Duration = Duration::from_secs(10);
 /// The first message of a stream. `insist` says that no other node would do.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum StreamPurpose {
-    /// [`Call`]s follow, in the framing of [`kedge_node::peer`].
+    /// [`Call`]s follow, in the framing of [`kedge_peer`].
     Calls,
     /// [`Ask`]s follow, answered by [`Give`]s.
     Pieces { identity: Fingerprint, insist: bool },
@@ -275,7 +275,7 @@ async fn read_exactly(from: &mut (impl AsyncRead + Unpin), size: usize) -> io::R
 
 #[cfg(test)]
 mod tests {
-    use kedge_node::{peer, protocol};
+    use {kedge_peer as peer, kedge_protocol as protocol};
 
     use super::*;
 

@@ -1,7 +1,7 @@
 use kedge_books::Member;
 use kedge_client::Error;
-use kedge_node::peer::Network;
-use kedge_node::tls::TlsNetwork;
+use kedge_peer::Network;
+use kedge_peer::tls::TlsNetwork;
 use tokio::io::AsyncReadExt;
 
 use crate::stage::{Stage, impatient, new_key, payments, until};

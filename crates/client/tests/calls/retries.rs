@@ -1,5 +1,5 @@
 use kedge_client::Error;
-use kedge_node::Refusal;
+use kedge_protocol::Refusal;
 
 use crate::stage::{Stage, impatient, payments, until};
 

@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use kedge_node::files;
-use kedge_node::recovery::{AnchorFile, AnchorPath};
+use kedge_protocol::{AnchorFile, AnchorPath};
 use kedge_trust::{Anchor, Code, Fingerprint};
+use kedge_wire::files;
 use parking_lot::Mutex;
 
 use super::folder;

@@ -12,11 +12,11 @@ use std::{fs, io};
 
 use anyhow::Context;
 use bytes::Bytes;
-use kedge_node::files::{self, Readers};
 use kedge_trust::{
     Anchor, Fingerprint, Receipt, certificate_fingerprint, certificate_from_pem,
     generate_credentials,
 };
+use kedge_wire::files::{self, Readers};
 
 pub const IDENTITY: &str = "service.pem";
 pub const OPERATOR_CERTIFICATE: &str = "operator.pem";
@@ -145,7 +145,7 @@ pub fn key_in_certificate(path: &Path) -> anyhow::Result<Fingerprint> {
 
 /// The same, if its holder could connect with that certificate.
 pub fn usable_key_in(path: &Path) -> anyhow::Result<Fingerprint> {
-    let key = certificate_from_pem(&read(path)?).and_then(|der| kedge_node::tls::usable_key(&der));
+    let key = certificate_from_pem(&read(path)?).and_then(|der| kedge_peer::tls::usable_key(&der));
     key.with_context(|| format!("cannot use {}", path.display()))
 }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use kedge_client::{Client, Current, Error, Halt, Halted};
-use kedge_node::files::{self, Readers};
 use kedge_trust::Fingerprint;
+use kedge_wire::files::{self, Readers};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -39,7 +39,7 @@ impl Follow {
         for url in self
             .listed()
             .lines()
-            .filter(|url| kedge_node::tls::host_and_port(url).is_ok())
+            .filter(|url| kedge_peer::tls::host_and_port(url).is_ok())
         {
             if !settings.urls.iter().any(|given| given == url) {
                 settings.urls.push(url.into());

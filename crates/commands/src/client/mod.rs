@@ -86,7 +86,7 @@ impl Command {
                 Self::Replica(command) => command.run(out).await,
                 Self::Mirror(command) => command.run(out).await,
                 Self::Openapi => {
-                    let description = kedge_node::api::openapi();
+                    let description = kedge_api::openapi();
                     out.print(&description, description.to_pretty_json()?)
                 }
             }

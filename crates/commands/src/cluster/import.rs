@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use kedge_node::config::{ClusterConfig, OperatorConfig};
-use kedge_node::recovery::Outcome;
+use kedge_recovery::Outcome;
 use kedge_store::{Archive, FileSource, LEDGER, LocalDisk, PIECES, SNAPSHOTS, SegmentName};
 use kedge_trust::Code;
 use rayon::prelude::*;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kedge_node::config::{NodeRole, OperatorConfig};
-use kedge_node::recovery::Outcome;
+use kedge_recovery::Outcome;
 use kedge_trust::Code;
 
 use super::{Cluster, Launch};

@@ -10,9 +10,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_books::State;
-use kedge_node::tasks::offload;
 use kedge_store::snapshot::{self, Packing, PieceFile, SnapshotFile};
 use kedge_store::{Disk, PIECES};
+use kedge_tasks::offload;
 use kedge_trust::{Anchor, Receipt};
 use tokio::sync::mpsc;
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::{Member, Piece};
-use kedge_node::peer::Network;
+use kedge_peer::Network;
 use kedge_trust::{Anchor, Seqno};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_books::{Outline, Piece, PieceEntry, PieceId, State, StateError, Unverified};
-use kedge_node::tasks::offload;
 use kedge_store::snapshot::PieceFile;
+use kedge_tasks::offload;
 use kedge_trust::{Anchor, Hash, ProvenEvidence, Receipt, Seqno};
 use parking_lot::RwLock;
 use tokio::sync::watch;

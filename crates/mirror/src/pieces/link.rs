@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Member;
-use kedge_node::peer::Network;
+use kedge_peer::Network;
 use kedge_trust::Fingerprint;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;

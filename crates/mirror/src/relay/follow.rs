@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kedge_books::Member;
-use kedge_node::peer::Network;
-use kedge_node::peer::Race;
+use kedge_peer::Network;
+use kedge_peer::Race;
 use kedge_trust::{Anchor, Fingerprint, Seqno};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};

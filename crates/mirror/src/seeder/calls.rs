@@ -3,12 +3,12 @@
 use std::io;
 use std::sync::atomic::Ordering;
 
+use kedge_api::feed::ReplicaStatus;
 use kedge_books::Member;
-use kedge_node::Refusal;
-use kedge_node::feed::ReplicaStatus;
-use kedge_node::peer::{self, Stream};
-use kedge_node::pool::Pool;
-use kedge_node::tls::host_and_port;
+use kedge_peer::tls::host_and_port;
+use kedge_peer::{self as peer, Stream};
+use kedge_protocol::Refusal;
+use kedge_tasks::pool::Pool;
 use kedge_trust::{Code, Fingerprint};
 
 use super::{CALL_SLOTS, Visit};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kedge_books::Block;
-use kedge_node::tasks::offload;
+use kedge_tasks::offload;
 use kedge_trust::Seqno;
 
 use super::Visit;

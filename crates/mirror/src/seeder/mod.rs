@@ -14,10 +14,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use kedge_api::feed::{Served, Snapshot, Source, Subscriber};
 use kedge_books::{Block, Member};
-use kedge_node::feed::{Served, Snapshot, Source, Subscriber};
-use kedge_node::peer::Stream;
-use kedge_node::tasks::offload;
+use kedge_peer::Stream;
+use kedge_tasks::offload;
 use kedge_trust::{Fingerprint, Seqno};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kedge_api::feed::Subscriber;
+use kedge_api::query::ReadState;
+use kedge_api::service::{Readiness, Service};
 use kedge_books::Member;
-use kedge_node::Refusal;
-use kedge_node::api::query::ReadState;
-use kedge_node::feed::Subscriber;
-use kedge_node::service::{Readiness, Service};
+use kedge_protocol::Refusal;
 use kedge_store::MemoryDisk;
 use kedge_trust::{Fingerprint, ServiceKey};
 use tokio::time::{Instant, sleep};

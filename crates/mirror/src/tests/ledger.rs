@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
+use kedge_api::feed::{ReplicaStatus, Snapshot, Source, Subscriber};
+use kedge_api::query::{Answer, Query};
 use kedge_books::{
     Batch, Block, Change, Executor, Member, NewAccount, Payment, Principal, Request, Signer,
 };
-use kedge_node::Refusal;
-use kedge_node::api::query::{Answer, Query};
-use kedge_node::feed::{ReplicaStatus, Snapshot, Source, Subscriber};
+use kedge_protocol::Refusal;
 use kedge_trust::merkle::Nodes;
 use kedge_trust::{
     Anchor, Code, Epoch, Evidence, Fingerprint, Hash, LedgerId, Seqno, ServiceKey, Term,

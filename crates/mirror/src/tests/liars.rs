@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
+use kedge_api::service::Service;
 use kedge_books::{Block, Signer};
-use kedge_node::Refusal;
-use kedge_node::peer::{self, Stream};
-use kedge_node::service::Service;
+use kedge_peer::{self as peer, Stream};
+use kedge_protocol::Refusal;
 use kedge_store::MemoryDisk;
 use kedge_trust::{Code, Epoch, LedgerId, Seqno, ServiceKey};
 use rand::rngs::StdRng;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use kedge_books::Member;
-use kedge_node::peer::{Network, Stream};
+use kedge_peer::{Network, Stream};
 use kedge_trust::Fingerprint;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;

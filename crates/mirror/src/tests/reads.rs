@@ -1,7 +1,7 @@
 //! Reads on mirrors, and who is served.
 
+use kedge_api::service::Service;
 use kedge_books::Change;
-use kedge_node::service::Service;
 use tokio::time::sleep;
 
 use super::fleet::{Fleet, until};

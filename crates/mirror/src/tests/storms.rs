@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use kedge_node::feed::{Source, Subscriber};
-use kedge_node::service::Service;
+use kedge_api::feed::{Source, Subscriber};
+use kedge_api::service::Service;
 use kedge_store::{FileSource, MemoryDisk, PIECES};
 use kedge_trust::Code;
 use tokio::time::sleep;

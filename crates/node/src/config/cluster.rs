@@ -89,7 +89,7 @@ impl ClusterConfig {
 
 impl Machine {
     pub fn listen(&self) -> std::io::Result<SocketAddr> {
-        let (host, port) = crate::tls::host_and_port(&self.url)?;
+        let (host, port) = kedge_peer::tls::host_and_port(&self.url)?;
         let everywhere: IpAddr = match host.parse() {
             Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
             _ => Ipv4Addr::UNSPECIFIED.into(),

@@ -49,7 +49,7 @@ trait Settings: DeserializeOwned {
 
 fn load<T: Settings>(path: &Path) -> Result<T, ConfigError> {
     let parse = || {
-        let bytes = crate::files::read_at_most(path, MAX_FILE_BYTES)?;
+        let bytes = kedge_wire::files::read_at_most(path, MAX_FILE_BYTES)?;
         if bytes.len() > MAX_FILE_BYTES {
             return Err(Problem::TooLarge);
         }
@@ -99,7 +99,7 @@ fn settle_archive(
 }
 
 fn check_url(url: &str) -> Result<(), String> {
-    crate::tls::host_and_port(url)
+    kedge_peer::tls::host_and_port(url)
         .map(drop)
         .map_err(|error| error.to_string())
 }

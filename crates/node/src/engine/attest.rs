@@ -10,13 +10,13 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kedge_books::Request;
+use kedge_protocol::{OwnEvidence, Request as _};
+use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
 use kedge_trust::Evidence;
 use tokio::time::sleep;
 
 use super::{Ending, Engine};
-use crate::protocol::{OwnEvidence, Request as _};
-use crate::rules::quorum::Quorum;
 
 const RETRY: Duration = Duration::from_millis(25);
 const ATTEST_TIMEOUT: Duration = Duration::from_secs(1);

@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Request;
+use kedge_protocol::Acknowledgement;
+use kedge_protocol::Refusal;
 use kedge_trust::Fingerprint;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::Engine;
-use crate::Refusal;
-use crate::protocol::Acknowledgement;
 
 /// A request that weighs this much is worth a call by itself.
 pub const SMALL_BYTES: usize = 16 << 10;

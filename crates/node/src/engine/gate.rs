@@ -6,6 +6,9 @@
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, maybe_done, ready};
+use kedge_protocol::Refusal;
+use kedge_protocol::{Append, Appended, Reading, TakeOver, Vote, VoteAsked, VoteGiven};
+use kedge_rules::clearance::{Candidacy, Clearance};
 use kedge_store::{Entry, EntryId, ReplicaId};
 use kedge_trust::{BlockHeader, Term};
 use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
@@ -14,9 +17,6 @@ use tokio::time::Instant;
 use super::machine::{self, Machine, next_index};
 use super::types::{self, Types};
 use super::{Core, Ending, Engine};
-use crate::Refusal;
-use crate::protocol::{Append, Appended, Reading, TakeOver, Vote, VoteAsked, VoteGiven};
-use crate::rules::clearance::{Candidacy, Clearance};
 
 fn suspect() -> Refusal {
     Refusal::catching_up("this replica has restarted, and is not yet cleared")

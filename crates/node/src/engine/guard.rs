@@ -5,16 +5,16 @@
 
 use std::time::Duration;
 
+use kedge_protocol::Refusal;
+use kedge_protocol::{Append, Checkpoint};
+use kedge_rules::clearance::Candidacy;
+use kedge_rules::discard::{self, Finding};
 use kedge_trust::{Seqno, Term};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::Engine;
-use crate::Refusal;
-use crate::protocol::{Append, Checkpoint};
-use crate::rules::clearance::Candidacy;
-use crate::rules::discard::{self, Finding};
 
 /// Disks that were rolled back can elect the same leader in the same term again.
 const FINDING_LASTS: Duration = Duration::from_secs(1);

@@ -6,16 +6,16 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kedge_books::{Change, Member, Reply, Request};
+use kedge_protocol::Refusal;
+use kedge_protocol::{Dismiss, Request as _, SignRoster};
+use kedge_rules::clearance::Clearance;
+use kedge_rules::succession;
 use kedge_store::{Entry, Payload};
+use kedge_tasks::gather;
 use kedge_trust::{Anchor, Format, LineageRecords, Roster, RosterEntry, Signature, Signed};
 use tokio::time::sleep;
 
 use super::Engine;
-use crate::Refusal;
-use crate::protocol::{Dismiss, Request as _, SignRoster};
-use crate::recovery::gather;
-use crate::rules::clearance::Clearance;
-use crate::rules::succession;
 
 /// A leader records at once what it has noted. The others give it this long.
 const INTERVAL: Duration = Duration::from_secs(1);

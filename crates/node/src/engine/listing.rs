@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Member;
+use kedge_rules::rights::Committed;
+use kedge_tasks::offload;
 
 use super::Engine;
 use crate::host::StoredPeers;
-use crate::rules::rights::Committed;
-use crate::tasks::offload;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 

@@ -5,7 +5,9 @@ use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
+use kedge_protocol::Vote;
 use kedge_store::{Entry, EntryId, FileSource, Index};
+use kedge_tasks::offload;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 use parking_lot::{Mutex, RwLock};
@@ -15,8 +17,6 @@ use super::sealed::OwnSegment;
 use super::types::{self, LogId, RaftEntry, RaftVote, Types};
 use super::window::Window;
 use super::writer::{Write, Writer};
-use crate::protocol::Vote;
-use crate::tasks::offload;
 
 /// The entries in one message to a follower stop at this size, after the first.
 const MESSAGE_BYTES: usize = 4 << 20;

@@ -8,13 +8,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kedge_books::{Committed, Divergence, Executor, Reply, Request, Signer, Stamp};
+use kedge_protocol::Acknowledgement;
+use kedge_protocol::Refusal;
 use kedge_store::{Entry, EntryId, Index, Payload};
+use kedge_tasks::pool::Pool;
 use kedge_trust::Seqno;
 use tokio::sync::{RwLock, oneshot};
-
-use crate::Refusal;
-use crate::pool::Pool;
-use crate::protocol::Acknowledgement;
 
 /// Below this many bytes, executing takes less time than handing the work to another thread.
 const INLINE_BYTES: usize = 32 << 10;

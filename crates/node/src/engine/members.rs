@@ -9,6 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Member;
+use kedge_protocol::{CallRoll, Request as _};
+use kedge_rules::quorum::Quorum;
 use kedge_store::{Membership, ReplicaId};
 use kedge_trust::{Roster, RosterEntry};
 use openraft::ChangeMembers;
@@ -17,8 +19,6 @@ use tokio::time::sleep;
 use super::Engine;
 use super::edit::Edit;
 use super::sequencer::Proposal;
-use crate::protocol::{CallRoll, Request as _};
-use crate::rules::quorum::Quorum;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const ROLL_TIMEOUT: Duration = Duration::from_secs(1);

@@ -38,8 +38,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use kedge_api::feed::Subscriber;
 use kedge_books::{Directory, Member, Signer, View};
+use kedge_rules::clearance::{Candidacy, Clearance};
+use kedge_rules::discard;
+use kedge_rules::disks::LogSummary;
+use kedge_rules::planned_stop::Deposit;
 use kedge_store::{EntryId, Index, Membership, ReplicaId};
+use kedge_tasks::Batched;
 use kedge_trust::{Chain, Fingerprint, Format, Seqno, Term};
 use openraft::ServerState;
 use openraft::async_runtime::watch::WatchReceiver;
@@ -53,13 +59,7 @@ pub use lineage::changes_between;
 pub use sealer_task::SealProgress;
 pub use start::Loaded;
 
-use crate::feed::Subscriber;
 use crate::host::Host;
-use crate::rules::clearance::{Candidacy, Clearance};
-use crate::rules::discard;
-use crate::rules::disks::LogSummary;
-use crate::rules::planned_stop::Deposit;
-use crate::tasks::Batched;
 use writer::Write;
 
 /// A leader that no majority has answered for this long stops taking requests.

@@ -8,6 +8,11 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use kedge_books::Member;
+use kedge_protocol::Refusal;
+use kedge_protocol::{
+    Append, Appended, Connection, LogStart, PreVote, Request, ServiceCall, TakeOver, VoteAsked,
+    VoteGiven,
+};
 use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::Code;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -21,11 +26,6 @@ use tokio::time::timeout;
 
 use super::Core;
 use super::types::{self, RaftVote, Types};
-use crate::Refusal;
-use crate::protocol::{
-    Append, Appended, Connection, LogStart, PreVote, Request, ServiceCall, TakeOver, VoteAsked,
-    VoteGiven,
-};
 
 /// Messages in flight to one follower.
 const PIPELINE: usize = 8;

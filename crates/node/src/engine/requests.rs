@@ -3,6 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kedge_protocol::Refusal;
+use kedge_protocol::{self as protocol, Acknowledgement, Confirm, Connection, ServiceCall, Submit};
+
 use crate::host::Host;
 use kedge_books::{Member, Request};
 use kedge_store::EntryId;
@@ -15,8 +18,6 @@ use tokio::time::{Instant, sleep, timeout};
 use super::machine::Responder;
 use super::sequencer::Proposal;
 use super::{Applied, Engine, forward, types};
-use crate::Refusal;
-use crate::protocol::{self, Acknowledgement, Confirm, Connection, ServiceCall, Submit};
 
 /// How long a request waits for its commit before its outcome is declared unknown.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);

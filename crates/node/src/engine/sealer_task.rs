@@ -6,13 +6,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kedge_api::feed::Snapshot;
 use kedge_books::{Committed, State};
 use kedge_history::Vetted;
+use kedge_protocol::Refusal;
 use kedge_store::snapshot::Staged;
 use kedge_store::{
     Cut, Disk, Entry, HighWaterMark, Index, InterruptibleDisk, OpenPart, Payload, Sealer,
     SegmentFile, retire_logs,
 };
+use kedge_tasks::pool::Pool;
 use kedge_trust::{Evidence, Receipt, Seqno, leaf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
@@ -20,9 +23,6 @@ use tokio::time::{Instant, sleep_until};
 use super::sealed::OwnSegment;
 use super::writer::Write;
 use super::{Core, Ending};
-use crate::Refusal;
-use crate::feed::Snapshot;
-use crate::pool::Pool;
 
 /// Applying waits once the sealer task is this many bytes behind: enough to ride out a few seconds of a
 /// slow disk at a million payments a second.

@@ -7,9 +7,8 @@
 
 use std::cmp::Reverse;
 
+use kedge_rules::quorum::Quorum;
 use kedge_store::{EntryId, ReplicaId};
-
-use crate::rules::quorum::Quorum;
 
 #[derive(Default)]
 pub struct SendOrder {

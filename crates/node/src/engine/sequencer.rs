@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kedge_books::{Directory, Request};
+use kedge_protocol::Refusal;
 use kedge_store::{Entry, EntryId};
 use kedge_trust::{Code, Fingerprint, Format, Seqno};
 use openraft::errors::{ClientWriteError, ForwardReason};
@@ -24,7 +25,6 @@ use super::Engine;
 use super::edit::Edit;
 use super::machine::{self, Machine, Responder, next_index};
 use super::types::{self, RaftBlock};
-use crate::Refusal;
 
 /// A small block waits until those before it are committed, or the last is this old. Each costs
 /// every replica a signature, a message and a sync, however little it holds.

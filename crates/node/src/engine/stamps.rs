@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kedge_books::Stamp;
+use kedge_protocol::Reading;
 use kedge_store::ReplicaId;
 use kedge_trust::{Format, Time};
 use parking_lot::Mutex;
@@ -19,7 +20,6 @@ use tokio::time::{Instant, sleep};
 
 use super::Core;
 use crate::host::Setup;
-use crate::protocol::Reading;
 
 /// A replica that has been silent this long has no say in the time.
 const READING_LIFE: Duration = Duration::from_secs(3600);

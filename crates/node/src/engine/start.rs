@@ -5,7 +5,11 @@ use std::sync::{Arc, Weak};
 use arc_swap::ArcSwap;
 use futures::FutureExt;
 use kedge_books::{Executor, Signer};
+use kedge_protocol::Refusal;
+use kedge_protocol::Vote;
+use kedge_rules::clearance::Candidacy;
 use kedge_store::{Cut, HighWaterMark, Log, ReplicaId, Sealer, Tail};
+use kedge_tasks::{Batched, offload};
 use kedge_trust::{Chain, Code, Evidence, ServiceKey, Term};
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::{Config, SnapshotPolicy};
@@ -23,11 +27,7 @@ use super::types::Seeded;
 use super::window::Window;
 use super::writer::Writer;
 use super::{Applied, Core, Ending, Engine, Raft, attest, forward, listing, members, sequencer};
-use crate::Refusal;
 use crate::host::Host;
-use crate::protocol::Vote;
-use crate::rules::clearance::Candidacy;
-use crate::tasks::{Batched, offload};
 
 /// Requests that wait for a block. Admission control bounds their bytes.
 const PROPOSALS: usize = 65_536;

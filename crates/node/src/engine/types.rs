@@ -3,6 +3,8 @@
 use std::fmt;
 
 use kedge_books::{Block, Member};
+use kedge_protocol::Vote;
+use kedge_rules::clearance::Candidacy;
 use kedge_store::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
 use kedge_trust::Term;
 use openraft::EntryPayload;
@@ -10,9 +12,6 @@ use openraft::impls::TokioRuntime;
 use openraft::rt::deterministic_rng::DeterministicRng;
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 use openraft::vote::leader_id_std::{CommittedLeaderId, LeaderId};
-
-use crate::protocol::Vote;
-use crate::rules::clearance::Candidacy;
 
 openraft::declare_raft_types!(
     pub Types:

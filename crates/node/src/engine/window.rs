@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use kedge_protocol::Checkpoint;
+use kedge_rules::discard;
+use kedge_rules::quorum::Quorum;
 use kedge_store::{Entry, EntryId, Head, Index, Membership, Payload};
 use kedge_trust::{BlockHeader, Fingerprint, Hash, Seqno};
 
 use super::sealed::OwnSegment;
-use crate::protocol::Checkpoint;
-use crate::rules::discard;
-use crate::rules::quorum::Quorum;
 
 /// Sealed entries stay in memory until all come to this many bytes, for followers that lag a little.
 const KEPT_BYTES: usize = 96 << 20;

@@ -6,16 +6,16 @@
 use std::io;
 use std::sync::Arc;
 
+use kedge_protocol::Refusal;
+use kedge_rules::clearance::Candidacy;
 use kedge_store::{Entry, HighWaterMark, Index, Log};
+use kedge_tasks::offload;
 use kedge_trust::Fingerprint;
 use openraft::storage::IOFlushed;
 use tokio::sync::{mpsc, oneshot};
 
 use super::types::Types;
-use crate::Refusal;
 use crate::host::Host;
-use crate::rules::clearance::Candidacy;
-use crate::tasks::offload;
 
 pub enum Write {
     Append(Vec<Entry>),

@@ -12,17 +12,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
+use kedge_protocol::Refusal;
+use kedge_protocol::Successor;
+use kedge_rules::clearance::Candidacy;
+use kedge_rules::discard::Loss;
+use kedge_rules::fence::{Ballot, Fence};
 use kedge_store::{Disk, SET_ASIDE, read_doubled_note, write_doubled_note};
 use kedge_trust::{Anchor, Code, Fingerprint, Lineage};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::StoredPeers;
-use crate::Refusal;
-use crate::protocol::Successor;
-use crate::rules::clearance::Candidacy;
-use crate::rules::discard::Loss;
-use crate::rules::fence::{Ballot, Fence};
 
 const FILE: &str = "standing";
 

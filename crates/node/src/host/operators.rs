@@ -9,14 +9,14 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
 use kedge_books::{Directory, Policy, Principal};
+use kedge_protocol::Refusal;
+use kedge_rules::admission::OperatorsAt;
+use kedge_tasks::offload;
 use kedge_trust::{Fingerprint, Seqno};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{Host, Vault};
-use crate::Refusal;
-use crate::rules::admission::OperatorsAt;
-use crate::tasks::offload;
 
 /// What a current ledger last said.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

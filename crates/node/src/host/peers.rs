@@ -1,16 +1,15 @@
 //! Who the other replicas are under the anchor, and where they were last said to be.
 //!
-//! [`crate::rules::rights`] decides; this keeps what it decides from. Addresses are only hints,
+//! [`kedge_rules::rights`] decides; this keeps what it decides from. Addresses are only hints,
 //! since every connection proves its key.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use kedge_books::Member;
+use kedge_rules::rights::{Committed, Listing};
 use kedge_trust::{Fingerprint, Grant, PublicKey, Seqno, ServiceKey};
 use serde::{Deserialize, Serialize};
-
-use crate::rules::rights::{Committed, Listing};
 
 /// What a replica stores of its peers, so that it knows them before it has restored.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

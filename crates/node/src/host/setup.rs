@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
+use kedge_api::feed::Subscriber;
 use kedge_books::Member;
+use kedge_peer::Network;
+use kedge_protocol::AnchorFile;
 use kedge_store::{Archive, Disk, FileSource};
 use kedge_trust::{Fingerprint, OwnKey, Time};
 
 use super::Vault;
-use crate::feed::Subscriber;
-use crate::peer::Network;
-use crate::recovery::AnchorFile;
 
 pub struct Setup {
     pub name: String,

@@ -5,12 +5,12 @@ use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 
+use kedge_protocol::Refusal;
 use kedge_store::{LocalDisk, read_note, write_note};
 use kedge_trust::{Code, Fingerprint, ServiceKey};
+use kedge_wire::files::{self, DRAFT, Readers};
 
 use super::OperatorsNote;
-use crate::Refusal;
-use crate::files::{self, DRAFT, Readers};
 
 pub trait Vault: Send + Sync {
     /// A key that was never used before. It is not stored yet.

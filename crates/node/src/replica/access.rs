@@ -1,10 +1,10 @@
-//! Gathers what [`crate::rules::rights`] needs to say what another node may do here.
+//! Gathers what [`kedge_rules::rights`] needs to say what another node may do here.
 
+use kedge_protocol::Refusal;
+use kedge_rules::rights::{self, FileReader, KeyHolder, Peer};
 use kedge_trust::{Code, Fingerprint};
 
 use super::Replica;
-use crate::Refusal;
-use crate::rules::rights::{self, FileReader, KeyHolder, Peer};
 
 impl Replica {
     pub(super) fn peer(&self, key: Fingerprint) -> Option<Peer> {

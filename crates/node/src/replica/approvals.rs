@@ -1,15 +1,15 @@
-//! Holds a recovery's steps to what the operators approved, by [`crate::rules::approvals`].
+//! Holds a recovery's steps to what the operators approved, by [`kedge_rules::approvals`].
 
 use kedge_books::{Change, Plan, Proposal};
+use kedge_protocol::Refusal;
+use kedge_protocol::steps::{LogEnd, Mint};
+use kedge_protocol::{Minted, RecoveryStep, Successor};
 use kedge_restore::Finished;
+use kedge_rules::approvals::{self, Subject};
 use kedge_trust::{Code, Fingerprint, Format, Term};
 
 use super::Replica;
 use super::operators::NewOperators;
-use crate::Refusal;
-use crate::protocol::steps::{LogEnd, Mint};
-use crate::protocol::{Minted, RecoveryStep, Successor};
-use crate::rules::approvals::{self, Subject};
 
 fn not_approved(why: String) -> Refusal {
     Refusal::new(Code::NotApproved, why)

@@ -8,8 +8,13 @@ use backon::{ExponentialBuilder, Retryable};
 use futures::FutureExt;
 use futures::future::{OptionFuture, select_ok};
 use kedge_books::Member;
+use kedge_protocol::Refusal;
+use kedge_protocol::steps::{Install, LogEnd, Mint, Open, Prepared, RaiseFence};
+use kedge_protocol::{DiskReport, Minted, Prepare, RecoveryStep, Reply, Request};
 use kedge_restore::{Finished, FirstSegment};
+use kedge_rules::fence::Ballot;
 use kedge_store::{Draft, Manifest};
+use kedge_tasks::offload;
 use kedge_trust::{Anchor, Chain, Code, Fingerprint, Signature};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
@@ -18,12 +23,7 @@ use super::Replica;
 use super::job::{Handover, SupervisorJob};
 use super::steps::{admit, change_fence, interrupted};
 use super::{chosen_log, key, minting};
-use crate::Refusal;
 use crate::host::Host;
-use crate::protocol::steps::{Install, LogEnd, Mint, Open, Prepared, RaiseFence};
-use crate::protocol::{DiskReport, Minted, Prepare, RecoveryStep, Reply, Request};
-use crate::rules::fence::Ballot;
-use crate::tasks::offload;
 
 const KEY_RETRY: Duration = Duration::from_millis(100);
 

@@ -4,21 +4,21 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
-use kedge_store::ReplicaId;
-use kedge_trust::Fingerprint;
-
-use super::{Replica, Running, files, loss, planned_stop};
-use crate::Refusal;
-use crate::protocol::{
+use kedge_protocol::Refusal;
+use kedge_protocol::{
     Append, AskHoldings, AskOperators, AskReplay, Call, CallRoll, Compare, Confirm, Dismiss,
     FetchEntries, FetchKey, FileCall, LeaveToken, LogStart, OwnEvidence, Permit, PreVote, Promise,
     Redeem, ReplicaCall, Reply, ReportLoss, Request, Roll, ServiceCall, SignRoster, Submit,
     TakeOver, VoteAsked, Vouch,
 };
-use crate::rules::clearance::Clearance;
-use crate::rules::planned_stop::Deposit;
-use crate::rules::rights::{FileReader, KeyHolder, Peer};
-use crate::tasks::offload;
+use kedge_rules::clearance::Clearance;
+use kedge_rules::planned_stop::Deposit;
+use kedge_rules::rights::{FileReader, KeyHolder, Peer};
+use kedge_store::ReplicaId;
+use kedge_tasks::offload;
+use kedge_trust::Fingerprint;
+
+use super::{Replica, Running, files, loss, planned_stop};
 
 type Work = BoxFuture<'static, Reply>;
 
@@ -113,7 +113,7 @@ impl Replica {
         }
     }
 
-    /// Answers a call for files on the caller's thread: see [`crate::peer::Network::call_in_place`].
+    /// Answers a call for files on the caller's thread: see [`kedge_peer::Network::call_in_place`].
     #[cfg(feature = "faults")]
     pub fn answer_in_place(&self, caller: Fingerprint, call: FileCall) -> Reply {
         let reader = self

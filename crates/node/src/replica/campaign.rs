@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kedge_protocol::{Permit, Promise, Request, TypedCall};
+use kedge_rules::clearance::Candidacy;
+use kedge_rules::roll_call;
 use kedge_store::ReplicaId;
+use kedge_tasks::gather;
 use kedge_trust::Term;
 
 use super::roll::{Rolls, SYNC_TIMEOUT};
 use crate::engine::Engine;
-use crate::protocol::{Permit, Promise, Request, TypedCall};
-use crate::recovery::gather;
-use crate::rules::clearance::Candidacy;
-use crate::rules::roll_call;
 
 /// Those that are a little slower than the rest get this long, to save them asking for a barrier.
 const GRACE: Duration = Duration::from_millis(25);

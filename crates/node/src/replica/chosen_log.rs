@@ -3,17 +3,17 @@
 use std::sync::Arc;
 
 use kedge_books::Member;
+use kedge_protocol::Refusal;
+use kedge_protocol::steps::LogEnd;
+use kedge_protocol::{FetchEntries, Prepare};
 use kedge_restore::{Finished, Options, Sources, furthest, verify_blocks};
 use kedge_store::{FileSource, Tail};
+use kedge_tasks::offload;
 use kedge_trust::{Anchor, Code};
 
 use super::job::SupervisorJob;
 use super::supply::{Chosen, Supply};
 use super::{Replica, files};
-use crate::Refusal;
-use crate::protocol::steps::LogEnd;
-use crate::protocol::{FetchEntries, Prepare};
-use crate::tasks::offload;
 
 /// Starts from the replica's own log if it can, and from a peer's if that proves false.
 pub async fn restore(

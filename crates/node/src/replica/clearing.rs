@@ -1,24 +1,24 @@
 //! Gets a suspect replica cleared: by a leader's word if there is one, or else by a roll call.
 //!
-//! The decisions are those of [`crate::rules`]; this only carries the messages, and keeps the time.
+//! The decisions are those of [`kedge_rules`]; this only carries the messages, and keeps the time.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kedge_books::Member;
+use kedge_protocol::Refusal;
+use kedge_protocol::{CallRoll, Request, Roll, Vouch};
+use kedge_rules::clearance::{Candidacy, Clearance};
+use kedge_rules::discard::{self, Finding};
+use kedge_rules::roll_call::{self, Verdict};
 use kedge_store::{EntryId, ReplicaId};
+use kedge_tasks::offload;
 use kedge_trust::Fingerprint;
 use tokio::time::{Instant, sleep};
 
 use super::roll::{self, ROLL_TIMEOUT, RollWatch, Rolls, SYNC_TIMEOUT};
 use super::{Phase, Replica, Running, campaign, loss, planned_stop};
-use crate::Refusal;
 use crate::engine::{Ending, Engine};
-use crate::protocol::{CallRoll, Request, Roll, Vouch};
-use crate::rules::clearance::{Candidacy, Clearance};
-use crate::rules::discard::{self, Finding};
-use crate::rules::roll_call::{self, Verdict};
-use crate::tasks::offload;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A permit or a leader's word lapses when no leader has been heard for this long.

@@ -3,39 +3,20 @@
 use std::sync::Arc;
 
 use kedge_books::{Change, Member};
-use kedge_restore::{
-    Options, Report, Sources, furthest, intact_log, own_log, restore, verify_blocks,
-};
+use kedge_protocol::DiskReport;
+use kedge_protocol::Refusal;
+use kedge_protocol::steps::{Found, LogEnd, Rehearse};
+use kedge_restore::{Report, Sources, furthest, intact_log, own_log, restore, verify_blocks};
+use kedge_rules::discard;
+use kedge_rules::disks::LogSummary;
+use kedge_rules::quorum::Quorum;
 use kedge_store::{Entry, FileSource, Membership, Tail};
 use kedge_trust::{Anchor, BlockHeader, Code, Fingerprint, Hash, Term};
 
 use super::Replica;
 use super::operators::changes_in;
 use super::reuse::FileLengths;
-use crate::Refusal;
 use crate::engine::Engine;
-use crate::protocol::steps::{Found, LogEnd, Rehearse};
-use crate::protocol::{Choices, DiskReport};
-use crate::rules::discard;
-use crate::rules::disks::LogSummary;
-use crate::rules::quorum::Quorum;
-
-impl Choices {
-    pub(super) fn into_options(self) -> Options {
-        let Self {
-            snapshot,
-            full_replay,
-            receipts,
-            ..
-        } = self;
-        Options {
-            snapshot,
-            full_replay,
-            receipts,
-            ..Options::default()
-        }
-    }
-}
 
 impl Replica {
     /// The report before a fence, which also finds out whether the disk could take one. Blocks.

@@ -7,6 +7,12 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use kedge_books::Member;
+use kedge_protocol::Refusal;
+use kedge_protocol::{
+    AskReplay, Connection, FileCall, ListFiles, ListPage, ListUnsealed, ReadArchive, ReadEnd,
+    ReadFile, Reply, Request, TypedCall,
+};
+use kedge_rules::rights::FileReader;
 use kedge_store::{FileSource, HighWaterMark, LEDGER, PIECES, SNAPSHOTS, UNSEALED};
 use kedge_trust::Code;
 use parking_lot::Mutex;
@@ -14,13 +20,7 @@ use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::Refusal;
 use crate::host::Host;
-use crate::protocol::{
-    AskReplay, Connection, FileCall, ListFiles, ListPage, ListUnsealed, ReadArchive, ReadEnd,
-    ReadFile, Reply, Request, TypedCall,
-};
-use crate::rules::rights::FileReader;
 
 /// The most that one call reads.
 const CHUNK: u64 = 4 << 20;

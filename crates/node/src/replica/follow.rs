@@ -8,15 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Member;
+use kedge_follow::{Search, Successor, members};
+use kedge_protocol::Refusal;
+use kedge_rules::discard;
 use kedge_store::{Entry, Tail};
+use kedge_tasks::offload;
 use kedge_trust::{Anchor, BlockHeader, Checkpoint};
 use tokio::time::sleep;
 
 use super::Replica;
-use crate::Refusal;
-use crate::follow::{Search, Successor, members};
-use crate::rules::discard;
-use crate::tasks::offload;
 
 /// The first look comes this long after a recovery's last step here, so as not to race its next.
 const LOOK_EVERY: Duration = Duration::from_secs(1);

@@ -3,19 +3,19 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use kedge_api::query::{self, Answer, Query};
+use kedge_api::service::{Acknowledgement, PeerKind, Progress, Readiness, Role, Service, Status};
 use kedge_books::{Directory, Principal, Request, View};
+use kedge_follow as follow;
+use kedge_peer::{self as peer, Stream};
+use kedge_protocol as protocol;
+use kedge_protocol::Refusal;
 use kedge_restore::Phase;
+use kedge_tasks::offload;
 use kedge_trust::{Code, Fingerprint, Lineage, Seqno};
 
 use super::{Replica, Running};
-use crate::Refusal;
-use crate::api::query::{self, Answer, Query};
 use crate::engine::Engine;
-use crate::follow;
-use crate::peer::{self, Stream};
-use crate::protocol;
-use crate::service::{Acknowledgement, PeerKind, Progress, Readiness, Role, Service, Status};
-use crate::tasks::offload;
 
 impl query::ReadState for Engine {
     async fn read<T: Send>(&self, read: impl FnOnce(&View) -> T + Send) -> T {

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use kedge_books::Member;
+use kedge_protocol::Refusal;
+use kedge_protocol::{FetchKey, Request};
+use kedge_tasks::gather;
+use kedge_tasks::offload;
 use kedge_trust::{Fingerprint, ServiceKey};
 
 use super::job::SupervisorJob;
-use crate::Refusal;
 use crate::host::Host;
-use crate::protocol::{FetchKey, Request};
-use crate::recovery::gather;
-use crate::tasks::offload;
 
 const KEY_TIMEOUT: Duration = Duration::from_secs(3);
 

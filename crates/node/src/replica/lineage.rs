@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
+use kedge_api::service::{no_ancestor, no_succession_yet};
+use kedge_protocol::Refusal;
 use kedge_trust::{Code, Fingerprint, Lineage, links_between};
 
 use super::Replica;
-use crate::Refusal;
-use crate::service::{no_ancestor, no_succession_yet};
 
 /// By then a replica that holds a succession has had the ledger record it.
 const RECORDING_TIME: Duration = Duration::from_secs(5);

@@ -7,10 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_ledger::Error::Storage;
+use kedge_protocol::Refusal;
 use kedge_restore::{Error, Options, Restored, own_log};
+use kedge_rules::clearance::Clearance;
+use kedge_rules::discard::{self, Trouble};
 use kedge_store::Error::NewerFormat;
 use kedge_store::snapshot::SnapshotFile;
 use kedge_store::{FileSource, Log, Tail, ThrottledDisk};
+use kedge_tasks::offload;
+use kedge_tasks::pool::Pool;
 use kedge_trust::{Anchor, Code, Evidence, Fingerprint, ServiceKey, leaf};
 use tokio::time::Instant;
 
@@ -19,13 +24,8 @@ use super::phase::Restoring;
 use super::roll::{self, RollWatch, Rolls};
 use super::supply::Supply;
 use super::{Replica, files, key};
-use crate::Refusal;
 use crate::engine::Loaded;
 use crate::host::Host;
-use crate::pool::Pool;
-use crate::rules::clearance::Clearance;
-use crate::rules::discard::{self, Trouble};
-use crate::tasks::offload;
 
 /// A log that cannot be read for this long is given up, if the others are open without it.
 const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(20);

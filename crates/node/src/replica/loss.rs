@@ -1,21 +1,21 @@
 //! Finding out that a leader lacks committed transactions, and telling every replica.
 //!
-//! [`crate::rules::discard`] has the rules. Ledgers are compared by their signed roots, never by
+//! [`kedge_rules::discard`] has the rules. Ledgers are compared by their signed roots, never by
 //! entry ids: nothing signs those, and disks that forgot a term can use it again.
 
 use std::time::Duration;
 
 use kedge_books::Member;
+use kedge_protocol::Refusal;
+use kedge_protocol::{Checkpoint, Compare, ReportLoss, Request};
+use kedge_rules::discard::{self, Finding, Loss};
 use kedge_store::ReplicaId;
+use kedge_tasks::offload;
 use kedge_trust::{BlockHeader, Fingerprint, Seqno, Term};
 use tokio::time::{sleep, timeout};
 
 use super::roll::SYNC_TIMEOUT;
 use super::{Replica, Running};
-use crate::Refusal;
-use crate::protocol::{Checkpoint, Compare, ReportLoss, Request};
-use crate::rules::discard::{self, Finding, Loss};
-use crate::tasks::offload;
 
 /// How long a checkpoint is looked for in sealed history, which may lie in a slow archive.
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);

@@ -6,12 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use kedge_api::service::{Progress, Readiness, Status};
 use kedge_history::{
     AccountIndex, Coverage, History, Holdings, Maintenance, MaintenanceStatus, Pace, Settings,
     Shape, Worker,
 };
+use kedge_protocol::Refusal;
 use kedge_restore::{Sources, own_log, write_sidecars};
+use kedge_rules::history::may_say_open;
 use kedge_store::ReplicaId;
+use kedge_tasks::{in_background, offload};
 use kedge_trust::{Chain, Seqno};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -19,11 +23,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::Replica;
-use crate::Refusal;
 use crate::engine::{Engine, SealProgress};
-use crate::rules::history::may_say_open;
-use crate::service::{Progress, Readiness, Status};
-use crate::tasks::{in_background, offload};
 use peers::Peers;
 
 /// How long an idle worker rests, and how often the peers' answers are taken in.

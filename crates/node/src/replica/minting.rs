@@ -3,6 +3,10 @@
 use std::sync::Arc;
 
 use kedge_books::{Change, Directory, Member, Principal, Signer};
+use kedge_protocol::Minted;
+use kedge_protocol::Refusal;
+use kedge_protocol::statements::{Installation, certificate_hash};
+use kedge_protocol::steps::{LogEnd, Mint, NOTED_STEPS};
 use kedge_restore::{EpochPlan, Finished, FirstSegment, Installed};
 use kedge_store::Membership;
 use kedge_trust::{
@@ -11,12 +15,8 @@ use kedge_trust::{
 };
 
 use super::operators::NewOperators;
-use crate::Refusal;
 use crate::engine::{Loaded, changes_between};
 use crate::host::Host;
-use crate::protocol::Minted;
-use crate::protocol::statements::{Installation, certificate_hash};
-use crate::protocol::steps::{LogEnd, Mint, NOTED_STEPS};
 
 /// How many recoveries back a replica that stays behind can answer for.
 const MINTED_STEPS: usize = 100;

@@ -39,7 +39,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
+use kedge_api::feed::Served;
 use kedge_books::Member;
+use kedge_protocol::Refusal;
 use kedge_restore::FirstSegment;
 use kedge_store::{Disk, FileSource};
 use kedge_trust::{Anchor, Fingerprint, ServiceKey};
@@ -49,9 +51,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::Refusal;
 use crate::engine::Engine;
-use crate::feed::Served;
 use crate::host::durable_state::DurableStateFile;
 use crate::host::{Host, Setup, Vault};
 pub use minting::genesis;

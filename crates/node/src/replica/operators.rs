@@ -1,26 +1,26 @@
 //! Who the operators are: by the ledger while the replica is open, and otherwise by the host's note,
-//! the rest of its log, and its peers. The decisions are those of [`crate::rules::admission`].
+//! the rest of its log, and its peers. The decisions are those of [`kedge_rules::admission`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::{Change, Detail, Directory, Member, Policy, Principal, Transaction};
+use kedge_protocol::Refusal;
+use kedge_protocol::{AskOperators, Request};
 use kedge_restore::{Finished, verify_blocks};
+use kedge_rules::admission::{self, OperatorsAt, OperatorsView};
+use kedge_rules::clearance::Clearance;
 use kedge_store::{Entry, ReplicaId, Tail};
+use kedge_tasks::gather;
+use kedge_tasks::offload;
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, Code, Fingerprint, Seqno};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Replica;
-use crate::Refusal;
 use crate::engine::Engine;
-use crate::protocol::{AskOperators, Request};
-use crate::recovery::gather;
-use crate::rules::admission::{self, OperatorsAt, OperatorsView};
-use crate::rules::clearance::Clearance;
-use crate::tasks::offload;
 
 const INTERVAL: Duration = Duration::from_millis(50);
 const CONSULT_TIMEOUT: Duration = Duration::from_secs(2);

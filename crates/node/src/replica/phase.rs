@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use kedge_protocol::Refusal;
+use kedge_rules::clearance::Clearance;
 use kedge_trust::{Code, Fingerprint, Seqno};
 
 use super::maintenance::MaintenanceHandle;
-use crate::Refusal;
 use crate::engine::Engine;
-use crate::rules::clearance::Clearance;
 
 /// A running engine, with what reads and tends the history behind it.
 pub struct Running {

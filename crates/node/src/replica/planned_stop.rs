@@ -1,23 +1,23 @@
 //! Stopping so that the replica can vote again as soon as it is back.
 //!
-//! [`crate::rules::planned_stop`] has the rules. Every step may fail or be cut short, and the stop
+//! [`kedge_rules::planned_stop`] has the rules. Every step may fail or be cut short, and the stop
 //! is then no worse than a crash.
 
 use std::time::Duration;
 
 use kedge_books::Member;
+use kedge_protocol::Refusal;
+use kedge_protocol::{LeaveToken, Redeem, Request};
+use kedge_rules::clearance::Clearance;
+use kedge_rules::planned_stop::{self, Token};
 use kedge_store::{EntryId, ReplicaId};
+use kedge_tasks::offload;
 use tokio::time::timeout;
 
 use super::Replica;
 use super::roll::{self, ROLL_TIMEOUT, RollWatch, Rolls, SYNC_TIMEOUT};
-use crate::Refusal;
 use crate::engine::Engine;
 use crate::host::Host;
-use crate::protocol::{LeaveToken, Redeem, Request};
-use crate::rules::clearance::Clearance;
-use crate::rules::planned_stop::{self, Token};
-use crate::tasks::offload;
 
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 

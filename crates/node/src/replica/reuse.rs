@@ -7,17 +7,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kedge_books::Member;
+use kedge_protocol::steps::LogEnd;
+use kedge_protocol::{FetchEntries, Prepare, Request};
 use kedge_restore::Finished;
 use kedge_store::{Draft, Entry, Head, Tail};
+use kedge_tasks::offload;
 use kedge_trust::{Fingerprint, Seqno};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
 use super::Replica;
 use crate::engine::Engine;
-use crate::protocol::steps::LogEnd;
-use crate::protocol::{Choices, FetchEntries, Prepare, Request};
-use crate::tasks::offload;
 
 /// A replica that lacks more of the log than this restores instead.
 const MOST_ENTRY_BYTES: usize = 32 << 20;
@@ -101,13 +101,6 @@ impl AtHand {
         self.stopped.lock().take();
         self.read.lock().take();
         self.is_distrusted.store(false, Ordering::Relaxed);
-    }
-}
-
-impl Choices {
-    /// Whether the operator has asked for something that only a restore from files does.
-    fn needs_files(&self) -> bool {
-        self.full_replay || self.snapshot.is_some() || !self.receipts.is_empty()
     }
 }
 

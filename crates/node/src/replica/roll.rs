@@ -1,7 +1,7 @@
 //! Calling the roll of the other replicas, and answering theirs.
 //!
 //! Each is asked again as soon as it has answered, so a silent one delays no other's news. An answer
-//! counts only if its sender is a [`Peer`](crate::rules::rights::Peer), by the grant that it carries
+//! counts only if its sender is a [`Peer`](kedge_rules::rights::Peer), by the grant that it carries
 //! or by what was known before.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,15 +11,15 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kedge_books::Member;
+use kedge_protocol::Refusal;
+use kedge_protocol::{CallRoll, Request, Roll};
+use kedge_rules::roll_call::Presence;
 use kedge_store::ReplicaId;
 use kedge_trust::{Fingerprint, Term};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Replica;
-use crate::Refusal;
 use crate::engine::Engine;
-use crate::protocol::{CallRoll, Request, Roll};
-use crate::rules::roll_call::Presence;
 
 pub const ROLL_TIMEOUT: Duration = Duration::from_millis(500);
 /// For a call that ends in a sync.

@@ -1,15 +1,15 @@
 //! A running replica, as the source of its mirrors' snapshots and blocks.
 
 use async_trait::async_trait;
+use kedge_api::feed::{ReplicaStatus, Snapshot, Source};
+use kedge_api::query::{Answer, Query};
 use kedge_books::{Block, Principal};
+use kedge_protocol::Refusal;
+use kedge_rules::clearance::Clearance;
 use kedge_store::snapshot::{self, SnapshotFile};
 use kedge_trust::{Seqno, leaf};
 
 use super::Running;
-use crate::Refusal;
-use crate::api::query::{Answer, Query};
-use crate::feed::{ReplicaStatus, Snapshot, Source};
-use crate::rules::clearance::Clearance;
 
 /// How many bytes of old blocks are read for a mirror at a time.
 const BLOCKS_BYTES: usize = 4 << 20;

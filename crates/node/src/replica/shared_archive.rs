@@ -13,7 +13,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use kedge_books::Member;
+use kedge_protocol::Refusal;
+use kedge_protocol::{
+    ArchiveRead, Chunk, Connection, FilePart, ListUnsealed, ReadArchive, Reply, Request, TypedCall,
+};
 use kedge_store::FileSource;
+use kedge_tasks::offload;
 use kedge_trust::Hash;
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -23,11 +28,6 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::{Replica, files};
-use crate::Refusal;
-use crate::protocol::{
-    ArchiveRead, Chunk, Connection, FilePart, ListUnsealed, ReadArchive, Reply, Request, TypedCall,
-};
-use crate::tasks::offload;
 
 /// With fewer, too much would pass through each.
 const FEWEST_RELAYS: usize = 3;

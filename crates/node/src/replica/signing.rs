@@ -1,17 +1,17 @@
 //! What a replica signs with its own key when its identity ends. This checks the signatures on what
-//! it is shown; the decisions are those of [`crate::rules::succession`].
+//! it is shown; the decisions are those of [`kedge_rules::succession`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kedge_protocol::statements::{FencedDisk, Grounds, certificate_hash};
+use kedge_protocol::steps::{LogEnd, Record};
+use kedge_protocol::{DiskReport, Successor};
+use kedge_rules::fence::Ballot;
+use kedge_rules::succession::{self, Case, FenceReport, FenceReports, Recorded};
 use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Fingerprint, Hash, Roster, RosterEntry, Signature, Signed, Statement};
 
 use super::Replica;
-use crate::protocol::statements::{FencedDisk, Grounds, certificate_hash};
-use crate::protocol::steps::{LogEnd, Record};
-use crate::protocol::{DiskReport, Successor};
-use crate::rules::fence::Ballot;
-use crate::rules::succession::{self, Case, FenceReport, FenceReports, Recorded};
 
 /// More than any membership has. Further reports are not looked at.
 const MOST_REPORTS: usize = 256;

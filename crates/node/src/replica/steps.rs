@@ -1,4 +1,4 @@
-//! A replica's part in a disaster recovery. [`crate::recovery`] gives the order of the steps.
+//! A replica's part in a disaster recovery. [`kedge_recovery`] gives the order of the steps.
 //!
 //! Every step that changes anything is refused if a higher ballot has been seen, or if the identity
 //! is known to have been replaced.
@@ -8,6 +8,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use kedge_protocol::Refusal;
+use kedge_protocol::steps::{
+    AwaitArchive, AwaitOpen, Deliver, Look, Open, Record, Rehearse, Search, Verdict, Vitals, Watch,
+};
+use kedge_protocol::{RecoveryStep, Reply, Request, Successor};
+use kedge_rules::clearance::Clearance;
+use kedge_rules::fence::{Ballot, Fence, Outbid};
+use kedge_tasks::offload;
 use kedge_trust::{Anchor, Code, Fingerprint};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -15,25 +23,11 @@ use tokio::time::{Instant, sleep};
 use super::Replica;
 use super::calls::done;
 use super::job::Order;
-use crate::Refusal;
 use crate::host::Host;
 use crate::host::durable_state::DurableState;
-use crate::protocol::steps::{
-    AwaitArchive, AwaitOpen, Deliver, Look, Open, Record, Rehearse, Search, Verdict, Vitals, Watch,
-};
-use crate::protocol::{RecoveryStep, Reply, Request, Successor};
-use crate::rules::clearance::Clearance;
-use crate::rules::fence::{Ballot, Fence, Outbid};
-use crate::tasks::offload;
 
 /// How long a replica that has its new anchor, and is not restoring, may take to open.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(60);
-
-impl From<Outbid> for Refusal {
-    fn from(_: Outbid) -> Self {
-        Self::superseded()
-    }
-}
 
 pub fn interrupted(host: &Host) -> Refusal {
     let message = format!(

@@ -4,6 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backon::{BackoffBuilder, ExponentialBuilder};
+use kedge_protocol::Refusal;
+use kedge_rules::clearance::Clearance;
+use kedge_rules::fence::Outbid;
+use kedge_tasks::offload;
 use kedge_trust::{Anchor, Code, Fingerprint, ServiceKey};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -13,11 +17,7 @@ use super::job::{Handover, Order, SupervisorJob};
 use super::load::Loader;
 use super::maintenance::MaintenanceHandle;
 use super::{Phase, Replica, Running, clearing, loss, planned_stop};
-use crate::Refusal;
 use crate::engine::{Ending, Engine};
-use crate::rules::clearance::Clearance;
-use crate::rules::fence::Outbid;
-use crate::tasks::offload;
 
 /// How often the anchor file is read, and how long a failed start waits before the next.
 const INTERVAL: Duration = Duration::from_millis(250);

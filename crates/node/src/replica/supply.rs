@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use kedge_books::Member;
+use kedge_protocol::Refusal;
 use kedge_restore::{Error, Finished, Options, Restored, Sources, restore};
+use kedge_rules::discard;
 use kedge_store::{Disk, EntryId, FileSource, Tail};
 use kedge_trust::{Anchor, Chain, Code, Epoch, Fingerprint};
 
-use crate::Refusal;
 use crate::host::Host;
 use crate::host::durable_state::stale;
-use crate::rules::discard;
 
 /// Where a restore may read.
 pub struct Supply {

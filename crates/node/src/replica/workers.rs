@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use kedge_books::Member;
+use kedge_protocol::{AskReplay, Connection, TypedCall};
 use kedge_restore::{ReplayStatus, Workers};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -12,7 +13,6 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Replica;
-use crate::protocol::{AskReplay, Connection, TypedCall};
 
 /// A shorter ledger is replayed in a moment by each replica alone.
 const FEWEST_TRANSACTIONS: u64 = 250_000;

@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use kedge_node::rules::clearance::{Candidacy, Clearance};
-use kedge_node::rules::discard::{self, Finding};
-use kedge_node::rules::roll_call::{self, Presence, Verdict};
+use kedge_rules::clearance::{Candidacy, Clearance};
+use kedge_rules::discard::{self, Finding};
+use kedge_rules::roll_call::{self, Presence, Verdict};
 use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Seqno, Term};
 

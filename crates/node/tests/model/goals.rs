@@ -1,6 +1,6 @@
 //! States that a search must reach, lest it pass by never getting far.
 
-use kedge_node::rules::clearance::Clearance;
+use kedge_rules::clearance::Clearance;
 
 use crate::model::Scenario;
 use crate::world::{Phase, Replica, Stage, World};

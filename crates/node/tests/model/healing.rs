@@ -6,7 +6,7 @@
 //! the operator runs the recover command with the newest certificate, and attests something only if
 //! disks were harmed.
 
-use kedge_node::rules::roll_call::Verdict;
+use kedge_rules::roll_call::Verdict;
 
 use crate::consensus::ConsensusAction::*;
 use crate::model::Protocol;

@@ -1,4 +1,4 @@
-//! A model of restarts and disaster recovery that drives the product's own [`kedge_node::rules`].
+//! A model of restarts and disaster recovery that drives the product's own [`kedge_rules`].
 //!
 //! Each test searches all that can happen within a budget of faults, and finds the promises kept.
 //! It then leaves safeguards out one at a time, and must find a promise broken in the same search.

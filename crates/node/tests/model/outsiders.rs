@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use kedge_node::rules::clearance::Clearance;
-use kedge_node::rules::rights::{Committed, Listing};
+use kedge_rules::clearance::Clearance;
+use kedge_rules::rights::{Committed, Listing};
 use kedge_store::{EntryId, Index};
 use kedge_trust::{Fingerprint, Grant, Seqno, ServiceKey, Term};
 use stateright::{Checker, Model, Property};

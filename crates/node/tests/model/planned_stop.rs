@@ -1,7 +1,7 @@
 //! A planned stop, and the return on its token. The leader's confirmation is one step here.
 
-use kedge_node::rules::clearance::{Candidacy, Clearance};
-use kedge_node::rules::planned_stop::{self, Deposit, Token};
+use kedge_rules::clearance::{Candidacy, Clearance};
+use kedge_rules::planned_stop::{self, Deposit, Token};
 
 use crate::model::Protocol;
 use crate::safeguard::Safeguard::*;

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use kedge_node::rules::disks::{self, Attestation, LogSummaries, LogSummary};
-use kedge_node::rules::fence::{self, Ballot, Fence};
+use kedge_rules::disks::{self, Attestation, LogSummaries, LogSummary};
+use kedge_rules::fence::{self, Ballot, Fence};
 use kedge_store::ReplicaId;
 use kedge_trust::Completeness;
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use kedge_books::{Change, Member};
-use kedge_node::rules::admission::{self, OperatorsAt, OperatorsView};
+use kedge_rules::admission::{self, OperatorsAt, OperatorsView};
 use kedge_store::{EntryId, Index};
 use kedge_trust::{Fingerprint, Seqno, Term};
 use stateright::{Checker, HasDiscoveries, Model, Property};

@@ -1,7 +1,7 @@
 //! Whom banks follow after a recovery, against reruns, a doctored command and a thief.
 //!
 //! The service has stopped, with one acknowledged payment on a bare majority of its disks. Commands
-//! fence, mint and record; replicas sign by [`kedge_node::rules::succession`]; and a bank follows
+//! fence, mint and record; replicas sign by [`kedge_rules::succession`]; and a bank follows
 //! whatever has enough signatures that anyone could show it. The thief can mint any link and
 //! certificate, so only his replicas' keys matter here: he adds them to everything.
 
@@ -9,11 +9,11 @@ mod scenarios;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kedge_node::rules::disks::{self, LogSummaries, LogSummary};
-use kedge_node::rules::fence::{Ballot, Fence};
-use kedge_node::rules::quorum::Quorum;
-use kedge_node::rules::succession::{self, Case, Doubt, FenceReport, FenceReports, Recorded};
-use kedge_node::rules::{choice, fence};
+use kedge_rules::disks::{self, LogSummaries, LogSummary};
+use kedge_rules::fence::{Ballot, Fence};
+use kedge_rules::quorum::Quorum;
+use kedge_rules::succession::{self, Case, Doubt, FenceReport, FenceReports, Recorded};
+use kedge_rules::{choice, fence};
 use kedge_store::{EntryId, Index, ReplicaId};
 use kedge_trust::{Completeness, Hash, Seqno, Term};
 use stateright::{Checker, HasDiscoveries, Model, Property};

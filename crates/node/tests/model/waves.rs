@@ -2,7 +2,7 @@
 //!
 //! Voting is left to the other models. This one follows only where the copies of old segments are.
 
-use kedge_node::rules::history::{Arrival, Coverage, may_say_open};
+use kedge_rules::history::{Arrival, Coverage, may_say_open};
 use stateright::{Checker, Model, Property};
 
 const REPLICAS: usize = 5;

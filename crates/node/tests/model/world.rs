@@ -7,10 +7,10 @@
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash, Hasher};
 
-use kedge_node::rules::clearance::{Candidacy, Clearance};
-use kedge_node::rules::disks::LogSummary;
-use kedge_node::rules::fence::{Ballot, Fence};
-use kedge_node::rules::quorum::Quorum;
+use kedge_rules::clearance::{Candidacy, Clearance};
+use kedge_rules::disks::LogSummary;
+use kedge_rules::fence::{Ballot, Fence};
+use kedge_rules::quorum::Quorum;
 use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Seqno, Term};
 

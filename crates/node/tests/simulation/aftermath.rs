@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use kedge_api::query::{HistoryQuery, Query, StateQuery};
+use kedge_api::service::Service;
 use kedge_books::{Principal, Transaction};
-use kedge_node::Refusal;
-use kedge_node::api::query::{HistoryQuery, Query, StateQuery};
-use kedge_node::recovery::Plan;
-use kedge_node::service::Service;
+use kedge_protocol::Refusal;
+use kedge_recovery::Plan;
 use kedge_restore::{Options, Progress, Report, Sources, own_log, restore, write_sidecars};
 use kedge_store::snapshot::{self, SnapshotFile};
 use kedge_store::{Disk, FileSource, MemoryDisk};

@@ -5,13 +5,13 @@
 
 use std::time::Duration;
 
+use kedge_api::query::{Answer, HistoryQuery, Query, StateQuery};
+use kedge_api::service::Service;
 use kedge_books::{
     Batch, Change, Detail, NewAccount, Payment, Principal, RecordedPayment, Reply, Request,
     Transaction,
 };
-use kedge_node::Refusal;
-use kedge_node::api::query::{Answer, HistoryQuery, Query, StateQuery};
-use kedge_node::service::Service;
+use kedge_protocol::Refusal;
 use kedge_trust::{Code, Fingerprint, Seqno};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};

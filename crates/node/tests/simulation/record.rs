@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use kedge_api::query::{Answer, HistoryQuery, Query};
 use kedge_books::{Detail, Outcome, Reason, Transaction};
-use kedge_node::api::query::{Answer, HistoryQuery, Query};
 use kedge_trust::{Receipt, Seqno};
 use kedge_wire::{Account, Page};
 

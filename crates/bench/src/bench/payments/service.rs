@@ -102,7 +102,7 @@ impl Service {
         let banks = banks.with_context(|| format!("the benchmark needs {BANKS} banks' keys"))?;
         let lanes: Vec<_> = banks
             .iter()
-            .map(|_| kedge_node::https_threads::next())
+            .map(|_| kedge_api::https_threads::next())
             .collect::<Result<_, _>>()?;
         Ok(Self {
             operator,

@@ -3,10 +3,10 @@
 use std::fs;
 
 use kedge_books::Member;
-use kedge_node::protocol::statements::Grounds;
-use kedge_node::protocol::steps::{Install, LogEnd, Mint, Open, RaiseFence, Record, Verdict};
-use kedge_node::protocol::{Choices, DiskReport, Prepare, RecoveryStep, Request, Successor};
-use kedge_node::rules::fence::Ballot;
+use kedge_protocol::statements::Grounds;
+use kedge_protocol::steps::{Install, LogEnd, Mint, Open, RaiseFence, Record, Verdict};
+use kedge_protocol::{Choices, DiskReport, Prepare, RecoveryStep, Request, Successor};
+use kedge_rules::fence::Ballot;
 use kedge_trust::{Anchor, Code, Completeness, Signed};
 use serde::de::DeserializeOwned;
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Member;
-use kedge_node::protocol::{CallRoll, Connection, FetchKey, ReadFile, Request, TypedCall, Vouch};
-use kedge_node::tls::{NodeKey, TlsNetwork};
+use kedge_peer::tls::{NodeKey, TlsNetwork};
+use kedge_protocol::{CallRoll, Connection, FetchKey, ReadFile, Request, TypedCall, Vouch};
 use kedge_trust::{Anchor, Code, Fingerprint};
 use serde::de::DeserializeOwned;
 

@@ -7,14 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_books::Member;
+use kedge_protocol::Successor;
+use kedge_rules::clearance::Candidacy;
+use kedge_rules::fence::{Ballot, Fence};
 use kedge_store::ReplicaId;
 use kedge_trust::{Fingerprint, Term};
 use serde::Deserialize;
 
 use super::DurableState;
-use crate::protocol::Successor;
-use crate::rules::clearance::Candidacy;
-use crate::rules::fence::{Ballot, Fence};
 
 /// Version 1 begins with a key's hash, which is never this.
 const TAG: &[u8] = b"kedge standing, format version 2\n";

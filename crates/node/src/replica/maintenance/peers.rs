@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use kedge_books::Member;
 use kedge_history::{Holdings, Peer};
+use kedge_protocol::{AskHoldings, Connection, Request};
 use kedge_store::{FileSource, ReplicaId};
 use kedge_trust::Fingerprint;
 use tokio::sync::watch;
@@ -13,7 +14,6 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::protocol::{AskHoldings, Connection, Request};
 use crate::replica::{Replica, files};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);

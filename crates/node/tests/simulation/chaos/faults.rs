@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kedge_api::service::Service;
 use kedge_books::{Change, Request};
-use kedge_node::recovery::Milestone;
 use kedge_node::replica::Replica;
-use kedge_node::service::Service;
+use kedge_recovery::Milestone;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 

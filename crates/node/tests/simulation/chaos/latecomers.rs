@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kedge_node::service::Readiness;
+use kedge_api::service::Readiness;
 use kedge_store::read_doubled_note;
 use kedge_trust::{Epoch, Fingerprint};
 

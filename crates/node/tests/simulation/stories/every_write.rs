@@ -3,7 +3,7 @@
 //! Here the seed is the number of that write. Each story returns whether the procedure reached it,
 //! and the last seed must lie beyond its end, which shows that no write was left out.
 
-use kedge_node::recovery::Milestone;
+use kedge_recovery::Milestone;
 use kedge_trust::{Format, Seqno};
 
 use super::{SEEDS, busy};

@@ -3,8 +3,8 @@
 //! Four voters need all four disks for a roll call. The random faults must let the operator step in
 //! when the service is right to wait, and only then.
 
+use kedge_api::service::Service;
 use kedge_books::{Change, Request};
-use kedge_node::service::Service;
 
 use super::{SEEDS, busy};
 use crate::chaos::Latecomers;

@@ -3,8 +3,8 @@
 //! The banks rest, since they would rightly find their promises broken. The operator's changes stand
 //! in for their payments.
 
+use kedge_api::service::{Readiness, Service};
 use kedge_books::{Change, Request};
-use kedge_node::service::{Readiness, Service};
 use kedge_trust::{Code, Seqno};
 
 use super::busy;

@@ -15,7 +15,7 @@ mod rivals;
 mod rotation;
 mod waves;
 
-use kedge_node::service::{Role, Status};
+use kedge_api::service::{Role, Status};
 
 use crate::world::{Machine, SECOND, Shape, World};
 

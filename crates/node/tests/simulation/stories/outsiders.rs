@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use kedge_books::Member;
 use kedge_node::host::Vault;
-use kedge_node::peer::{self, Limits, Network};
-use kedge_node::protocol::{
+use kedge_peer::{self as peer, Limits, Network};
+use kedge_protocol::{
     Call, CallRoll, Connection, FetchKey, Request, Roll, ServiceCall, Start, Vouch,
 };
-use kedge_node::rules::disks::LogSummary;
-use kedge_node::rules::quorum::Quorum;
-use kedge_node::rules::roll_call::Presence;
+use kedge_rules::disks::LogSummary;
+use kedge_rules::quorum::Quorum;
+use kedge_rules::roll_call::Presence;
 use kedge_store::{EntryId, Index, Membership};
 use kedge_trust::{Code, Fingerprint, Grant, Seqno, ServiceKey, Term};
 use parking_lot::Mutex;

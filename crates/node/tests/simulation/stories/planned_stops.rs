@@ -1,6 +1,6 @@
 //! Three of seven replicas are down, and a fourth restarts.
 
-use kedge_node::recovery::Milestone;
+use kedge_recovery::Milestone;
 
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;

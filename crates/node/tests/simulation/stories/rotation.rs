@@ -1,7 +1,7 @@
 //! The power fails everywhere in the instant that a change of keys or replicas is acknowledged.
 
+use kedge_api::service::Service;
 use kedge_books::{Change, Reply, Request};
-use kedge_node::service::Service;
 use kedge_trust::{Code, Fingerprint};
 
 use super::{SEEDS, busy};

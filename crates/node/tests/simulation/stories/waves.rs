@@ -1,6 +1,6 @@
 //! Every disk is replaced, three, three and one at a time.
 
-use kedge_node::service::{Readiness, Status};
+use kedge_api::service::{Readiness, Status};
 use kedge_store::{Disk, SegmentFile, SegmentName};
 
 use crate::runner::for_seeds;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use kedge_node::Refusal;
 use kedge_node::host::{OperatorsNote, Vault};
-use kedge_node::recovery::AnchorFile;
+use kedge_protocol::AnchorFile;
+use kedge_protocol::Refusal;
 use kedge_trust::{Anchor, Code, Fingerprint, ServiceKey};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use kedge_api::service::{Readiness, Service, Status};
 use kedge_books::Member;
-use kedge_node::Refusal;
 use kedge_node::host::Setup;
-use kedge_node::peer::Stream;
 use kedge_node::replica::Replica;
-use kedge_node::service::{Readiness, Service, Status};
+use kedge_peer::Stream;
+use kedge_protocol::Refusal;
 use kedge_store::{Archive, MemoryDisk};
 use kedge_trust::{Anchor, Code, Time};
 use parking_lot::Mutex;

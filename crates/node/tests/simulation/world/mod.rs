@@ -14,9 +14,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use kedge_api::service::{Role, Service};
 use kedge_books::{Change, Member, Signer};
 use kedge_node::replica;
-use kedge_node::service::{Role, Service};
 use kedge_restore::FirstSegment;
 use kedge_store::{Archive, MemoryDisk};
 use kedge_trust::{Anchor, Epoch, Fingerprint, LedgerId, OwnKey, ServiceKey, Time};
@@ -241,7 +241,7 @@ impl World {
         request: impl Fn(Arc<replica::Replica>) -> F,
     ) -> T
     where
-        F: Future<Output = Result<T, kedge_node::Refusal>> + Send + 'static,
+        F: Future<Output = Result<T, kedge_protocol::Refusal>> + Send + 'static,
     {
         let (end, mut refusal) = (self.now + WAIT_TIMEOUT, None);
         for place in places.into_iter().cycle() {
@@ -341,7 +341,7 @@ impl World {
 
 fn slow_down_blocking_work(seed: u64, usual: Duration) {
     let mut random = StdRng::seed_from_u64(seed);
-    kedge_node::tasks::delays::set(move || match random.random_range(0..500) {
+    kedge_tasks::delays::set(move || match random.random_range(0..500) {
         0 => random.random_range(Duration::ZERO..=usual * 50),
         1..150 => Duration::ZERO,
         _ => random.random_range(Duration::ZERO..=usual),

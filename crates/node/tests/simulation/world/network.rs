@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use kedge_books::Member;
-use kedge_node::peer::{Network, Stream};
-use kedge_node::protocol::Call;
 use kedge_node::replica::Replica;
+use kedge_peer::{Network, Stream};
+use kedge_protocol::Call;
 use kedge_trust::Fingerprint;
 use parking_lot::Mutex;
 use rand::rngs::{SmallRng, StdRng};

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kedge_books::Member;
-use kedge_node::Refusal;
-use kedge_node::recovery::{self, Attestation, Choices, Milestone, Plan};
+use kedge_protocol::Refusal;
+use kedge_recovery::{self as recovery, Attestation, Choices, Milestone, Plan};
 use kedge_restore::Report;
 use kedge_trust::{Anchor, Code, Fingerprint};
 use parking_lot::Mutex;

@@ -1,0 +1,185 @@
+//! One HTTPS connection: what its requests hold, and when it must close.
+//!
+//! Invariants:
+//! - A request counts against its caller's share from its arrival until the last byte of its reply
+//!   has left, whatever the reply is. So a caller who does not read fills only its own share.
+//! - A handler runs to its end even if its caller leaves, since the work that it began does.
+//! - A connection's limits are chosen for whoever held its key when it was made. It closes when
+//!   that changes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::http::header::EXPECT;
+use axum::http::{Method, Request, Response, Uri};
+use axum::response::IntoResponse;
+use bytes::{Buf, Bytes};
+use http_body_util::BodyExt;
+use kedge_protocol::Refusal;
+use kedge_trust::Fingerprint;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+use tower::ServiceExt;
+
+use super::caller::ProvenKey;
+use super::error::ApiError;
+use super::shares::{Holder, Portion};
+use super::{Api, body};
+
+pub(super) const MAX_HEAD_BYTES: usize = 16 << 10;
+/// What a request costs to hold, apart from its path, its body and its reply.
+const REQUEST_BYTES: usize = 8 << 10;
+/// The same for one that is only told that there is no room for it.
+const REFUSAL_BYTES: usize = 2 << 10;
+/// How long a connection without a listed key stays open.
+const UNLISTED_LIFETIME: Duration = Duration::from_secs(30);
+/// How long the requests under way have to finish, once a connection is to close.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(15);
+const HOLDER_CHECK_GAP: Duration = Duration::from_secs(5);
+
+pub(super) struct Connection {
+    api: Arc<Api>,
+    router: Router,
+    key: Option<Fingerprint>,
+    /// Who held the key when the connection was made.
+    pub(super) holder: Holder,
+    /// Takes no further requests once this fires.
+    pub(super) closing: CancellationToken,
+}
+
+/// A request that has room, if only for a refusal.
+pub(super) struct Admitted {
+    request: Request<Body>,
+    room: Portion,
+    is_refused: bool,
+}
+
+/// A reply's body, which keeps its request's room taken.
+pub(super) struct Unsent {
+    bytes: Bytes,
+    _room: Portion,
+}
+
+impl Connection {
+    pub(super) fn new(api: Arc<Api>, router: Router, key: Option<Fingerprint>) -> Arc<Self> {
+        Arc::new(Self {
+            holder: key.and_then(|key| api.service.principal(&key).ok().flatten()),
+            api,
+            router,
+            key,
+            closing: CancellationToken::new(),
+        })
+    }
+
+    /// Ends when the connection must be dropped, whatever it is doing.
+    pub(super) async fn overdue(&self) {
+        let opened = Instant::now();
+        let watch = async {
+            while self.holder.is_some() || opened.elapsed() < UNLISTED_LIFETIME {
+                sleep(HOLDER_CHECK_GAP).await;
+                self.present_holder();
+            }
+            self.closing.cancel();
+        };
+        self.closing.run_until_cancelled(watch).await;
+        sleep(CLOSING_TIMEOUT).await;
+    }
+
+    /// Who holds the key now, as far as the node can tell. A change closes the connection.
+    fn present_holder(&self) -> Holder {
+        match self.key.map(|key| self.api.service.principal(&key)) {
+            Some(Ok(holder)) => {
+                if holder != self.holder {
+                    self.closing.cancel();
+                }
+                holder
+            }
+            Some(Err(_)) | None => self.holder.clone(),
+        }
+    }
+
+    /// `None` if the caller has not even read the refusals that it was sent.
+    pub(super) fn admit(&self, request: Request<Body>) -> Option<Admitted> {
+        let request = self.trimmed(request);
+        let target = request.uri().path_and_query();
+        let path_bytes = target.map_or(0, |target| target.as_str().len());
+        let (api, holder) = (&self.api, self.present_holder());
+        let (room, is_refused) = match api.memory.take(holder.clone(), REQUEST_BYTES + path_bytes) {
+            Some(room) => (room, false),
+            None => (api.refusals.take(holder, REFUSAL_BYTES + path_bytes)?, true),
+        };
+        Some(Admitted {
+            request,
+            room,
+            is_refused,
+        })
+    }
+
+    /// Copies the little of a head that is read. The original can be large, and keeps alive the
+    /// whole buffer that it arrived in.
+    fn trimmed(&self, request: Request<Body>) -> Request<Body> {
+        let (head, body) = request.into_parts();
+        // A body that nobody will read must not wait in memory.
+        let mut request = Request::new(match head.method {
+            Method::POST => body,
+            _ => Body::empty(),
+        });
+        let target = head.uri.path_and_query().map(|target| target.as_str());
+        *request.uri_mut() = Uri::try_from(target.unwrap_or("/")).unwrap_or_default();
+        *request.method_mut() = head.method;
+        if head.headers.contains_key(EXPECT) {
+            request.extensions_mut().insert(body::AwaitsContinue);
+        }
+        request.extensions_mut().insert(ProvenKey(self.key));
+        request
+    }
+
+    pub(super) async fn answer(&self, admitted: Admitted) -> Response<Unsent> {
+        let Admitted {
+            request,
+            mut room,
+            is_refused,
+        } = admitted;
+        let is_write = request.method() == Method::POST;
+        let mut reply = if is_refused {
+            Box::pin(body::discard(request)).await;
+            over_share().await
+        } else {
+            let Ok(reply) = self.router.clone().oneshot(request).await;
+            whole(reply).await
+        };
+        // A write has happened, and its reply is no larger than a few times its body, which fitted.
+        if is_write || is_refused {
+            room.overdraw(reply.body().len());
+        } else if !room.grow_by(reply.body().len()) {
+            reply = over_share().await;
+        }
+        reply.map(|bytes| Unsent { bytes, _room: room })
+    }
+}
+
+async fn over_share() -> Response<Bytes> {
+    whole(ApiError::from(Refusal::overloaded()).into_response()).await
+}
+
+async fn whole(reply: Response<Body>) -> Response<Bytes> {
+    let (head, body) = reply.into_parts();
+    let body = body.collect().await.expect("replies are made in memory");
+    Response::from_parts(head, body.to_bytes())
+}
+
+impl Buf for Unsent {
+    fn remaining(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.bytes.advance(count);
+    }
+}

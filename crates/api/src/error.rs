@@ -1,0 +1,106 @@
+//! The one form of every error reply, and the HTTP status of each code.
+
+use axum::Json;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use kedge_protocol::Refusal;
+use kedge_trust::Code;
+use kedge_wire::{Problem, ProblemBody};
+
+use super::query::Loss;
+
+/// Parsers quote what they could not read, which can be most of a request.
+const MAX_MESSAGE_BYTES: usize = 1024;
+
+#[derive(Debug)]
+pub(super) struct ApiError(pub(super) Problem);
+
+impl ApiError {
+    pub(super) fn new(code: Code, message: impl Into<String>) -> Self {
+        Refusal::new(code, message).into()
+    }
+
+    pub(super) fn malformed(cause: impl std::fmt::Display) -> Self {
+        let mut message = cause.to_string();
+        if message.len() > MAX_MESSAGE_BYTES {
+            // The end says where the fault is.
+            let keep = MAX_MESSAGE_BYTES / 2;
+            let cut =
+                message.floor_char_boundary(keep)..message.ceil_char_boundary(message.len() - keep);
+            message.replace_range(cut, " ... ");
+        }
+        Self::new(Code::BadRequest, message)
+    }
+
+    fn status(&self) -> StatusCode {
+        match Code::named(&self.0.code) {
+            Code::BadRequest | Code::TooManyChannels | Code::ChangeRefused => {
+                StatusCode::BAD_REQUEST
+            }
+            Code::CertificateRequired => StatusCode::UNAUTHORIZED,
+            Code::UnknownKey | Code::Forbidden => StatusCode::FORBIDDEN,
+            Code::NotFound => StatusCode::NOT_FOUND,
+            Code::ReadOnly | Code::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            Code::BodyTooSlow => StatusCode::REQUEST_TIMEOUT,
+            Code::SequenceConflict | Code::HistoryLost | Code::HistoryDiverged => {
+                StatusCode::CONFLICT
+            }
+            Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Code::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
+            // Whatever else a node refuses is its own trouble, which another may not share.
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+}
+
+impl From<Refusal> for ApiError {
+    fn from(Refusal { code, message }: Refusal) -> Self {
+        Self(Problem {
+            code: code.to_string(),
+            message,
+            expected: None,
+            after: None,
+            epoch: None,
+        })
+    }
+}
+
+impl From<Loss> for ApiError {
+    fn from(Loss { after, epoch }: Loss) -> Self {
+        let message = format!(
+            "a recovery lost the transactions after seqno {after}, and their seqnos have been \
+             used again. Undo what you recorded from beyond {after}, then read from {}. A bank \
+             that pages by `from` must also POST /v1/recoveries/{epoch}/acknowledge",
+            after.next()
+        );
+        let mut error = Self::new(Code::HistoryLost, message);
+        (error.0.after, error.0.epoch) = (Some(after), Some(epoch));
+        error
+    }
+}
+
+impl From<PathRejection> for ApiError {
+    fn from(rejection: PathRejection) -> Self {
+        Self::malformed(rejection.body_text())
+    }
+}
+
+impl From<QueryRejection> for ApiError {
+    fn from(rejection: QueryRejection) -> Self {
+        Self::malformed(rejection.body_text())
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status = self.status();
+        let mut response = (status, Json(ProblemBody { error: self.0 })).into_response();
+        if status == StatusCode::SERVICE_UNAVAILABLE {
+            response
+                .headers_mut()
+                .insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        response
+    }
+}

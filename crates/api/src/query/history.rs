@@ -1,0 +1,268 @@
+//! Answers from the ledger's history.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kedge_books::{Directory, Limit, Principal, Signer, Transaction, View, changes_bank, parties};
+use kedge_history::{AccountIndex, History, Past, Present};
+use kedge_protocol::Refusal;
+use kedge_trust::{Chain, Code, Epoch, Format, Link, Seqno, Time, leaf};
+use kedge_wire::{Account, Kinds, MAX_PAGE, Page, Recoveries, Recovery};
+
+use super::cursor::{Lineage, Loss};
+use super::{
+    Answer, Filter, HistoryQuery, Moment, PageQuery, Start, json, not_found, only_bank, state,
+};
+
+/// What a replica reads history with, at or after one commit point.
+pub struct Ledger {
+    pub history: History,
+    pub signer: Signer,
+    pub chain: Arc<Chain>,
+    pub index: AccountIndex,
+    pub committed: Committed,
+}
+
+/// What a query needs of the committed state.
+pub struct Committed {
+    pub seqno: Seqno,
+    pub(super) format: Format,
+    directory: Arc<Directory>,
+    /// The account that it names, with its number.
+    account: Option<(Account, usize)>,
+}
+
+impl Committed {
+    /// Refuses a query about an account that the caller may not read.
+    pub fn read(view: &View, caller: &Principal, query: &HistoryQuery) -> Result<Self, Refusal> {
+        let id = match query {
+            HistoryQuery::Page(page) => page.filter.account.as_ref(),
+            HistoryQuery::PastAccount(id, _) => Some(id),
+            _ => None,
+        };
+        let account = id.map(|id| state::account(view, only_bank(caller)?, id));
+        let account = account.transpose()?;
+        Ok(Self {
+            seqno: view.seqno(),
+            format: view.format(),
+            directory: view.directory(),
+            account: account.zip(id.and_then(|id| view.account_number(id))),
+        })
+    }
+}
+
+impl Ledger {
+    /// Blocks while it reads.
+    pub fn answer(&self, caller: &Principal, query: HistoryQuery) -> Result<Answer, Refusal> {
+        let (history, reader) = (&self.history, only_bank(caller));
+        let (seqno, body) = match query {
+            HistoryQuery::Recoveries => return self.recoveries(reader.unwrap_or_default()),
+            HistoryQuery::Checkpoint(from) => return self.checkpoint(from),
+            HistoryQuery::Page(page) => return self.page(reader?, &page),
+            HistoryQuery::PastAccount(_, moment) => return self.past_account(moment),
+            HistoryQuery::Transaction(seqno) => {
+                let (reader, leaf) = (reader?, history.leaf(seqno).map_err(unreadable)?);
+                let leaf = leaf.filter(|leaf| may_read(reader, leaf));
+                let transaction = leaf.map(|leaf| Transaction::decode(&leaf)).transpose();
+                (seqno, transaction.map_err(unreadable)?.as_ref().map(json))
+            }
+            HistoryQuery::Receipt(seqno) => {
+                let reader = reader?;
+                let receipt = history.receipt(seqno, &self.signer).map_err(unreadable)?;
+                let receipt = receipt.filter(|receipt| may_prove(reader, receipt.leaf()));
+                (seqno, receipt.map(|receipt| receipt.to_bytes().into()))
+            }
+            HistoryQuery::Sidecar(seqno) => (seqno, self.sidecar(reader?, seqno)?),
+        };
+        body.map(Answer::Body)
+            .ok_or_else(|| not_found(format_args!("transaction {seqno}")))
+    }
+
+    fn sidecar(&self, reader: Option<&str>, seqno: Seqno) -> Result<Option<Bytes>, Refusal> {
+        let leaf = self.history.leaf(seqno).map_err(unreadable)?;
+        if !leaf.is_some_and(|leaf| may_prove(reader, &leaf)) {
+            return Ok(None);
+        }
+        let sidecar = self.history.sidecar(seqno).map_err(unreadable)?;
+        Ok(sidecar.map(|sidecar| sidecar.to_bytes().into()))
+    }
+
+    fn page(&self, reader: Option<&str>, query: &PageQuery) -> Result<Answer, Refusal> {
+        let from = match self.start(reader, query.start)? {
+            Ok(from) => from,
+            Err(loss) => return Ok(Answer::HistoryLost(loss)),
+        };
+        let Filter { since, until, .. } = query.filter;
+        let first_at = |time: Time, from| self.history.first_at(time, from).map_err(unreadable);
+        let from = since.map_or(Ok(from), |since| first_at(since, from))?;
+        let (ledger_end, limit) = (self.history.seqno().next(), query.limit.min(MAX_PAGE));
+        let end = until.map_or(Ok(ledger_end.max(from)), |until| first_at(until, from))?;
+        let page = self
+            .select(reader, &query.filter, from..end, limit)
+            .map_err(unreadable)?;
+        let transactions = page.leaves.iter().map(|leaf| Transaction::decode(leaf));
+        let next = page.next.unwrap_or(end);
+        let is_over = page.next.is_none() && end < ledger_end;
+        let cursor = self.lineage(self.chain.links()).cursor(next);
+        let body = json(&Page {
+            transactions: transactions.collect::<Result<_, _>>().map_err(unreadable)?,
+            next: page.next,
+            cursor: cursor.to_string(),
+        });
+        Ok(Answer::Checkpointed {
+            body,
+            checkpoint: self.checkpoint_to_keep(),
+            nothing_yet: (page.leaves.is_empty() && !is_over).then_some(cursor),
+        })
+    }
+
+    fn select(
+        &self,
+        reader: Option<&str>,
+        filter: &Filter,
+        seqnos: Range<Seqno>,
+        limit: usize,
+    ) -> Result<kedge_history::Page, kedge_history::Error> {
+        let account = filter.account.as_deref().map(|id| (&self.index, id));
+        let usual = if reader.is_none() && account.is_none() {
+            Kinds::All
+        } else {
+            Kinds::Payments
+        };
+        let kinds = filter.kinds.unwrap_or(usual);
+        if account.is_none() && kinds == usual && !seqnos.is_empty() {
+            let mut page = self.history.page(seqnos.start, limit, reader)?;
+            page.leaves
+                .retain(|leaf| leaf::seqno(leaf) < Some(seqnos.end));
+            page.next.take_if(|next| *next >= seqnos.end);
+            return Ok(page);
+        }
+        let wanted = |leaf: &[u8]| match kinds {
+            Kinds::All => may_read(reader, leaf),
+            Kinds::Payments => parties(leaf).is_some() && may_prove(reader, leaf),
+        };
+        let last = Seqno(seqnos.end.0.saturating_sub(1));
+        self.history
+            .search(seqnos.start..=last, limit, account, wanted)
+    }
+
+    fn past_account(&self, moment: Moment) -> Result<Answer, Refusal> {
+        let (now, number) = self.committed.account.clone().expect("the query names it");
+        let as_of = match moment {
+            Moment::After(seqno) if seqno > now.as_of => {
+                let message = format!("as_of is {seqno}, but the ledger ends at {}", now.as_of);
+                return Err(Refusal::new(Code::BadRequest, message));
+            }
+            Moment::After(seqno) => seqno,
+            Moment::Before(time) => {
+                let first = self.history.first_at(time, Seqno(1)).map_err(unreadable)?;
+                Seqno(first.index()).min(now.as_of)
+            }
+        };
+        let present = Present {
+            id: &now.id,
+            number,
+            balance: now.balance,
+            limit: Limit {
+                credit_limit: now.credit_limit,
+                frozen: now.frozen,
+            },
+            seqno: now.as_of,
+        };
+        match self
+            .history
+            .past(&self.index, &present, as_of)
+            .map_err(unreadable)?
+        {
+            Past::Open { balance, limit } => Ok(Answer::json(&Account {
+                credit_limit: limit.credit_limit,
+                frozen: limit.frozen,
+                balance,
+                as_of,
+                ..now
+            })),
+            Past::NotYetOpen => {
+                let message = format!("the account {:?} was opened after seqno {as_of}", now.id);
+                Err(Refusal::new(Code::NotFound, message))
+            }
+            Past::Unindexed => Err(Refusal::catching_up(
+                "this replica is still indexing that part of the ledger; try another, or later",
+            )),
+        }
+    }
+
+    /// The first seqno to consider, unless the reader may have read transactions that are gone.
+    fn start(&self, reader: Option<&str>, start: Start) -> Result<Result<Seqno, Loss>, Refusal> {
+        Ok(match (start, reader) {
+            (Start::Cursor(cursor), _) => {
+                let links = self.links_back_to(cursor.epoch())?;
+                self.lineage(&links).check(&cursor).map(|()| cursor.next)
+            }
+            (Start::From(from), Some(bank)) if from > Seqno(1) => {
+                let links = self.links_back_to(Epoch(0))?;
+                let is_news =
+                    |loss: &Loss| !self.committed.directory.has_acknowledged(bank, loss.epoch);
+                let news = self.lineage(&links).losses().find(is_news);
+                news.filter(|loss| from > loss.after.next())
+                    .map_or(Ok(from), Err)
+            }
+            (Start::From(from), _) => Ok(from),
+        })
+    }
+
+    fn recoveries(&self, bank: Option<&str>) -> Result<Answer, Refusal> {
+        let recovery = |link: &Link| {
+            let claims = link.claims();
+            // A reader must learn of a loss even while the segment with its time is out of reach.
+            let opening = self.history.leaf(claims.last.next()).ok().flatten();
+            let concerned = bank.filter(|_| claims.lost_after().is_some());
+            Recovery {
+                epoch: claims.epoch,
+                fingerprint: link.signer().fingerprint(),
+                last: claims.last,
+                completeness: claims.completeness,
+                time: opening.and_then(|leaf| Transaction::decode(&leaf).ok()?.time),
+                acknowledged: concerned.map(|bank| {
+                    self.committed
+                        .directory
+                        .has_acknowledged(bank, claims.epoch)
+                }),
+            }
+        };
+        let recoveries = self.links_back_to(Epoch(0))?.iter().map(recovery).collect();
+        Ok(Answer::json(&Recoveries { recoveries }))
+    }
+
+    /// The links since `epoch` at least. A restore may have left the oldest unread.
+    fn links_back_to(&self, epoch: Epoch) -> Result<Vec<Link>, Refusal> {
+        match self.lineage(self.chain.links()).reaches(epoch) {
+            true => Ok(self.chain.links().to_vec()),
+            false => self.history.links().map_err(unreadable),
+        }
+    }
+
+    fn lineage<'a>(&self, links: &'a [Link]) -> Lineage<'a> {
+        Lineage {
+            epoch: self.signer.epoch,
+            identity: self.chain.anchor().fingerprint(),
+            links,
+            end: self.history.seqno(),
+        }
+    }
+}
+
+/// Whether the reader may have the leaf itself, and proofs of it.
+fn may_prove(reader: Option<&str>, leaf: &[u8]) -> bool {
+    reader.is_none_or(|bank| parties(leaf).is_some_and(|parties| parties.include(bank)))
+}
+
+fn may_read(reader: Option<&str>, leaf: &[u8]) -> bool {
+    may_prove(reader, leaf) || reader.is_some_and(|bank| changes_bank(leaf, bank))
+}
+
+fn unreadable(cause: impl std::fmt::Display) -> Refusal {
+    let message =
+        format!("this node cannot read that part of the ledger now, but another may: {cause}");
+    Refusal::catching_up(message)
+}

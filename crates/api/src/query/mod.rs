@@ -1,0 +1,154 @@
+//! Reads, apart from HTTP: what is asked, and who may see the answer.
+//!
+//! A [`Query`] and its [`Answer`] can cross between nodes, so a node that lacks the data hands the
+//! query to one that has it. The operator and auditors read everything. A bank reads its own
+//! accounts and channels, the payments that it sent, the settled payments to it, and the changes to
+//! its keys and accounts; anything else is `not_found`, in the same words as if it did not exist.
+
+mod checkpoint;
+mod cursor;
+mod history;
+mod state;
+
+use bytes::Bytes;
+use kedge_books::Principal;
+use kedge_protocol::Refusal;
+use kedge_trust::{Checkpoint, Code, Seqno, Time};
+use kedge_wire::Kinds;
+use serde::{Deserialize, Serialize};
+
+pub use self::cursor::{Cursor, Loss};
+pub use self::history::{Committed, Ledger};
+pub use self::state::{ReadState, from_state};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    State(StateQuery),
+    History(HistoryQuery),
+}
+
+/// A read of the committed state, which is in memory.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StateQuery {
+    Account(String),
+    Accounts { after: String, limit: usize },
+    Channel(String),
+    Channels,
+    Directory,
+}
+
+/// A read of the ledger, which may have to wait for a disk or the archive.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HistoryQuery {
+    Page(PageQuery),
+    PastAccount(String, Moment),
+    Transaction(Seqno),
+    Receipt(Seqno),
+    Sidecar(Seqno),
+    Recoveries,
+    /// With a proof from this size.
+    Checkpoint(Option<Seqno>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageQuery {
+    pub start: Start,
+    pub limit: usize,
+    pub filter: Filter,
+}
+
+/// Which of the transactions that the caller may see a page holds.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filter {
+    pub account: Option<String>,
+    pub since: Option<Time>,
+    pub until: Option<Time>,
+    pub kinds: Option<Kinds>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Moment {
+    After(Seqno),
+    Before(Time),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    From(Seqno),
+    Cursor(Cursor),
+}
+
+impl Query {
+    /// A page of all that the caller sees by default.
+    pub fn page(from: Seqno, limit: usize) -> Self {
+        let (start, filter) = (Start::From(from), Filter::default());
+        Self::History(HistoryQuery::Page(PageQuery {
+            start,
+            limit,
+            filter,
+        }))
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// The body of the HTTP reply.
+    Body(Bytes),
+    Checkpointed {
+        body: Bytes,
+        checkpoint: Option<Checkpoint>,
+        /// Set for a page that holds nothing, though a later one from this cursor may.
+        nothing_yet: Option<Cursor>,
+    },
+    HistoryLost(Loss),
+}
+
+impl Answer {
+    fn json(body: &impl Serialize) -> Self {
+        Self::Body(json(body))
+    }
+
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        match self {
+            Self::Checkpointed { checkpoint, .. } => *checkpoint,
+            Self::Body(_) | Self::HistoryLost(_) => None,
+        }
+    }
+
+    pub fn into_body(self) -> Result<Bytes, Loss> {
+        match self {
+            Self::Body(body) | Self::Checkpointed { body, .. } => Ok(body),
+            Self::HistoryLost(loss) => Err(loss),
+        }
+    }
+}
+
+fn json(body: &impl Serialize) -> Bytes {
+    let body = serde_json::to_vec(body);
+    body.expect("replies are plain data").into()
+}
+
+/// The bank to whose data the caller is confined, or `None` for one who reads everything.
+pub(super) fn only_bank(caller: &Principal) -> Result<Option<&str>, Refusal> {
+    match caller {
+        Principal::Operator | Principal::Auditor => Ok(None),
+        Principal::Bank(name) => Ok(Some(name)),
+        Principal::Replica(_) | Principal::Mirror(_) => {
+            Err(forbidden(caller, "banks, auditors and the operator"))
+        }
+    }
+}
+
+pub(super) fn forbidden(caller: &Principal, who_may: &str) -> Refusal {
+    Refusal::new(
+        Code::Forbidden,
+        format!("this is for {who_may}, and the key is that of {caller}"),
+    )
+}
+
+fn not_found(what: std::fmt::Arguments) -> Refusal {
+    Refusal::new(
+        Code::NotFound,
+        format!("there is no {what} that this key may read"),
+    )
+}

@@ -1,0 +1,107 @@
+//! Answers from the committed state.
+
+use kedge_books::{Principal, View};
+use kedge_protocol::Refusal;
+use kedge_tasks::offload;
+use kedge_wire::{Account, Accounts, ChannelPosition, Channels, Listing, MAX_PAGE, NamedChannel};
+
+use super::{Answer, StateQuery, forbidden, not_found, only_bank};
+
+/// A node's committed state. Payments wait while it is read, so each read is short.
+pub trait ReadState: Sync {
+    fn read<T: Send>(&self, read: impl FnOnce(&View) -> T + Send)
+    -> impl Future<Output = T> + Send;
+}
+
+pub async fn from_state(
+    state: &impl ReadState,
+    caller: &Principal,
+    query: StateQuery,
+) -> Result<Answer, Refusal> {
+    Ok(match (query, only_bank(caller)?) {
+        (StateQuery::Account(id), reader) => {
+            Answer::json(&state.read(|view| account(view, reader, &id)).await?)
+        }
+        (StateQuery::Accounts { after, limit }, reader) => {
+            Answer::json(&accounts(state, reader, after, limit.min(MAX_PAGE)).await?)
+        }
+        (StateQuery::Channel(name), Some(bank)) => Answer::json(&ChannelPosition {
+            sequence: state.read(|view| view.channel(bank, &name)).await,
+        }),
+        (StateQuery::Channels, Some(bank)) => {
+            let channels = state.read(|view| view.channels(bank)).await.into_iter();
+            let channels = channels.map(|(channel, sequence)| NamedChannel { channel, sequence });
+            Answer::json(&Channels {
+                channels: channels.collect(),
+            })
+        }
+        (StateQuery::Channel(_) | StateQuery::Channels, None) => {
+            return Err(forbidden(caller, "banks"));
+        }
+        (StateQuery::Directory, None) => Answer::json(&state.read(listing).await),
+        (StateQuery::Directory, Some(_)) => {
+            return Err(forbidden(caller, "auditors and the operator"));
+        }
+    })
+}
+
+pub(super) fn account(view: &View, reader: Option<&str>, id: &str) -> Result<Account, Refusal> {
+    let account = view.account(id);
+    let account = account.filter(|account| reader.is_none_or(|bank| bank == account.bank));
+    let account = account.ok_or_else(|| not_found(format_args!("account {id:?}")))?;
+    Ok(Account {
+        id: account.id,
+        bank: account.bank,
+        currency: account.currency,
+        credit_limit: account.credit_limit,
+        frozen: account.frozen,
+        balance: account.balance,
+        as_of: view.seqno(),
+    })
+}
+
+async fn accounts(
+    state: &impl ReadState,
+    reader: Option<&str>,
+    after: String,
+    limit: usize,
+) -> Result<Accounts, Refusal> {
+    let (all, bank) = (
+        state.read(|view| view.account_ids()).await,
+        reader.map(String::from),
+    );
+    let mut ids = offload(move || all.after(bank.as_deref(), &after, limit + 1)).await;
+    let is_last = ids.len() <= limit;
+    ids.truncate(limit);
+    let read = |view: &View| ids.iter().map(|id| account(view, reader, id)).collect();
+    let accounts: Result<_, _> = state.read(read).await;
+    Ok(Accounts {
+        accounts: accounts?,
+        next: ids.pop().filter(|_| !is_last),
+    })
+}
+
+fn listing(view: &View) -> Listing {
+    let directory = view.directory();
+    let banks = directory.banks().iter();
+    let mut listing = Listing {
+        operator: Vec::new(),
+        auditors: Vec::new(),
+        banks: banks.map(|name| (name.clone(), Vec::new())).collect(),
+        replicas: directory.replicas().cloned().collect(),
+        mirrors: directory.mirrors().cloned().collect(),
+        snapshot_every: directory.snapshot_every(),
+        operators_needed: directory.policy().needed,
+        version: directory.policy().version,
+        as_of: view.seqno(),
+    };
+    for (key, holder) in directory.keys() {
+        match holder {
+            Principal::Operator => listing.operator.push(*key),
+            Principal::Auditor => listing.auditors.push(*key),
+            Principal::Bank(name) => listing.banks.entry(name.clone()).or_default().push(*key),
+            Principal::Replica(_) | Principal::Mirror(_) => {}
+        }
+    }
+    listing
+}

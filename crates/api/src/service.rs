@@ -1,0 +1,80 @@
+//! What a replica or a mirror offers to its listener.
+
+use async_trait::async_trait;
+use kedge_books::{Principal, Request};
+use kedge_peer::Stream;
+use kedge_protocol::Refusal;
+use kedge_trust::{Code, Fingerprint, Lineage, Seqno};
+pub use kedge_wire::{Progress, Readiness, Role, Status};
+
+use super::query::{Answer, Query};
+pub use kedge_protocol::Acknowledgement;
+
+/// What a node takes the other end of a peer connection for. It decides what the connection counts
+/// against, and grants nothing.
+pub enum PeerKind {
+    /// A replica or the operator, which the node must never turn away for lack of room.
+    Trusted,
+    Mirror(String),
+    Unknown,
+}
+
+/// The answer to a caller who asks for the lineage from an identity that is not in it.
+pub fn no_ancestor(from: Fingerprint, own: Fingerprint) -> Refusal {
+    let message = format!(
+        "identity {from} is not among those that led to this node's, {own}; check the certificate, \
+         or ask another node"
+    );
+    Refusal::new(Code::NotFound, message)
+}
+
+/// The answer of a node whose lineage [may be incomplete](Lineage::lacks_last_succession).
+pub fn no_succession_yet() -> Refusal {
+    Refusal::catching_up(
+        "this node has not seen the replicas' signatures on the last recovery; a replica that is \
+         open can say whether there are any",
+    )
+}
+
+/// A running node, apart from its sockets.
+#[async_trait]
+pub trait Service: Send + Sync + 'static {
+    fn status(&self) -> Status;
+
+    /// Who holds `key`; `None` for an unknown or revoked key. Refuses when the node cannot tell yet.
+    ///
+    /// This is the node's own view, which may lag. `submit` and `query` decide again on current
+    /// state.
+    fn principal(&self, key: &Fingerprint) -> Result<Option<Principal>, Refusal>;
+
+    /// The DER certificate that the anchor's key issued for this node's own key, once it has one.
+    fn certificate(&self) -> Option<Vec<u8>>;
+
+    /// The rosters and successions from the identity `from`, or else this node's own, to this node's.
+    /// It may lag, and the caller verifies all of it.
+    fn lineage(&self, from: Option<Fingerprint>) -> Result<Lineage, Refusal>;
+
+    /// Applies a request. `Ok` is the acknowledgement. After `outcome_unknown` it may have been
+    /// applied; after any other refusal it never will be. The leader refuses with `unknown_key`
+    /// if its directory no longer lists `key`, the caller's.
+    async fn submit(&self, key: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal>;
+
+    /// Answers from committed state that reflects everything acknowledged before the call.
+    async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal>;
+
+    /// Returns once `principal` reflects everything acknowledged before the call.
+    async fn refresh(&self) -> Result<(), Refusal>;
+
+    /// Returns once a majority has confirmed, since the call, that the service commits.
+    async fn confirm_commits(&self) -> Result<(), Refusal> {
+        self.refresh().await
+    }
+
+    /// Returns once this node has committed a transaction after `seqno`, or has closed.
+    async fn committed_beyond(&self, seqno: Seqno);
+
+    fn peer_kind(&self, key: &Fingerprint) -> PeerKind;
+
+    /// Serves a node-to-node connection, whose other end proved that it holds `key`, to its end.
+    async fn serve_peer(&self, key: Fingerprint, stream: Stream);
+}

@@ -1,0 +1,59 @@
+//! Raft's messages, in a form of our own so that the wire does not change with the library.
+
+use kedge_rules::clearance::Candidacy;
+use kedge_store::{Entry, EntryId};
+use kedge_trust::Time;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    pub candidacy: Candidacy,
+    pub won: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub leader: Vote,
+    pub previous: Option<EntryId>,
+    pub commit: Option<EntryId>,
+    /// Each is a checksummed frame, as on disk. Any field after them would make the encoder grow
+    /// its buffer, and copy them once more.
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Appended {
+    /// The log is durable up to here.
+    Matched(Option<EntryId>),
+    /// The log lacks `previous`. `hint` samples what it has.
+    Conflict {
+        previous: EntryId,
+        hint: Option<Vec<EntryId>>,
+    },
+    HigherVote(Vote),
+    /// Executing this entry gave another result than the leader signed.
+    Disputed(EntryId),
+}
+
+/// What a follower says of itself with each answer to an [`Append`].
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Reading {
+    pub time: Time,
+    /// The newest format that it can write, which may be one that this program does not know.
+    pub newest_format: u8,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct VoteAsked {
+    pub vote: Vote,
+    pub last: Option<EntryId>,
+    /// The leader that asked this candidate to take over, and so need not be waited for.
+    pub succeeds: Option<Vote>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct VoteGiven {
+    pub vote: Vote,
+    pub granted: bool,
+    pub last: Option<EntryId>,
+}

@@ -1,0 +1,203 @@
+//! What replicas say to each other, and what the recovery command says to them.
+//!
+//! Each [`Request`] has the type of its reply. Every reply can also be a [`Refusal`].
+
+mod anchor_file;
+mod connection;
+mod consensus;
+mod refusal;
+mod request;
+mod service;
+pub mod statements;
+pub mod steps;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kedge_books::Member;
+use kedge_rules::admission::OperatorsView;
+use kedge_rules::discard::Loss;
+use kedge_rules::roll_call::Presence;
+use kedge_store::EntryId;
+use kedge_trust::{Fingerprint, Seqno};
+use serde::{Deserialize, Serialize};
+
+pub use anchor_file::{AnchorFile, AnchorPath};
+pub use connection::{Connection, Connections};
+pub use consensus::{Append, Appended, Reading, Vote, VoteAsked, VoteGiven};
+pub use refusal::Refusal;
+pub use request::{Request, TypedCall};
+pub use service::*;
+pub use steps::{Choices, DiskReport, FetchEntries, Minted, Prepare, RecoveryStep, Successor};
+
+use self::request::requests;
+
+/// A postcard value of the type that the call names.
+pub type Reply = Result<Bytes, Refusal>;
+
+/// Tells one run of a replica's process from every other.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Start(pub u64);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Call {
+    /// For the replica's running service, which must be under this identity.
+    Service(Fingerprint, ServiceCall),
+    /// For the replica's process, about this identity.
+    Replica(Fingerprint, ReplicaCall),
+    Files(FileCall),
+    /// From the operator only.
+    Recovery(Fingerprint, Box<RecoveryStep>),
+}
+
+impl From<(Fingerprint, ServiceCall)> for Call {
+    fn from((identity, call): (Fingerprint, ServiceCall)) -> Self {
+        Self::Service(identity, call)
+    }
+}
+
+impl From<(Fingerprint, ReplicaCall)> for Call {
+    fn from((identity, call): (Fingerprint, ReplicaCall)) -> Self {
+        Self::Replica(identity, call)
+    }
+}
+
+impl From<(Fingerprint, RecoveryStep)> for Call {
+    fn from((identity, step): (Fingerprint, RecoveryStep)) -> Self {
+        Self::Recovery(identity, Box::new(step))
+    }
+}
+
+requests! {
+    pub enum ReplicaCall {
+        Roll(CallRoll) -> Roll,
+        Key(FetchKey) -> String,
+        Entries(FetchEntries) -> Option<Vec<kedge_store::Entry>>,
+        Operators(AskOperators) -> Option<OperatorsView>,
+        Loss(ReportLoss) -> (),
+        Holdings(AskHoldings) -> kedge_history::Holdings,
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CallRoll;
+
+/// Asks which sealed history the replica has verified, on its disk and in the archive.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskHoldings;
+
+/// Asks for the identity's private key, in PEM. For its replicas only.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FetchKey;
+
+/// Asks who the identity's operators are, by the replica's note and log.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskOperators;
+
+/// Tells a replica to stop under this identity.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReportLoss(pub Loss);
+
+requests! {
+    pub enum FileCall {
+        List(ListFiles) -> Vec<(String, u64)>,
+        Read(ReadFile) -> Option<Bytes>,
+        Page(ListPage) -> Vec<String>,
+        Unsealed(ListUnsealed) -> Vec<String>,
+        End(ReadEnd) -> Option<(Bytes, u64)>,
+        Replay(AskReplay) -> Option<kedge_restore::ReplayStatus>,
+        Archived(ReadArchive) -> Option<Chunk>,
+    }
+}
+
+/// Asks for the names and sizes of the files in a folder.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListFiles(pub String);
+
+/// Asks for the first `limit` names in a folder that sort after `after`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListPage {
+    pub folder: String,
+    pub after: String,
+    pub limit: usize,
+}
+
+/// Asks for the names in `ledger/` that are not those of sealed segments.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListUnsealed;
+
+/// Asks for a file's last `count` bytes and its length, unless there is no such file.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadEnd {
+    pub name: String,
+    pub count: u64,
+}
+
+/// Asks how far a replica's last divided replay has come.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskReplay;
+
+/// Asks a replica for what its archive gives for `read`, from the byte `from` of that on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadArchive {
+    pub read: ArchiveRead,
+    pub from: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    /// The length of all that the read gave.
+    pub total: usize,
+    /// The file's length, if the read was of its end.
+    pub file_length: u64,
+    pub bytes: Bytes,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ArchiveRead {
+    pub name: String,
+    pub part: FilePart,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FilePart {
+    Range(std::ops::Range<u64>),
+    /// The last so many bytes.
+    End(u64),
+}
+
+/// Asks for part of a file, unless there is no such file.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadFile {
+    pub name: String,
+    pub start: u64,
+    pub end: u64,
+}
+
+/// A replica's answer to the roll.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Roll {
+    pub start: Start,
+    pub presence: Presence,
+    /// It leads, and a majority has answered it lately.
+    pub leading: bool,
+    /// It leads, with or without a majority.
+    pub elected: bool,
+    /// Since it started, or was given this identity.
+    pub serving_for: Duration,
+    /// Since it last gave a roll call its vote.
+    pub promised_ago: Option<Duration>,
+    pub loss: Option<Loss>,
+    /// A signed [`kedge_trust::Grant`] of its own identity.
+    pub grant: Option<Bytes>,
+    /// The end of its last sealed segment, which is committed.
+    pub sealed: Option<(EntryId, Seqno)>,
+    /// Where it would look for the replicas that it knows of.
+    pub members: Vec<Member>,
+}
+
+impl Roll {
+    pub fn is_cleared(&self) -> bool {
+        self.presence.is_cleared()
+    }
+}

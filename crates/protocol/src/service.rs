@@ -1,0 +1,118 @@
+//! Calls to a replica's running service.
+
+use kedge_rules::clearance::Candidacy;
+use kedge_rules::discard::Finding;
+use kedge_rules::planned_stop::Token;
+use kedge_store::{EntryId, ReplicaId};
+pub use kedge_trust::Checkpoint;
+use kedge_trust::{Evidence, Fingerprint, Roster, Seqno, Signature, Signed, Term};
+use serde::{Deserialize, Serialize};
+
+use super::request::requests;
+use super::{Append, Appended, Reading, Start, Vote, VoteAsked, VoteGiven};
+
+requests! {
+    pub enum ServiceCall {
+        Append(Append) -> (Appended, Reading),
+        Vote(VoteAsked) -> VoteGiven,
+        PreVote(PreVote) -> VoteGiven,
+        LogStart(LogStart) -> Vote,
+        Promise(Promise) -> (),
+        Permit(Permit) -> (),
+        Vouch(Vouch) -> EntryId,
+        Compare(Compare) -> Finding,
+        TakeOver(TakeOver) -> (),
+        LeaveToken(LeaveToken) -> (),
+        Redeem(Redeem) -> EntryId,
+        Submit(Submit) -> Vec<Result<Acknowledgement, crate::Refusal>>,
+        Confirm(Confirm) -> EntryId,
+        Evidence(OwnEvidence) -> Option<Evidence>,
+        SignRoster(SignRoster) -> Signature,
+        Dismiss(Dismiss) -> (),
+    }
+}
+
+/// Asks how the replica would vote. The answer binds nobody.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PreVote(pub VoteAsked);
+
+/// The leader's log starts after `base`. A follower that lacks it refuses, and fetches a snapshot.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LogStart {
+    pub vote: Vote,
+    pub base: EntryId,
+}
+
+/// Asks the replica to give a roll call its vote durably, from a disk that counts.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Promise {
+    pub candidacy: Candidacy,
+    pub last: Option<EntryId>,
+    pub start: Start,
+}
+
+/// The roll call has enough promises, so the replica may help its candidate.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Permit {
+    pub candidacy: Candidacy,
+    pub start: Start,
+}
+
+/// Asks for an entry that the leader made after this call, once it is committed.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Vouch;
+
+/// Asks the leader whether it holds what was `committed` by `term`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Compare {
+    pub committed: Checkpoint,
+    pub term: Term,
+}
+
+/// A leader that is stopping asks `successor` to stand at once, when its log ends in `last`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TakeOver {
+    pub leader: Vote,
+    pub successor: ReplicaId,
+    pub last: Option<EntryId>,
+}
+
+/// A replica that has stopped voting tells the leader what its disk holds.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LeaveToken(pub Token);
+
+/// Asks the leader to vouch for a replica that is back with just that, without a barrier.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Redeem {
+    pub token: Token,
+    pub start: Start,
+}
+
+/// Requests from the holder of this key, each of which has an answer of its own.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Submit(pub Fingerprint, pub Vec<kedge_books::Request>);
+
+/// The reply to a request that is committed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acknowledgement {
+    pub reply: kedge_books::Reply,
+    /// The tree with the request's block in it. `None` in format 1.
+    pub checkpoint: Option<Checkpoint>,
+}
+
+/// Asks for a commit point that covers everything acknowledged before this call.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Confirm;
+
+/// Tells a replica that was removed that the voters have changed, so that it may erase its keys.
+/// It is shown the rosters, since it may have been cut off before it saw the last one commit.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Dismiss(pub Vec<Signed<Roster>>);
+
+/// Asks the replica to sign the next roster with its own key.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SignRoster(pub Roster);
+
+/// Asks what the replica itself computed for the cut at this seqno.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OwnEvidence(pub Seqno);

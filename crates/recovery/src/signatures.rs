@@ -1,0 +1,67 @@
+//! The command's part in a succession. It only carries signed statements between the replicas, and
+//! passes on their signatures once the record is final, never before.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kedge_protocol::statements::Grounds;
+use kedge_protocol::steps::Verdict;
+use kedge_protocol::{Minted, Successor};
+use kedge_restore::Warning;
+use kedge_rules::succession::is_mid_change;
+use kedge_store::ReplicaId;
+use kedge_trust::{Anchor, Code, Lineage, Roster, Signature, Signed};
+
+use super::fenced::{Fenced, is_settled};
+
+/// What the old replicas must be shown. `None` if no caller would follow `minted` anyway.
+pub fn grounds(fenced: &Fenced, minted: &Minted, attested: Vec<Signature>) -> Option<Grounds> {
+    let link = minted.lineage.links.last()?.clone();
+    let all = Vec::from_iter(minted.lineage.rosters.iter().map(|one| &one.statement));
+    let (new_roster, earlier) = all.split_last()?;
+    let parent = link.claims().previous.fingerprint();
+    let voters = |roster: &Roster| BTreeSet::from_iter(roster.keys().iter().map(ReplicaId::of));
+    let changing = is_mid_change(&voters(earlier.last()?), &fenced.choice.log.quorum);
+    let rosters = &earlier[earlier.len().checked_sub(1 + usize::from(changing))?..];
+    let may_be_followed =
+        link.claims().may_be_followed() && rosters.iter().all(|roster| roster.identity == parent);
+    may_be_followed.then(|| Grounds {
+        link,
+        rosters: rosters.iter().copied().cloned().collect(),
+        new_roster: (*new_roster).clone(),
+        reports: fenced.signed_reports(),
+        installation: Signed {
+            statement: minted.installation.statement.clone(),
+            // The minter may have failed since, and its word is needed.
+            signatures: [attested, minted.installation.signatures.clone()].concat(),
+        },
+    })
+}
+
+/// The successor's lineage, with the succession in it if enough have signed.
+pub fn signed(
+    fenced: &Fenced,
+    successor: &Successor,
+    verdicts: &BTreeMap<ReplicaId, Verdict>,
+) -> Option<Lineage> {
+    let grounds = (successor.grounds.as_ref()).filter(|_| is_settled(successor, verdicts))?;
+    let mut lineage = successor.lineage.clone()?;
+    lineage.successions.push(Signed {
+        statement: grounds.succession(&successor.certificate, fenced.ballot)?,
+        signatures: verdicts.values().flatten().cloned().collect(),
+    });
+    Some(lineage)
+}
+
+/// Follows `lineage` as a bank that holds `held` would. If that bank would stop, says so, with any
+/// `doubt` that a replica gave.
+pub fn warning(held: &Anchor, lineage: &Lineage, doubt: Option<&String>) -> Option<Warning> {
+    let since = lineage.since(held.fingerprint());
+    let halt = since.as_ref().unwrap_or(lineage).follow(held, None).err()?;
+    let doubt = doubt.map_or_else(String::new, |doubt| format!(" ({doubt})"));
+    let message = format!(
+        "banks and mirrors will not follow this recovery by themselves: {halt}{doubt}. Hand them \
+         the new certificate"
+    );
+    let code = Code::HandOutCertificate;
+    Some(Warning { code, message })
+}
