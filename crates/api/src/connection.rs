@@ -6,6 +6,9 @@
 //! - A handler runs to its end even if its caller leaves, since the work that it began does.
 //! - A connection's limits are chosen for whoever held its key when it was made. It closes when
 //!   that changes.
+//! - No request is taken, and no reply given, once the certificate that the caller verified is no
+//!   longer the node's. A mirror follows an accepted loss, and answers on an old connection. The bank
+//!   takes that for the history that it knows, and never looks for its own payments.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,12 +16,17 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::http::header::EXPECT;
-use axum::http::{Method, Request, Response, Uri};
+use axum::http::{HeaderMap, Method, Request, Response, Uri};
 use axum::response::IntoResponse;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
+use kedge_books::Principal;
 use kedge_protocol::Refusal;
 use kedge_trust::Fingerprint;
+use kedge_wire::{
+    CHECKPOINT_HEADER, SIGNED_CHECKPOINT_HEADER, checkpoint_from_header, checkpoint_to_header,
+};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
@@ -43,6 +51,8 @@ pub(super) struct Connection {
     api: Arc<Api>,
     router: Router,
     key: Option<Fingerprint>,
+    /// What the node presented.
+    certificate: Vec<u8>,
     /// Who held the key when the connection was made.
     pub(super) holder: Holder,
     /// Takes no further requests once this fires.
@@ -63,12 +73,18 @@ pub(super) struct Unsent {
 }
 
 impl Connection {
-    pub(super) fn new(api: Arc<Api>, router: Router, key: Option<Fingerprint>) -> Arc<Self> {
+    pub(super) fn new(
+        api: Arc<Api>,
+        router: Router,
+        key: Option<Fingerprint>,
+        certificate: Vec<u8>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             holder: key.and_then(|key| api.service.principal(&key).ok().flatten()),
             api,
             router,
             key,
+            certificate,
             closing: CancellationToken::new(),
         })
     }
@@ -100,12 +116,26 @@ impl Connection {
         }
     }
 
-    /// `None` if the caller has not even read the refusals that it was sent.
+    fn is_retired(&self) -> bool {
+        self.api.service.certificate().as_ref() != Some(&self.certificate)
+    }
+
+    /// `None` if the certificate is retired, or the caller has not even read the refusals that it
+    /// was sent.
     pub(super) fn admit(&self, request: Request<Body>) -> Option<Admitted> {
+        let (api, holder) = (&self.api, self.present_holder());
+        if let Some(claimed) = request.headers().get(CHECKPOINT_HEADER)
+            && let Some(claimed) = checkpoint_from_header(claimed.as_bytes())
+            && let Some(Principal::Bank(bank)) = &holder
+        {
+            api.service.note_claim(bank, claimed);
+        }
+        if self.is_retired() {
+            return None;
+        }
         let request = self.trimmed(request);
         let target = request.uri().path_and_query();
         let path_bytes = target.map_or(0, |target| target.as_str().len());
-        let (api, holder) = (&self.api, self.present_holder());
         let (room, is_refused) = match api.memory.take(holder.clone(), REQUEST_BYTES + path_bytes) {
             Some(room) => (room, false),
             None => (api.refusals.take(holder, REFUSAL_BYTES + path_bytes)?, true),
@@ -136,7 +166,8 @@ impl Connection {
         request
     }
 
-    pub(super) async fn answer(&self, admitted: Admitted) -> Response<Unsent> {
+    /// `None` if the certificate has been retired meanwhile.
+    pub(super) async fn answer(&self, admitted: Admitted) -> Option<Response<Unsent>> {
         let Admitted {
             request,
             mut room,
@@ -156,7 +187,22 @@ impl Connection {
         } else if !room.grow_by(reply.body().len()) {
             reply = over_share().await;
         }
-        reply.map(|bytes| Unsent { bytes, _room: room })
+        self.sign_checkpoint(reply.headers_mut());
+        (!self.is_retired()).then(|| reply.map(|bytes| Unsent { bytes, _room: room }))
+    }
+
+    /// Puts a signed checkpoint in the place of a bare one, on a node that has such.
+    fn sign_checkpoint(&self, headers: &mut HeaderMap) {
+        if headers.contains_key(CHECKPOINT_HEADER)
+            && let Some((checkpoint, signed)) = self.api.service.signed_checkpoint()
+        {
+            let value = |text: String| text.try_into().expect("it is ASCII");
+            headers.insert(CHECKPOINT_HEADER, value(checkpoint_to_header(checkpoint)));
+            headers.insert(
+                SIGNED_CHECKPOINT_HEADER,
+                value(BASE64_STANDARD.encode(signed)),
+            );
+        }
     }
 }
 

@@ -27,7 +27,9 @@ pub(super) async fn serve(
         let (connection, admitted) = (connection.clone(), connection.admit(request.map(Body::new)));
         async move {
             let admitted = admitted.ok_or_else(|| io::Error::other("no room for a request"))?;
-            io::Result::Ok(connection.answer(admitted).await.map(Full::new))
+            let reply = connection.answer(admitted).await;
+            let reply = reply.ok_or_else(|| io::Error::other("the certificate is retired"))?;
+            io::Result::Ok(reply.map(Full::new))
         }
     });
     let serving = hyper::server::conn::http1::Builder::new()

@@ -178,7 +178,7 @@ async fn exchange(
         }
         reply
     });
-    let (mut head, unsent) = reply.await.into_parts();
+    let (mut head, unsent) = reply.await.ok_or(Reason::CANCEL)?.into_parts();
     let date = httpdate::fmt_http_date(SystemTime::now()).try_into();
     head.headers.insert(DATE, date.expect("a date is ASCII"));
     let mut body = respond.send_response(Response::from_parts(head, ()), false)?;

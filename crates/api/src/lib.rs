@@ -7,10 +7,12 @@
 
 mod body;
 mod caller;
+mod claims;
 mod connection;
 mod descriptors;
 mod error;
 pub mod feed;
+mod health;
 mod http1;
 mod http2;
 pub mod https_threads;
@@ -34,6 +36,7 @@ use std::time::Duration;
 use kedge_wire::{Role, Status};
 use tokio::time::timeout;
 
+pub use claims::Claims;
 pub use listener::serve;
 pub use routes::openapi;
 

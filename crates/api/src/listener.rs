@@ -28,7 +28,7 @@ use crate::descriptors::Budget;
 use crate::https_threads;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How soon connections close after the certificate that they were made under is replaced.
+/// How soon idle connections close after the certificate that they were made under is replaced.
 const CERTIFICATE_CHECK_GAP: Duration = Duration::from_millis(100);
 /// A pause after `accept` fails, which it keeps doing while the system is out of descriptors.
 const ACCEPT_RETRY_GAP: Duration = Duration::from_millis(50);
@@ -89,8 +89,13 @@ impl Listener {
             Ok(Ok(Accepted::Https {
                 key,
                 stream,
+                certificate,
                 retired,
-            })) => self.https(key, stream, retired, from, place).await,
+            })) => {
+                let connection =
+                    Connection::new(self.api.clone(), self.router.clone(), key, certificate);
+                self.https(connection, stream, retired, from, place).await
+            }
             Ok(Err(error)) => Err(error),
             Err(late) => Err(late.into()),
         };
@@ -135,13 +140,12 @@ impl Listener {
 
     async fn https(
         &self,
-        key: Option<Fingerprint>,
+        connection: Arc<Connection>,
         stream: TlsStream<Socket>,
         retired: CancellationToken,
         from: IpAddr,
         handshake: Place,
     ) -> io::Result<()> {
-        let connection = Connection::new(self.api.clone(), self.router.clone(), key);
         let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
         let holder = connection.holder.clone();
         let serving = retired.run_until_cancelled_owned(http(connection, stream, is_http2));

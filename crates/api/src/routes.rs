@@ -18,7 +18,7 @@ use utoipa::{Modify, OpenApi};
 use super::caller::Observer;
 use super::error::ApiError;
 use super::parameters::Described;
-use super::{Api, body, metrics, pages, reads, writes};
+use super::{Api, body, health, metrics, pages, reads, writes};
 
 pub(super) fn router(api: Arc<Api>) -> Router {
     Router::new()
@@ -47,6 +47,7 @@ pub(super) fn router(api: Arc<Api>) -> Router {
         )
         .route("/v1/succession", get(reads::succession))
         .route("/v1/status", get(reads::status))
+        .route("/v1/health", get(health::health))
         .route("/v1/openapi.json", get(description))
         .route("/metrics", get(metrics::metrics))
         .route_layer(middleware::from_fn_with_state(api.clone(), check_and_time))
@@ -124,6 +125,7 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
         reads::directory,
         reads::succession,
         reads::status,
+        health::health,
         description,
         metrics::metrics,
     ),

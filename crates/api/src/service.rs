@@ -1,10 +1,11 @@
 //! What a replica or a mirror offers to its listener.
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use kedge_books::{Principal, Request};
 use kedge_peer::Stream;
 use kedge_protocol::Refusal;
-use kedge_trust::{Code, Fingerprint, Lineage, Seqno};
+use kedge_trust::{Checkpoint, Code, Fingerprint, Lineage, Seqno};
 pub use kedge_wire::{Progress, Readiness, Role, Status};
 
 use super::query::{Answer, Query};
@@ -72,6 +73,15 @@ pub trait Service: Send + Sync + 'static {
 
     /// Returns once this node has committed a transaction after `seqno`, or has closed.
     async fn committed_beyond(&self, seqno: Seqno);
+
+    /// Takes the checkpoint that a request of `bank` carried, for its [`crate::Claims`].
+    fn note_claim(&self, _bank: &str, _claimed: Checkpoint) {}
+
+    /// On a node whose bare word no caller takes, a checkpoint that covers every answer so far,
+    /// with the service key's signature on it.
+    fn signed_checkpoint(&self) -> Option<(Checkpoint, Bytes)> {
+        None
+    }
 
     fn peer_kind(&self, key: &Fingerprint) -> PeerKind;
 

@@ -5,9 +5,11 @@
 mod anchor_file;
 mod connection;
 mod consensus;
+pub mod files;
 mod refusal;
 mod request;
 mod service;
+mod source;
 pub mod statements;
 pub mod steps;
 
@@ -28,6 +30,7 @@ pub use consensus::{Append, Appended, Reading, Vote, VoteAsked, VoteGiven};
 pub use refusal::Refusal;
 pub use request::{Request, TypedCall};
 pub use service::*;
+pub use source::{AskSource, SourceReport};
 pub use steps::{Choices, DiskReport, FetchEntries, Minted, Prepare, RecoveryStep, Successor};
 
 use self::request::requests;
@@ -107,6 +110,7 @@ requests! {
         End(ReadEnd) -> Option<(Bytes, u64)>,
         Replay(AskReplay) -> Option<kedge_restore::ReplayStatus>,
         Archived(ReadArchive) -> Option<Chunk>,
+        Source(AskSource) -> SourceReport,
     }
 }
 

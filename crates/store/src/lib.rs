@@ -55,6 +55,6 @@ pub use segment::{
     SegmentFile, SegmentIndex, SegmentName, Stripe, Stripes, Summary, TILE,
 };
 pub use snapshot::{Packing, Retention, Staged};
-pub use source::{FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS};
+pub use source::{COMMIT, FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS};
 pub use tail::{Damage, OpenSegment, Tail};
 pub use unsealed::{UNSEALED, Unsealed, UnsealedName};

@@ -15,6 +15,9 @@ pub const PIECES: &str = "snapshots/pieces";
 /// The folder of open segments that a node has given up. Nothing reads it.
 pub const SET_ASIDE: &str = "set-aside";
 
+/// A file that only a mirror has: the newest checkpoint of its log, as the service signed it.
+pub const COMMIT: &str = "commit";
+
 /// Files by their names relative to a data directory, such as `ledger/…`: a disk, a backup, the
 /// archive or a peer. Nothing read from a source is trusted.
 pub trait FileSource: Send + Sync {

@@ -8,6 +8,9 @@ use utoipa::{IntoParams, ToSchema};
 /// that a resent request gets the same bytes as the first.
 pub const CHECKPOINT_HEADER: &str = "kedge-checkpoint";
 
+/// The header in which a mirror gives that checkpoint under the service's signature, in base64.
+pub const SIGNED_CHECKPOINT_HEADER: &str = "kedge-signed-checkpoint";
+
 pub fn checkpoint_to_header(Checkpoint { seqno, root }: Checkpoint) -> String {
     format!("{seqno}:{root}")
 }

@@ -2,5 +2,6 @@
 
 mod admission;
 mod identity;
+mod retired;
 mod retries;
 mod stage;

@@ -41,7 +41,9 @@ pub enum Accepted {
     Https {
         key: Option<Fingerprint>,
         stream: TlsStream<Socket>,
-        /// Fires when the certificate that the caller verified is no longer the node's.
+        /// What the node presented.
+        certificate: Vec<u8>,
+        /// Fires when that is no longer the node's.
         retired: CancellationToken,
     },
 }
@@ -92,13 +94,20 @@ impl Acceptor {
                 .ok_or_else(|| io::Error::other("a peer must show a certificate"))?;
             return Ok(Accepted::Peer { key, stream });
         }
-        let (config, retired) = (self.https.lock().as_ref())
-            .map(|https| (https.config.clone(), https.retired.clone()))
+        let (config, certificate, retired) = (self.https.lock().as_ref())
+            .map(|https| {
+                (
+                    https.config.clone(),
+                    https.certificate.clone(),
+                    https.retired.clone(),
+                )
+            })
             .ok_or_else(|| io::Error::other("this node has no HTTPS certificate yet"))?;
         let stream = finish(start, config).await?;
         Ok(Accepted::Https {
             key: proven_key(stream.get_ref().1)?,
             stream,
+            certificate,
             retired,
         })
     }

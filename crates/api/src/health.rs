@@ -1,0 +1,22 @@
+//! The check for a load balancer, which has no client certificate.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use kedge_protocol::Refusal;
+use serde_json::{Value, json};
+
+use super::Api;
+use super::error::ApiError;
+
+/// 200 if this node can serve a request now, and otherwise 503. It needs no client certificate.
+#[utoipa::path(get, path = "/v1/health", tag = "node", security(()),
+    responses((status = 200, description = "An empty object", body = Object)))]
+pub(super) async fn health(State(api): State<Arc<Api>>) -> Result<Json<Value>, ApiError> {
+    let status = api.status().await;
+    let closed = || Refusal::catching_up("this node cannot serve now; /v1/status says why").into();
+    (status.serves() && status.can_commit)
+        .then(|| Json(json!({})))
+        .ok_or_else(closed)
+}
