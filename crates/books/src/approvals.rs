@@ -5,10 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use kedge_trust::{Approval, Fingerprint, Hash, Seqno, Signature, Signed};
+use kedge_trust::{Approval, Fingerprint, Hash, RecoveryPlan, Signature, Signed, Statement};
 use serde::{Deserialize, Serialize};
 
-use crate::directory::{Change, Directory, Member, Principal};
+use crate::directory::{Change, Directory, Principal};
 use crate::wire;
 
 /// How many operators must approve, and how many plans they have. It is part of the state.
@@ -79,18 +79,12 @@ pub enum Plan {
     Recovery(RecoveryPlan),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct RecoveryPlan {
-    /// The replicas of the new identity.
-    pub onto: Vec<Member>,
-    pub disks_intact: bool,
-    pub accept_loss_after: Option<Seqno>,
-}
-
 impl Plan {
     pub fn hash(&self) -> Hash {
-        Hash::sha256(&wire::pack(self))
+        match self {
+            Self::Changes(_) => Hash::sha256(&wire::pack(self)),
+            Self::Recovery(plan) => plan.hash(),
+        }
     }
 }
 

@@ -37,6 +37,13 @@ impl From<&Member> for RosterEntry {
     }
 }
 
+impl From<&RosterEntry> for Member {
+    fn from(entry: &RosterEntry) -> Self {
+        let RosterEntry { name, url, key } = entry.clone();
+        Self { name, url, key }
+    }
+}
+
 /// The role of a key.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

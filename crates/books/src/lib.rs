@@ -29,7 +29,7 @@ mod transaction;
 mod wire;
 
 pub use account::{Account, AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount};
-pub use approvals::{Plan, Policy, Proposal, RecoveryPlan, outdated};
+pub use approvals::{Plan, Policy, Proposal, outdated};
 pub use batch::Batch;
 pub use block::{Block, Records, TILE};
 pub use directory::{Change, Directory, Member, Principal};

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use kedge_books::{Member, Plan, Policy, Proposal, RecoveryPlan, outdated};
-use kedge_trust::{Completeness, Fingerprint};
+use kedge_books::{Member, Plan, Policy, Proposal, outdated};
+use kedge_trust::{Completeness, Fingerprint, RecoveryPlan};
 
 /// How the identity that is being recovered stands to the one that an approval names.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -54,11 +54,5 @@ pub fn check_version(proposal: &Proposal, subject: Subject, policy: &Policy) -> 
 /// Two operators approve a recovery. One of them runs a command that names machines of his own, or
 /// accepts a loss, and so holds the new key or drops payments with the other's signature on it.
 pub fn is_as_planned(plan: &RecoveryPlan, replicas: &[Member], grounds: Completeness) -> bool {
-    let is_allowed = match grounds {
-        Completeness::Quorum { .. } | Completeness::MajorityRunning { .. } => true,
-        Completeness::MajorityAttested { .. } => plan.disks_intact,
-        Completeness::LossAccepted { after, .. } => plan.accept_loss_after == Some(after),
-        Completeness::Drill { .. } => false,
-    };
-    is_allowed && BTreeSet::from_iter(&plan.onto) == BTreeSet::from_iter(replicas)
+    plan.allows(grounds) && plan.is_onto(&Vec::from_iter(replicas.iter().map(Into::into)))
 }

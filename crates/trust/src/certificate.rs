@@ -1,8 +1,8 @@
 //! X.509 certificates: how keys travel to operators, banks and TLS libraries.
 //!
-//! Kedge trusts a certificate's public key, and the roster that this key signed into it. Names and
-//! dates are there for TLS clients, so an expired or reissued certificate anchors a recovery as
-//! well as the original.
+//! Kedge trusts a certificate's public key, and the roster and policy that this key signed into it.
+//! Names and dates are there for TLS clients, so an expired or reissued certificate anchors a
+//! recovery as well as the original.
 
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -17,7 +17,8 @@ use x509_parser::certificate::X509Certificate;
 use x509_parser::extensions::GeneralName;
 
 use crate::{
-    Epoch, Error, Fingerprint, Hash, LedgerId, PublicKey, Result, Roster, ServiceKey, Statement,
+    Epoch, Error, Fingerprint, Hash, LedgerId, Policy, PublicKey, Result, Roster, ServiceKey,
+    Statement,
 };
 
 /// The longest PEM text that is read. A certificate is under a thousandth of it.
@@ -25,6 +26,7 @@ const MAX_PEM_LEN: usize = 1 << 20;
 const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
 const LEDGER_NOTE: &str = "urn:kedge:ledger:";
 const ROSTER_NOTE: &str = "urn:kedge:roster:";
+const POLICY_NOTE: &str = "urn:kedge:policy:";
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 /// The current identity, as the operator supplied it: the one key that is trusted outright.
@@ -84,14 +86,24 @@ impl Anchor {
         Some((ledger.parse().ok()?, Epoch(epoch.parse().ok()?)))
     }
 
-    /// The hash of the identity's first [`Roster`], if the certificate names one under its own
-    /// signature. A fingerprint covers only the key, so anyone could have changed the rest.
+    /// The hash of the identity's first [`Roster`], if the certificate names one.
     pub fn roster(&self) -> Option<Hash> {
+        self.named(ROSTER_NOTE)
+    }
+
+    /// The hash of the identity's first [`Policy`], if the certificate names one.
+    pub fn policy(&self) -> Option<Hash> {
+        self.named(POLICY_NOTE)
+    }
+
+    /// A hash counts only under the certificate's own signature. A fingerprint covers only the key,
+    /// so anyone could have changed the rest.
+    fn named(&self, prefix: &str) -> Option<Hash> {
         let is_self_signed = |certificate: &X509Certificate| {
             let signed = certificate.tbs_certificate.as_ref();
             self.key.signed(signed, &certificate.signature_value.data)
         };
-        self.note(ROSTER_NOTE, is_self_signed)?.parse().ok()
+        self.note(prefix, is_self_signed)?.parse().ok()
     }
 
     /// What follows `prefix` in one of the certificate's alternative names, if that `is_sound`.
@@ -193,14 +205,6 @@ impl ServiceKey {
         self.certificate_with([format!("{LEDGER_NOTE}{ledger}:epoch:{epoch}")])
     }
 
-    /// The same, naming the identity's first roster, so that its holder can follow a recovery.
-    pub fn certificate_naming(&self, roster: &Roster, epoch: Epoch) -> String {
-        self.certificate_with([
-            format!("{LEDGER_NOTE}{}:epoch:{epoch}", roster.ledger),
-            format!("{ROSTER_NOTE}{}", roster.hash()),
-        ])
-    }
-
     fn certificate_with(&self, notes: impl IntoIterator<Item = String>) -> String {
         let mut params = self.authority();
         let name = |note: String| SanType::URI(note.try_into().expect("it is ASCII"));
@@ -217,11 +221,19 @@ impl ServiceKey {
         }
     }
 
-    /// This identity as an anchor whose certificate names its first roster.
-    pub fn anchor_naming(&self, roster: &Roster, epoch: Epoch) -> Anchor {
+    /// This identity as an anchor whose certificate names its first roster, and its first policy if
+    /// it has one, so that its holder can follow a recovery.
+    pub fn anchor_naming(&self, roster: &Roster, policy: Option<&Policy>, epoch: Epoch) -> Anchor {
+        let notes = [
+            format!("{LEDGER_NOTE}{}:epoch:{epoch}", roster.ledger),
+            format!("{ROSTER_NOTE}{}", roster.hash()),
+        ];
+        let policy = policy.map(|policy| format!("{POLICY_NOTE}{}", policy.hash()));
         Anchor {
             key: self.public(),
-            pem: self.certificate_naming(roster, epoch).into(),
+            pem: self
+                .certificate_with(notes.into_iter().chain(policy))
+                .into(),
         }
     }
 

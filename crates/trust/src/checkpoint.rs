@@ -15,7 +15,7 @@ const DOMAIN: &str = "application/kedge.checkpoint.v1";
 const MAX_LEN: usize = 512;
 
 /// The tree at a committed size. Later ones sort last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub seqno: Seqno,
     pub root: Hash,

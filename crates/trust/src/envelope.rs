@@ -58,6 +58,14 @@ pub(crate) fn bytes(bytes: &[u8]) -> Value {
     Value::Bytes(bytes.to_vec())
 }
 
+pub(crate) fn array<T>(items: impl IntoIterator<Item = T>, each: impl Fn(T) -> Value) -> Value {
+    Value::Array(items.into_iter().map(each).collect())
+}
+
+pub(crate) fn optional<T>(item: Option<T>, some: impl FnOnce(T) -> Value) -> Value {
+    item.map_or(Value::Null, some)
+}
+
 /// Reads a CBOR array's elements in order. Each read is `None` if the next is of another type.
 pub(crate) struct Fields(std::vec::IntoIter<Value>);
 

@@ -13,13 +13,14 @@
 //! public constructors, so holding one shows that its check ran. A retired key's signature alone
 //! yields none of them, and no check reads a clock.
 //!
-//! A caller gets the next anchor from the operator, or from the replicas' own signatures: see
-//! `lineage`.
+//! A caller gets the next anchor from the operator, or from the signatures of replicas and
+//! operators: see `follow`.
 //!
 //! Suggested reading order: `merkle`, `envelope`, `link`, `chain`, `proven`, `receipt`. The byte
 //! formats are in `docs/formats/signed.md`.
 
 mod approval;
+mod banks_follow;
 mod block;
 mod certificate;
 mod chain;
@@ -29,14 +30,18 @@ mod dispatch;
 mod envelope;
 mod error;
 mod evidence;
+mod follow;
 mod format;
 mod grant;
+mod halt;
 mod ids;
 mod keys;
 pub mod leaf;
 mod lineage;
 mod link;
 pub mod merkle;
+mod plan;
+mod policy;
 mod proven;
 mod receipt;
 mod records;
@@ -47,6 +52,7 @@ mod succession;
 mod time;
 
 pub use approval::Approval;
+pub use banks_follow::BanksFollow;
 pub use block::BlockHeader;
 pub use certificate::{
     Anchor, Credentials, certificate_fingerprint, certificate_from_pem, certificate_spki,
@@ -58,15 +64,19 @@ pub use code::Code;
 pub use dispatch::Dispatch;
 pub use error::{Error, Result};
 pub use evidence::Evidence;
+pub use follow::{Followed, Parent, Pins, Provisional, Route, Unfollowed};
 pub use format::{Format, UnknownFormat};
 pub use grant::Grant;
+pub use halt::Halt;
 pub use ids::{Epoch, Fingerprint, Hash, LedgerId, Seqno, Term};
 pub use keys::{PublicKey, ServiceKey};
-pub use lineage::{Followed, Halt, Lineage};
+pub use lineage::Lineage;
 pub use link::{Completeness, Endorsement, Link};
+pub use plan::{ApprovedPlan, Opened, RecoveryPlan};
+pub use policy::Policy;
 pub use proven::{ProvenEvidence, ProvenLeaf, TrustedRoot, TrustedSpan};
 pub use receipt::Receipt;
-pub use records::{LineageRecords, links_between};
+pub use records::{ApprovalRecords, LineageRecords, links_between};
 pub use roster::{Roster, RosterEntry, majority, spare_majority};
 pub use sidecar::Sidecar;
 pub use signed::{OwnKey, Signature, Signed, Statement};

@@ -1,158 +1,46 @@
-//! Following a service forwards, from a certificate that is held to its newest.
-//!
-//! ```text
-//! certificate ──names──► roster ──majority signs──► roster … ──sign──► succession ──► certificate …
-//! ```
-//!
-//! Any node may supply the [`Lineage`], and none is trusted. Endorsements prove nothing forwards,
-//! since anyone can mint one: here they only say why a person must decide.
+//! All that leads from one identity to a later one, as any node may tell it. `follow` verifies it.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Anchor, Chain, Code, Completeness, Epoch, Fingerprint, Link, Roster, Seqno, Signed, Statement,
-    Succession,
+    Anchor, ApprovedPlan, BanksFollow, Chain, Epoch, Fingerprint, Halt, Link, Opened, Policy,
+    Roster, Signed, Statement, Succession,
 };
 
-/// All that leads from one identity to a node's own. It is the reply to `GET /v1/succession`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The reply to `GET /v1/succession`. Each list is oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
     /// The node's certificate, in PEM form.
     pub certificate: String,
-    /// Each later identity's endorsement of its parent, oldest first.
+    /// Each later identity's endorsement of its parent.
     pub links: Vec<Link>,
-    /// Every roster of those identities, oldest first. One that a certificate names needs no
-    /// signatures.
+    /// Every roster of those identities. One that a certificate names needs no signatures.
     pub rosters: Vec<Signed<Roster>>,
     /// One for each link, unless the replicas signed none.
     pub successions: Vec<Signed<Succession>>,
-}
-
-/// Where a verified [`Lineage`] leads. The caller must still find its newest
-/// [checkpoint](crate::Checkpoint) in that identity's history before it sends a payment.
-#[derive(Clone, Debug)]
-pub struct Followed {
-    anchor: Anchor,
-    roster: Roster,
-}
-
-impl Followed {
-    pub fn anchor(&self) -> &Anchor {
-        &self.anchor
-    }
-
-    /// The newest roster, which the caller pins from now on.
-    pub fn roster(&self) -> &Roster {
-        &self.roster
-    }
-}
-
-/// Why a caller does not follow by itself, the gravest first.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
-pub enum Halt {
-    #[error(
-        "identity {identity} (epoch {epoch}) says that transactions after seqno {after} may be lost"
-    )]
-    LossAccepted {
-        epoch: Epoch,
-        identity: Fingerprint,
-        after: Seqno,
-    },
-    #[error(
-        "identity {identity} (epoch {epoch}) says that it rests on the operator's word that a bare \
-         majority of disks was intact"
-    )]
-    DisksAttested { epoch: Epoch, identity: Fingerprint },
-    #[error("the succession is invalid: {0}")]
-    SuccessionInvalid(String),
-    #[error("the service's history does not hold seqno {0} as this caller saw it committed")]
-    HistoryDiverged(Seqno),
-}
-
-impl Halt {
-    pub fn code(&self) -> Code {
-        match self {
-            Self::LossAccepted { .. } => Code::LossAccepted,
-            Self::DisksAttested { .. } => Code::DisksAttested,
-            Self::SuccessionInvalid(_) => Code::SuccessionInvalid,
-            Self::HistoryDiverged(_) => Code::HistoryDiverged,
-        }
-    }
-
-    /// What `link` itself admits.
-    fn claimed_by(link: &Link) -> Option<Self> {
-        let (epoch, identity) = (link.claims().epoch, link.signer().fingerprint());
-        match link.claims().completeness {
-            Completeness::Quorum { .. } | Completeness::MajorityRunning { .. } => {
-                link.claims().operators_replaced.then(|| {
-                    invalid(format!(
-                        "identity {identity} says that root on the replicas replaced the operators"
-                    ))
-                })
-            }
-            Completeness::LossAccepted { after, .. } => Some(Self::LossAccepted {
-                epoch,
-                identity,
-                after,
-            }),
-            Completeness::MajorityAttested { .. } => Some(Self::DisksAttested { epoch, identity }),
-            Completeness::Drill { .. } => Some(invalid(format!("identity {identity} is a drill"))),
-        }
-    }
-}
-
-fn invalid(why: impl ToString) -> Halt {
-    Halt::SuccessionInvalid(why.to_string())
+    /// Every policy of those identities. One that a certificate names needs no signatures.
+    #[serde(default)]
+    pub policies: Vec<Signed<Policy>>,
+    /// The plan of each recovery that banks may follow by its approvals.
+    #[serde(default)]
+    pub plans: Vec<ApprovedPlan>,
+    /// For each of those plans, what opened under it.
+    #[serde(default)]
+    pub opened: Vec<Signed<Opened>>,
 }
 
 impl Lineage {
-    /// Verifies every step from `held`. `pinned` is the newest roster that the caller has verified.
-    ///
-    /// A thief holds the keys of four machines that were replaced one by one. They are a majority
-    /// of the certificate's roster, and sign a successor. A caller who has pinned a later roster
-    /// sees that this path goes around it.
-    pub fn follow(&self, held: &Anchor, pinned: Option<&Roster>) -> Result<Followed, Halt> {
-        let claimed = self.claimed(held)?;
-        if let Some(halt) = self.links.iter().filter_map(Halt::claimed_by).min() {
-            return Err(halt);
-        }
-        let (mut anchor, mut rest) = (held.clone(), &self.rosters[..]);
-        let mut rosters = take_rosters(&anchor, None, &mut rest)?;
-        let pinned = pinned.filter(|pinned| pinned.identity == held.fingerprint());
-        if let Some(pinned) = pinned.filter(|pinned| !rosters.contains(pinned)) {
-            return Err(invalid(format!(
-                "it leaves out roster {}, which this caller has seen",
-                pinned.version
-            )));
-        }
-        for link in &self.links {
-            let epoch = link.claims().epoch;
-            let succession = self
-                .successions
-                .iter()
-                .find(|one| one.statement.link == *link);
-            anchor = succession
-                .ok_or_else(|| "the replicas signed none".to_owned())
-                .and_then(|succession| succession.successor(anchor.fingerprint(), &rosters))
-                .map_err(|why| invalid(format!("for epoch {epoch}, {why}")))?;
-            rosters = take_rosters(&anchor, rosters.last().copied(), &mut rest)?;
-        }
-        assert_eq!(anchor, claimed, "the links were walked back from it");
-        let roster = rosters[rosters.len() - 1].clone();
-        Ok(Followed { anchor, roster })
-    }
-
     /// The identity that the node says is the newest, if the links lead from it back to `held`.
     /// That shows nothing: it is for a person to look at, and perhaps to accept.
     pub fn claimed(&self, held: &Anchor) -> Result<Anchor, Halt> {
-        let claimed = Anchor::from_pem(self.certificate.as_bytes()).map_err(invalid)?;
+        let claimed = Anchor::from_pem(self.certificate.as_bytes()).map_err(Halt::invalid)?;
         let reaches = match self.links.first().map(Link::claims) {
             None => claimed == *held,
             Some(first) => {
                 let back_to = Epoch(first.epoch.0.saturating_sub(1));
-                let chain = Chain::walk(&claimed, &self.links, back_to).map_err(invalid)?;
+                let chain = Chain::walk(&claimed, &self.links, back_to).map_err(Halt::invalid)?;
                 chain.links() == self.links && first.previous == held.key()
             }
         };
@@ -166,8 +54,19 @@ impl Lineage {
         if reaches {
             Ok(claimed)
         } else {
-            Err(invalid(foreign()))
+            Err(Halt::invalid(foreign()))
         }
+    }
+
+    /// The replicas' word for `link`.
+    pub fn succession_by(&self, link: &Link) -> Option<&Signed<Succession>> {
+        (self.successions.iter()).find(|one| one.statement.link == *link)
+    }
+
+    /// The word of `approved`'s replicas on what opened under it.
+    pub fn opened_under(&self, approved: &ApprovedPlan) -> Option<&Signed<Opened>> {
+        let approval = approved.approval.statement.hash();
+        (self.opened.iter()).find(|one| one.statement.approval == approval)
     }
 
     /// Whether the last link could have a succession, and has none here. A node may simply not have
@@ -177,20 +76,28 @@ impl Lineage {
             let parent = link.claims().previous.fingerprint();
             link.claims().may_be_followed()
                 && (self.rosters.iter()).any(|one| one.statement.identity == parent)
-                && !(self.successions.iter()).any(|one| one.statement.link == *link)
+                && self.succession_by(link).is_none()
         })
+    }
+
+    /// Whether the last identity has nobody's word yet, and a plan under which it may get one.
+    pub fn awaits_opened(&self) -> bool {
+        let is_unsigned = |link| self.succession_by(link).is_none();
+        let is_awaited = |approved: &ApprovedPlan| {
+            let is_followed = |policy: &Signed<Policy>| {
+                policy.statement.identity == approved.approval.statement.identity
+                    && policy.statement.banks_follow == BanksFollow::Approved
+            };
+            self.opened_under(approved).is_none() && self.policies.iter().any(is_followed)
+        };
+        self.links.iter().any(is_unsigned) && self.plans.last().is_some_and(is_awaited)
     }
 
     /// The part from the identity `from` on, if that is in it.
     pub fn since(&self, from: Fingerprint) -> Option<Self> {
         let anchor = Anchor::from_pem(self.certificate.as_bytes()).ok()?;
         let links = crate::links_between(&self.links, from, &anchor)?;
-        Some(Self::along(
-            &anchor,
-            links,
-            &self.rosters,
-            &self.successions,
-        ))
+        Some(self.parts().along(&anchor, links))
     }
 
     /// No more than the last `steps` recoveries.
@@ -201,75 +108,55 @@ impl Lineage {
         part.unwrap_or_else(|| self.clone())
     }
 
-    /// Picks out what belongs to `links`, which are oldest first and lead to `anchor`.
-    pub(crate) fn along(
-        anchor: &Anchor,
-        links: &[Link],
-        rosters: &[Signed<Roster>],
-        successions: &[Signed<Succession>],
-    ) -> Self {
-        let parents = links
-            .iter()
-            .map(|link| link.claims().previous.fingerprint());
-        let identities = BTreeSet::from_iter(parents.chain([anchor.fingerprint()]));
-        let is_of_one = |roster: &&Signed<Roster>| identities.contains(&roster.statement.identity);
-        let is_by_one = |signed: &&Signed<Succession>| links.contains(&signed.statement.link);
-        Self {
-            certificate: anchor.pem().into(),
-            links: links.to_vec(),
-            rosters: rosters.iter().filter(is_of_one).cloned().collect(),
-            successions: successions.iter().filter(is_by_one).cloned().collect(),
+    fn parts(&self) -> Parts<'_> {
+        Parts {
+            rosters: &self.rosters,
+            successions: &self.successions,
+            policies: &self.policies,
+            plans: &self.plans,
+            opened: &self.opened,
         }
-    }
-
-    /// What a caller follows from now on, once a person has accepted `anchor`.
-    pub fn accept(&self, anchor: &Anchor) -> Result<Followed, Halt> {
-        let is_earlier =
-            |roster: &&Signed<Roster>| roster.statement.identity != anchor.fingerprint();
-        let mut rest = &self.rosters[self.rosters.iter().take_while(is_earlier).count()..];
-        let rosters = take_rosters(anchor, None, &mut rest)?;
-        Ok(Followed {
-            anchor: anchor.clone(),
-            roster: rosters[rosters.len() - 1].clone(),
-        })
     }
 }
 
-/// Takes `anchor`'s rosters from the start of `rest`: the one that its certificate names, which
-/// follows `before` if that is given, and then each that a majority of the last has signed.
-fn take_rosters<'a>(
-    anchor: &Anchor,
-    before: Option<&Roster>,
-    rest: &mut &'a [Signed<Roster>],
-) -> Result<Vec<&'a Roster>, Halt> {
-    let identity = anchor.fingerprint();
-    let named = anchor.roster().ok_or_else(|| {
-        invalid(format!("the certificate of identity {identity} names no roster, so its successor is handed out by hand"))
-    })?;
-    let first = rest.split_off_first().map(|first| &first.statement);
-    let is_named = |first: &&Roster| {
-        first.hash() == named
-            && first.identity == identity
-            && before.is_none_or(|before| first.follows(before))
-    };
-    let missing = || {
-        invalid(format!(
-            "it lacks the roster that identity {identity} began with"
-        ))
-    };
-    let mut rosters = vec![first.filter(is_named).ok_or_else(missing)?];
-    while let Some(next) = rest
-        .first()
-        .filter(|next| next.statement.identity == identity)
-    {
-        if !rosters[rosters.len() - 1].is_replaced_by(next) {
-            let version = next.statement.version;
-            return Err(invalid(format!(
-                "roster {version} is not signed by a majority of the one before"
-            )));
+/// The lists from which a lineage is picked.
+pub(crate) struct Parts<'a> {
+    pub rosters: &'a [Signed<Roster>],
+    pub successions: &'a [Signed<Succession>],
+    pub policies: &'a [Signed<Policy>],
+    pub plans: &'a [ApprovedPlan],
+    pub opened: &'a [Signed<Opened>],
+}
+
+impl Parts<'_> {
+    /// Picks out what belongs to `links`, which are oldest first and lead to `anchor`.
+    pub fn along(&self, anchor: &Anchor, links: &[Link]) -> Lineage {
+        fn pick<T: Clone>(all: &[T], belongs: impl Fn(&T) -> bool) -> Vec<T> {
+            all.iter().filter(|one| belongs(one)).cloned().collect()
         }
-        rosters.push(&next.statement);
-        rest.split_off_first();
+        let parent = |link: &Link| link.claims().previous.fingerprint();
+        let (parents, own) = (
+            BTreeSet::from_iter(links.iter().map(parent)),
+            anchor.fingerprint(),
+        );
+        let is_on_the_way = |identity| identity == own || parents.contains(&identity);
+        let link_hashes = BTreeSet::from_iter(links.iter().map(Link::hash));
+        let plans = pick(self.plans, |one| {
+            parents.contains(&one.approval.statement.identity)
+        });
+        let approvals = BTreeSet::from_iter(plans.iter().map(|one| one.approval.statement.hash()));
+        Lineage {
+            certificate: anchor.pem().into(),
+            links: links.to_vec(),
+            rosters: pick(self.rosters, |one| is_on_the_way(one.statement.identity)),
+            successions: pick(self.successions, |one| {
+                link_hashes.contains(&one.statement.link.hash())
+            }),
+            policies: pick(self.policies, |one| is_on_the_way(one.statement.identity)),
+            opened: pick(self.opened, |one| {
+                approvals.contains(&one.statement.approval)
+            }),
+            plans,
+        }
     }
-    Ok(rosters)
 }

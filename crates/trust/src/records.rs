@@ -1,16 +1,33 @@
-//! The rosters and successions that a ledger keeps, from which any node can give a [`Lineage`].
+//! What a ledger keeps of its own succession, from which any node can give a [`Lineage`].
 //!
 //! Invariants: each roster follows the one before, and one that changes an identity's replicas is
 //! signed by a majority of that one. Each succession has enough signatures, and a link has at most one.
+//! Each policy follows its identity's last, and all but the first are signed by a majority of the
+//! roster. Each plan has at most one word on what opened, from enough of its replicas.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Anchor, Fingerprint, Lineage, Link, Roster, Signed, Statement, Succession};
+use crate::lineage::Parts;
+use crate::{
+    Anchor, ApprovedPlan, Fingerprint, Lineage, Link, Opened, Policy, Roster, Signed, Statement,
+    Succession,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LineageRecords {
     rosters: Vec<Signed<Roster>>,
     successions: Vec<Signed<Succession>>,
+    /// Format 2 stores the rest as it is, so this is stored apart.
+    #[serde(skip)]
+    pub approvals: ApprovalRecords,
+}
+
+/// What lets banks follow the operators' approval.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ApprovalRecords {
+    policies: Vec<Signed<Policy>>,
+    plans: Vec<ApprovedPlan>,
+    opened: Vec<Signed<Opened>>,
 }
 
 impl LineageRecords {
@@ -21,6 +38,33 @@ impl LineageRecords {
 
     pub fn successions(&self) -> &[Signed<Succession>] {
         &self.successions
+    }
+
+    pub fn policies(&self) -> &[Signed<Policy>] {
+        &self.approvals.policies
+    }
+
+    pub fn plans(&self) -> &[ApprovedPlan] {
+        &self.approvals.plans
+    }
+
+    pub fn opened(&self) -> &[Signed<Opened>] {
+        &self.approvals.opened
+    }
+
+    /// The newest policy, if it is `identity`'s.
+    pub fn policy_of(&self, identity: &Fingerprint) -> Option<&Policy> {
+        let last = &self.policies().last()?.statement;
+        (last.identity == *identity).then_some(last)
+    }
+
+    /// The newest plan, unless its replicas have said what opened under it.
+    pub fn unopened_plan(&self) -> Option<&ApprovedPlan> {
+        let is_opened = |approved: &ApprovedPlan| {
+            let approval = approved.approval.statement.hash();
+            (self.opened().last()).is_some_and(|last| last.statement.approval == approval)
+        };
+        self.plans().last().filter(|last| !is_opened(last))
     }
 
     pub fn last_roster(&self) -> Option<&Roster> {
@@ -74,6 +118,49 @@ impl LineageRecords {
         Ok(true)
     }
 
+    /// Says whether `policy` is new. An identity's first needs no signatures if its certificate
+    /// names it, so the caller answers for it.
+    pub fn add_policy(&mut self, policy: &Signed<Policy>) -> Result<bool, String> {
+        let next = &policy.statement;
+        let last = self.policy_of(&next.identity);
+        if last == Some(next) {
+            return Ok(false);
+        }
+        let is_by = |roster: &Roster| {
+            (roster.identity, roster.hash()) == (next.identity, next.roster)
+                && (last.is_none() || roster.has_majority(&policy.signers()))
+        };
+        if !next.follows(last) || !self.last_roster().is_some_and(is_by) {
+            return Err(format!(
+                "the policy of version {} does not follow the last one, by the word of a majority \
+                 of the roster",
+                next.version
+            ));
+        }
+        self.approvals.policies.push(policy.clone());
+        Ok(true)
+    }
+
+    /// Says whether `approved` is new. A rerun brings the same plan again.
+    pub fn add_plan(&mut self, approved: &ApprovedPlan) -> bool {
+        let is_new = (self.plans().last())
+            .is_none_or(|last| last.approval.statement != approved.approval.statement);
+        self.approvals
+            .plans
+            .extend(is_new.then(|| approved.clone()));
+        is_new
+    }
+
+    /// Says whether `opened` is new. It must be of the newest plan.
+    pub fn add_opened(&mut self, opened: &Signed<Opened>) -> Result<bool, String> {
+        let Some(approved) = self.unopened_plan() else {
+            return Ok(false);
+        };
+        approved.successor(opened)?;
+        self.approvals.opened.push(opened.clone());
+        Ok(true)
+    }
+
     /// Takes in what `lineage` adds to the past of `anchor`. It need not be trusted: the anchor's
     /// certificate fixes its first roster, and that one all before it.
     pub fn complete(&mut self, anchor: &Anchor, lineage: &Lineage) {
@@ -91,11 +178,21 @@ impl LineageRecords {
         for succession in &lineage.successions {
             let _unfit = self.add_succession(succession);
         }
+        if let Some(opened) = lineage.opened.last() {
+            let _unfit = self.add_opened(opened);
+        }
     }
 
     /// What leads to `anchor` along `links`, which are oldest first and end in its own.
     pub fn lineage(&self, anchor: &Anchor, links: &[Link]) -> Lineage {
-        Lineage::along(anchor, links, &self.rosters, &self.successions)
+        let parts = Parts {
+            rosters: &self.rosters,
+            successions: &self.successions,
+            policies: self.policies(),
+            plans: self.plans(),
+            opened: self.opened(),
+        };
+        parts.along(anchor, links)
     }
 }
 

@@ -34,24 +34,27 @@ pub struct RosterEntry {
     pub key: Fingerprint,
 }
 
+impl RosterEntry {
+    pub(crate) fn to_value(&self) -> Value {
+        let Self { name, url, key } = self;
+        Value::Array(vec![
+            name.as_str().into(),
+            url.as_str().into(),
+            envelope::bytes(&key.0),
+        ])
+    }
+}
+
 impl Statement for Roster {
     const DOMAIN: &'static str = "application/kedge.roster.v1";
 
     fn fields(&self) -> Vec<Value> {
-        let entry = |RosterEntry { name, url, key }: &RosterEntry| {
-            Value::Array(vec![
-                name.as_str().into(),
-                url.as_str().into(),
-                envelope::bytes(&key.0),
-            ])
-        };
         vec![
             envelope::bytes(&self.ledger.0),
             envelope::bytes(&self.identity.0),
             self.version.into(),
-            self.previous
-                .map_or(Value::Null, |hash| envelope::bytes(&hash.0)),
-            Value::Array(self.replicas.iter().map(entry).collect()),
+            envelope::optional(self.previous, |hash| envelope::bytes(&hash.0)),
+            envelope::array(&self.replicas, RosterEntry::to_value),
         ]
     }
 }

@@ -84,7 +84,11 @@ pub fn in_words(proposal: &Proposal) -> String {
         Plan::Changes(changes) => lines.extend(changes.iter().map(describe)),
         Plan::Recovery(plan) => {
             lines.push("end that identity, and give the next one's key to these replicas".into());
-            lines.extend(plan.onto.iter().map(|one| format!("  {}", node(one))));
+            lines.extend(
+                plan.onto
+                    .iter()
+                    .map(|one| format!("  {}", node(&one.into()))),
+            );
             let intact = "go ahead on a bare majority of disks, none of them restored or damaged";
             lines.extend(plan.disks_intact.then(|| intact.into()));
             lines.extend(

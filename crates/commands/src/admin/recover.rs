@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{bail, ensure};
-use kedge_books::{Change, Member, Proposal, RecoveryPlan};
+use kedge_books::{Change, Member, Proposal};
 use kedge_node::config::{ClusterConfig, OperatorConfig};
 use kedge_peer::tls::{NodeKey, TlsNetwork};
 use kedge_recovery::{self as recovery, Attestation, Choices, Milestone, Outcome, Plan};
@@ -206,11 +206,12 @@ impl Recovery {
         let has_moved = |one: &Member| {
             (plan.contacts.iter().chain(&plan.spares)).any(|own| own.key == one.key && own != one)
         };
+        let onto = Vec::from_iter(approved.onto.iter().map(Member::from));
         let agrees = (approved.disks_intact || !disks_intact)
             && (accept_loss_after.is_none() || accept_loss_after == approved.accept_loss_after)
-            && !approved.onto.iter().any(has_moved);
+            && !onto.iter().any(has_moved);
         ensure!(agrees, approve::differs(path, &proposal));
-        plan.replicas = Some(approved.onto.clone());
+        plan.replicas = Some(onto);
         plan.attestation = Attestation {
             disks_intact: approved.disks_intact,
             accept_loss_after: approved.accept_loss_after,
@@ -263,10 +264,11 @@ impl Recovery {
         let preview = preview.map_err(|refusal| self.explain(refusal))?;
         self.published.check_folder()?;
         if let Some(path) = &flags.plan {
-            let plan = kedge_books::Plan::Recovery(RecoveryPlan {
-                onto: preview.onto.clone(),
+            let plan = kedge_books::Plan::Recovery(kedge_trust::RecoveryPlan {
+                onto: preview.onto.iter().map(Into::into).collect(),
                 disks_intact: self.plan.attestation.disks_intact,
                 accept_loss_after: self.plan.attestation.accept_loss_after,
+                ..Default::default()
             });
             approve::write(
                 path,

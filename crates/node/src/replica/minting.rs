@@ -119,7 +119,10 @@ pub fn mint(
     };
     let opening = finished.succeed_by(&signer, epoch_plan)?;
     host.setup.vault.put(&signer.key)?;
-    let (successor, minter) = (signer.key.anchor_naming(&roster, epoch), host.setup.key);
+    let (successor, minter) = (
+        signer.key.anchor_naming(&roster, None, epoch),
+        host.setup.key,
+    );
     let installation = installation(&successor, &opening, *log, minter);
     Ok(Minted {
         certificate: successor.pem().into(),
@@ -246,7 +249,7 @@ pub fn genesis(
         replicas.iter().map(Into::into),
     );
     let roster = Roster::after(None, signer.ledger, identity, entries.collect());
-    let anchor = signer.key.anchor_naming(&roster, signer.epoch);
+    let anchor = signer.key.anchor_naming(&roster, None, signer.epoch);
     changes.extend(replicas.iter().cloned().map(Change::AddReplica));
     changes.extend(Some(Change::Roster(Signed::new(roster).into())).filter(Change::fits));
     let membership = Membership::of(replicas.iter().cloned());

@@ -1,122 +1,14 @@
 //! Whom a caller follows. Each case is also a golden file, for other implementations.
-//!
-//! `KEDGE_WRITE_GOLDEN=1` writes the file again.
 
 use kedge_trust::{
-    Anchor, Checkpoint, Completeness, Endorsement, Epoch, Hash, LedgerId, Lineage, Link, OwnKey,
-    Roster, RosterEntry, Seqno, ServiceKey, Signed, Statement, Succession, generate_credentials,
-    merkle,
+    Anchor, Checkpoint, Completeness, Endorsement, Epoch, Lineage, Link, OwnKey, Roster, Seqno,
+    Signed, Statement, Succession, generate_credentials, merkle,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::story::{FULL, LEDGER, SEVEN, Story, check_golden, roster, signed};
+
 const GOLDEN: &str = "tests/golden/successions.jsonl";
-const LEDGER: LedgerId = LedgerId([7; 16]);
-const FULL: Completeness = Completeness::Quorum { disks: 5, of: 7 };
-const SEVEN: [u8; 7] = [1, 2, 3, 4, 5, 6, 7];
-
-fn machine(number: u8) -> OwnKey {
-    OwnKey::from_seed([number; 32])
-}
-
-fn signed<T: Statement>(statement: T, by: &[u8]) -> Signed<T> {
-    let signatures = by.iter().map(|by| machine(*by).sign(&statement)).collect();
-    Signed {
-        statement,
-        signatures,
-    }
-}
-
-fn roster(previous: Option<&Roster>, key: &ServiceKey, machines: &[u8]) -> Roster {
-    let entry = |number: &u8| RosterEntry {
-        name: format!("réplica{number}"),
-        url: format!("https://r{number}.example:7400"),
-        key: machine(*number).fingerprint(),
-    };
-    Roster::after(
-        previous,
-        LEDGER,
-        key.public().fingerprint(),
-        machines.iter().map(entry).collect(),
-    )
-}
-
-/// A service's past, as one of its nodes would tell it.
-#[derive(Clone)]
-struct Story(Lineage);
-
-impl Story {
-    fn key(epoch: usize) -> ServiceKey {
-        ServiceKey::from_seed([100 + epoch as u8; 32])
-    }
-
-    fn new() -> Self {
-        let first = roster(None, &Self::key(0), &SEVEN);
-        Self(Lineage {
-            certificate: Self::key(0).certificate_naming(&first, Epoch(0)),
-            links: Vec::new(),
-            rosters: vec![Signed::new(first)],
-            successions: Vec::new(),
-        })
-    }
-
-    fn last_roster(&self) -> &Roster {
-        &self.0.rosters.last().unwrap().statement
-    }
-
-    fn change(mut self, to: &[u8], by: &[u8]) -> Self {
-        let next = roster(Some(self.last_roster()), &Self::key(self.0.links.len()), to);
-        self.0.rosters.push(signed(next, by));
-        self
-    }
-
-    fn recover(self, completeness: Completeness, by: &[u8]) -> Self {
-        self.recover_onto(&SEVEN, completeness, false, by)
-    }
-
-    fn recover_onto(
-        mut self,
-        onto: &[u8],
-        completeness: Completeness,
-        mid_change: bool,
-        by: &[u8],
-    ) -> Self {
-        let parent = self.0.links.len();
-        let (key, epoch) = (Self::key(parent + 1), Epoch(parent as u64 + 1));
-        let claims = Endorsement {
-            ledger: LEDGER,
-            epoch,
-            previous: Self::key(parent).public(),
-            first: Seqno(parent as u64 * 10 + 1),
-            last: Seqno(epoch.0 * 10),
-            root: Hash([parent as u8; 32]),
-            previous_link: self.0.links.last().map(Link::hash),
-            completeness,
-            operators_replaced: false,
-        };
-        let (link, next) = (
-            Link::sign(&claims, &key),
-            roster(Some(self.last_roster()), &key, onto),
-        );
-        self.0.certificate = key.certificate_naming(&next, epoch);
-        let succession = Succession {
-            parent: claims.previous.fingerprint(),
-            roster: self.last_roster().hash(),
-            mid_change,
-            ballot: (1, u64::MAX),
-            certificate: self.0.certificate.clone(),
-            link: link.clone(),
-        };
-        self.0.links.push(link);
-        self.0.rosters.push(Signed::new(next));
-        self.0.successions.push(signed(succession, by));
-        self
-    }
-
-    fn edit(mut self, edit: impl FnOnce(&mut Lineage)) -> Self {
-        edit(&mut self.0);
-        self
-    }
-}
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Case {
@@ -160,7 +52,10 @@ fn cases() -> Vec<Case> {
     };
     let thiefs_roster = |lineage: &mut Lineage| {
         let first = roster(Some(&lineage.rosters[0].statement), &Story::key(1), &others);
-        lineage.certificate = Story::key(1).certificate_naming(&first, Epoch(1));
+        lineage.certificate = Story::key(1)
+            .anchor_naming(&first, None, Epoch(1))
+            .pem()
+            .into();
         lineage.rosters[1] = Signed::new(first);
     };
     let by_service_keys = |lineage: &mut Lineage| {
@@ -298,14 +193,8 @@ fn verdict(case: &Case) -> String {
 #[test]
 fn a_caller_follows_only_what_enough_replicas_signed_without_loss() {
     let cases = cases();
-    if std::env::var_os("KEDGE_WRITE_GOLDEN").is_some() {
-        let line = |case| serde_json::to_string(case).unwrap() + "\n";
-        std::fs::write(GOLDEN, cases.iter().map(line).collect::<String>()).unwrap();
-    }
-    let golden = std::fs::read_to_string(GOLDEN).unwrap();
-    assert_eq!(golden.lines().count(), cases.len());
-    for (line, made) in golden.lines().zip(cases) {
-        assert_eq!(serde_json::from_str::<Case>(line).unwrap(), made);
+    check_golden(GOLDEN, &cases);
+    for made in cases {
         assert_eq!(verdict(&made), made.verdict, "{}", made.name);
     }
 }

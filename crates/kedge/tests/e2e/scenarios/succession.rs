@@ -318,7 +318,7 @@ fn a_thief_of_every_retired_key_and_three_replicas_leads_nobody_away() {
         let roster = Roster::after(Some(first), first.ledger, identity, replicas);
         let forged = Succession {
             roster: first.hash(),
-            certificate: key.certificate_naming(&roster, claims.epoch),
+            certificate: key.anchor_naming(&roster, None, claims.epoch).pem().into(),
             link: Link::sign(&claims, &key),
             ..real.statement.clone()
         };
@@ -333,6 +333,7 @@ fn a_thief_of_every_retired_key_and_three_replicas_leads_nobody_away() {
                 signatures: own.chain(real.signatures.clone()).collect(),
                 statement: forged,
             }],
+            ..Lineage::default()
         };
         lineage.claimed(&held).unwrap();
         assert_stops(&lineage, &held, Code::SuccessionInvalid);
