@@ -135,6 +135,11 @@ impl Directory {
             | Change::AddOperator { .. }
             | Change::AddReplica(_)
             | Change::RemoveReplica { .. }
+            | Change::AddSpare(_)
+            | Change::RemoveSpare { .. }
+            | Change::Site { .. }
+            | Change::SitesNeeded(_)
+            | Change::BanksFollow(_)
             | Change::OperatorsNeeded(_)
             | Change::Approved(_) => true,
             Change::AddMirror(_)

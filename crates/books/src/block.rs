@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::cache;
+use crate::record::GenesisRecord;
 use crate::stamp::Stamp;
 use crate::wire::{self, Malformed, Put, Reader};
 
@@ -34,7 +35,7 @@ pub struct Block {
     /// The seqno of the first leaf, or the one that it would have had.
     pub first: Seqno,
     pub count: u32,
-    /// Present in format 2, unless the block is empty.
+    /// Present from format 2 on, unless the block is empty.
     pub stamp: Option<Stamp>,
     /// Each record after its length in two bytes.
     pub records: Bytes,
@@ -53,9 +54,17 @@ impl Block {
         )
     }
 
-    /// The format of its leaves. For a block that closes a segment, that is the next one's format.
-    pub fn format(&self) -> Format {
-        self.stamp.map_or(Format::V1, |_| Format::V2)
+    /// The format that this block turns on: an upgrade's, or that of the ledger which it begins.
+    pub fn begins_format(&self) -> Option<Format> {
+        let record = self.records().next()?;
+        match leaf::kind(record)? {
+            leaf::Kind::Upgrade => Format::try_from(*leaf::body(record).first()?).ok(),
+            _ if self.first != Seqno(1) => None,
+            kind => (kind == leaf::Kind::Genesis)
+                .then(|| GenesisRecord::read(leaf::body(record)).ok()?.format)
+                .flatten()
+                .or(Some(self.stamp.map_or(Format::V1, |_| Format::V2))),
+        }
     }
 
     /// The header and the body of each leaf, as stored: enough to read a kind or the parties.

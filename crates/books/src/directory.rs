@@ -1,6 +1,6 @@
 //! Who is who: the keys of the operator, the banks and the nodes, as the ledger records them.
 //!
-//! Invariants: a key has one role; a node's name is unique among replicas and mirrors; banks keep
+//! Invariants: a key has one role; a node's name is unique among all nodes; banks keep
 //! their numbers for ever; once there is an operator key, there is always one, and as many as
 //! must approve a change.
 
@@ -8,19 +8,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kedge_trust::{
-    Approval, Epoch, Fingerprint, Format, LineageRecords, Roster, RosterEntry, Signed, Succession,
+    Approval, BanksFollow, Epoch, Fingerprint, Format, LineageRecords, Roster, RosterEntry, Signed,
+    Succession,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::approvals::Policy;
 use crate::limits::{self, MAX_BANKS, MAX_KEYS, MAX_URL_BYTES};
+use crate::placement::Placement;
 use crate::wire::{self, Malformed};
 
 /// A leaf's length must fit in two bytes.
 const MAX_CHANGE_BYTES: usize = 60_000;
 
-/// A replica or a mirror.
+/// A replica, a spare or a mirror.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
@@ -54,6 +56,8 @@ pub enum Principal {
     Mirror(String),
     /// Reads everything, and writes nothing.
     Auditor,
+    /// Holds the log as a replica does, with no vote and no service key.
+    Spare(String),
 }
 
 impl std::fmt::Display for Principal {
@@ -63,6 +67,7 @@ impl std::fmt::Display for Principal {
             Self::Auditor => f.write_str("an auditor"),
             Self::Bank(name) => write!(f, "the bank {name:?}"),
             Self::Replica(name) => write!(f, "the replica {name:?}"),
+            Self::Spare(name) => write!(f, "the spare {name:?}"),
             Self::Mirror(name) => write!(f, "the mirror {name:?}"),
         }
     }
@@ -88,7 +93,7 @@ pub enum Change {
         #[schema(value_type = String)]
         key: Fingerprint,
     },
-    /// Adds a replica, or gives a new URL to the one with that name and key.
+    /// Adds a replica, gives a new URL to the one with that name and key, or promotes that spare.
     AddReplica(Member),
     RemoveReplica {
         name: String,
@@ -123,12 +128,35 @@ pub enum Change {
     /// The operators' approval of the changes that follow it, or of the recovery whose opening it is in.
     #[schema(value_type = Object)]
     Approved(Box<Signed<Approval>>),
+    /// Lists a spare, or gives a new URL to the one with that name and key.
+    AddSpare(Member),
+    RemoveSpare {
+        name: String,
+    },
+    /// Says in which site the node with that name stands.
+    Site {
+        name: String,
+        site: String,
+    },
+    /// How many sites must have a payment before it is acknowledged.
+    SitesNeeded(u32),
+    /// `lossless` or `approved`.
+    #[schema(value_type = String)]
+    BanksFollow(BanksFollow),
 }
 
 impl Change {
     /// Whether only the service itself may ask for it.
     pub fn is_lineage(&self) -> bool {
         matches!(self, Self::Roster(_) | Self::Succession(_))
+    }
+
+    /// Whether it can let other nodes acknowledge a payment than could before.
+    pub fn moves_sites(&self) -> bool {
+        matches!(
+            self,
+            Self::AddSpare(_) | Self::Site { .. } | Self::SitesNeeded(_)
+        )
     }
 
     /// Whether a leaf has room for it.
@@ -142,6 +170,8 @@ impl Change {
             Self::AddAuditor { .. } | Self::AcknowledgeLoss { .. } => Format::V2,
             Self::Roster(_) | Self::Succession(_) => Format::V2,
             Self::OperatorsNeeded(_) | Self::Approved(_) => Format::V2,
+            Self::AddSpare(_) | Self::RemoveSpare { .. } | Self::Site { .. } => Format::V3,
+            Self::SitesNeeded(_) | Self::BanksFollow(_) => Format::V3,
             _ => Format::V1,
         }
     }
@@ -165,6 +195,8 @@ pub struct Directory {
     lineage: Arc<LineageRecords>,
     #[serde(skip)]
     policy: Policy,
+    #[serde(skip)]
+    pub(crate) placement: Placement,
 }
 
 /// What format 2 adds. It is stored after the rest, and only if it holds anything, so a directory
@@ -181,6 +213,7 @@ struct Additions {
 enum Section {
     Lineage(LineageRecords),
     Policy(Policy),
+    Placement(Placement),
 }
 
 impl Default for Directory {
@@ -194,6 +227,7 @@ impl Default for Directory {
             additions: Additions::default(),
             lineage: Arc::default(),
             policy: Policy::default(),
+            placement: Placement::default(),
         }
     }
 }
@@ -243,6 +277,13 @@ impl Directory {
         self.mirrors.get(name)
     }
 
+    /// The replica, spare or mirror with that name.
+    pub fn node(&self, name: &str) -> Option<&Member> {
+        self.replica(name)
+            .or(self.spare(name))
+            .or(self.mirror(name))
+    }
+
     pub fn snapshot_every(&self) -> u64 {
         self.snapshot_every
     }
@@ -272,6 +313,9 @@ impl Directory {
         if self.policy != Policy::default() {
             sections.push(Section::Policy(self.policy));
         }
+        if self.placement != Placement::default() {
+            sections.push(Section::Placement(self.placement.clone()));
+        }
         if sections.is_empty() && self.additions == Additions::default() {
             return Vec::new();
         }
@@ -293,6 +337,7 @@ impl Directory {
             match section {
                 Section::Lineage(records) => directory.lineage = Arc::new(records),
                 Section::Policy(policy) => directory.policy = policy,
+                Section::Placement(placement) => directory.placement = placement,
             }
         }
         (directory.encode_additions() == rest)
@@ -337,8 +382,40 @@ impl Directory {
                 self.grant_node(member, Principal::Mirror(member.name.clone()))?;
                 Ok(insert(&mut self.mirrors, member))
             }
-            Change::RemoveReplica { name } => Ok(remove(&mut self.replicas, &mut self.keys, name)),
-            Change::RemoveMirror { name } => Ok(remove(&mut self.mirrors, &mut self.keys, name)),
+            Change::AddSpare(member) => {
+                self.grant_node(member, Principal::Spare(member.name.clone()))?;
+                Ok(insert(&mut self.placement.spares, member))
+            }
+            Change::RemoveReplica { name } => {
+                let node = self.replicas.remove(name);
+                Ok(self.remove_node(node))
+            }
+            Change::RemoveSpare { name } => {
+                let node = self.placement.spares.remove(name);
+                Ok(self.remove_node(node))
+            }
+            Change::RemoveMirror { name } => {
+                let node = self.mirrors.remove(name);
+                Ok(self.remove_node(node))
+            }
+            Change::Site { name, site } => {
+                limits::check_name("a site's name", site).map_err(|invalid| invalid.to_string())?;
+                self.node(name)
+                    .ok_or_else(|| format!("there is no node {name:?}"))?;
+                Ok(self
+                    .placement
+                    .sites
+                    .insert(name.clone(), site.clone())
+                    .as_ref()
+                    != Some(site))
+            }
+            Change::SitesNeeded(0) => Err("sites_needed must be at least 1".to_owned()),
+            Change::SitesNeeded(needed) => {
+                Ok(std::mem::replace(&mut self.placement.sites_needed, *needed) != *needed)
+            }
+            Change::BanksFollow(which) => {
+                Ok(std::mem::replace(&mut self.placement.banks_follow, *which) != *which)
+            }
             Change::SnapshotEvery(0) => Err("snapshot_every must be at least 1".to_owned()),
             Change::SnapshotEvery(every) => {
                 Ok(std::mem::replace(&mut self.snapshot_every, *every) != *every)
@@ -372,13 +449,26 @@ impl Directory {
         limits::check_name("a node's name", &member.name)
             .and_then(|()| limits::check_length("a node's URL", &member.url, 1..=MAX_URL_BYTES))
             .map_err(|invalid| invalid.to_string())?;
-        match self.replica(&member.name).or(self.mirror(&member.name)) {
+        match self.node(&member.name) {
             Some(known) if known.key != member.key => Err(format!(
                 "a node named {:?} exists with the key {}; remove it first, or choose another name",
                 member.name, known.key
             )),
+            Some(_)
+                if self.spare(&member.name).is_some() && matches!(role, Principal::Replica(_)) =>
+            {
+                self.placement.spares.remove(&member.name);
+                Ok(self.keys.insert(member.key, role).is_some())
+            }
             _ => self.grant(&member.key, role),
         }
+    }
+
+    fn remove_node(&mut self, node: Option<Member>) -> bool {
+        node.is_some_and(|node| {
+            self.placement.sites.remove(&node.name);
+            self.keys.remove(&node.key).is_some()
+        })
     }
 
     fn grant(&mut self, key: &Fingerprint, role: Principal) -> Result<bool, String> {
@@ -405,9 +495,11 @@ impl Directory {
                     self.policy.needed
                 ))
             }
-            Some(node @ (Principal::Replica(_) | Principal::Mirror(_))) => Err(format!(
-                "the key {key} belongs to {node}; remove that node instead"
-            )),
+            Some(node @ (Principal::Replica(_) | Principal::Spare(_) | Principal::Mirror(_))) => {
+                Err(format!(
+                    "the key {key} belongs to {node}; remove that node instead"
+                ))
+            }
             _ => Ok(self.keys.remove(key).is_some()),
         }
     }
@@ -415,15 +507,4 @@ impl Directory {
 
 fn insert(nodes: &mut BTreeMap<String, Member>, member: &Member) -> bool {
     nodes.insert(member.name.clone(), member.clone()).as_ref() != Some(member)
-}
-
-fn remove(
-    nodes: &mut BTreeMap<String, Member>,
-    keys: &mut BTreeMap<Fingerprint, Principal>,
-    name: &str,
-) -> bool {
-    nodes
-        .remove(name)
-        .and_then(|member| keys.remove(&member.key))
-        .is_some()
 }

@@ -4,7 +4,7 @@
 //! receipt or a bank's page of history needs no state beside it.
 
 use kedge_trust::leaf::{self, Kind};
-use kedge_trust::{Hash, Time};
+use kedge_trust::{Format, Hash, LedgerId, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -158,6 +158,33 @@ impl RecordedAccountChange {
             credit_limit: Some(self.credit_limit),
             frozen: Some(self.frozen),
         }
+    }
+}
+
+/// The body of a ledger's first leaf.
+pub(crate) struct GenesisRecord {
+    pub ledger: LedgerId,
+    pub key: PublicKey,
+    /// From format 3 on. The first two are told apart by the block's stamp.
+    pub format: Option<Format>,
+}
+
+impl GenesisRecord {
+    pub fn read(body: &[u8]) -> Result<Self, Malformed> {
+        const UNREADABLE: &str = "the genesis record is unreadable";
+        let ((ledger, key), rest) = wire::unpack_first(body, UNREADABLE)?;
+        let format = (!rest.is_empty()).then(|| wire::unpack(rest, UNREADABLE));
+        Ok(Self {
+            ledger,
+            key,
+            format: format.transpose()?,
+        })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut body = wire::pack(&(self.ledger, self.key));
+        body.extend(self.format.map(u8::from));
+        body
     }
 }
 

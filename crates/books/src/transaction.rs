@@ -4,8 +4,7 @@
 
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{
-    Completeness, Epoch, Evidence, Fingerprint, Format, Hash, LedgerId, Link, PublicKey, Seqno,
-    Time,
+    Completeness, Epoch, Evidence, Fingerprint, Format, Hash, LedgerId, Link, Seqno, Time,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -13,7 +12,9 @@ use utoipa::ToSchema;
 use crate::account::NewAccount;
 use crate::directory::Change;
 use crate::payment::{Outcome, Payment, Reason};
-use crate::record::{self, AccountRecord, ChangeRecord, PaymentRecord, RecordedAccountChange};
+use crate::record::{
+    self, AccountRecord, ChangeRecord, GenesisRecord, PaymentRecord, RecordedAccountChange,
+};
 use crate::wire::{self, Malformed};
 
 /// One decoded leaf of the ledger.
@@ -182,8 +183,7 @@ impl Transaction {
             },
             Kind::Endorsement => Detail::Endorsement(RecordedEndorsement::read(body)?),
             Kind::Genesis => {
-                let (ledger, key): (LedgerId, PublicKey) =
-                    wire::unpack(body, "the genesis record is unreadable")?;
+                let GenesisRecord { ledger, key, .. } = GenesisRecord::read(body)?;
                 Detail::Genesis {
                     ledger,
                     fingerprint: key.fingerprint(),

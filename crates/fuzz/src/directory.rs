@@ -173,7 +173,7 @@ fn forge(frame: &Frame, body: &[u8]) -> Vec<u8> {
         let length = (file.len() - start) as u64;
         match summary.head.format {
             Format::V1 => put_frame(&mut file, &original[end..], &length.to_be_bytes()),
-            Format::V2 => file.extend_from_slice(&original[end..]),
+            Format::V2 | Format::V3 => file.extend_from_slice(&original[end..]),
         }
     } else if (start as u64) < at.summary {
         let moved_end = file.len() as u64;

@@ -151,7 +151,7 @@ impl Service for Mirror {
         let applied = self.books.applied();
         if let Some(applied) = &applied {
             (status.epoch, status.commit) = (applied.epoch, applied.seqno);
-            status.format = Some(applied.format);
+            status.set_format(applied.format);
         }
         match self.swarm.stock.newest() {
             Some(newest) if newest.is_complete() => {

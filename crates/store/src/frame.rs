@@ -20,6 +20,7 @@ const MARKER: [u8; 2] = [0xFF, b'K'];
 pub(crate) enum Kind {
     Head,
     Head2,
+    Head3,
     Entry,
     Index,
     Terms,
@@ -28,6 +29,7 @@ pub(crate) enum Kind {
     Manifest,
     Summary,
     Summary2,
+    Summary3,
     Trailer,
     Trailer2,
     Snapshot,
@@ -41,6 +43,7 @@ impl Kind {
         match self {
             Self::Head => [b'H', 1],
             Self::Head2 => [b'H', 2],
+            Self::Head3 => [b'H', 3],
             Self::Entry => [b'E', 1],
             Self::Index => [b'I', 1],
             Self::Terms => [b'A', 2],
@@ -49,6 +52,7 @@ impl Kind {
             Self::Manifest => [b'M', 2],
             Self::Summary => [b'S', 1],
             Self::Summary2 => [b'S', 2],
+            Self::Summary3 => [b'S', 3],
             Self::Trailer => [b'T', 1],
             Self::Trailer2 => [b'T', 2],
             Self::Snapshot => [b'P', 1],

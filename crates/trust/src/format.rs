@@ -14,11 +14,19 @@ pub enum Format {
     V1 = 1,
     /// Each leaf has a salt and a time.
     V2 = 2,
+    /// Leaves are as in format 2. The directory also has sites, spares and signed policies.
+    V3 = 3,
 }
 
 impl Format {
     /// The newest that this program can write.
-    pub const NEWEST: Self = Self::V2;
+    pub const NEWEST: Self = Self::V3;
+
+    /// The format that brought the layout of this one's leaves, which is all that a bank reads.
+    #[must_use]
+    pub fn of_leaves(self) -> Self {
+        self.min(Self::V2)
+    }
 }
 
 /// A version that this program does not know.
@@ -36,6 +44,7 @@ impl TryFrom<u8> for Format {
         match version {
             1 => Ok(Self::V1),
             2 => Ok(Self::V2),
+            3 => Ok(Self::V3),
             other => Err(UnknownFormat(other)),
         }
     }

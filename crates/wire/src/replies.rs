@@ -230,6 +230,17 @@ pub struct Listing {
     pub banks: BTreeMap<String, Vec<Fingerprint>>,
     pub replicas: Vec<Member>,
     pub mirrors: Vec<Member>,
+    #[serde(default)]
+    pub spares: Vec<Member>,
+    /// The site of each node that has been given one, by its name.
+    #[serde(default)]
+    pub sites: BTreeMap<String, String>,
+    /// How many sites must have a payment before it is acknowledged.
+    #[serde(default = "one_site")]
+    pub sites_needed: u32,
+    #[serde(default)]
+    #[schema(value_type = String)]
+    pub banks_follow: kedge_trust::BanksFollow,
     pub snapshot_every: u64,
     /// How many operators must approve a recovery, or a change to operators, replicas or banks' keys.
     pub operators_needed: u32,
@@ -237,6 +248,10 @@ pub struct Listing {
     pub version: u64,
     #[schema(value_type = u64)]
     pub as_of: Seqno,
+}
+
+fn one_site() -> u32 {
+    1
 }
 
 /// The answer to changes of the directory.

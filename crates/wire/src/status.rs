@@ -10,6 +10,8 @@ pub enum Role {
     Leader,
     Follower,
     Mirror,
+    /// Holds the log, with no vote. It takes no bank's request.
+    Spare,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -35,10 +37,14 @@ pub struct Status {
     pub name: String,
     /// The program's version.
     pub version: String,
-    /// The format in which the ledger goes on. `None` until a ledger has verified.
+    /// The format of new transactions: 1 or 2. `None` until a ledger has verified.
     #[schema(value_type = Option<u8>)]
     pub format: Option<Format>,
+    /// The format in which the ledger is stored from now on.
+    pub storage_format: Option<u8>,
     pub role: Role,
+    /// Its site in the directory, which is its own name unless it was given one.
+    pub site: Option<String>,
     pub state: Readiness,
     /// Whether a majority confirmed, while this request waited, that the service commits.
     #[serde(default)]
@@ -106,12 +112,19 @@ impl Status {
         self.state == Readiness::Open || self.refilling
     }
 
+    /// Clients of release 0.2.0 refuse a status whose `format` they do not know.
+    pub fn set_format(&mut self, format: Format) {
+        (self.format, self.storage_format) = (Some(format.of_leaves()), Some(format.into()));
+    }
+
     /// The status of a node that has verified nothing yet.
     pub fn starting(name: &str, role: Role, fingerprint: Fingerprint) -> Self {
         Self {
             name: name.into(),
             version: env!("CARGO_PKG_VERSION").into(),
             format: None,
+            storage_format: None,
+            site: None,
             role,
             state: Readiness::CatchingUp,
             can_commit: false,

@@ -133,7 +133,7 @@ pub(super) fn only_bank(caller: &Principal) -> Result<Option<&str>, Refusal> {
     match caller {
         Principal::Operator | Principal::Auditor => Ok(None),
         Principal::Bank(name) => Ok(Some(name)),
-        Principal::Replica(_) | Principal::Mirror(_) => {
+        Principal::Replica(_) | Principal::Spare(_) | Principal::Mirror(_) => {
             Err(forbidden(caller, "banks, auditors and the operator"))
         }
     }

@@ -90,6 +90,12 @@ fn listing(view: &View) -> Listing {
         banks: banks.map(|name| (name.clone(), Vec::new())).collect(),
         replicas: directory.replicas().cloned().collect(),
         mirrors: directory.mirrors().cloned().collect(),
+        spares: directory.spares().cloned().collect(),
+        sites: (directory.log_holders().chain(directory.mirrors()))
+            .filter_map(|node| Some((node.name.clone(), directory.named_site(&node.name)?.into())))
+            .collect(),
+        sites_needed: directory.sites_needed(),
+        banks_follow: directory.banks_follow(),
         snapshot_every: directory.snapshot_every(),
         operators_needed: directory.policy().needed,
         version: directory.policy().version,
@@ -100,7 +106,7 @@ fn listing(view: &View) -> Listing {
             Principal::Operator => listing.operator.push(*key),
             Principal::Auditor => listing.auditors.push(*key),
             Principal::Bank(name) => listing.banks.entry(name.clone()).or_default().push(*key),
-            Principal::Replica(_) | Principal::Mirror(_) => {}
+            Principal::Replica(_) | Principal::Spare(_) | Principal::Mirror(_) => {}
         }
     }
     listing

@@ -10,9 +10,9 @@ use super::rules::{IndexedState, Plan, Sent, Turn};
 use crate::account::{AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount};
 use crate::batch::Batch;
 use crate::block::{Block, LeafWriter};
-use crate::directory::{BankNumber, Change};
+use crate::directory::{BankNumber, Change, Directory};
 use crate::effects::Effects;
-use crate::record::{AccountRecord, PaymentRecord};
+use crate::record::{AccountRecord, GenesisRecord, PaymentRecord};
 use crate::request::{Reply, Request};
 use crate::stamp::Stamp;
 use crate::state::channels::Channel;
@@ -70,7 +70,12 @@ pub(super) fn execute(
                 replies.push(draft.record(Kind::Evidence, &evidence.encode()))
             }
             Request::Genesis { ledger, key } => {
-                replies.push(draft.record(Kind::Genesis, &wire::pack(&(ledger, key))))
+                let record = GenesisRecord {
+                    ledger: *ledger,
+                    key: *key,
+                    format: Some(draft.books.state.format).filter(|own| *own >= Format::V3),
+                };
+                replies.push(draft.record(Kind::Genesis, &record.encode()))
             }
             Request::Endorsement(link) => {
                 replies.push(draft.record(Kind::Endorsement, link.bytes()))
@@ -223,6 +228,12 @@ impl Draft<'_> {
         let directory = &self.books.state.directory;
         let authorize = |identity: &PublicKey| directory.authorize(identity.fingerprint(), changes);
         let changes = asked_under.map_or(Ok(changes), authorize)?;
+        // A recovery is never refused for its settings: it may have no better ones to choose from.
+        if asked_under.is_some() {
+            let mut after = Directory::clone(directory);
+            (changes.iter()).try_for_each(|change| after.apply(change).map(drop))?;
+            after.check_settings()?;
+        }
         for change in self.books.change(changes, self.effects)? {
             self.record(Kind::Change, &change.encode());
         }

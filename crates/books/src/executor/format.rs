@@ -42,28 +42,30 @@ pub(super) fn follow(state: &mut State, block: &Block) -> Result<(), Divergence>
             "the block's time is before that of the block before it",
         ));
     }
+    let format = block.begins_format().unwrap_or(state.format);
+    if is_stamped(format) != block.stamp.is_some() {
+        return Err(diverges("the block is not in the ledger's format"));
+    }
     if is_upgrade(block) {
-        let links = links_of_upgrade(block).filter(|_| block.format() > state.format);
+        let links = links_of_upgrade(block, format).filter(|_| format > state.format);
         state.links =
             Arc::new(links.ok_or_else(|| diverges("the block is not the upgrade that is due"))?);
-    } else if block.format() != state.format && block.first != Seqno(1) {
-        return Err(diverges("the block is not in the ledger's format"));
-    } else if is_stamped(block.format()) && leaf::kind(first) == Some(Kind::Endorsement) {
+    } else if is_stamped(format) && leaf::kind(first) == Some(Kind::Endorsement) {
         let link =
             Link::from_bytes(leaf::body(first)).map_err(|error| diverges(&error.to_string()))?;
         Arc::make_mut(&mut state.links).push(link);
     }
-    (state.format, state.time) = (block.format(), time);
+    (state.format, state.time) = (format, time);
     Ok(())
 }
 
 /// The links in a well-formed upgrade.
-fn links_of_upgrade(block: &Block) -> Option<Vec<Link>> {
+fn links_of_upgrade(block: &Block, format: Format) -> Option<Vec<Link>> {
     let mut links = Vec::new();
     for record in block.records() {
         let is_record = leaf::kind(record) == Some(Kind::Upgrade);
         match leaf::body(record)
-            .strip_prefix(&[u8::from(block.format())])
+            .strip_prefix(&[u8::from(format)])
             .filter(|_| is_record)?
         {
             [] => {}

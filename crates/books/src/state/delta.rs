@@ -25,6 +25,7 @@ use crate::wire::{self, Malformed, Put, Reader};
 const TAG: &[u8] = b"kedge delta 1\n";
 /// The same for a delta that leads to a state in format 2. The state's time follows it.
 const TAG_2: &[u8] = b"kedge delta 2\n";
+const TAG_3: &[u8] = b"kedge delta 3\n";
 
 /// What takes the state at one cut to the state at the next. Cloning is cheap.
 #[derive(Clone)]
@@ -57,6 +58,7 @@ impl Delta {
         let (format, time) = match reader.take(TAG.len()) {
             Ok(TAG) => (Format::V1, Time::UNSET),
             Ok(TAG_2) => (Format::V2, reader.time()?),
+            Ok(TAG_3) => (Format::V3, reader.time()?),
             _ => return Err(Malformed("not a delta of a known version")),
         };
         let part = |reader: &mut Reader<'_>| {
@@ -68,7 +70,7 @@ impl Delta {
         let (directory, channels) = (part(&mut reader)?, part(&mut reader)?);
         let (links, limits) = match format {
             Format::V1 => (0..0, 0..0),
-            Format::V2 => (part(&mut reader)?, part(&mut reader)?),
+            Format::V2 | Format::V3 => (part(&mut reader)?, part(&mut reader)?),
         };
         let mut sections = Vec::new();
         while !reader.is_empty() {
@@ -327,6 +329,7 @@ impl Changed {
         let mut out = match state.format {
             Format::V1 => TAG.to_vec(),
             Format::V2 => [TAG_2, &state.time.encode()].concat(),
+            Format::V3 => [TAG_3, &state.time.encode()].concat(),
         };
         out.extend_from_slice(&self.after.0.to_le_bytes());
         out.extend_from_slice(&state.seqno().0.to_le_bytes());

@@ -156,11 +156,14 @@ fn an_upgrade_closes_its_segment_happens_once_and_can_be_rolled_back() {
     let before = leader.executor.digest();
     let upgrade = Request::Upgrade(Vec::new());
     let (shared, _) = leader.execute(&[upgrade.clone(), open([account("n3", "north", "EUR", 0)])]);
-    assert_eq!((shared.count, shared.format()), (1, Format::V1));
+    assert_eq!((shared.count, shared.stamp), (1, None));
     leader.executor.rollback();
 
     let (block, _) = leader.execute(std::slice::from_ref(&upgrade));
-    assert_eq!((block.format(), block.closes.is_some()), (Format::V2, true));
+    assert_eq!(
+        (block.begins_format(), block.closes.is_some()),
+        (Some(Format::NEWEST), true)
+    );
     assert_eq!(leader.executor.committed().format(), Format::V1);
     leader.executor.rollback();
     assert_eq!(leader.executor.digest(), before);

@@ -168,14 +168,32 @@ fn split(mut bytes: Bytes) -> impl Iterator<Item = Bytes> {
 #[test]
 fn the_same_requests_still_give_the_golden_bytes() {
     check_bytes(sample(), "");
-    check_bytes(upgraded(), "v2/");
-    let leaves = upgraded()
+    // No program upgrades to format 2 any more, so its own blocks stand in for the requests.
+    let mut leader = Leader::empty();
+    for block in split(read("v2/blocks.bin")) {
+        leader
+            .executor
+            .replay(&Block::decode(block).unwrap())
+            .unwrap();
+        leader.commit_oldest();
+    }
+    check_bytes(leader.clone(), "v2/");
+    let leaves = leader
         .blocks
         .iter()
         .flat_map(Block::leaves)
         .map(Vec::from)
         .collect::<Vec<_>>();
     expect("v2/leaves.bin", &join(leaves.into_iter()));
+}
+
+#[test]
+fn a_ledger_upgraded_from_format_1_to_the_newest_replays_alike() {
+    let (mut leader, mut follower) = (upgraded(), Executor::new(State::empty()));
+    for block in &leader.blocks {
+        follower.replay(block).unwrap();
+    }
+    assert_eq!(follower.digest(), leader.shadow.outline().digest());
 }
 
 fn expect(name: &str, bytes: &[u8]) {

@@ -7,6 +7,7 @@ mod formats;
 mod golden;
 mod harness;
 mod payments;
+mod placement;
 mod random;
 mod reference;
 mod states;

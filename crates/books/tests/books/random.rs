@@ -146,7 +146,7 @@ impl Run {
         let (mut requests, mut expected) = (Vec::new(), Vec::new());
         let format = self.leader.executor.state().format();
         reference.time =
-            (format == Format::V2).then(|| Time::from_millis(self.leader.time.millis() + 1000));
+            (format >= Format::V2).then(|| Time::from_millis(self.leader.time.millis() + 1000));
         // A third of the histories stay in format 1, a third begin in format 2, and the rest upgrade.
         let upgrades = format == Format::V1 && self.seed % 3 == 1 && script.rng.random_bool(0.05);
         if upgrades {

@@ -116,6 +116,13 @@ fn describe(change: &Change) -> String {
         Change::RemoveReplica { name } => format!("remove the replica {name:?}"),
         Change::AddMirror(member) => format!("admit the mirror {}", node(member)),
         Change::RemoveMirror { name } => format!("revoke the mirror {name:?}"),
+        Change::AddSpare(member) => format!("give the whole ledger to the spare {}", node(member)),
+        Change::RemoveSpare { name } => format!("remove the spare {name:?}"),
+        Change::Site { name, site } => format!("count {name:?} as standing in the site {site:?}"),
+        Change::SitesNeeded(needed) => {
+            format!("acknowledge a payment once {needed} site(s) have it")
+        }
+        Change::BanksFollow(which) => format!("have banks follow {which} recoveries by themselves"),
         Change::OperatorsNeeded(needed) => {
             format!("from then on, need {needed} operators' approval")
         }

@@ -37,7 +37,7 @@ impl Arguments {
     pub fn run(self, out: Output) -> anyhow::Result<()> {
         let (cluster, folder) = (ClusterConfig::load(&self.config)?, Folder::new(&self.dir)?);
         let (nodes, next) = if self.add {
-            let next = "Then admit them, or name them in `kedge recover --onto`.";
+            let next = "Then admit them with `kedge replica add`, `kedge spare add` or `kedge mirror admit`.";
             (add_nodes(&folder, &cluster)?, next)
         } else {
             let nodes = prepare(&folder, &cluster)?;
@@ -67,6 +67,7 @@ impl Arguments {
 
 /// Makes everything but the ledger and its identity. Gives the nodes.
 pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<Member>> {
+    (cluster.check_whole()).map_err(|problem| Refusal::new(Code::BadSettings, problem))?;
     let taken = [folder.identity(), folder.config(), folder.operator().key];
     if let Some(taken) = taken.iter().find(|path| path.exists()) {
         let message = format!(
@@ -94,6 +95,7 @@ pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<M
         replicas: Vec::new(),
         spares: Vec::new(),
         mirrors: Vec::new(),
+        sites: Default::default(),
     };
     prepare_nodes(folder, cluster, nobody)
 }
@@ -127,7 +129,12 @@ pub fn admissions(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Ve
             key: folder.bank(name).fingerprint()?,
         });
     }
-    changes.extend(operator.mirrors.into_iter().map(Change::AddMirror));
+    changes.extend(operator.mirrors.iter().cloned().map(Change::AddMirror));
+    changes.extend(operator.spares.iter().cloned().map(Change::AddSpare));
+    changes.extend((operator.nodes()).filter_map(|node| operator.site_change(&node.name)));
+    let sites_needed = cluster.sites_needed();
+    changes.extend((sites_needed > 1).then_some(Change::SitesNeeded(sites_needed)));
+    changes.extend(cluster.banks_follow.map(Change::BanksFollow));
     Ok(changes)
 }
 
@@ -168,7 +175,7 @@ fn prepare_nodes(
     cluster: &ClusterConfig,
     mut operator: OperatorConfig,
 ) -> anyhow::Result<Vec<Member>> {
-    let machines = new_machines(cluster, &operator)?;
+    let machines = new_machines(folder, cluster, &operator)?;
     let nodes = machines.par_iter().map(|(_, Machine { name, url, .. })| {
         let key = folder.node(name).keys().generate(name)?;
         Ok(Member {
@@ -186,10 +193,9 @@ fn prepare_nodes(
         ] {
             list.retain(|earlier| earlier.url != node.url);
         }
+        (operator.sites).extend(machine.site.clone().map(|site| (node.name.clone(), site)));
         match role {
-            NodeRole::Replica if cluster.spares.contains(machine) => {
-                operator.spares.push(node.clone())
-            }
+            NodeRole::Spare => operator.spares.push(node.clone()),
             NodeRole::Replica => operator.replicas.push(node.clone()),
             NodeRole::Mirror => operator.mirrors.push(node.clone()),
         }
@@ -217,12 +223,15 @@ fn prepare_nodes(
 }
 
 fn new_machines<'a>(
+    folder: &Folder,
     cluster: &'a ClusterConfig,
     operator: &OperatorConfig,
 ) -> anyhow::Result<Vec<(NodeRole, &'a Machine)>> {
     let mut new = Vec::new();
     for (role, machine) in cluster.machines() {
         match operator.nodes().find(|known| known.name == machine.name) {
+            // A recovery took it off the operator's list when a spare took its place.
+            None if folder.node(&machine.name).config().exists() => {}
             None => new.push((role, machine)),
             Some(known) if known.url == machine.url => {}
             Some(known) => bail!(Refusal::new(
@@ -248,11 +257,16 @@ fn node_config(
     machine: &Machine,
     replicas: &[Member],
 ) -> anyhow::Result<NodeConfig> {
-    let keeps_history = role == NodeRole::Replica;
+    let keeps_history = role != NodeRole::Mirror;
     Ok(NodeConfig {
         name: machine.name.clone(),
-        role,
+        role: if keeps_history {
+            NodeRole::Replica
+        } else {
+            role
+        },
         url: machine.url.clone(),
+        aliases: machine.aliases.clone(),
         listen: machine.listen()?,
         data: folder::DATA.into(),
         key: folder::NODE_KEY.into(),

@@ -151,7 +151,7 @@ impl Node {
             own_key: kedge_trust::OwnKey::from_pem(folder::read(&config.key)?.as_ref())?,
             spki: key.spki(),
             secret: key.secret(),
-            host: host_and_port(&config.url)?.0,
+            hosts: [&[host_and_port(&config.url)?.0], &config.aliases[..]].concat(),
             operator: folder::key_in_certificate(&config.operator)?,
             other_operators: config.other_operators.clone(),
             peers,

@@ -31,6 +31,12 @@ pub enum Command {
         /// Make it a mirror
         #[arg(long)]
         mirror: bool,
+        /// Make it a spare
+        #[arg(long, conflicts_with = "mirror")]
+        spare: bool,
+        /// The site that it stands in
+        #[arg(long)]
+        site: Option<String>,
     },
     /// Recover from a disaster under a new identity, whichever nodes are running
     Recover {
@@ -92,13 +98,20 @@ impl Command {
                 )
             }
             Self::Stop(Nodes { place, names }) => stop(&place.cluster()?, &names, out).await,
-            Self::Add { place, mirror } => {
+            Self::Add {
+                place,
+                mirror,
+                spare,
+                site,
+            } => {
                 let role = if mirror {
                     NodeRole::Mirror
+                } else if spare {
+                    NodeRole::Spare
                 } else {
                     NodeRole::Replica
                 };
-                add(&place.cluster()?, role, out).await
+                add(&place.cluster()?, role, site, out).await
             }
             Self::Recover { place, flags } if flags.dry_run => {
                 place.cluster()?.preview(&flags, out).await
@@ -163,8 +176,13 @@ async fn stop(cluster: &Cluster, names: &[String], out: Output) -> anyhow::Resul
     )
 }
 
-async fn add(cluster: &Cluster, role: NodeRole, out: Output) -> anyhow::Result<()> {
-    let node = cluster.add(role)?;
+async fn add(
+    cluster: &Cluster,
+    role: NodeRole,
+    site: Option<String>,
+    out: Output,
+) -> anyhow::Result<()> {
+    let node = cluster.add(role, site)?;
     cluster
         .start(std::slice::from_ref(&node.name), &Launch::Serve)
         .await?;

@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use kedge_node::config::NodeRole;
+use kedge_node::config::{NodeRole, OperatorConfig};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::folder::{self, Folder};
@@ -29,10 +29,18 @@ impl Listing {
         folder.path().join("cluster.json")
     }
 
+    /// A spare that has taken a replica's place is read as a replica.
     pub fn read(folder: &Folder) -> anyhow::Result<Self> {
         let path = Self::path(folder);
-        serde_json::from_slice(&folder::read(&path)?)
-            .with_context(|| format!("{} is not as `kedge cluster` wrote it", path.display()))
+        let mut listing: Self = serde_json::from_slice(&folder::read(&path)?)
+            .with_context(|| format!("{} is not as `kedge cluster` wrote it", path.display()))?;
+        if listing.with_role(NodeRole::Spare).next().is_some() {
+            let replicas = OperatorConfig::load(&folder.config())?.replicas;
+            let is_replica = |node: &&mut Node| replicas.iter().any(|one| one.name == node.name);
+            let promoted = listing.nodes.iter_mut().filter(is_replica);
+            promoted.for_each(|node| node.role = NodeRole::Replica);
+        }
+        Ok(listing)
     }
 
     pub fn write(&self, folder: &Folder) -> anyhow::Result<()> {

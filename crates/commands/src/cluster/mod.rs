@@ -20,8 +20,8 @@ pub use command::Command;
 pub use import::Source;
 use kedge_books::Member;
 use kedge_client::{Client, Settings};
-use kedge_node::config::{ClusterConfig, Machine, NodeConfig, NodeRole};
-use kedge_trust::Code;
+use kedge_node::config::{ClusterConfig, Machine, NodeRole};
+use kedge_trust::{BanksFollow, Code};
 pub use listing::{Listing, Node};
 pub use process::Launch;
 
@@ -36,6 +36,18 @@ pub struct Shape {
     /// Nodes that vote
     #[arg(long, default_value_t = Shape::default().replicas, value_parser = clap::value_parser!(u16).range(1..=15))]
     pub replicas: u16,
+    /// Nodes that hold the log with no vote, ready to take a replica's place
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=15))]
+    pub spares: u16,
+    /// The site of each replica, then of each spare; the last one named has all the rest
+    #[arg(long, value_name = "SITE", value_delimiter = ',')]
+    pub sites: Vec<String>,
+    /// How many sites must have a payment before it is acknowledged [default: 3 of four or more, else 1]
+    #[arg(long, value_name = "N")]
+    pub sites_needed: Option<NonZeroU32>,
+    /// Which recoveries banks follow by themselves: lossless or approved [default: lossless]
+    #[arg(long, value_name = "WORD")]
+    pub banks_follow: Option<BanksFollow>,
     /// Read-only nodes
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=2000))]
     pub mirrors: u16,
@@ -64,6 +76,10 @@ impl Default for Shape {
         let snapshot_every = ClusterConfig::SNAPSHOT_EVERY;
         Self {
             replicas: 7,
+            spares: 0,
+            sites: Vec::new(),
+            sites_needed: None,
+            banks_follow: None,
             mirrors: 0,
             banks: 14,
             snapshot_every,
@@ -116,15 +132,18 @@ impl Cluster {
     }
 
     /// Prepares one more node, with an empty disk. It has yet to be started and admitted.
-    pub fn add(&self, role: NodeRole) -> anyhow::Result<Member> {
+    pub fn add(&self, role: NodeRole, site: Option<String>) -> anyhow::Result<Member> {
         self.listing()?;
         let _turn = self.take_turn()?;
         let mut description = ClusterConfig::load(&self.description())?;
         let machines = match role {
             NodeRole::Replica => &mut description.replicas,
+            NodeRole::Spare => &mut description.spares,
             NodeRole::Mirror => &mut description.mirrors,
         };
-        machines.push(machine(role, machines.len() + 1, ports::free(1)?[0]));
+        let new = machine(role, machines.len() + 1, ports::free(1)?[0]);
+        machines.push(Machine { site, ..new });
+        let description = checked(description)?;
         let mut nodes = init::add_nodes(&self.folder, &description)?;
         self.enlist(&description, &nodes)?;
         Ok(nodes.remove(0))
@@ -186,26 +205,40 @@ impl Cluster {
     }
 
     fn describe(&self, shape: &Shape) -> anyhow::Result<ClusterConfig> {
-        let mut addresses = ports::free((shape.replicas + shape.mirrors).into())?.into_iter();
+        let mut addresses =
+            ports::free((shape.replicas + shape.spares + shape.mirrors).into())?.into_iter();
         let mut machines = |role, count: u16| -> Vec<_> {
             let numbered = (1..=count.into()).zip(&mut addresses);
             numbered
                 .map(|(number, address)| machine(role, number, address))
                 .collect()
         };
-        let description = ClusterConfig {
+        let mut description = ClusterConfig {
             banks: (1..=shape.banks).map(bank_name).collect(),
             snapshot_every: shape.snapshot_every,
             archive: shape.archive.clone(),
             disk_budget: shape.disk_budget,
             operators: shape.operators,
             operators_needed: shape.operators_needed,
-            spares: Vec::new(),
+            banks_follow: shape.banks_follow,
+            sites_needed: shape.sites_needed,
             replicas: machines(NodeRole::Replica, shape.replicas),
+            spares: machines(NodeRole::Spare, shape.spares),
             mirrors: machines(NodeRole::Mirror, shape.mirrors),
         };
-        let checked = description.checked(&std::env::current_dir()?);
-        Ok(checked.map_err(|problem| Refusal::new(Code::BadSettings, problem))?)
+        let mut sites = shape.sites.iter();
+        for machine in description
+            .replicas
+            .iter_mut()
+            .chain(&mut description.spares)
+        {
+            machine.site = sites.next().or(shape.sites.last()).cloned();
+        }
+        if sites.next().is_some() {
+            let message = "--sites names more sites than there are replicas and spares";
+            bail!(Refusal::new(Code::BadSettings, message));
+        }
+        checked(description)
     }
 
     /// Adds prepared nodes to `cluster.json`, whose first writing completes a cluster's creation.
@@ -216,34 +249,36 @@ impl Cluster {
         } else {
             Listing::default()
         };
-        for node in nodes {
-            let NodeConfig {
-                name,
-                role,
-                url,
-                data,
-                ..
-            } = NodeConfig::load(&self.folder.node(&node.name).config())?;
+        let is_new = |name: &String| nodes.iter().any(|node| node.name == *name);
+        for (role, machine) in description.machines().filter(|(_, one)| is_new(&one.name)) {
             listing.nodes.push(Node {
-                name,
+                name: machine.name.clone(),
                 role,
-                url,
+                url: machine.url.clone(),
                 pid: None,
-                data,
+                data: self.folder.node(&machine.name).data(),
             });
         }
         listing.write(&self.folder)
     }
 }
 
+fn checked(description: ClusterConfig) -> anyhow::Result<ClusterConfig> {
+    let checked = description.checked(&std::env::current_dir()?);
+    Ok(checked.map_err(|problem| Refusal::new(Code::BadSettings, problem))?)
+}
+
 fn machine(role: NodeRole, number: usize, address: std::net::SocketAddr) -> Machine {
     let name = match role {
         NodeRole::Replica => format!("replica{number}"),
+        NodeRole::Spare => format!("spare{number}"),
         NodeRole::Mirror => format!("mirror{number}"),
     };
     Machine {
         name,
         url: format!("https://{address}"),
         listen: Some(address),
+        site: None,
+        aliases: Vec::new(),
     }
 }

@@ -1,14 +1,16 @@
 //! The service as the operator describes it to `kedge init`.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroU64};
 use std::path::Path;
 
 use bytesize::ByteSize;
+use kedge_books::check_sites_needed;
+use kedge_trust::BanksFollow;
 use serde::{Deserialize, Serialize};
 
-use super::{ConfigError, NodeRole, Settings, check_url, load, settle_archive};
+use super::{ConfigError, NodeRole, Settings, check_aliases, check_url, load, settle_archive};
 
 const MAX_NAME_BYTES: usize = 64;
 /// An approval that all of them have signed must fit in one transaction.
@@ -30,8 +32,12 @@ pub struct ClusterConfig {
     pub operators_needed: Option<NonZeroU32>,
     /// How many operators to make keys for. By default, as many as are needed.
     pub operators: Option<NonZeroU32>,
+    pub banks_follow: Option<BanksFollow>,
+    /// How many sites must have a payment before it is acknowledged.
+    pub sites_needed: Option<NonZeroU32>,
+    #[serde(default)]
     pub replicas: Vec<Machine>,
-    /// Prepared like replicas, but left waiting for a recovery.
+    /// They hold the log as replicas do, with no vote and no service key.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub spares: Vec<Machine>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -46,6 +52,16 @@ pub struct Machine {
     pub url: String,
     /// By default, the URL's port on every interface.
     pub listen: Option<SocketAddr>,
+    /// Nodes that can be lost together share one. By default, a node is a site of its own.
+    pub site: Option<String>,
+    /// Other host names or addresses by which banks reach this replica.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub aliases: Vec<String>,
+}
+
+/// With three of four sites, any one may fail, and any two that remain hold every payment.
+fn default_sites_needed(named_sites: usize) -> u32 {
+    if named_sites >= 4 { 3 } else { 1 }
 }
 
 fn default_snapshot_every() -> NonZeroU64 {
@@ -73,17 +89,38 @@ impl ClusterConfig {
             .map_or(self.operators_needed(), NonZeroU32::get)
     }
 
+    pub fn sites_needed(&self) -> u32 {
+        let named = self.log_holders().filter_map(|node| node.site.as_ref());
+        let default = || default_sites_needed(BTreeSet::from_iter(named).len());
+        self.sites_needed.map_or_else(default, NonZeroU32::get)
+    }
+
     pub fn machines(&self) -> impl Iterator<Item = (NodeRole, &Machine)> {
-        let replicas = self
-            .replicas
-            .iter()
-            .chain(&self.spares)
-            .map(|machine| (NodeRole::Replica, machine));
-        replicas.chain(
-            self.mirrors
-                .iter()
-                .map(|machine| (NodeRole::Mirror, machine)),
-        )
+        let lists = [
+            (NodeRole::Replica, &self.replicas),
+            (NodeRole::Spare, &self.spares),
+            (NodeRole::Mirror, &self.mirrors),
+        ];
+        (lists.into_iter()).flat_map(|(role, list)| list.iter().map(move |machine| (role, machine)))
+    }
+
+    /// Refuses what could not be a whole service. A file that only adds nodes need not be one.
+    pub fn check_whole(&self) -> Result<(), String> {
+        if self.replicas.is_empty() {
+            return Err(
+                "it lists no replica; add a [[replicas]] table with a name and a url".into(),
+            );
+        }
+        let sites = self
+            .log_holders()
+            .map(|node| node.site.as_ref().unwrap_or(&node.name));
+        check_sites_needed(self.sites_needed(), BTreeSet::from_iter(sites).len())?;
+        let banks_follow = self.banks_follow.unwrap_or_default();
+        banks_follow.check(self.operators_needed(), self.operators() as usize)
+    }
+
+    fn log_holders(&self) -> impl Iterator<Item = &Machine> {
+        self.replicas.iter().chain(&self.spares)
     }
 }
 
@@ -100,11 +137,6 @@ impl Machine {
 
 impl Settings for ClusterConfig {
     fn settle(&mut self, folder: &Path) -> Result<(), String> {
-        if self.replicas.is_empty() {
-            return Err(
-                "it lists no replica; add a [[replicas]] table with a name and a url".into(),
-            );
-        }
         for machine in self
             .replicas
             .iter_mut()
@@ -115,6 +147,14 @@ impl Settings for ClusterConfig {
                 .url
                 .truncate(machine.url.trim_end_matches('/').len());
             check_url(&machine.url)?;
+            check_names("site", &machine.site)?;
+            check_aliases(&machine.aliases)?;
+        }
+        if let Some(mirror) = self.mirrors.iter().find(|one| !one.aliases.is_empty()) {
+            return Err(format!(
+                "the mirror {} has aliases, but its certificate names only the host in its url",
+                mirror.name
+            ));
         }
         let (operators, needed) = (self.operators(), self.operators_needed());
         if !(needed..=MAX_OPERATORS).contains(&operators) {

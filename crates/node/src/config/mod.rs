@@ -104,5 +104,17 @@ fn check_url(url: &str) -> Result<(), String> {
         .map_err(|error| error.to_string())
 }
 
+fn check_aliases(aliases: &[String]) -> Result<(), String> {
+    match aliases
+        .iter()
+        .find(|alias| !kedge_peer::tls::is_host(alias))
+    {
+        Some(alias) => Err(format!(
+            "the alias {alias:?} is neither a host name nor an address"
+        )),
+        None => Ok(()),
+    }
+}
+
 #[cfg(test)]
 mod tests;

@@ -7,12 +7,14 @@ use bytesize::ByteSize;
 use kedge_books::Member;
 use serde::{Deserialize, Serialize};
 
-use super::{ConfigError, Settings, check_url, load, settle_archive};
+use super::{ConfigError, Settings, check_aliases, check_url, load, settle_archive};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeRole {
     Replica,
+    /// Runs as a replica does. The ledger says which of the two a node is.
+    Spare,
     Mirror,
 }
 
@@ -24,6 +26,9 @@ pub struct NodeConfig {
     pub role: NodeRole,
     /// Where others reach this node.
     pub url: String,
+    /// Other host names or addresses that a replica's certificate names.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub aliases: Vec<String>,
     pub listen: SocketAddr,
     pub data: PathBuf,
     /// The node's own private key. A replica keeps the service key in the same folder.
@@ -54,6 +59,7 @@ impl NodeConfig {
 impl Settings for NodeConfig {
     fn settle(&mut self, folder: &Path) -> Result<(), String> {
         check_url(&self.url)?;
+        check_aliases(&self.aliases)?;
         for peer in &self.peers {
             check_url(&peer.url)?;
         }

@@ -1,8 +1,9 @@
 //! What the operator's commands need to reach the service.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use kedge_books::Member;
+use kedge_books::{Change, Member};
 use serde::{Deserialize, Serialize};
 
 use super::{ConfigError, Settings, check_url, load};
@@ -17,11 +18,14 @@ pub struct OperatorConfig {
     pub key: PathBuf,
     /// Every replica that has been prepared, whether or not it votes today.
     pub replicas: Vec<Member>,
-    /// Machines that wait, empty, for a recovery to put them in the places of lost replicas.
+    /// Machines that a recovery may put in the places of lost replicas.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub spares: Vec<Member>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mirrors: Vec<Member>,
+    /// The site of each node that was prepared with one, by its name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sites: BTreeMap<String, String>,
 }
 
 impl OperatorConfig {
@@ -31,6 +35,12 @@ impl OperatorConfig {
 
     pub fn nodes(&self) -> impl Iterator<Item = &Member> {
         self.may_vote().chain(&self.mirrors)
+    }
+
+    /// The change that gives the directory that node's site, if it was prepared with one.
+    pub fn site_change(&self, name: &str) -> Option<Change> {
+        let (name, site) = (name.into(), self.sites.get(name)?.clone());
+        Some(Change::Site { name, site })
     }
 
     /// The replicas and the spares.

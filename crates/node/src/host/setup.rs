@@ -17,9 +17,9 @@ pub struct Setup {
     pub key: Fingerprint,
     /// That key, for statements that only this replica can make.
     pub own_key: OwnKey,
-    /// That key's SubjectPublicKeyInfo, and the host that its HTTPS certificate names.
+    /// That key's SubjectPublicKeyInfo, and the hosts that its HTTPS certificate names.
     pub spki: Vec<u8>,
-    pub host: String,
+    pub hosts: Vec<String>,
     /// A secret that follows from that key, with which the replica knows the files that it wrote.
     pub secret: [u8; 32],
     /// The operator's key, which is trusted until a ledger says who the operator is.

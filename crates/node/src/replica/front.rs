@@ -62,7 +62,8 @@ impl Running {
         };
         status.epoch = Some(engine.core.signer.epoch);
         status.commit = engine.core.applied.borrow().seqno;
-        status.format = Some(engine.core.applied.borrow().format);
+        status.set_format(engine.core.applied.borrow().format);
+        status.site = Some(engine.core.directory.load().site_of(&status.name).into());
         status.term = engine.term().0;
         status.leader = engine.leader().map(|leader| leader.name);
         status.snapshot_bytes_served += served.snapshot_bytes;

@@ -51,7 +51,7 @@ fn opening_changes(old: &Directory, step: &Mint, new: &NewOperators) -> Vec<Chan
     };
     let gives_way = |key: &Fingerprint, role: &Principal| match role {
         Principal::Operator => !operators.contains(key),
-        Principal::Replica(_) | Principal::Mirror(_) => false,
+        Principal::Replica(_) | Principal::Spare(_) | Principal::Mirror(_) => false,
         _ => step.replace_keys,
     };
     let revoked = old
@@ -250,7 +250,7 @@ pub fn genesis(
     );
     let roster = Roster::after(None, signer.ledger, identity, entries.collect());
     let anchor = signer.key.anchor_naming(&roster, None, signer.epoch);
-    changes.extend(replicas.iter().cloned().map(Change::AddReplica));
+    changes.splice(..0, replicas.iter().cloned().map(Change::AddReplica));
     changes.extend(Some(Change::Roster(Signed::new(roster).into())).filter(Change::fits));
     let membership = Membership::of(replicas.iter().cloned());
     Ok((FirstSegment::genesis(signer, membership, changes)?, anchor))

@@ -107,7 +107,7 @@ impl Replica {
     /// Shows callers a certificate from the anchor's key, or none.
     fn certify(&self, key: Option<&ServiceKey>) {
         let setup = &self.host.setup;
-        let issue = |key: &ServiceKey| key.issue(&setup.spki, std::slice::from_ref(&setup.host));
+        let issue = |key: &ServiceKey| key.issue(&setup.spki, &setup.hosts);
         let issued = key
             .map(issue)
             .transpose()

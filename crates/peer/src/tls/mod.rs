@@ -14,7 +14,7 @@ mod verify;
 
 pub use acceptor::{Accepted, Acceptor};
 pub use key::{KeyError, NodeKey};
-pub use network::{TlsNetwork, host_and_port};
+pub use network::{TlsNetwork, host_and_port, is_host};
 pub use socket::Socket;
 pub use usable::usable_key;
 

@@ -112,3 +112,8 @@ pub fn host_and_port(url: &str) -> io::Result<(String, u16)> {
         io::Error::new(io::ErrorKind::InvalidInput, message)
     })
 }
+
+/// Whether a certificate can name `host`.
+pub fn is_host(host: &str) -> bool {
+    ServerName::try_from(host).is_ok()
+}

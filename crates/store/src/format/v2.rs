@@ -63,12 +63,13 @@ impl From<&live::Head> for Head {
     }
 }
 
-impl From<Head> for live::Head {
-    fn from(head: Head) -> Self {
-        Self {
-            format: Format::V2,
-            earlier: head.earlier.into_iter().map(Into::into).collect(),
-            ..head.common.into()
+impl Head {
+    /// The frame's version says which of the formats with this layout it is in.
+    pub fn in_format(self, format: Format) -> live::Head {
+        live::Head {
+            format,
+            earlier: self.earlier.into_iter().map(Into::into).collect(),
+            ..self.common.into()
         }
     }
 }

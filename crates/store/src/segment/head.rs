@@ -89,7 +89,7 @@ impl Head {
             start: end.clone(),
             earlier: match format {
                 Format::V1 => Vec::new(),
-                Format::V2 => earlier.filter(holds_one).collect(),
+                Format::V2 | Format::V3 => earlier.filter(holds_one).collect(),
             },
             ..self.clone()
         }
@@ -124,13 +124,16 @@ impl Head {
         match self.format {
             Format::V1 => frame::of_value(Kind::Head, &v1::Head::from(self)),
             Format::V2 => frame::of_value(Kind::Head2, &v2::Head::from(self)),
+            Format::V3 => frame::of_value(Kind::Head3, &v2::Head::from(self)),
         }
     }
 
     pub(crate) fn take(bytes: &mut Bytes) -> Result<Self, FrameError> {
-        if frame::claims_layout(bytes, Kind::Head2) {
-            return frame::deserialize::<v2::Head>(&frame::take(bytes, Kind::Head2)?)
-                .map(Self::from);
+        for (kind, format) in [(Kind::Head2, Format::V2), (Kind::Head3, Format::V3)] {
+            if frame::claims_layout(bytes, kind) {
+                let head: v2::Head = frame::deserialize(&frame::take(bytes, kind)?)?;
+                return Ok(head.in_format(format));
+            }
         }
         frame::deserialize::<v1::Head>(&frame::take(bytes, Kind::Head)?).map(Self::from)
     }
@@ -206,7 +209,7 @@ impl Position {
         Some(Head {
             previous: self.last,
             membership: self.membership.clone(),
-            ..current.moved_to(end, block.format())
+            ..current.moved_to(end, block.begins_format().unwrap_or(current.format))
         })
     }
 }

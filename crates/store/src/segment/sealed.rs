@@ -146,7 +146,9 @@ impl Sealed {
     fn decode_manifest(&self, frame: Bytes) -> Result<Option<Manifest>, FrameError> {
         match self.head().format {
             Format::V1 => Ok(None),
-            Format::V2 => Manifest::decode(frame::body(frame, Kind::Manifest)?).map(Some),
+            Format::V2 | Format::V3 => {
+                Manifest::decode(frame::body(frame, Kind::Manifest)?).map(Some)
+            }
         }
     }
 

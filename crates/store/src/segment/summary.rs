@@ -90,12 +90,17 @@ impl Summary {
                 let length = (out.len() - start) as u64;
                 frame::put(out, Kind::Trailer, |out| out.put_u64(length));
             }
-            Format::V2 => {
+            format @ (Format::V2 | Format::V3) => {
                 let stored = v2::Summary {
                     head: (&self.head).into(),
                     content: self.into(),
                 };
-                frame::put_value(out, Kind::Summary2, &stored);
+                let kind = if format == Format::V2 {
+                    Kind::Summary2
+                } else {
+                    Kind::Summary3
+                };
+                frame::put_value(out, kind, &stored);
                 let sections: v2::Sections = <[u64; 7]>::from(self.offsets).map(u64::to_be_bytes);
                 frame::put_value(out, Kind::Trailer2, &sections);
             }
@@ -138,9 +143,16 @@ impl Trailer {
                 (frame::deserialize::<v1::Summary>(&body)?.into(), TRAILER_1)
             }
             Some(offsets) => {
-                let body = frame::take(&mut bytes, Kind::Summary2)?;
+                let (kind, format) = match frame::claims_layout(&bytes, Kind::Summary2) {
+                    true => (Kind::Summary2, Format::V2),
+                    false => (Kind::Summary3, Format::V3),
+                };
+                let body = frame::take(&mut bytes, kind)?;
                 let v2::Summary { head, content } = frame::deserialize(&body)?;
-                (content.into_summary(head.into(), offsets), TRAILER_2)
+                (
+                    content.into_summary(head.in_format(format), offsets),
+                    TRAILER_2,
+                )
             }
         };
         match bytes.len() as u64 == trailer {

@@ -92,7 +92,7 @@ impl Ledger {
     /// The head of its first segment.
     pub fn head(&self) -> Head {
         Head {
-            format: self.steps[1].0.block().unwrap().format(),
+            format: self.steps[1].0.block().unwrap().begins_format().unwrap(),
             ..genesis_head()
         }
     }

@@ -147,7 +147,6 @@ fn a_long_rotation_takes_the_same_turns_as_ever() {
 #[ignore = "writes the golden files, which never change once their format is released"]
 fn write_golden_files() {
     let format = Format::NEWEST;
-    std::fs::write(manifest_path(), long_rotation()).unwrap();
     let disk = MemoryDisk::new(0);
     let mut node = Node::new(disk.clone(), Ledger::in_format(format, 1, 6, 20));
     for _ in 0..3 {

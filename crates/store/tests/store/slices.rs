@@ -169,7 +169,7 @@ fn the_first_rotation_after_an_upgrade_takes_in_the_terms_that_were_full() {
     history.follow();
     history.fill(300);
     let formats = [3, 4].map(|at| history.cuts[at].cut.segment().head().format);
-    assert_eq!(formats, [Format::V1, Format::V2]);
+    assert_eq!(formats, [Format::V1, Format::NEWEST]);
     assert!(history.image(5, None).is_none());
     history.image(5, Some(3)).unwrap().0.unwrap();
     for older in [None, Some(0)] {

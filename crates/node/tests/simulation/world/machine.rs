@@ -150,7 +150,7 @@ impl Machine {
                 .public()
                 .spki()
                 .to_vec(),
-            host: self.member.name.clone(),
+            hosts: vec![self.member.name.clone()],
             operator: OPERATOR,
             other_operators: Vec::new(),
             peers: members
