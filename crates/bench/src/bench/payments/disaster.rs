@@ -3,19 +3,26 @@
 //! The banks keep sending at their usual rate whatever happens, so the payments that fell due
 //! during the outage are waiting when it ends.
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fmt;
 use std::path::PathBuf;
 use std::process::Stdio;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::ensure;
+use futures::future::join_all;
+use kedge_client::wire::Readiness;
+use kedge_client::{Client, Member};
+use kedge_commands::client::connection::from_folder;
 use kedge_commands::cluster::Cluster;
 use kedge_commands::output::Output;
+use kedge_trust::Seqno;
 use serde::Serialize;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout};
 
-use super::{Figures, Service, Traffic, audit};
+use super::{Figures, Service, Traffic, WARM_UP, audit};
+use crate::synth::workload::bank_name;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,6 +40,9 @@ pub struct Arguments {
     /// default each holds only the old one, and follows by itself
     #[arg(long)]
     hand_out: bool,
+    /// Seconds to wait afterwards for every voter and mirror to say `open`
+    #[arg(long, default_value_t = 60)]
+    patience: u16,
     #[command(flatten)]
     traffic: Traffic,
     /// The operator's command, such as `kedge recover --json --config FILE`
@@ -49,6 +59,15 @@ pub struct Report {
     every_bank_seconds: f64,
     /// Whether the banks held only the old certificate.
     banks_followed: bool,
+    /// The banks that stopped for a person to decide, and the code of each.
+    banks_halted: BTreeMap<String, String>,
+    /// Acknowledged before the command, beyond the seqno that it reports.
+    payments_lost: u64,
+    /// When the last voter and the last mirror said `open`, by their own clocks; null if one did not.
+    every_voter_seconds: Option<f64>,
+    every_mirror_seconds: Option<f64>,
+    /// The payments before the disaster, if there were enough.
+    before: Option<Figures>,
     longest_silence_seconds: f64,
     command_seconds: f64,
     /// Seconds from the first payment to the start of the first second that carried 95% of the rate.
@@ -97,14 +116,35 @@ impl Arguments {
             let running = service.start_on_new_channels();
             anyhow::Ok((service, running))
         };
-        let ((command, took), (service, running)) = tokio::try_join!(command, banks)?;
-        running.until_every_bank_pays_after(Instant::now()).await;
+        let ((command, took), (_banks, running)) = tokio::try_join!(command, banks)?;
+        let command: Option<serde_json::Value> = command;
+        running.until_every_bank_pays_or_halts(Instant::now()).await;
         sleep(Duration::from_secs(self.after.into())).await;
         let (started, stopped) = (running.started(), Instant::now());
-        let tally = running.stop().await?;
+        let tally = running.stop_though_halted().await?;
 
-        out.say("Reading the payments back.");
-        audit::each_once(&service.operator, tally.first_seqno, tally.checksum).await?;
+        // The old replicas may be dark, and the command has told the operator's folder so.
+        let operator = Client::new(from_folder(&cluster.folder, None)?)?;
+        let listing = operator.directory().await?;
+        let due_unix = (SystemTime::now() - due.elapsed()).duration_since(UNIX_EPOCH)?;
+        let since_command = |opened: Option<f64>| Some(opened? - due_unix.as_secs_f64());
+        let patience = Duration::from_secs(self.patience.into());
+        let (voters, mirrors) = tokio::join!(
+            last_to_open(&operator, &listing.replicas, patience),
+            last_to_open(&operator, &listing.mirrors, patience)
+        );
+        let kept = command.as_ref().and_then(|said| said["seqno"].as_u64());
+        let payments_lost = kept.map_or(0, |kept| tally.acknowledged_beyond(Seqno(kept), due));
+        // A bank that has halted has requests in doubt, which the ledger may hold.
+        let is_audited = tally.halted.is_empty();
+        if is_audited {
+            out.say("Reading the payments back.");
+            audit::each_once(&operator, tally.first_seqno, tally.checksum).await?;
+        }
+        let silent_from = tally.resumed - tally.longest_silence;
+        let quiet =
+            WARM_UP..((silent_from.min(due) - started).as_secs() as usize).saturating_sub(1);
+        let halted = tally.halted.iter();
         let since_due = |at: Instant| at.saturating_duration_since(due).as_secs_f64();
         let mut timeline = tally.timeline();
         timeline.truncate((stopped - started).as_secs() as usize);
@@ -120,16 +160,36 @@ impl Arguments {
             first_payment_seconds: since_due(tally.resumed),
             every_bank_seconds: since_due(tally.all_resumed()),
             banks_followed,
+            banks_halted: BTreeMap::from_iter(
+                halted.map(|(&bank, code)| (bank_name(bank), code.to_string())),
+            ),
+            payments_lost,
+            every_voter_seconds: since_command(voters),
+            every_mirror_seconds: since_command(mirrors),
+            before: (!quiet.is_empty()).then(|| tally.figures(quiet)),
             longest_silence_seconds: tally.longest_silence.as_secs_f64(),
             command_seconds: took.as_secs_f64(),
             full_rate_after_seconds: at_full_rate
                 .saturating_duration_since(tally.resumed)
                 .as_secs_f64(),
-            payments_audited: tally.checksum.count,
+            payments_audited: if is_audited { tally.checksum.count } else { 0 },
             timeline,
             command,
         })
     }
+}
+
+/// The Unix time at which the last of these nodes opened, unless one has not in time.
+async fn last_to_open(operator: &Client, nodes: &[Member], patience: Duration) -> Option<f64> {
+    let opened = async |node: &Member| loop {
+        match operator.status(&node.url).await {
+            Ok(status) if status.state == Readiness::Open => break status.open_since,
+            _ => sleep(Duration::from_millis(500)).await,
+        }
+    };
+    let all = timeout(patience, join_all(nodes.iter().map(opened)));
+    let times: Option<Vec<f64>> = all.await.ok()?.into_iter().collect();
+    times?.into_iter().reduce(f64::max)
 }
 
 impl fmt::Display for Report {
@@ -138,13 +198,15 @@ impl fmt::Display for Report {
             f,
             "first payment: {:.2} s; every bank: {:.2} s; the command ended: {:.2} s\n\
              longest silence: {:.2} s; full rate: {:.2} s after the first payment\n\
-             audited: {} payments",
+             audited: {} payments; lost: {}; banks that halted: {}",
             self.first_payment_seconds,
             self.every_bank_seconds,
             self.command_seconds,
             self.longest_silence_seconds,
             self.full_rate_after_seconds,
-            self.payments_audited
+            self.payments_audited,
+            self.payments_lost,
+            self.banks_halted.len()
         )
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use futures::future::try_join_all;
 use kedge_client::wire::{PaymentResult, PaymentStatus};
-use kedge_client::{Batcher, Channel, Client, Payment};
+use kedge_client::{Batcher, Channel, Client, Error, Payment};
 use kedge_trust::Seqno;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -105,8 +105,9 @@ impl Running {
         self.load.start
     }
 
-    pub async fn until_every_bank_pays_after(&self, instant: Instant) {
-        while self.load.tally.lock().banks_paying_after(instant) < self.load.senders.len() {
+    pub async fn until_every_bank_pays_or_halts(&self, instant: Instant) {
+        let settled = |tally: &Tally| tally.banks_paying_after(instant) + tally.halted.len();
+        while settled(&self.load.tally.lock()) < self.load.senders.len() {
             if self.driver.is_finished() {
                 break;
             }
@@ -115,7 +116,13 @@ impl Running {
     }
 
     /// Sends no more, and waits for the answers that are outstanding.
-    pub async fn stop(mut self) -> anyhow::Result<Tally> {
+    pub async fn stop(self) -> anyhow::Result<Tally> {
+        let tally = self.stop_though_halted().await?;
+        ensure!(tally.halted.is_empty(), "banks halted: {:?}", tally.halted);
+        Ok(tally)
+    }
+
+    pub async fn stop_though_halted(mut self) -> anyhow::Result<Tally> {
         self.load.stopped.store(true, Ordering::Relaxed);
         (&mut self.driver).await??;
         Ok(self.load.tally.lock().clone())
@@ -272,7 +279,15 @@ impl Load {
 
     async fn pay(&self, channel: &mut Channel, order: &Order) -> anyhow::Result<()> {
         let payments = &order.payments;
-        let results = channel.pay(payments).await?;
+        let bank = self.senders[order.sender].bank;
+        let results = match channel.pay(payments).await {
+            Err(halt @ Error::Halted(_)) => {
+                self.tally.lock().halted.insert(bank, halt.code());
+                return Ok(());
+            }
+            Err(_) if self.tally.lock().halted.contains_key(&bank) => return Ok(()),
+            results => results?,
+        };
         let in_order = results.windows(2).all(|pair| pair[0].seqno < pair[1].seqno);
         ensure!(
             results.len() == payments.len() && in_order,
@@ -303,8 +318,7 @@ impl Load {
             }
         }
         let mut tally = self.tally.lock();
-        tally.record(bank, order.due, answered, checksum);
-        tally.first_seqno = tally.first_seqno.min(first);
+        tally.record(bank, order.due, answered, first, checksum);
         tally.samples.extend(samples);
     }
 }

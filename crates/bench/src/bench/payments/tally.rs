@@ -1,15 +1,18 @@
 //! What was acknowledged, and how long it took from when it was due.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::ops::Range;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use hdrhistogram::Histogram;
-use kedge_trust::Seqno;
+use kedge_trust::{Code, Seqno};
 use serde::Serialize;
 
 use super::audit::Checksum;
+
+/// More requests than any disaster could lose.
+const REMEMBERED: usize = 1 << 20;
 
 /// Latencies by the second in which their requests were due. Every payment counts once, so a slow
 /// batch weighs as much as the payments in it.
@@ -24,6 +27,10 @@ pub struct Tally {
     pub resumed: Instant,
     /// Each bank's first acknowledgement since then, and its last.
     banks: BTreeMap<usize, Range<Instant>>,
+    /// The banks that stopped for a person to decide, and why.
+    pub halted: BTreeMap<usize, Code>,
+    /// The last requests that were acknowledged: when, at which seqno, and how many payments.
+    recent: VecDeque<(Instant, Seqno, u64)>,
     pub first_seqno: Seqno,
     pub checksum: Checksum,
     /// When each settled payment that [`is_sampled`] was acknowledged.
@@ -61,13 +68,22 @@ impl Tally {
             longest_silence: Duration::ZERO,
             resumed: start,
             banks: BTreeMap::new(),
+            halted: BTreeMap::new(),
+            recent: VecDeque::new(),
             first_seqno: Seqno(u64::MAX),
             checksum: Checksum::default(),
             samples: Vec::new(),
         }
     }
 
-    pub fn record(&mut self, bank: usize, due: Instant, answered: Instant, payments: Checksum) {
+    pub fn record(
+        &mut self,
+        bank: usize,
+        due: Instant,
+        answered: Instant,
+        first: Seqno,
+        payments: Checksum,
+    ) {
         let latency = (answered - due).as_micros() as u64;
         let recorded = self
             .second(due)
@@ -83,6 +99,18 @@ impl Tally {
         self.banks.entry(bank).or_insert(answered..answered).end = answered;
         self.last_acknowledgement = self.last_acknowledgement.max(answered);
         self.checksum += payments;
+        self.first_seqno = self.first_seqno.min(first);
+        if self.recent.len() == REMEMBERED {
+            self.recent.pop_front();
+        }
+        self.recent.push_back((answered, first, payments.count));
+    }
+
+    /// How many payments had been acknowledged by `instant` at seqnos after `kept`.
+    pub fn acknowledged_beyond(&self, kept: Seqno, instant: Instant) -> u64 {
+        let requests = self.recent.iter();
+        let lost = requests.filter(|(answered, first, _)| *answered < instant && *first > kept);
+        lost.map(|(.., count)| count).sum()
     }
 
     pub fn banks_paying_after(&self, instant: Instant) -> usize {
