@@ -57,9 +57,13 @@ def test_replicas_far_apart_restart_elect_and_recover(site, round_trip):
 
 
 def test_a_pause_of_the_followers_leaves_no_outcome_unknown(site):
-    """The payment comes after the consensus library's lease has run out."""
-    service = site.service()
-    for sequence in range(1, 4):
+    """The payment comes after the consensus library's lease has run out.
+
+    Only an election may leave it in doubt. A resend must then pay it once, and the pause is tried
+    again, so the test passes only on pauses that it has judged.
+    """
+    service, statuses = site.service(), []
+    for sequence in range(1, 13):
         leader = service.leader()
         followers = [service.processes[name] for name in service.names if name != leader]
 
@@ -76,9 +80,12 @@ def test_a_pause_of_the_followers_leaves_no_outcome_unknown(site):
         request = {"channel": "paused", "sequence": sequence, "payments": [payment]}
         status, reply = service.call(leader, "/v1/payments", request)
         waking.join()
+        if status == 504:
+            assert service.leader() != leader, reply
+            assert service.ask("/v1/payments", request)[0] == 200
         service.paid = service.balance()
-        if status == 504 and service.leader() != leader:
-            pytest.skip("the machine was so busy that the pause cost an election")
-        assert (status, service.paid - before) in [(200, 1), (503, 0)], reply
-        if status == 503:
+        assert (status, service.paid - before) in [(200, 1), (503, 0), (504, 1)], reply
+        statuses.append(status)
+        if status == 503 or statuses.count(200) == 3:
             return
+    pytest.fail(f"nearly every pause cost an election: {statuses}")

@@ -66,9 +66,11 @@ def run(plan: Plan, no_sandbox: str | None) -> None:
             _strike_under_load(plan, stage)
             collected = collect(cluster.site, plan.directory, program)
             program.must("cluster", "down", "--dir", home)
-            # A replica that has only just joined has no snapshot to tamper with.
-            disks = [node.data for node in cluster.replicas if tampering.snapshots(node.data)]
-            drill(program, rng.choice(disks), cluster.sources(), record)
+            # Any disk must pass. One that has only just joined has no snapshot to tamper with.
+            for node in rng.sample(cluster.replicas, len(cluster.replicas)):
+                drill(program, node.data, cluster.sources(), record)
+                if tampering.snapshots(node.data):
+                    break
             if plan.archive and collected:
                 lose_every_disk(stage, collected)
     except (Stalled, KedgeError) as stall:

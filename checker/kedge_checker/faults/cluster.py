@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import re
 import shutil
 import signal
 import time
@@ -111,16 +110,6 @@ class Cluster:
         self.leaving = None
         self.site = Site(self.site.keys, urls(self.replicas), urls(self.mirrors))
         self.site.note_move(old.url, new.url)
-
-    def forget_former_replicas(self) -> None:
-        """Deletes their tables from `operator.toml`, as the runbook asks after a replacement.
-
-        No loss is offered while one that is listed turns the operator's newest key away.
-        """
-        file = self.directory / "operator.toml"
-        tables = re.split(r"(?m)^(?=\[\[)", file.read_text())
-        gone = [f'name = "{name}"' for name in names(self.former)]
-        file.write_text("".join(each for each in tables if not any(line in each for line in gone)))
 
     def change_replicas(self, verb: str, node: Node) -> list[object]:
         """The command that will `add` or `remove` a replica."""

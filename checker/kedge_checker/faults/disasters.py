@@ -7,8 +7,8 @@ import time
 from collections.abc import Callable, Sequence
 
 from kedge.model import Json
-from kedge_checker.faults import episodes, signers, tampering
-from kedge_checker.faults.followers import BY_ITSELF, EITHER_WAY, Outcomes
+from kedge_checker.faults import disks, episodes, signers, tampering
+from kedge_checker.faults.followers import BY_ITSELF, Outcomes
 from kedge_checker.faults.network import between
 from kedge_checker.faults.stage import Stage
 from kedge_checker.program import Stalled, finish
@@ -84,7 +84,6 @@ class Disasters:
     def too_few_disks(self) -> None:
         """A majority of disks is away, and then one of those turns up, as it was."""
         self._stage.crash(self._cluster.nodes)
-        self._cluster.forget_former_replicas()
         found, *lost = self._stage.some_replicas(self._cluster.minority + 1)
         self._stage.back_up(found)
         for node in (found, *lost):
@@ -123,13 +122,23 @@ class Disasters:
             raise
 
     def replica_is_removed(self) -> None:
-        """All die as the removal gets its 200. It comes back, and stays out of two recoveries."""
+        """All die as the removal gets its 200. It comes back, and stays out of two recoveries.
+
+        It comes back with the keys that it had, or one that had erased them would be no trial.
+        """
         with self._stage.replacing_a_replica() as (node, _):
+            keys = {key: key.read_bytes() for key in node.data.parent.glob("*.key")}
             self._stage.outcasts.remove(node)
             self._stage.crash(self._cluster.nodes)
-            for when, banks in (("just after", EITHER_WAY), ("again after", BY_ITSELF)):
-                report = self._recover(f"recover {when} a removal", banks=banks)
-                self._cluster.start([node])
+            for when in ("just after", "again after"):
+                report = self._recover(f"recover {when} a removal")
+                self._cluster.kill([node])
+                for key, secret in keys.items():
+                    disks.overwrite(key, secret)
+                    key.chmod(0o600)
+                self._cluster.program.must(
+                    "cluster", "start", "--dir", self._cluster.directory, node.name
+                )
                 self._stage.linger(1.5, 2.5)
                 self._stage.outcasts.try_removed(node, report)
 
@@ -167,7 +176,7 @@ class Disasters:
     def disaster_in_a_change(self) -> None:
         with self._stage.amid_a_change_of_replicas():
             self._stage.crash(self._cluster.nodes)
-            self._recover("recover while replicas change", banks=EITHER_WAY)
+            self._recover("recover while replicas change")
 
     def two_operators(self) -> None:
         """Either command may lose and say so; then running it again finishes the job."""

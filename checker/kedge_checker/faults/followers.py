@@ -14,8 +14,6 @@ Outcomes = Collection[str | None]
 """The codes with which a bank may stop, and None if it may follow by itself."""
 
 BY_ITSELF: Outcomes = (None,)
-EITHER_WAY: Outcomes = (None, "succession_invalid")
-"""A disaster between a change of replicas and its signatures may end in the manual way."""
 
 
 class Followers:

@@ -40,7 +40,6 @@ def lose_every_disk(stage: Stage, collected: int) -> None:
         stage.crash(cluster.nodes, power_loss_share=1)
         for node in cluster.nodes + cluster.former:
             stage.empty(node)
-        cluster.forget_former_replicas()
         recover = ["cluster", "recover", "--dir", cluster.directory]
         refusal = cluster.program.run(*recover).output
         stage.record.add(Refusal("too_few_ledgers", refusal))
