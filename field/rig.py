@@ -16,10 +16,12 @@ import time
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import NamedTuple
+from unittest.mock import patch
 
 from link import Link
 
 PR_CAPBSET_DROP, CAP_DAC_OVERRIDE = 24, 1
+THREE = ("replica1", "replica2", "replica3")
 port_holders = []
 
 
@@ -65,6 +67,18 @@ def program():
     return Path(
         os.environ.get("KEDGE", Path(__file__).parents[1] / "target/release/kedge")
     ).resolve()
+
+
+def released(version):
+    """The folder in which a release is unpacked and built, as `.ci/run` leaves it."""
+    folder = Path(os.environ.get("KEDGE_RELEASES", "target/ci/releases")).resolve() / version
+    require(folder.exists(), f"{folder} is missing; run .ci/run, or set KEDGE_RELEASES")
+    return folder
+
+
+def release(version):
+    """Within this block, nodes are started and commands given with that release's program."""
+    return patch.dict(os.environ, KEDGE=str(released(version) / "target/release/kedge"))
 
 
 def kedge(*words, obey_modes=False):
@@ -195,6 +209,15 @@ class Service:
         done = kedge(*words, "--dir", self.office)
         require(done.ok, f"{words}: {done}")
 
+    def as_bank(self, *words):
+        return kedge(*words, "--dir", self.office, "--as", "bank")
+
+    def alarms(self):
+        return [alarm for name in self.names for alarm in self.status(name).get("alarms", [])]
+
+    def is_archived(self):
+        return all(self.status(name).get("unarchived") == 0 for name in self.names)
+
     def call(self, name, path, body=None, caller="banks/bank"):
         """Gives the HTTP status and the reply, or 0 and {} if there is none."""
         context = ssl.create_default_context(cafile=self.identity)
@@ -302,9 +325,22 @@ class Site(ExitStack):
     def machines(self, office, names):
         return self.enter_context(closing(Service(office, names)))
 
-    def service(self, name="office", snapshot_every=1000, **settings):
-        """Three open replicas. The settings are those of `cluster.toml`, and `proxied`."""
-        service = self.machines(self.dir / name, ["replica1", "replica2", "replica3"])
+    def add_spares(self, service, names):
+        spares = self.machines(service.office, names)
+        with service.office.with_suffix(".toml").open("a") as settings:
+            for name, port in spares.ports.items():
+                print(f'\n[[spares]]\nname = "{name}"', file=settings)
+                print(
+                    f'url = "https://127.0.0.1:{port}"\nlisten = "127.0.0.1:{port}"', file=settings
+                )
+        added = kedge("init", "--config", settings.name, "--dir", service.office, "--add")
+        require(added.ok, f"init: {added}")
+        spares.start()
+        return spares
+
+    def service(self, name="office", snapshot_every=1000, names=THREE, **settings):
+        """An open service. The settings are those of `cluster.toml`, and `proxied`."""
+        service = self.machines(self.dir / name, names)
         service.init(banks=["bank"], snapshot_every=snapshot_every, **settings)
         service.start()
         terms = {"bank": "bank", "currency": "EUR", "credit_limit": 10**9}
