@@ -2,19 +2,18 @@
 
 use bytes::Bytes;
 use kedge_books::Member;
-use kedge_trust::{Checkpoint, Fingerprint};
+use kedge_trust::{Checkpoint, Fingerprint, Lineage};
 use serde::{Deserialize, Serialize};
 
 /// Asks how far a mirror's log of `identity` goes. From an operator only.
-///
-/// The mirror also looks for a successor among `replicas`, so a recovery asks again once it has
-/// opened.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AskSource {
     pub identity: Fingerprint,
     /// The machines that the recovery may use. They may read the mirror's log from now on.
     pub replicas: Vec<Member>,
     pub with_mirrors: bool,
+    /// A successor has opened on `replicas`, so the mirror should look for it there at once.
+    pub has_opened: bool,
 }
 
 /// A mirror's word, which proves nothing but what is signed in it.
@@ -28,4 +27,6 @@ pub struct SourceReport {
     pub claims: Vec<(String, Checkpoint)>,
     /// The mirrors that it knows of, if they were asked for.
     pub mirrors: Vec<Member>,
+    /// Given with the mirrors: the identity's rosters and policies.
+    pub lineage: Option<Lineage>,
 }

@@ -44,7 +44,7 @@ pub use entry::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
 pub use error::{Error, InFile, Result};
 pub use frame::FrameError;
 pub use image::{Extent, Fetched, Image};
-pub use log::Log;
+pub use log::{Log, move_aside};
 pub use note::{
     HighWaterMark, check_note, read_doubled_note, read_note, write_doubled_note, write_note,
 };

@@ -360,7 +360,8 @@ fn set_aside(
     Ok(())
 }
 
-pub(crate) fn move_aside(disk: &dyn Disk, name: &str) -> Result<()> {
+/// Moves a file of `ledger/` to `set-aside/`, durably.
+pub fn move_aside(disk: &dyn Disk, name: &str) -> Result<()> {
     disk.rename(name, &name_aside(disk, name)?).in_file(name)?;
     disk::sync_folder(disk, SET_ASIDE)?;
     disk::sync_folder(disk, LEDGER)

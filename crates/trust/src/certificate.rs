@@ -99,11 +99,7 @@ impl Anchor {
     /// A hash counts only under the certificate's own signature. A fingerprint covers only the key,
     /// so anyone could have changed the rest.
     fn named(&self, prefix: &str) -> Option<Hash> {
-        let is_self_signed = |certificate: &X509Certificate| {
-            let signed = certificate.tbs_certificate.as_ref();
-            self.key.signed(signed, &certificate.signature_value.data)
-        };
-        self.note(prefix, is_self_signed)?.parse().ok()
+        self.note(prefix, |own| self.has_signed(own))?.parse().ok()
     }
 
     /// What follows `prefix` in one of the certificate's alternative names, if that `is_sound`.
@@ -120,6 +116,16 @@ impl Anchor {
                 _ => None,
             });
         note.filter(|_| is_sound(&certificate)).map(str::to_owned)
+    }
+
+    /// Whether this identity signed the DER `certificate`.
+    pub fn has_issued(&self, certificate: &[u8]) -> bool {
+        x509_parser::parse_x509_certificate(certificate).is_ok_and(|(_, it)| self.has_signed(&it))
+    }
+
+    fn has_signed(&self, certificate: &X509Certificate) -> bool {
+        let signed = certificate.tbs_certificate.as_ref();
+        self.key.signed(signed, &certificate.signature_value.data)
     }
 
     /// The trusted key.

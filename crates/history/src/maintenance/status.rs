@@ -31,6 +31,8 @@ pub struct MaintenanceStatus {
     pub copies: u64,
     /// The committed transactions that are not known to be in the archive, if there is one.
     pub unarchived: u64,
+    /// Those that are, if there is one.
+    pub archived: Option<Seqnos>,
     /// Whether the archive has this epoch's opening, and the end of the epoch before.
     pub opening_archived: bool,
     /// The transactions that the scrub in progress has checked, and all that it has to.
@@ -60,6 +62,7 @@ impl State {
             unarchived: archive.map_or(0, |_| {
                 (Seqnos::up_to(committed) - &self.in_archive()).count()
             }),
+            archived: archive.map(|_| self.in_archive()),
             opening_archived: self.reach().is_some() && archive.is_some_and(|own| own.counts()),
             scrub: self.scrub(),
             repaired: self.repaired,

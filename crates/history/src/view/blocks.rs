@@ -1,7 +1,7 @@
 //! Old blocks, for a mirror that follows on from before the replica started.
 
 use kedge_books::Block;
-use kedge_store::Entry;
+use kedge_store::{Entry, Head, Index};
 use kedge_trust::Seqno;
 
 use super::History;
@@ -12,27 +12,53 @@ impl History {
     /// that is empty unless it closes a segment. None at all if `seqno` is not committed.
     /// Their transactions are verified; their signatures are for the receiver to check.
     pub fn blocks_from(&self, seqno: Seqno, max_bytes: usize) -> Result<Vec<Block>, Error> {
-        if !self.holds(seqno) {
+        let Some((_, entries)) = self.entries_from(seqno, max_bytes)? else {
             return Ok(Vec::new());
-        }
+        };
         let wanted =
             |block: &&Block| block.last() >= seqno && (block.count > 0 || block.closes.is_some());
+        let blocks = entries.iter().filter_map(Entry::block);
+        Ok(blocks.filter(wanted).cloned().collect())
+    }
+
+    /// The same as entries, from the one after the transactions before, with their segment's head.
+    pub fn entries_from(
+        &self,
+        seqno: Seqno,
+        max_bytes: usize,
+    ) -> Result<Option<(Head, Vec<Entry>)>, Error> {
+        if !self.holds(seqno) {
+            return Ok(None);
+        }
+        let is_earlier = |entry: &Entry| {
+            entry
+                .block()
+                .is_some_and(|block| block.count > 0 && block.last() < seqno)
+        };
         if let Some(part) = self.open_at(seqno) {
-            return Ok(about(
-                max_bytes,
-                part.blocks_from(seqno).filter(wanted),
-                Block::encoded_len,
-            ));
+            let all = part.entries_from(Index(0));
+            let start = all.filter(|entry| is_earlier(entry)).last();
+            let entries =
+                part.entries_from(start.map_or(Index(0), |last| Index::after(Some(last.id))));
+            let size = |entry: &Entry| entry.block().map_or(0, |block| block.records.len());
+            return Ok(Some((part.head().clone(), about(max_bytes, entries, size))));
         }
         let reader = self.reader();
         let segment = reader.segment(&self.sealed_top(), seqno)?;
-        let entries = reader.entries(&segment, seqno, max_bytes)?;
-        Ok(entries
-            .iter()
-            .filter_map(Entry::block)
-            .filter(wanted)
-            .cloned()
-            .collect())
+        let mut entries = reader.entries(&segment, seqno, max_bytes)?;
+        // The entries that lead up to the block may lie at the end of the stripe before.
+        if seqno > segment.first() && !entries.iter().any(is_earlier) {
+            let mut before = reader.entries(&segment, Seqno(seqno.0 - 1), 0)?;
+            before.retain(|entry| entry.id < entries[0].id);
+            entries.splice(..0, before);
+        }
+        entries.drain(
+            ..entries
+                .iter()
+                .rposition(is_earlier)
+                .map_or(0, |last| last + 1),
+        );
+        Ok(Some((segment.head().clone(), entries)))
     }
 }
 
