@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kedge_books::Block;
 use kedge_store::{Entry, SegmentIndex};
-use kedge_trust::merkle::{self, CompactRange, Nodes};
+use kedge_trust::merkle::{self, CompactRange, Frontier, Nodes};
 use kedge_trust::{Hash, Seqno};
 
 use crate::description::Derived;
@@ -79,6 +79,23 @@ impl Reader {
         index.tiles.iter().for_each(|tile| nodes.add_range(tile));
         let leaf = Bytes::copy_from_slice(&excerpt.leaves(&(seqno..=seqno))[0]);
         Ok((leaf, nodes))
+    }
+
+    /// The frontier of the first `size` transactions of `tree`, which has at least as many.
+    pub fn prefix(&self, tree: &Tree, size: Seqno) -> Result<Frontier, Error> {
+        let mut nodes = Nodes::new();
+        nodes.add_frontier(tree.frontier());
+        let frontier = |mut nodes: Nodes| {
+            let levels = (0..u64::BITS)
+                .rev()
+                .filter(|level| size.0 >> level & 1 == 1);
+            let hashes = levels.map(|level| nodes.node(level, (size.0 >> level) - 1).ok());
+            Frontier::from_parts(size.0, hashes.collect::<Option<_>>()?)
+        };
+        match frontier(nodes) {
+            Some(found) => Ok(found),
+            None => Ok(frontier(self.leaf(tree, size)?.1).expect("the nodes cover the tree")),
+        }
     }
 
     /// About `max_bytes` of the segment's entries, from the stripe that holds `from` on. Their

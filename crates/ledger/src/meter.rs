@@ -1,9 +1,9 @@
-//! Counts what is asked of sources.
+//! Counts what is asked of sources, and notes whether they answered.
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use kedge_store::FileSource;
@@ -19,6 +19,7 @@ pub struct Meter(Arc<Counts>);
 struct Counts {
     reads: AtomicU64,
     bytes: AtomicU64,
+    failure: OnceLock<String>,
 }
 
 impl Meter {
@@ -43,6 +44,19 @@ impl Meter {
     pub fn bytes(&self) -> u64 {
         self.0.bytes.load(Relaxed)
     }
+
+    /// The first request that failed for another reason than that its file does not exist.
+    pub fn failure(&self) -> Option<&str> {
+        self.0.failure.get().map(String::as_str)
+    }
+
+    fn note<T>(&self, reply: io::Result<T>) -> io::Result<T> {
+        reply.inspect_err(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                self.0.failure.get_or_init(|| error.to_string());
+            }
+        })
+    }
 }
 
 struct Metered {
@@ -55,7 +69,7 @@ impl Metered {
         let paged = listing.as_ref().ok().filter(|_| self.is_object_store());
         let pages = paged.map_or(1, |names| names.len().div_ceil(OBJECT_PAGE).max(1));
         self.meter.add(pages as u64, 0);
-        listing
+        self.meter.note(listing)
     }
 }
 
@@ -80,17 +94,21 @@ impl FileSource for Metered {
         let read = self.source.read(name, range);
         self.meter
             .add(1, read.as_ref().map_or(0, Bytes::len) as u64);
-        read
+        self.meter.note(read)
     }
 
     fn read_end(&self, name: &str, count: u64) -> io::Result<(Bytes, u64)> {
         let read = self.source.read_end(name, count);
         let bytes = read.as_ref().map_or(0, |(bytes, _)| bytes.len());
         self.meter.add(1, bytes as u64);
-        read
+        self.meter.note(read)
     }
 
     fn is_object_store(&self) -> bool {
         self.source.is_object_store()
+    }
+
+    fn is_archive(&self) -> bool {
+        self.source.is_archive()
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kedge_store::{Head, SegmentName};
+use kedge_store::{Head, Sealed, SegmentName};
 use kedge_trust::merkle::{CompactRange, Frontier};
 use kedge_trust::{Seqno, TrustedRoot, TrustedSpan};
 
@@ -23,6 +23,16 @@ impl Tree {
             frontier: head.start.clone(),
             anchored: None,
             pointers: head.earlier.as_slice().into(),
+        }
+    }
+
+    /// The tree at which a segment ends, for one whose end the caller has verified.
+    pub fn after(sealed: &Sealed) -> Self {
+        let start = Self::committed(sealed.head());
+        let name = SegmentName::parse(sealed.name());
+        Tree {
+            frontier: sealed.end().clone(),
+            ..name.map_or(start.clone(), |name| start.ending_with(name))
         }
     }
 

@@ -9,6 +9,7 @@ mod segments;
 
 use kedge_books::State;
 use kedge_store::FileSource;
+use kedge_store::snapshot::SnapshotFile;
 use kedge_trust::{Anchor, Code, Seqno};
 use serde::Serialize;
 
@@ -19,7 +20,7 @@ use crate::candidate::{Candidate, Loaded, Pieces, Sidecars, Unused};
 use crate::progress::{Phase, Progress};
 use crate::restore::prove_all;
 use crate::restored::StateOrigin;
-use crate::{Error, Options, Rejected, Report, Sources, Warning, furthest};
+use crate::{Error, Loss, Options, Rejected, Report, Sources, Warning, furthest};
 
 /// Files that are sound to the last byte. Bad snapshots are under the report's `rejected`.
 #[derive(Clone, Debug, Serialize)]
@@ -53,7 +54,12 @@ pub fn audit(
         damage: end.faults.into_iter().map(|(fault, _)| fault).collect(),
         // The others are among the faults, or are looked at again file by file.
         warnings: (end.warnings.into_iter())
-            .filter(|warning| warning.code == Code::StrayFile)
+            .filter(|warning| {
+                matches!(
+                    warning.code,
+                    Code::StrayFile | Code::HistoryDiverged | Code::ArchiveUnread
+                )
+            })
             .collect(),
     };
     let origin = StateOrigin::open(sources, anchor, tail, options)?;
@@ -70,10 +76,11 @@ pub fn audit(
     for source in &sources.sources {
         files::check(&**source, &truth, &mut found)?;
     }
-    if let Some(damage) = Error::all_of(found.damage) {
+    if let Some(damage) = Error::all_of(std::mem::take(&mut found.damage)) {
         return Err(damage);
     }
-    let (snapshots_verified, rejected) = check_snapshots(ledger, sources, first, progress)?;
+    let (snapshots_verified, rejected) =
+        check_snapshots(ledger, sources, first, progress, &mut found.warnings)?;
     let mut report = origin
         .restored(replayed, None, rejected, tail)
         .finish(tail)?
@@ -138,6 +145,7 @@ fn check_snapshots(
     sources: &Sources,
     first: Seqno,
     progress: &Progress,
+    warnings: &mut Vec<Warning>,
 ) -> Result<(u64, Vec<Rejected>), Error> {
     let (mut verified, mut rejected) = (0, Vec::new());
     for source in &sources.sources {
@@ -152,10 +160,36 @@ fn check_snapshots(
                 // A running node may have made or thinned snapshots since the audit began.
                 Err(Unused::Ahead) => {}
                 Err(_) if candidate.is_gone() => {}
+                Err(Unused::Rejected(reason) | Unused::BadSidecar(reason))
+                    if is_of_lost_branch(&candidate, ledger) =>
+                {
+                    let message = format!(
+                        "{} is of a branch whose loss was accepted, and was not checked",
+                        reason.file
+                    );
+                    warnings.push(Warning::new(Code::UnusedFiles, message));
+                }
                 Err(Unused::Rejected(reason) | Unused::BadSidecar(reason)) => rejected.push(reason),
             }
             progress.advance(1)?;
         }
     }
     Ok((verified, rejected))
+}
+
+/// Whether the snapshot's receipt is for a transaction that this ledger does not hold, and that an
+/// accepted loss wrote off.
+fn is_of_lost_branch(candidate: &Candidate, ledger: &AnchoredLedger) -> bool {
+    let Ok((SnapshotFile { receipt, .. }, _)) = candidate.read() else {
+        return false;
+    };
+    let is_written_off = |loss: &Loss| {
+        let is_later = ledger.chain.key_of(receipt.epoch()) == Some(receipt.signer())
+            && receipt.epoch() >= loss.epoch;
+        loss.after < receipt.size() && !is_later
+    };
+    let held = ledger.reader.leaf(&ledger.top, receipt.seqno());
+    receipt.ledger() == ledger.id
+        && Loss::all_in(&ledger.chain).iter().any(is_written_off)
+        && !held.is_ok_and(|(leaf, _)| leaf == receipt.leaf())
 }

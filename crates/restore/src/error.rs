@@ -1,7 +1,7 @@
 //! Why a restore refuses. Each message says what was found, what was expected and what to do.
 
 use kedge_store::{FileSource, Head};
-use kedge_trust::{Anchor, Code, Epoch, Fingerprint, Seqno};
+use kedge_trust::{Anchor, Checkpoint, Code, Epoch, Fingerprint, Seqno};
 
 use crate::{Identity, Rejected};
 
@@ -26,6 +26,18 @@ pub enum Error {
         /// The file that says so.
         witness: String,
     },
+
+    #[error(
+        "the archive {place} {problem}, so it may hold payments that were not found; check its \
+         address, mount and keys, and try again"
+    )]
+    ArchiveUnread { place: String, problem: String },
+
+    #[error(
+        "no source holds the history that reaches seqno {} with root {}; start the machines that \
+         held it, and try again", .0.seqno, .0.root
+    )]
+    NotReached(Checkpoint),
 
     /// Part of the ledger is damaged, missing or out of reach.
     #[error(transparent)]
@@ -118,6 +130,8 @@ impl Error {
         match self {
             Error::UnknownIdentity { .. } => Code::UnknownIdentity,
             Error::StaleIdentity { .. } => Code::StaleIdentity,
+            Error::ArchiveUnread { .. } => Code::ArchiveUnread,
+            Error::NotReached(_) => Code::LedgerDamaged,
             Error::Ledger(error) => error.code(),
             Error::NoLog { .. } | Error::CutShort { .. } => Code::LedgerDamaged,
             Error::Diverged { .. } => Code::LedgerDamaged,

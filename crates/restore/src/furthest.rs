@@ -1,36 +1,49 @@
-//! Finds the furthest history that the anchor signed, on any mix of disks, backups and archives.
+//! Finds the furthest history that the anchor signed, on any mix of disks, backups, archives and
+//! mirrors.
 //!
 //! Each source offers what it has of the anchor's epoch: its open segments, its runs of unsealed
 //! entries, and its last sealed segment. Every offer is cut back to the blocks that the anchor
-//! signed, and the one whose last block has the greatest signed term and size wins. Entry ids are
-//! unsigned, so they rank nothing.
+//! signed, and they are ranked by what those say. Entry ids are unsigned, so they rank nothing.
 //!
-//! This cannot show that the history is complete. It does say when a file shows that it is not.
+//! This cannot show that the history is complete. It does say when a file shows that it is not, and
+//! when a source could not be read.
 
+mod choose;
+mod mirror;
 mod runs;
 mod scan;
+mod unread;
 
-use std::cell::Cell;
-use std::cmp::Reverse;
-
-use kedge_ledger::{Meter, Reader, Tree, place, read_all};
+use kedge_ledger::{Meter, Reader, place, read_all};
+use kedge_rules::histories::SignedEnd;
 use kedge_store::snapshot::SnapshotFile;
-use kedge_store::{FileSource, Head, Index, Tail};
-use kedge_trust::{Anchor, BlockHeader, Code, Seqno, Term, TrustedRoot};
+use kedge_store::{FileSource, Index, Tail};
+use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Seqno};
+use serde::{Deserialize, Serialize};
 
-use self::scan::{Offer, Origin, Scan};
+pub use self::choose::signed_end;
+use self::choose::{Chosen, choose, logs_in};
+use self::scan::Scan;
+pub use self::unread::Unread;
+use self::unread::Watched;
+use crate::branches::Trunk;
 use crate::own_log::without_a_log;
-use crate::{Error, Finished, Options, Sources, Warning, restore};
+use crate::{Error, Finished, Options, Sources, Warning, missing_history, restore};
 
 /// The end of a ledger, to be given to [`crate::restore`] with the same sources.
 #[derive(Debug)]
 pub struct Furthest {
     /// Verified under the anchor, and never damaged.
     pub tail: Tail,
-    /// The signed term and size of the last block, by which histories rank.
-    pub end: (Term, Seqno),
+    pub signed: SignedEnd,
     /// The source that it came from.
     pub place: String,
+    /// How far each source leads, if it holds anything of the anchor's.
+    pub ends: Vec<(String, Seqno)>,
+    /// The sources that may hold more. Mirrors are never among them.
+    pub unread: Vec<Unread>,
+    /// The histories that conflict with this one.
+    pub forks: Vec<Fork>,
     /// Every fault that was met, and every file that was not believed.
     pub warnings: Vec<Warning>,
     /// Whether it ends in a sealed segment that some log went on from.
@@ -39,6 +52,26 @@ pub struct Furthest {
     pub(crate) faults: Vec<(Error, bool)>,
     /// Whether a note on some source says how far the anchor's log must reach.
     pub(crate) is_noted: bool,
+}
+
+/// A clone's, a rolled-back service's or an abandoned successor's history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fork {
+    /// The file in which it ends.
+    pub place: String,
+    /// The last seqno that it shares with the chosen history.
+    pub after: Seqno,
+    pub end: Checkpoint,
+}
+
+/// What a recovery adds to a search.
+#[derive(Clone, Default)]
+pub struct Search {
+    pub mirrors: Sources,
+    /// Only a history that holds this is taken.
+    pub floor: Option<Checkpoint>,
+    /// Successors that the operators have abandoned.
+    pub supersedes: Vec<Fingerprint>,
 }
 
 /// Something wrong with a source's files.
@@ -59,24 +92,52 @@ enum Cure {
 }
 
 /// Finds the furthest history of `anchor`, unless a source shows that a later identity has opened.
+/// Where histories conflict, that of the earliest source is taken.
 pub fn furthest(sources: &Sources, anchor: &Anchor) -> Result<Furthest, Error> {
-    let reader = Reader::new(sources.sources.clone());
-    let mut scans = scan_all(sources, anchor, false);
-    let mut best = choose(&mut scans, &reader, anchor);
+    furthest_with(sources, anchor, &Search::default())
+}
+
+/// [`furthest`], with mirrors and a floor.
+pub fn furthest_with(
+    sources: &Sources,
+    anchor: &Anchor,
+    search: &Search,
+) -> Result<Furthest, Error> {
+    let watched = Watched::new(sources);
+    let reader = Reader::new(watched.sources.sources.clone());
+    let look = |lists_all| {
+        let mut scans = scan_all(&watched.sources, anchor, lists_all);
+        let logs = logs_in(&scans);
+        let mirrors = search.mirrors.sources.iter().map(|mirror| &**mirror);
+        scans.extend(read_all(&Vec::from_iter(mirrors), |mirror| {
+            Scan::of_mirror(*mirror, anchor, &reader, &logs)
+        }));
+        (choose(&mut scans, &reader, anchor, search.floor), scans)
+    };
+    let (mut best, mut scans) = look(false);
     // An archive's newest runs led nowhere, so all of its names are needed after all.
     if scans.iter().any(|scan| scan.needs_listing) {
-        scans = scan_all(sources, anchor, true);
-        best = choose(&mut scans, &reader, anchor);
+        (best, scans) = look(true);
     }
-    let Some(chosen) = best else {
-        return Err(nothing_signed(scans, anchor)?);
+    let Some(mut chosen) = best else {
+        let reason = nothing_signed(scans, anchor, search.floor);
+        let unread = watched.unread(anchor.minted_for().map(|(ledger, _)| ledger));
+        return Err(Unread::refusal(&unread).map_or(reason, Ok)?);
+    };
+    let trunk = Trunk {
+        reader: &reader,
+        anchor,
+        tail: &chosen.tail,
+        supersedes: &search.supersedes,
     };
     let is_noted =
         (scans.iter().flat_map(|scan| scan.mark)).any(|mark| mark.identity == anchor.fingerprint());
-    let (mut warnings, mut faults) = (Vec::new(), Vec::new());
+    let mut warnings = Vec::from_iter(chosen.forks.iter().map(Fork::warning));
+    let mut faults = Vec::new();
     for mut scan in scans {
-        let strays = scan.check_not_superseded(&chosen.tail)?.into_iter();
-        warnings.extend(strays.map(|stray| Warning::new(Code::StrayFile, stray)));
+        let others = scan.check_not_superseded(&trunk)?;
+        warnings.extend(others.warnings);
+        chosen.forks.extend(others.forks);
         warnings.append(&mut scan.warnings);
         let ahead = snapshot_ahead(&scan, anchor, &chosen);
         for Fault { error, cure } in scan.faults.into_iter().chain(ahead) {
@@ -88,21 +149,46 @@ pub fn furthest(sources: &Sources, anchor: &Anchor) -> Result<Furthest, Error> {
             faults.push((error, !cure.is_met_by(&chosen.tail)));
         }
     }
+    let unread = watched.unread(Some(chosen.tail.head().ledger));
+    warnings.extend(unread.iter().filter_map(Unread::warning));
     Ok(Furthest {
         lacks_open_segment: chosen.lacks_open_segment,
         tail: chosen.tail,
-        end: chosen.end,
+        signed: chosen.signed,
         place: chosen.place,
+        ends: chosen.ends,
+        forks: chosen.forks,
+        unread,
         warnings,
         faults,
         is_noted,
     })
 }
 
+impl Fork {
+    fn warning(&self) -> Warning {
+        let Fork { place, after, end } = self;
+        let message = format!(
+            "{place} ends another history of this identity, which parts from this one after seqno \
+             {after} and reaches seqno {}; a clone or a rolled-back service wrote one of the two, \
+             so find out which is the real one",
+            end.seqno
+        );
+        Warning::new(Code::HistoryDiverged, message)
+    }
+}
+
 impl Furthest {
+    /// The last seqno up to which every history that was found is this one.
+    pub fn kept_through(&self) -> Seqno {
+        let forks = self.forks.iter().map(|fork| fork.after);
+        forks.fold(self.signed.end.seqno, Seqno::min)
+    }
+
     /// Refuses a history that is known to have gone further, as all but a recovery that accepts a
     /// loss must. `data` is the source that should hold open segments, if there is one.
     pub fn whole(mut self, data: Option<&dyn FileSource>) -> Result<Self, Error> {
+        Unread::refusal(&self.unread).map_or(Ok(()), Err)?;
         if let Some(place) = self.faults.iter().position(|(_, is_loss)| *is_loss) {
             return Err(self.faults.swap_remove(place).0);
         }
@@ -110,7 +196,7 @@ impl Furthest {
             return Err(Error::NoLog {
                 identity: self.tail.head().key.fingerprint(),
                 place: self.place,
-                last: self.end.1,
+                last: self.signed.end.seqno,
             });
         }
         Ok(self)
@@ -131,13 +217,16 @@ pub fn drill(
     // The restore has counted the tail's bytes, and a read for each of its segments.
     finished.report.reads += meter.reads().saturating_sub(end.tail.segments.len() as u64);
     finished.report.warnings.splice(..0, end.warnings);
+    (finished.report.warnings).extend(missing_history(sources, end.tail.head()));
     Ok(finished)
 }
 
-/// Object stores come last, so that they need list nothing below what the others hold.
+/// Archives come last: a node's own disk is the better witness, and an object store need list
+/// nothing below what the others hold.
 fn scan_all<'a>(sources: &'a Sources, anchor: &Anchor, lists_all: bool) -> Vec<Scan<'a>> {
     let all = sources.sources.iter().map(|source| &**source);
-    let (stores, others): (Vec<_>, Vec<_>) = all.partition(|source| source.is_object_store());
+    let (stores, mut others): (Vec<_>, Vec<_>) = all.partition(|source| source.is_object_store());
+    others.sort_by_key(|source| source.is_archive());
     let mut scans = read_all(&others, |source| Scan::of(*source, anchor, None, lists_all));
     let starts = scans.iter().flat_map(|scan| &scan.offers);
     let from = starts.map(|offer| offer.head().first()).max();
@@ -145,113 +234,6 @@ fn scan_all<'a>(sources: &'a Sources, anchor: &Anchor, lists_all: bool) -> Vec<S
         Scan::of(*source, anchor, from, lists_all)
     }));
     scans
-}
-
-struct Chosen {
-    tail: Tail,
-    end: (Term, Seqno),
-    place: String,
-    /// The file in which it ends.
-    file: String,
-    lacks_open_segment: bool,
-}
-
-/// Takes the best offer that holds up. Of equals, it is a log before a sealed segment, and then the
-/// first source's.
-fn choose(scans: &mut [Scan], reader: &Reader, anchor: &Anchor) -> Option<Chosen> {
-    let logs: Vec<Tail> = (scans.iter().flat_map(|scan| &scan.offers))
-        .filter_map(|offer| offer.log().cloned())
-        .collect();
-    let mut ranked = Vec::new();
-    for (place, scan) in scans.iter_mut().enumerate() {
-        for mut offer in std::mem::take(&mut scan.offers) {
-            match ground(&mut offer, &logs, reader, anchor) {
-                Ok(end) => ranked.push((end, place, offer)),
-                Err(error) => scan.reject(&offer, error),
-            }
-        }
-    }
-    loop {
-        let rank = |index: &usize| {
-            let (end, place, offer) = &ranked[*index];
-            (
-                *end,
-                offer.log().is_some(),
-                Reverse(*place),
-                Reverse(*index),
-            )
-        };
-        let (end, place, offer) = ranked.remove((0..ranked.len()).max_by_key(rank)?);
-        let scan = &mut scans[place];
-        match offer.read(scan.source) {
-            Ok(tail) => {
-                let closes = tail.segments[tail.segments.len() - 1].next_head().is_some();
-                return Some(Chosen {
-                    lacks_open_segment: offer.log().is_none() && closes,
-                    tail,
-                    end,
-                    place: scan.source.label(),
-                    file: offer.file,
-                });
-            }
-            Err(error) => scan.reject(&offer, error),
-        }
-    }
-}
-
-/// The rank of an offer, once it is joined to the sealed ledger below it.
-///
-/// A replica's own log may rest on a snapshot alone. An archive's runs never do: where the segment
-/// before them has not arrived, they are the far side of a gap.
-fn ground(
-    offer: &mut Offer,
-    logs: &[Tail],
-    reader: &Reader,
-    anchor: &Anchor,
-) -> Result<(Term, Seqno), Error> {
-    let follows_sealed = |head: &Head| match head.start.size() {
-        0 => Ok(()),
-        _ => reader.last_segment(&Tree::committed(head)).map(drop),
-    };
-    let is_archived = matches!(offer.origin, Origin::Runs(_));
-    let (Origin::Open(log) | Origin::Runs(log)) = &mut offer.origin else {
-        return Ok(offer.end.expect("a sealed segment ends in a block"));
-    };
-    loop {
-        let mut longer = log.clone();
-        let can_extend = logs.iter().any(|other| longer.extend_back(other));
-        match (is_archived || can_extend).then(|| follows_sealed(log.head())) {
-            Some(Err(_)) if can_extend => *log = longer,
-            Some(Err(cause)) => return Err(Error::adrift(&offer.file, log.head(), cause)),
-            _ => break,
-        }
-    }
-    match scan::signed_end(log) {
-        Some(end) => Ok(end),
-        None => signed_before(reader, anchor, log.head(), &offer.file),
-    }
-}
-
-/// A log without a block ranks as the sealed segment before it does.
-fn signed_before(
-    reader: &Reader,
-    anchor: &Anchor,
-    head: &Head,
-    file: &str,
-) -> Result<(Term, Seqno), Error> {
-    if head.previous.is_none() {
-        return Err(Error::damaged(
-            file,
-            head.first(),
-            "it lacks its epoch's opening block",
-        ));
-    }
-    let term = Cell::new(Term(0));
-    let tree = reader.signed_before(head, |signature| {
-        term.set(BlockHeader::peek(signature)?.term);
-        TrustedRoot::from_block(signature, anchor)
-    })?;
-    Ok((term.get(), tree.seqno()))
 }
 
 /// A snapshot that the anchor signed shows that the ledger went as far as its receipt.
@@ -276,9 +258,16 @@ fn snapshot_ahead(scan: &Scan, anchor: &Anchor, chosen: &Chosen) -> Option<Fault
 }
 
 /// The most telling reason why no source holds a block of the anchor's.
-fn nothing_signed(scans: Vec<Scan>, anchor: &Anchor) -> Result<Error, Error> {
+fn nothing_signed(
+    scans: Vec<Scan>,
+    anchor: &Anchor,
+    floor: Option<Checkpoint>,
+) -> Result<Error, Error> {
+    if let Some(floor) = floor {
+        return Ok(Error::NotReached(floor));
+    }
     let mut reasons = Vec::new();
-    for scan in scans {
+    for scan in scans.into_iter().filter(|scan| !scan.is_mirror) {
         let archived = scan.newest_archived();
         let mut faults = scan.faults.into_iter().map(|fault| fault.error);
         reasons.push(match faults.next() {

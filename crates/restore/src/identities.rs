@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{place, read_all};
-use kedge_store::{FileSource, Head, Sealed, SegmentFile, SegmentName, Tail, UnsealedName};
+use kedge_store::{
+    FileSource, Head, Sealed, SegmentFile, SegmentName, Tail, Unsealed, UnsealedName,
+};
 use kedge_trust::{Epoch, Fingerprint, LedgerId, Link, PublicKey, Seqno};
 
 use crate::Error;
@@ -61,6 +63,24 @@ impl Identity {
         match &self.run {
             Some(run) => place(source, run),
             None => place(source, self.witness),
+        }
+    }
+
+    /// The newest of its entries that `source` shows. Nothing is verified.
+    pub(crate) fn log(&self, source: &dyn FileSource) -> Option<Tail> {
+        match (&self.run, self.witness) {
+            (Some(run), _) => {
+                let Unsealed { head, entries } = Unsealed::read(source, run).ok()?;
+                Some(Tail::new(head, entries))
+            }
+            (None, SegmentName::Open { .. }) => Tail::read(source, &self.fingerprint()).ok()?,
+            (None, name) => {
+                let sealed = Sealed::open_end(source, &name.to_string()).ok()?;
+                Some(Tail::new(
+                    sealed.head().clone(),
+                    sealed.entries(source).ok()?,
+                ))
+            }
         }
     }
 

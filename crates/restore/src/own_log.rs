@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 use std::iter::successors;
 
-use kedge_ledger::place;
+use kedge_ledger::{Reader, place};
 use kedge_store::{FileSource, Head, HighWaterMark, SegmentName, Tail};
-use kedge_trust::{Anchor, Epoch, Fingerprint, Seqno};
+use kedge_trust::{Anchor, Code, Epoch, Fingerprint, Seqno};
 
-use crate::Error;
+use crate::branches::{Abandoned, Trunk};
 use crate::identities::{Identity, identities, names_on, open_names, tips};
+use crate::{Error, Fork, Warning};
 
 /// The anchor's own log on a source, unless the source shows that it is not the ledger's true end.
 ///
@@ -24,7 +25,13 @@ pub fn own_log(source: &dyn FileSource, anchor: &Anchor) -> Result<Tail, Error> 
         true => open_names(source)?,
         false => names_on(source)?,
     };
-    for stray in check_not_superseded(source, &names, &tail, noted)? {
+    let trunk = Trunk {
+        reader: &Reader::new(Vec::new()),
+        supersedes: &[],
+        anchor,
+        tail: &tail,
+    };
+    for stray in check_not_superseded(source, &names, &trunk, noted, Others::default())?.warnings {
         tracing::warn!("{stray}");
     }
     check_whole(source, &tail, mark?).map(|()| tail)
@@ -94,7 +101,35 @@ fn descends(source: &dyn FileSource, child: Fingerprint, from: Fingerprint) -> R
     Ok(ancestors.take(parents.len()).any(|other| *other == from))
 }
 
-/// Refuses `tail` if one of `names` shows that a later identity has opened. Gives a line for each
+/// The later identities that were met, and are no reason to refuse the anchor.
+#[derive(Default)]
+pub(crate) struct Others {
+    pub warnings: Vec<Warning>,
+    pub forks: Vec<Fork>,
+    passed: Vec<Fingerprint>,
+}
+
+impl Others {
+    /// Refuses the anchor, unless `later`, which has opened, is on an abandoned branch.
+    pub fn pass_over(
+        &mut self,
+        source: &dyn FileSource,
+        trunk: &Trunk,
+        later: &Identity,
+    ) -> Result<(), Error> {
+        if !self.passed.contains(&later.fingerprint()) {
+            let Abandoned { message, fork } = (trunk.has_abandoned(source, later))
+                .ok_or_else(|| stale(source, trunk.anchor.fingerprint(), later))?;
+            self.warnings
+                .push(Warning::new(Code::HistoryDiverged, message));
+            self.forks.extend(fork);
+            self.passed.push(later.fingerprint());
+        }
+        Ok(())
+    }
+}
+
+/// Refuses the anchor if one of `names` shows that a later identity has opened. Adds to `others` each
 /// file that claims so and is not believed.
 ///
 /// A node notes its identity before it takes an entry from a leader. So where the note names the
@@ -104,10 +139,11 @@ fn descends(source: &dyn FileSource, child: Fingerprint, from: Fingerprint) -> R
 pub(crate) fn check_not_superseded(
     source: &dyn FileSource,
     names: &[SegmentName],
-    tail: &Tail,
+    trunk: &Trunk,
     mark: Mark,
-) -> Result<Vec<String>, Error> {
-    let (head, supplied) = (tail.head(), tail.head().key.fingerprint());
+    mut others: Others,
+) -> Result<Others, Error> {
+    let (tail, head, supplied) = (trunk.tail, trunk.tail.head(), trunk.anchor.fingerprint());
     let is_later = |other: &Identity| {
         let rival = other.epoch == head.epoch && other.key != head.key && !tail.has_opened();
         other.ledger == head.ledger && (other.epoch > head.epoch || rival)
@@ -143,10 +179,11 @@ pub(crate) fn check_not_superseded(
             None => unreadable = Some(later.witness),
         }
     }
-    match opened.as_slice() {
-        [] => {}
-        [_] if ran_last => strays.append(&mut opened),
-        [.., newest] => return Err(stale(source, supplied, newest)),
+    if ran_last && opened.len() == 1 {
+        strays.append(&mut opened);
+    }
+    for later in opened.iter().rev() {
+        others.pass_over(source, trunk, later)?;
     }
     if let Some(name) = unreadable.filter(|_| !ran_last) {
         let problem = "it belongs to a later identity, which may have opened";
@@ -161,7 +198,9 @@ pub(crate) fn check_not_superseded(
             stray.epoch
         )
     };
-    Ok(strays.into_iter().map(describe).collect())
+    let warn = |stray| Warning::new(Code::StrayFile, describe(stray));
+    others.warnings.extend(strays.into_iter().map(warn));
+    Ok(others)
 }
 
 /// Says why the source holds no open segment of the anchor's, and gives the newest epoch of the
@@ -210,7 +249,7 @@ pub(crate) fn without_a_log(
     Ok((error, own.map(|newest| newest.epoch)))
 }
 
-pub(crate) fn stale(source: &dyn FileSource, supplied: Fingerprint, later: &Identity) -> Error {
+fn stale(source: &dyn FileSource, supplied: Fingerprint, later: &Identity) -> Error {
     Error::StaleIdentity {
         supplied,
         found: later.fingerprint(),

@@ -9,6 +9,7 @@ pub mod clearance;
 pub mod discard;
 pub mod disks;
 pub mod fence;
+pub mod histories;
 pub mod history;
 pub mod planned_stop;
 pub mod quorum;

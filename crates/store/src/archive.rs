@@ -88,6 +88,10 @@ impl FileSource for Archive {
         matches!(self.0, Backend::S3(_))
     }
 
+    fn is_archive(&self) -> bool {
+        true
+    }
+
     fn label(&self) -> String {
         match &self.0 {
             Backend::Directory(disk) => disk.label(),

@@ -59,6 +59,11 @@ pub trait FileSource: Send + Sync {
     fn is_object_store(&self) -> bool {
         false
     }
+
+    /// Whether this is an archive, which is known to be all there only by its [`crate::Marker`].
+    fn is_archive(&self) -> bool {
+        false
+    }
 }
 
 pub(crate) fn is_unsealed(name: &str) -> bool {

@@ -43,6 +43,7 @@ pub enum Code {
     // Recovery and drills.
     StaleIdentity,
     UnknownIdentity,
+    ArchiveUnread,
     TooFewLedgers,
     TooFewReplicas,
     ReceiptNotInLedger,

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use kedge_restore::{Sources, Warning, own_log};
-use kedge_store::{Archive, FileSource, LEDGER, LocalDisk, PIECES, SNAPSHOTS};
+use kedge_store::{Archive, FileSource, LEDGER, LocalDisk, Marker, PIECES, SNAPSHOTS};
 use kedge_trust::{Anchor, Code};
 
 use crate::admin::folder::anchor_in;
@@ -116,7 +116,11 @@ impl Ledger {
                 }
                 sources.push(Arc::new(archive));
             }
-            (None, Some(noted)) if noted.is_dir() => sources.push(Arc::new(LocalDisk::new(noted))),
+            (None, Some(noted))
+                if noted.join(Marker::FILE).exists() || noted.join(LEDGER).exists() =>
+            {
+                sources.push(Arc::new(LocalDisk::new(noted)))
+            }
             (None, Some(noted)) => {
                 let message = format!("the node's archive, {}, is not here", noted.display());
                 located

@@ -3,11 +3,13 @@
 mod archive_alone;
 mod audit;
 mod backup;
+mod branch;
 mod copies;
 mod damage;
 mod divided;
 mod fallback;
 mod forger;
+mod forks;
 pub mod history;
 mod identity;
 mod paths;

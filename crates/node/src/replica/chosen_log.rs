@@ -66,7 +66,8 @@ async fn restore_from(
             LogEnd::Signed(..) => {
                 let sources = supply.near.iter().chain(peer).cloned().collect();
                 let found = furthest(&Sources { sources }, &anchor).ok()?;
-                (LogEnd::Signed(found.end.0, found.end.1) == log).then_some(found.tail)
+                (LogEnd::Signed(found.signed.term, found.signed.end.seqno) == log)
+                    .then_some(found.tail)
             }
         };
         let near = own.or_else(|| find_with(None));

@@ -133,7 +133,7 @@ impl Replica {
                 counts: false,
                 ..described.log
             },
-            end: LogEnd::Signed(found.end.0, found.end.1),
+            end: LogEnd::Signed(found.signed.term, found.signed.end.seqno),
             warnings: found.warnings,
             ..described
         })

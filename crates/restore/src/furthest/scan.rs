@@ -2,17 +2,21 @@
 
 use std::collections::HashMap;
 
-use kedge_ledger::{place, read_all, segment_names};
+use kedge_ledger::{Reader, Tree, place, read_all, segment_names};
 use kedge_store::snapshot::{self, Listed};
 use kedge_store::{
-    Entry, FileSource, Head, HighWaterMark, InFile, LEDGER, Sealed, SegmentName, Tail, UnsealedName,
+    FileSource, Head, HighWaterMark, InFile, LEDGER, Sealed, SegmentName, Tail, UnsealedName,
 };
-use kedge_trust::{Anchor, BlockHeader, Code, Seqno, Term};
+use kedge_trust::{Anchor, BlockHeader, Checkpoint, Code, Seqno};
 
+use super::choose::headers;
+use super::mirror::Mirrored;
 use super::runs::{self, Runs};
 use super::{Cure, Fault};
+use crate::branches::Trunk;
+use crate::history::History;
 use crate::identities::{Identity, names_on, open_names};
-use crate::own_log::{check_mark, check_not_superseded, check_whole, stale};
+use crate::own_log::{Others, check_mark, check_not_superseded, check_whole};
 use crate::signed::{check_blocks, signed_header};
 use crate::{Error, Warning};
 
@@ -26,8 +30,6 @@ pub(super) struct Offer {
     pub origin: Origin,
     /// The file in which it ends.
     pub file: String,
-    /// What a sealed segment's summary gives as its rank. A log's is in its blocks.
-    pub end: Option<(Term, Seqno)>,
 }
 
 pub(super) enum Origin {
@@ -35,8 +37,8 @@ pub(super) enum Origin {
     Open(Tail),
     /// Runs of unsealed entries, verified.
     Runs(Tail),
-    /// Only the signature in its summary is verified.
-    Sealed(Box<Sealed>),
+    /// Only the header in its summary is verified.
+    Sealed(Box<Sealed>, BlockHeader),
 }
 
 pub(super) struct Scan<'a> {
@@ -47,6 +49,9 @@ pub(super) struct Scan<'a> {
     /// The note and the snapshots are read before the log, which a running node only lengthens.
     pub mark: Option<HighWaterMark>,
     pub snapshots: Vec<Listed>,
+    /// A mirror's signed commit point.
+    pub committed: Option<Checkpoint>,
+    pub is_mirror: bool,
     /// Whether an offer failed, and older names that were not listed may give another.
     pub needs_listing: bool,
     /// All of the source's segments, or those from where its log begins.
@@ -63,8 +68,36 @@ impl<'a> Scan<'a> {
         from: Option<Seqno>,
         lists_all: bool,
     ) -> Self {
-        let mut scan = Scan {
+        let mut scan = Scan::empty(source);
+        if let Err(error) = scan.look(anchor, from, lists_all) {
+            scan.fault(error, Cure::Unneeded);
+        }
+        scan
+    }
+
+    /// What `mirror` adds to the sealed ledger and to the other sources' `logs`.
+    pub fn of_mirror(
+        mirror: &'a dyn FileSource,
+        anchor: &Anchor,
+        reader: &Reader,
+        logs: &[Tail],
+    ) -> Self {
+        let found = Mirrored::read(mirror, anchor, reader, logs);
+        let warn = |problem: Error| Warning::new(Code::SourceUnread, problem);
+        Scan {
+            offers: Vec::from_iter(found.offer),
+            warnings: found.problems.into_iter().take(1).map(warn).collect(),
+            committed: found.committed,
+            is_mirror: true,
+            ..Scan::empty(mirror)
+        }
+    }
+
+    fn empty(source: &'a dyn FileSource) -> Self {
+        Scan {
             source,
+            committed: None,
+            is_mirror: false,
             offers: Vec::new(),
             faults: Vec::new(),
             warnings: Vec::new(),
@@ -74,11 +107,7 @@ impl<'a> Scan<'a> {
             names: Vec::new(),
             has_all_names: true,
             other_runs: Vec::new(),
-        };
-        if let Err(error) = scan.look(anchor, from, lists_all) {
-            scan.fault(error, Cure::Unneeded);
         }
-        scan
     }
 
     fn look(&mut self, anchor: &Anchor, from: Option<Seqno>, lists_all: bool) -> Result<(), Error> {
@@ -108,7 +137,6 @@ impl<'a> Scan<'a> {
                 Some((segment, last)) => self.offers.push(Offer {
                     origin: Origin::Runs(Tail::new(segment.head, segment.entries)),
                     file: place(source, last),
-                    end: None,
                 }),
                 None => self.needs_listing |= !self.has_all_names,
             }
@@ -118,7 +146,8 @@ impl<'a> Scan<'a> {
         let sealed = self
             .offers
             .iter()
-            .filter_map(|offer| Some((offer.end?.1, offer)));
+            .filter(|offer| offer.log().is_none())
+            .map(|offer| (offer.last(), offer));
         if let Some((last, offer)) = sealed.max_by_key(|(last, _)| *last)
             && let Some(mark) = self.mark.filter(|_| !has_log)
             && let Err(error) =
@@ -198,7 +227,6 @@ impl<'a> Scan<'a> {
             self.offers.push(Offer {
                 file: place(source, last.head.open_name()),
                 origin: Origin::Open(tail),
-                end: None,
             });
         }
         true
@@ -242,11 +270,9 @@ impl<'a> Scan<'a> {
     /// Notes why an offer did not hold up.
     pub fn reject(&mut self, offer: &Offer, error: Error) {
         self.needs_listing |= !self.has_all_names;
-        let last = match &offer.origin {
-            Origin::Open(log) | Origin::Runs(log) => log.last_seqno(),
-            Origin::Sealed(sealed) => sealed.last(),
-        };
-        self.fault(error, Cure::Reaching(last));
+        if !self.is_mirror {
+            self.fault(error, Cure::Reaching(offer.last()));
+        }
     }
 
     fn fault(&mut self, error: Error, cure: Cure) {
@@ -254,14 +280,15 @@ impl<'a> Scan<'a> {
     }
 
     /// See [`check_not_superseded`]. Only an identity that has opened uploads runs.
-    pub fn check_not_superseded(&self, tail: &Tail) -> Result<Vec<String>, Error> {
-        let head = tail.head();
-        let later = self.other_runs.iter().filter(|run| run.epoch > head.epoch);
-        let mut later = later.filter_map(|run| Identity::of_run(self.source, run));
-        match later.find(|other| other.ledger == head.ledger) {
-            Some(later) => Err(stale(self.source, head.key.fingerprint(), &later)),
-            None => check_not_superseded(self.source, &self.names, tail, self.mark),
+    pub fn check_not_superseded(&self, trunk: &Trunk) -> Result<Others, Error> {
+        let epoch = trunk.tail.head().epoch;
+        let later = self.other_runs.iter().filter(|run| run.epoch > epoch);
+        let later = later.filter_map(|run| Identity::of_run(self.source, run));
+        let mut others = Others::default();
+        for later in later.filter(|other| other.ledger == trunk.tail.head().ledger) {
+            others.pass_over(self.source, trunk, &later)?;
         }
+        check_not_superseded(self.source, &self.names, trunk, self.mark, others)
     }
 
     /// The newest identity other than the anchor that has uploaded a run.
@@ -274,22 +301,36 @@ impl Offer {
     pub fn log(&self) -> Option<&Tail> {
         match &self.origin {
             Origin::Open(log) | Origin::Runs(log) => Some(log),
-            Origin::Sealed(_) => None,
+            Origin::Sealed(..) => None,
+        }
+    }
+
+    pub fn history<'a>(&'a self, reader: &'a Reader) -> History<'a> {
+        match &self.origin {
+            Origin::Open(log) | Origin::Runs(log) => History::of_log(reader, log),
+            Origin::Sealed(sealed, _) => History::of_sealed(reader, Tree::after(sealed)),
+        }
+    }
+
+    fn last(&self) -> Seqno {
+        match &self.origin {
+            Origin::Open(log) | Origin::Runs(log) => log.last_seqno(),
+            Origin::Sealed(sealed, _) => sealed.last(),
         }
     }
 
     pub fn head(&self) -> &Head {
         match &self.origin {
             Origin::Open(log) | Origin::Runs(log) => log.head(),
-            Origin::Sealed(sealed) => sealed.head(),
+            Origin::Sealed(sealed, _) => sealed.head(),
         }
     }
 
     /// The offer as a verified log.
     pub fn read(&self, source: &dyn FileSource) -> Result<Tail, Error> {
-        let sealed = match &self.origin {
+        let (sealed, last) = match &self.origin {
             Origin::Open(log) | Origin::Runs(log) => return Ok(log.clone()),
-            Origin::Sealed(sealed) => sealed,
+            Origin::Sealed(sealed, last) => (sealed, *last),
         };
         let failed = |error| Error::reading(source, sealed.first(), error);
         let mut tail = Tail::new(sealed.head().clone(), Vec::new());
@@ -298,7 +339,7 @@ impl Offer {
             .map_err(|error| Error::damaged(&self.file, sealed.first(), error))?;
         check_blocks(&segment.head, &segment.entries)
             .map_err(|block| Error::damaged(&self.file, block.seqno, block.problem))?;
-        if signed_end(&tail) != self.end {
+        if headers(&tail).next_back() != Some(last) {
             let problem = "it does not end where its summary says";
             return Err(Error::damaged(&self.file, sealed.last(), problem));
         }
@@ -306,15 +347,12 @@ impl Offer {
     }
 }
 
-/// The term and size in the last block of a verified log.
-pub(super) fn signed_end(log: &Tail) -> Option<(Term, Seqno)> {
-    let block = log.entries().rev().find_map(Entry::block)?;
-    let header = BlockHeader::peek(&block.signature).ok()?;
-    Some((header.term, header.size))
-}
-
 /// Cuts `tail` back to the blocks that the anchor signed, which may leave it no segment.
-fn keep_signed(source: &dyn FileSource, anchor: &Anchor, tail: &mut Tail) -> Result<(), Error> {
+pub(super) fn keep_signed(
+    source: &dyn FileSource,
+    anchor: &Anchor,
+    tail: &mut Tail,
+) -> Result<(), Error> {
     for (position, segment) in tail.segments.iter_mut().enumerate() {
         let (file, first) = (
             place(source, segment.head.open_name()),
@@ -350,9 +388,12 @@ fn sealed_offer(
     };
     let header = signed_header(sealed.head(), &sealed.summary().signature)
         .map_err(|problem| Error::damaged(&file, sealed.last(), problem))?;
+    if (header.size, header.root) != (sealed.last(), sealed.root()) {
+        let problem = "it does not end where its summary says";
+        return Err(Error::damaged(&file, sealed.last(), problem));
+    }
     Ok(Some(Offer {
-        end: Some((header.term, header.size)),
-        origin: Origin::Sealed(Box::new(sealed)),
+        origin: Origin::Sealed(Box::new(sealed), header),
         file,
     }))
 }

@@ -95,7 +95,7 @@ fn an_archive_without_runs_reaches_its_last_sound_sealed_segment() {
     assert_names(&newest(&history, "rehearse").refused(), &file);
     let sources = Sources::one(Arc::new(LocalDisk::new(&archive)));
     let found = furthest(&sources, &history.anchor()).unwrap();
-    assert_eq!(found.end.1.next(), last.first());
+    assert_eq!(found.signed.end.seqno.next(), last.first());
     assert!(found.warnings[0].message.contains(name_of(&file)));
 }
 
@@ -179,7 +179,7 @@ fn runs_beyond_a_gap_give_way_to_the_last_sealed_segment() {
     let sources = Sources::one(Arc::new(LocalDisk::new(&archive)));
     let found = furthest(&sources, &history.anchor()).unwrap();
     assert_eq!(
-        (found.end.1.next(), found.warnings.len()),
+        (found.signed.end.seqno.next(), found.warnings.len()),
         (last.first(), 1)
     );
 }
@@ -195,7 +195,7 @@ fn finding_the_end_takes_few_reads_however_many_segments_there_are() {
         let (meter, source): (_, Arc<dyn FileSource>) =
             (Meter::default(), Arc::new(LocalDisk::new(&archive)));
         let found = furthest(&Sources::one(meter.on(&source)), &history.anchor()).unwrap();
-        assert_eq!(found.end.1.0, history.made["seqno"]);
+        assert_eq!(found.signed.end.seqno.0, history.made["seqno"]);
         println!(
             "{} segments: {} reads",
             history.segments().len(),

@@ -1,0 +1,107 @@
+//! Tells a successor of the anchor from a later epoch on a branch that was abandoned.
+//!
+//! An epoch's number says nothing: operators who go back to an earlier certificate use numbers
+//! again, and so does a clone. Nothing here makes a restore accept a file. It only decides whether
+//! an identity that has opened is a reason to refuse the anchor, or a reason to warn.
+
+use std::collections::BTreeMap;
+use std::iter::successors;
+
+use kedge_ledger::Reader;
+use kedge_store::{FileSource, HighWaterMark, Tail};
+use kedge_trust::{Anchor, Checkpoint, Completeness, Fingerprint, Link};
+
+use crate::Fork;
+use crate::history::History;
+use crate::identities::{Identity, identities};
+
+/// The anchor's side of every comparison.
+pub(crate) struct Trunk<'a> {
+    pub reader: &'a Reader,
+    pub anchor: &'a Anchor,
+    pub tail: &'a Tail,
+    pub supersedes: &'a [Fingerprint],
+}
+
+/// A branch that the anchor's history has left behind.
+pub(crate) struct Abandoned {
+    pub message: String,
+    /// Set if it parts from the anchor's own epoch, so that no recovery has recorded its loss yet.
+    pub fork: Option<Fork>,
+}
+
+impl Trunk<'_> {
+    /// `None` if `later`, which has opened, may be where the service went on.
+    ///
+    /// Of two branches, the one that began by accepting a loss was chosen over the other. Failing
+    /// that, it is the one that the disk's node ran last, or the one with the later transaction.
+    /// Times never fall along a history, so a true
+    /// successor is never taken for abandoned, whatever the clocks did.
+    pub fn has_abandoned(&self, source: &dyn FileSource, later: &Identity) -> Option<Abandoned> {
+        let known = identities(source).ok()?.into_iter();
+        let known = known.filter_map(|identity| identity.link);
+        let chain = self.reader.chain(self.anchor, self.tail.head(), &[]).ok()?;
+        let links: BTreeMap<_, _> = (known.chain(chain.links().iter().cloned()))
+            .map(|link| (link.signer().fingerprint(), link))
+            .collect();
+        let line = |last: Option<&Link>| {
+            let parent = |link: &Link| links.get(&link.claims().previous.fingerprint()).cloned();
+            Vec::from_iter(successors(last.cloned(), parent).take(links.len() + 1))
+        };
+        let (own, theirs) = (
+            line(self.tail.head().link.as_ref()),
+            line(later.link.as_ref()),
+        );
+        let own_from = |parent| {
+            own.iter()
+                .map(Link::claims)
+                .find(|own| own.previous == parent)
+        };
+        let parting = theirs.iter().position(|link| {
+            let parent = link.claims().previous;
+            parent == self.anchor.key() || own_from(parent).is_some()
+        })?;
+        let is_superseded = (theirs[..=parting].iter())
+            .any(|link| self.supersedes.contains(&link.signer().fingerprint()));
+        let theirs = theirs[parting].claims();
+        let own = own_from(theirs.previous);
+
+        let log = later.log(source)?;
+        let trunk = History::of_log(self.reader, self.tail);
+        let branch = History::of_log(self.reader, &log);
+        let accepts_loss = |how| matches!(how, Completeness::LossAccepted { .. });
+        let outlived = || (trunk.last_time().zip(branch.last_time())).is_some_and(|(a, b)| a > b);
+        let ran_last = || {
+            let mark = HighWaterMark::read(source).ok().flatten();
+            mark.is_some_and(|mark| mark.identity == self.anchor.fingerprint())
+        };
+        let is_abandoned = match own.map(|own| accepts_loss(own.completeness)) {
+            Some(chose) if chose != accepts_loss(theirs.completeness) => chose,
+            Some(_) => ran_last() || outlived(),
+            None => outlived(),
+        };
+        if !(is_superseded || (is_abandoned && self.tail.has_opened())) {
+            return None;
+        }
+        let endorsed = Checkpoint {
+            seqno: theirs.last,
+            root: theirs.root,
+        };
+        let after = match trunk.holds(endorsed) {
+            Ok(true) => endorsed.seqno,
+            _ => trunk.shared_with(&branch),
+        };
+        let place = later.file(source);
+        let message = format!(
+            "{place} belongs to identity {} (epoch {}), on a branch that parts from this history \
+             after seqno {after} and was left behind; its transactions are not in this ledger",
+            later.fingerprint(),
+            later.epoch
+        );
+        let end = branch.at(branch.last()).ok()??;
+        Some(Abandoned {
+            message,
+            fork: own.is_none().then_some(Fork { place, after, end }),
+        })
+    }
+}

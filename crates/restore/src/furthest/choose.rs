@@ -1,0 +1,232 @@
+//! Ranks the sources' offers by [`histories::rank`], once each is joined to the sealed ledger.
+
+use std::cell::Cell;
+
+use kedge_ledger::{Reader, Tree};
+use kedge_rules::histories::{self, Ranking, SignedEnd};
+use kedge_store::{Entry, Head, Tail};
+use kedge_trust::merkle::Frontier;
+use kedge_trust::{Anchor, BlockHeader, Checkpoint, Seqno, TrustedRoot};
+
+use super::Fork;
+use super::scan::{Offer, Origin, Scan};
+use crate::Error;
+use crate::history::History;
+
+pub(super) struct Chosen {
+    pub tail: Tail,
+    pub signed: SignedEnd,
+    pub place: String,
+    /// The file in which it ends.
+    pub file: String,
+    pub lacks_open_segment: bool,
+    pub forks: Vec<Fork>,
+    /// How far each source that offered anything leads.
+    pub ends: Vec<(String, Seqno)>,
+}
+
+/// An offer that holds up so far.
+struct Ranked {
+    scan: usize,
+    offer: Offer,
+    signed: SignedEnd,
+}
+
+/// Takes the best offer that holds `floor`. Of equals, it is a log before a sealed segment, and then
+/// the first source's.
+pub(super) fn choose(
+    scans: &mut [Scan],
+    reader: &Reader,
+    anchor: &Anchor,
+    floor: Option<Checkpoint>,
+) -> Option<Chosen> {
+    let mut ranked = grounded(scans, reader, anchor);
+    let mut ends: Vec<(String, Seqno)> = Vec::new();
+    for same in ranked.chunk_by(|a, b| a.scan == b.scan) {
+        let last = same.iter().map(|it| it.signed.end.seqno).max();
+        ends.extend(last.map(|last| (scans[same[0].scan].source.label(), last)));
+    }
+    loop {
+        let (best, forks) = best_of(&ranked, reader, floor)?;
+        let Ranked {
+            scan,
+            offer,
+            signed,
+        } = ranked.remove(best);
+        let scan = &mut scans[scan];
+        match offer.read(scan.source) {
+            Ok(tail) => {
+                let closes = tail.segments[tail.segments.len() - 1].next_head().is_some();
+                return Some(Chosen {
+                    lacks_open_segment: offer.log().is_none() && closes,
+                    place: scan.source.label(),
+                    file: offer.file,
+                    tail,
+                    signed,
+                    forks,
+                    ends,
+                });
+            }
+            Err(error) => scan.reject(&offer, error),
+        }
+    }
+}
+
+fn grounded(scans: &mut [Scan], reader: &Reader, anchor: &Anchor) -> Vec<Ranked> {
+    let logs = logs_in(scans);
+    let commits = Vec::from_iter(scans.iter().filter_map(|scan| scan.committed));
+    let mut ranked = Vec::new();
+    for (place, scan) in scans.iter_mut().enumerate() {
+        for mut offer in std::mem::take(&mut scan.offers) {
+            match ground(&mut offer, &logs, reader, anchor) {
+                Ok(last) => ranked.push(Ranked {
+                    signed: end_of(&offer.history(reader), (offer.log(), last), &commits),
+                    scan: place,
+                    offer,
+                }),
+                Err(error) => scan.reject(&offer, error),
+            }
+        }
+    }
+    ranked
+}
+
+/// Every log that the sources offer.
+pub(super) fn logs_in(scans: &[Scan]) -> Vec<Tail> {
+    let offers = scans.iter().flat_map(|scan| &scan.offers);
+    offers.filter_map(|offer| offer.log().cloned()).collect()
+}
+
+/// The place of the best offer, and the histories that conflict with it.
+fn best_of(
+    ranked: &[Ranked],
+    reader: &Reader,
+    floor: Option<Checkpoint>,
+) -> Option<(usize, Vec<Fork>)> {
+    let all = Vec::from_iter(ranked.iter().map(|it| it.offer.history(reader)));
+    // A lost segment must not make two copies of one history look like two histories.
+    let holds = |place: usize, point| all[place].holds(point).unwrap_or(true);
+    let holds_floor = |place: &usize| floor.is_none_or(|floor| holds(*place, floor));
+    let (mut order, others): (Vec<_>, Vec<_>) = (0..ranked.len()).partition(holds_floor);
+    order.first()?;
+    order.extend(others);
+    let ends = Vec::from_iter(order.iter().map(|place| {
+        let signed = ranked[*place].signed;
+        // The floor counts as a commit point, so that nothing which lacks it can win.
+        let floor = floor.filter(|floor| floor.seqno > signed.committed.seqno);
+        SignedEnd {
+            committed: (floor.filter(|_| holds_floor(place))).unwrap_or(signed.committed),
+            ..signed
+        }
+    }));
+    let Ranking { best, forks } = histories::rank(&ends, |at, point| holds(order[at], point))?;
+    let (best, mut found) = (order[best], Vec::<Fork>::new());
+    for fork in forks.into_iter().map(|at| order[at]) {
+        let end = ranked[fork].signed.end;
+        if found.iter().all(|known| known.end != end) {
+            let (place, after) = (
+                ranked[fork].offer.file.clone(),
+                all[best].shared_with(&all[fork]),
+            );
+            found.push(Fork { place, after, end });
+        }
+    }
+    let is_equal_log = |it: &Ranked| {
+        let (own, other) = (ranked[best].signed, it.signed);
+        it.offer.log().is_some() && (own.term, own.end) == (other.term, other.end)
+    };
+    Some((ranked.iter().position(is_equal_log).unwrap_or(best), found))
+}
+
+/// What a verified log says of itself, if it holds a block. It reads nothing, so a commit point
+/// before the log's start counts as none.
+pub fn signed_end(log: &Tail) -> Option<SignedEnd> {
+    let (last, reader) = (headers(log).next_back()?, Reader::new(Vec::new()));
+    Some(end_of(
+        &History::of_log(&reader, log),
+        (Some(log), last),
+        &[],
+    ))
+}
+
+/// `last` is the history's last signed header. `commits` are signed commit points from elsewhere.
+fn end_of(
+    history: &History,
+    (log, last): (Option<&Tail>, BlockHeader),
+    commits: &[Checkpoint],
+) -> SignedEnd {
+    let signed = log.into_iter().flat_map(headers);
+    let commit = signed.fold(last.commit, |highest, header| highest.max(header.commit));
+    let own = history.at(commit).ok().flatten();
+    let is_held =
+        |point: &Checkpoint| point.seqno > commit && history.holds(*point).is_ok_and(|it| it);
+    let committed = commits.iter().copied().filter(is_held).chain(own).max();
+    SignedEnd {
+        term: last.term,
+        end: Checkpoint {
+            seqno: last.size,
+            root: last.root,
+        },
+        committed: committed.unwrap_or_else(|| Checkpoint::of(&Frontier::new())),
+    }
+}
+
+/// The headers of a verified log's blocks.
+pub(super) fn headers(log: &Tail) -> impl DoubleEndedIterator<Item = BlockHeader> {
+    let blocks = log.entries().filter_map(Entry::block);
+    blocks.filter_map(|block| BlockHeader::peek(&block.signature).ok())
+}
+
+/// The offer's last signed header, once it is joined to the sealed ledger below it.
+///
+/// A replica's own log may rest on a snapshot alone. An archive's runs never do: where the segment
+/// before them has not arrived, they are the far side of a gap.
+fn ground(
+    offer: &mut Offer,
+    logs: &[Tail],
+    reader: &Reader,
+    anchor: &Anchor,
+) -> Result<BlockHeader, Error> {
+    let follows_sealed = |head: &Head| match head.start.size() {
+        0 => Ok(()),
+        _ => reader.last_segment(&Tree::committed(head)).map(drop),
+    };
+    let is_archived = matches!(offer.origin, Origin::Runs(_));
+    let log = match &mut offer.origin {
+        Origin::Open(log) | Origin::Runs(log) => log,
+        Origin::Sealed(_, last) => return Ok(*last),
+    };
+    loop {
+        let mut longer = log.clone();
+        let can_extend = logs.iter().any(|other| longer.extend_back(other));
+        match (is_archived || can_extend).then(|| follows_sealed(log.head())) {
+            Some(Err(_)) if can_extend => *log = longer,
+            Some(Err(cause)) => return Err(Error::adrift(&offer.file, log.head(), cause)),
+            _ => break,
+        }
+    }
+    let last = headers(log).next_back();
+    last.map_or_else(
+        || signed_before(reader, anchor, log.head(), &offer.file),
+        Ok,
+    )
+}
+
+/// A log without a block ranks as the sealed segment before it does.
+fn signed_before(
+    reader: &Reader,
+    anchor: &Anchor,
+    head: &Head,
+    file: &str,
+) -> Result<BlockHeader, Error> {
+    if head.previous.is_none() {
+        let problem = "it lacks its epoch's opening block";
+        return Err(Error::damaged(file, head.first(), problem));
+    }
+    let last = Cell::new(None);
+    reader.signed_before(head, |signature| {
+        last.set(Some(BlockHeader::peek(signature)?));
+        TrustedRoot::from_block(signature, anchor)
+    })?;
+    Ok(last.get().expect("a signature was verified"))
+}

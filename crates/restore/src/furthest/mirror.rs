@@ -1,0 +1,87 @@
+//! What a mirror adds to the other sources: open segments that they lack, and a signed commit point.
+//!
+//! A mirror keeps no sealed segment, may have gaps, and may lie. So its log counts only where it
+//! joins the others' history, and nothing that is wrong with it is more than a warning.
+
+use kedge_ledger::{Reader, Tree, place};
+use kedge_store::{FileSource, Tail};
+use kedge_trust::{Anchor, Checkpoint, Seqno};
+
+use super::scan::{Offer, Origin, keep_signed};
+use crate::Error;
+use crate::identities::open_names;
+
+/// The signed checkpoint of all that a mirror has executed.
+const COMMIT: &str = "commit";
+const LONGEST_COMMIT: u64 = 1 << 10;
+/// No more of a mirror's files are read, whatever it lists.
+const MOST_FILES: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Mirrored {
+    pub offer: Option<Offer>,
+    pub committed: Option<Checkpoint>,
+    pub problems: Vec<Error>,
+}
+
+impl Mirrored {
+    /// Reads `mirror`'s files, newest first, until they join the sealed ledger or one of `logs`.
+    pub fn read(mirror: &dyn FileSource, anchor: &Anchor, reader: &Reader, logs: &[Tail]) -> Self {
+        let signed = mirror.read(COMMIT, 0..LONGEST_COMMIT).ok();
+        let mut found = Mirrored {
+            committed: signed.and_then(|signed| Checkpoint::verify(&signed, anchor).ok()),
+            ..Mirrored::default()
+        };
+        let mut names = open_names(mirror).unwrap_or_else(|error| {
+            found.problems.push(error);
+            Vec::new()
+        });
+        names.retain(|name| name.is_open_under(&anchor.fingerprint()));
+        let mut newest: Option<Tail> = None;
+        for name in names.iter().rev().take(MOST_FILES) {
+            let file = match found.signed_part(mirror, anchor, &name.to_string()) {
+                Some(file) => file,
+                None => continue,
+            };
+            // What lies beyond a gap is of no use.
+            if !newest.as_mut().is_some_and(|log| log.extend_back(&file)) {
+                newest = Some(file);
+            }
+            let log = newest.as_mut().expect("it was just set");
+            let follows_sealed = |log: &Tail| {
+                let start = Tree::committed(log.head());
+                start.seqno() == Seqno(0) || reader.last_segment(&start).is_ok()
+            };
+            // Another source's log is its own warrant, since it may rest on a snapshot.
+            let starts_alike = logs.iter().any(|other| other.head() == log.head());
+            if starts_alike
+                || logs.iter().any(|other| log.extend_back(other))
+                || follows_sealed(log)
+            {
+                let last = &log.segments[log.segments.len() - 1];
+                found.offer = Some(Offer {
+                    file: place(mirror, last.head.open_name()),
+                    origin: Origin::Open(log.clone()),
+                });
+                break;
+            }
+        }
+        found
+    }
+
+    /// As much of one file as the anchor signed, if that holds a block.
+    fn signed_part(
+        &mut self,
+        mirror: &dyn FileSource,
+        anchor: &Anchor,
+        name: &str,
+    ) -> Option<Tail> {
+        let read = Tail::of_file(mirror, name).map_err(|it| Error::reading(mirror, Seqno(0), it));
+        let mut file = read.map_err(|error| self.problems.push(error)).ok()?;
+        (file.damage, file.torn) = (None, None);
+        self.problems
+            .extend(keep_signed(mirror, anchor, &mut file).err());
+        let has_block = file.entries().any(|entry| entry.block().is_some());
+        has_block.then_some(file)
+    }
+}

@@ -1,0 +1,102 @@
+//! A source that could not be read is not an empty source.
+//!
+//! The archive's mount is missing, and its folder lists nothing. The search ends at a stale disk,
+//! and the operator accepts the loss of all that follows. The archive held every payment of it.
+
+use std::sync::Arc;
+
+use kedge_ledger::Meter;
+use kedge_store::{FileSource, LEDGER, Marker, UNSEALED, read_note};
+use kedge_trust::{Code, LedgerId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Sources, Warning};
+
+/// A source that may hold more than was found on it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unread {
+    pub place: String,
+    pub is_archive: bool,
+    /// What follows the source's name in a sentence.
+    pub problem: String,
+    /// It answered and has files, and lacks only its marker, as an archive of 0.1.0 does.
+    is_only_unmarked: bool,
+}
+
+/// Sources whose every failure is noted, however the search then deals with it.
+pub(super) struct Watched {
+    pub sources: Sources,
+    /// For each source, with its marker as it was before the search.
+    watches: Vec<(Meter, Option<Marker>)>,
+}
+
+impl Watched {
+    pub fn new(sources: &Sources) -> Self {
+        let watch = |source| {
+            let meter = Meter::default();
+            let source = meter.on(source);
+            let marker = marker_of(&source);
+            (source, (meter, marker))
+        };
+        let (sources, watches) = sources.sources.iter().map(watch).unzip();
+        Watched {
+            sources: Sources { sources },
+            watches,
+        }
+    }
+
+    /// An archive must bear the marker of `ledger` both before and after the search.
+    pub fn unread(&self, ledger: Option<LedgerId>) -> Vec<Unread> {
+        let judge =
+            |(source, (meter, before)): (&Arc<dyn FileSource>, &(Meter, Option<Marker>))| {
+                let marker = before.and_then(|_| marker_of(source));
+                let has_files =
+                    |folder| (source.list_after(folder, "", 1)).is_ok_and(|it| !it.is_empty());
+                let (problem, is_only_unmarked) = match (meter.failure(), marker) {
+                    (Some(failure), _) => (format!("could not be read ({failure})"), false),
+                    (None, None) if source.is_archive() => (
+                        format!("has no marker `{}`", Marker::FILE),
+                        before.is_none() && [LEDGER, UNSEALED].into_iter().any(has_files),
+                    ),
+                    (None, Some(marker)) if ledger.is_some_and(|own| own != marker.ledger) => (
+                        format!("is marked as that of another ledger, {}", marker.ledger),
+                        false,
+                    ),
+                    (None, _) => return None,
+                };
+                Some(Unread {
+                    place: source.label(),
+                    is_archive: source.is_archive(),
+                    problem,
+                    is_only_unmarked,
+                })
+            };
+        let sources = self.sources.sources.iter();
+        sources.zip(&self.watches).filter_map(judge).collect()
+    }
+}
+
+fn marker_of(source: &Arc<dyn FileSource>) -> Option<Marker> {
+    let read = || read_note(&**source, Marker::FILE).ok()?;
+    source.is_archive().then(read)?
+}
+
+impl Unread {
+    /// The reason not to go on without an archive, for those who name no loss.
+    pub(super) fn refusal(all: &[Unread]) -> Option<Error> {
+        let unread = all.iter().find(|it| it.is_archive && !it.is_only_unmarked);
+        unread.map(Unread::error)
+    }
+
+    pub fn error(&self) -> Error {
+        Error::ArchiveUnread {
+            place: self.place.clone(),
+            problem: self.problem.clone(),
+        }
+    }
+
+    /// Other sources' failures are among the faults.
+    pub(super) fn warning(&self) -> Option<Warning> {
+        (self.is_archive).then(|| Warning::new(Code::ArchiveUnread, self.error()))
+    }
+}

@@ -1,0 +1,53 @@
+//! Which sealed segments no source has, by their names alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use kedge_ledger::{read_all, segment_names};
+use kedge_store::{FileSource, Head, SegmentName};
+use kedge_trust::{Code, Seqno};
+
+use crate::{Sources, Warning};
+
+/// A warning names this many gaps.
+const GAPS_NAMED: usize = 8;
+
+/// Warns of the transactions before `head` that are in no segment on any source. A restore skips
+/// most segments, so a drill asks this besides. It lists every name.
+pub fn missing_history(sources: &Sources, head: &Head) -> Option<Warning> {
+    let list = |source: &Arc<dyn FileSource>| {
+        Vec::from_iter(segment_names(&**source, Seqno(0)).map_while(Result::ok))
+    };
+    let mut firsts = BTreeMap::new();
+    for name in read_all(&sources.sources, list).into_iter().flatten() {
+        if let SegmentName::Sealed { first, last, .. } = name
+            && (Seqno(1)..=last).contains(&first)
+        {
+            firsts.entry(last).or_insert_with(Vec::new).push(first);
+        }
+    }
+    // Branches may end a segment at one seqno, so every way back is followed.
+    let (mut ends, mut gaps) = (BTreeSet::from([head.start.seqno()]), Vec::new());
+    while let Some(end) = ends.pop_last().filter(|end| *end > Seqno(0)) {
+        match firsts.get(&end) {
+            Some(firsts) => ends.extend(firsts.iter().map(|first| Seqno(first.0 - 1))),
+            None if ends.is_empty() => {
+                let before = firsts.range(..end).next_back();
+                let before = before.map_or(Seqno(0), |(last, _)| *last);
+                gaps.push(format!("{} to {end}", before.next()));
+                ends.insert(before);
+            }
+            None => {}
+        }
+    }
+    gaps.reverse();
+    let more = if gaps.len() > GAPS_NAMED { ", …" } else { "" };
+    let places = Vec::from_iter(sources.sources.iter().map(|source| source.label()));
+    let message = format!(
+        "seqnos {}{more} are in no segment in {}, so they could not be read after a recovery; put \
+         their segments back from another replica, a backup or the archive",
+        gaps[..gaps.len().min(GAPS_NAMED)].join(", "),
+        places.join(" or ")
+    );
+    (!gaps.is_empty()).then(|| Warning::new(Code::HistoryIncomplete, message))
+}
