@@ -20,7 +20,7 @@ pub struct Lineage {
     pub rosters: Vec<Signed<Roster>>,
     /// One for each link, unless the replicas signed none.
     pub successions: Vec<Signed<Succession>>,
-    /// Every policy of those identities. One that a certificate names needs no signatures.
+    /// The last policy of each of those identities. One that a certificate names needs no signatures.
     #[serde(default)]
     pub policies: Vec<Signed<Policy>>,
     /// The plan of each recovery that banks may follow by its approvals.
@@ -145,6 +145,9 @@ impl Parts<'_> {
             parents.contains(&one.approval.statement.identity)
         });
         let approvals = BTreeSet::from_iter(plans.iter().map(|one| one.approval.statement.hash()));
+        let by_identity =
+            (self.policies).chunk_by(|a, b| a.statement.identity == b.statement.identity);
+        let last_policies = by_identity.filter_map(<[_]>::last);
         Lineage {
             certificate: anchor.pem().into(),
             links: links.to_vec(),
@@ -152,7 +155,10 @@ impl Parts<'_> {
             successions: pick(self.successions, |one| {
                 link_hashes.contains(&one.statement.link.hash())
             }),
-            policies: pick(self.policies, |one| is_on_the_way(one.statement.identity)),
+            policies: last_policies
+                .filter(|last| is_on_the_way(last.statement.identity))
+                .cloned()
+                .collect(),
             opened: pick(self.opened, |one| {
                 approvals.contains(&one.statement.approval)
             }),

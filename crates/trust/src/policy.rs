@@ -1,7 +1,8 @@
 //! Whose approval of a recovery a caller may follow, as it can check without the ledger.
 //!
 //! An identity's certificate names its first policy, if it has one from the start. Any other is
-//! signed by a majority of the roster, once the change that calls for it is committed.
+//! signed by a majority of the roster, once the change that calls for it is committed. Each
+//! stands by itself, so a caller needs only the newest.
 
 use std::collections::BTreeSet;
 
@@ -19,8 +20,6 @@ pub struct Policy {
     pub identity: Fingerprint,
     /// The directory's version. A new roster signs the policy again under the same one.
     pub version: u64,
-    /// The hash of this identity's policy before.
-    pub previous: Option<Hash>,
     /// The hash of the roster that signs it.
     pub roster: Hash,
     pub banks_follow: BanksFollow,
@@ -38,7 +37,6 @@ impl Statement for Policy {
         vec![
             envelope::bytes(&self.identity.0),
             self.version.into(),
-            envelope::optional(self.previous, |hash| envelope::bytes(&hash.0)),
             envelope::bytes(&self.roster.0),
             self.banks_follow.to_string().into(),
             envelope::array(&self.operators, |key| envelope::bytes(&key.0)),
@@ -49,12 +47,6 @@ impl Statement for Policy {
 }
 
 impl Policy {
-    /// Whether this says that it comes right after `previous`, which is its identity's last.
-    pub fn follows(&self, previous: Option<&Self>) -> bool {
-        self.previous == previous.map(Statement::hash)
-            && previous.is_none_or(|previous| previous.version <= self.version)
-    }
-
     /// Refuses unless enough of these operators have signed `approval`, and banks follow that.
     pub fn check_signers(&self, approval: &Signed<Approval>) -> Result<(), String> {
         self.banks_follow.check(self.needed, self.operators.len())?;
@@ -81,35 +73,29 @@ pub(crate) struct Known<'a> {
 }
 
 impl<'a> Known<'a> {
-    /// The identity's newest policy. Any node can withhold one, so one that is invalid is no worse,
-    /// and only ends the chain.
+    /// The identity's policy in force. Any node can withhold a newer one, so one that is invalid is
+    /// no worse, and is passed over.
     ///
     /// A thief holds the keys of four machines that were replaced one by one. They are a majority
     /// of an old roster, and sign a policy that names his operators. A caller who has pinned a
     /// later roster takes no new policy from an earlier one.
     pub fn newest_policy(&self, offered: &'a [Signed<Policy>]) -> Option<&'a Policy> {
+        let place = |roster: Hash| self.rosters.iter().position(|one| one.hash() == roster);
+        let rank = |policy: &Policy| (policy.version, place(policy.roster));
+        let is_newer = |offered: &&Signed<Policy>| {
+            let policy = &offered.statement;
+            let is_vouched = |signing: usize| {
+                self.anchor.policy() == Some(policy.hash())
+                    || self.rosters[signing].has_majority(&offered.signers())
+            };
+            Some(rank(policy)) > self.pinned_policy.map(rank)
+                && place(policy.roster) >= self.pinned_roster.and_then(|one| place(one.hash()))
+                && place(policy.roster).is_some_and(is_vouched)
+        };
         let identity = self.anchor.fingerprint();
-        let hashes = Vec::from_iter(self.rosters.iter().map(|roster| roster.hash()));
-        let place = |roster: Hash| hashes.iter().position(|hash| *hash == roster);
-        let (mut last, mut has_pinned) = (None::<&Policy>, self.pinned_policy.is_none());
-        for next in (offered.iter()).filter(|one| one.statement.identity == identity) {
-            let policy = &next.statement;
-            let Some(signing) = place(policy.roster) else {
-                break;
-            };
-            let is_vouched = match self.anchor.policy().filter(|_| last.is_none()) {
-                Some(named) => named == policy.hash(),
-                None => self.rosters[signing].has_majority(&next.signers()),
-            };
-            let goes_back = last.is_some_and(|last| place(last.roster) > Some(signing));
-            if !is_vouched || goes_back || !policy.follows(last) {
-                break;
-            }
-            has_pinned |= self.pinned_policy == Some(policy);
-            last = Some(policy);
-        }
-        let pinned_place = self.pinned_roster.and_then(|roster| place(roster.hash()));
-        last.filter(|last| has_pinned && place(last.roster) >= pinned_place)
-            .or(self.pinned_policy)
+        let last = offered
+            .iter()
+            .rfind(|one| one.statement.identity == identity);
+        (last.filter(is_newer).map(|newer| &newer.statement)).or(self.pinned_policy)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Invariants: each roster follows the one before, and one that changes an identity's replicas is
 //! signed by a majority of that one. Each succession has enough signatures, and a link has at most one.
-//! Each policy follows its identity's last, and all but the first are signed by a majority of the
+//! No policy is older than its identity's last, and all but the first are signed by a majority of the
 //! roster. Each plan has at most one word on what opened, from enough of its replicas.
 
 use serde::{Deserialize, Serialize};
@@ -130,7 +130,9 @@ impl LineageRecords {
             (roster.identity, roster.hash()) == (next.identity, next.roster)
                 && (last.is_none() || roster.has_majority(&policy.signers()))
         };
-        if !next.follows(last) || !self.last_roster().is_some_and(is_by) {
+        if last.is_some_and(|last| last.version > next.version)
+            || !self.last_roster().is_some_and(is_by)
+        {
             return Err(format!(
                 "the policy of version {} does not follow the last one, by the word of a majority \
                  of the roster",

@@ -57,7 +57,6 @@ impl Story {
         Policy {
             identity: self.last_roster().identity,
             version,
-            previous: None,
             roster: self.last_roster().hash(),
             banks_follow: BanksFollow::Approved,
             operators: keys(&OPERATORS),
@@ -76,10 +75,7 @@ impl Story {
 
     fn change_policy(mut self, by: &[u8], change: impl FnOnce(&mut Policy)) -> Self {
         let last = self.0.policies.last().map(|last| &last.statement);
-        let mut next = Policy {
-            previous: last.map(Statement::hash),
-            ..self.policy(last.map_or(0, |last| last.version + 1))
-        };
+        let mut next = self.policy(last.map_or(0, |last| last.version + 1));
         change(&mut next);
         self.0.policies.push(signed(next, by));
         self
@@ -335,10 +331,12 @@ fn policies() -> Vec<Case> {
                 .change_policy(&[1, 2, 3, 51, 100], to_thieves)
                 .disaster(by_thieves),
         ),
-        stops(
-            "a-policy-out-of-its-chain",
-            new()
-                .change_policy(four, |policy| policy.previous = None)
+        case(
+            "an-older-policy",
+            "loss_accepted",
+            changed().caller(),
+            changed()
+                .change_policy(four, |policy| policy.version = 0)
                 .disaster(usual),
         ),
         stops(
