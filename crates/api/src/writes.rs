@@ -18,7 +18,7 @@ use kedge_tasks::offload;
 use kedge_trust::{Code, Epoch, Seqno};
 use kedge_wire::{
     AccountChangeResult, AccountChangesRequest, AccountResult, AccountsRequest, Acknowledged,
-    Applied, ChangesRequest, PaymentResult, PaymentsRequest, Recoveries, Results, from_json,
+    Applied, ChangesRequest, PaymentResult, PaymentResults, PaymentsRequest, Recoveries, Results, from_json,
 };
 
 use super::caller::Caller;
@@ -42,7 +42,7 @@ enum Writer {
 
 /// Makes payments, in order and exactly once. A 200 is the acknowledgement.
 #[utoipa::path(post, path = "/v1/payments", tag = "bank", request_body = PaymentsRequest,
-    responses((status = 200, body = Results<PaymentResult>)))]
+    responses((status = 200, body = PaymentResults)))]
 pub(super) async fn pay(
     State(api): State<Arc<Api>>,
     http: extract::Request,
@@ -110,7 +110,7 @@ pub(super) async fn acknowledge(
     if let (Some(false), Principal::Bank(bank)) = (recovery.acknowledged, caller.principal) {
         let change = Request::Changes(vec![Change::AcknowledgeLoss { bank, epoch }]);
         let done = api.service.submit(caller.key, change).await?;
-        respond(&api, done.reply, 1)?;
+        respond(&api, done.reply, 1, None)?;
         checkpoint = done.checkpoint;
     }
     let body = Json(Acknowledged {
@@ -157,9 +157,13 @@ async fn write(
         offload(move || parse(&principal, &json)).await?
     };
     let items = request.items();
+    let place = match &request {
+        Request::Payments(batch) => Some((batch.channel().to_owned(), batch.sequence())),
+        _ => None,
+    };
     let done = api.service.submit(caller.key, request).await?;
     Ok(with_checkpoint(
-        respond(api, done.reply, items)?,
+        respond(api, done.reply, items, place)?,
         done.checkpoint,
     ))
 }
@@ -200,7 +204,8 @@ async fn admit_and_read(
     Ok((caller, json))
 }
 
-fn respond(api: &Api, reply: Reply, items: usize) -> Result<Response, ApiError> {
+/// `place` is the channel and sequence of a request of payments.
+fn respond(api: &Api, reply: Reply, items: usize, place: Option<(String, u64)>) -> Result<Response, ApiError> {
     match reply {
         Reply::Payments {
             first,
@@ -210,7 +215,10 @@ fn respond(api: &Api, reply: Reply, items: usize) -> Result<Response, ApiError> 
             api.metrics.payments.inc_by(outcomes.len() as u64);
             let results = (first.0..).map(Seqno).zip(outcomes);
             let results = results.map(|(seqno, outcome)| PaymentResult::new(seqno, time, outcome));
-            Ok(Json(Results {
+            let (channel, sequence) = place.unwrap_or_default();
+            Ok(Json(PaymentResults {
+                channel,
+                sequence,
                 results: results.collect(),
             })
             .into_response())

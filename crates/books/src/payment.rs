@@ -7,7 +7,7 @@ use crate::limits::{self, Invalid, MAX_REFERENCE_BYTES};
 use crate::wire::Malformed;
 
 /// An order to move `amount` minor units from one account to another.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Payment {
     pub from: String,

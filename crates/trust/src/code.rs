@@ -107,6 +107,7 @@ pub enum Code {
     Unavailable,
     CannotCommit,
     AlreadySent,
+    PaymentRejected,
     BadReply,
     Failed,
 }

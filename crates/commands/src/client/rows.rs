@@ -2,11 +2,12 @@
 //!
 //! Every row is checked before any is used, and a cell that could mean two things is refused.
 
+use std::borrow::Cow;
+use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use csv::StringRecord;
-use kedge_client::wire::{from_json, without_byte_order_mark};
 use kedge_client::{AccountChange, Member, NewAccount, Payment};
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
@@ -93,8 +94,19 @@ impl Row for Member {
     ];
 }
 
+/// A row, and where a person finds it: its first line in CSV, or its place in a JSON array.
+pub struct Numbered<T> {
+    pub line: usize,
+    pub row: T,
+}
+
 /// Reads a JSON array if the file's name ends in `.json`, and otherwise CSV with a header.
 pub fn read<T: Row>(path: &Path) -> anyhow::Result<Vec<T>> {
+    let rows = read_numbered(path)?;
+    Ok(rows.into_iter().map(|each| each.row).collect())
+}
+
+pub fn read_numbered<T: Row>(path: &Path) -> anyhow::Result<Vec<Numbered<T>>> {
     let file = path.display();
     let bytes = folder::read_at_most(path, LARGEST_FILE)?;
     ensure!(
@@ -102,13 +114,22 @@ pub fn read<T: Row>(path: &Path) -> anyhow::Result<Vec<T>> {
         "{file} is larger than {} MiB; split it into smaller files",
         LARGEST_FILE >> 20
     );
-    let rows = match path.extension() {
-        Some(ending) if ending.eq_ignore_ascii_case("json") => json_rows(&bytes),
-        _ => csv_rows(without_byte_order_mark(&bytes)),
-    };
+    let rows = if is_json(path) { json_rows } else { csv_rows };
+    let rows = decode(&bytes).and_then(|text| rows(&text));
     let rows = rows.with_context(|| format!("cannot use {file}"))?;
     ensure!(!rows.is_empty(), "{file} has no rows");
     Ok(rows)
+}
+
+pub fn is_json(path: &Path) -> bool {
+    let ending = path.extension().unwrap_or_default();
+    ending.eq_ignore_ascii_case("json")
+}
+
+/// A writer of CSV that Excel reads as UTF-8, which it does only after a byte-order mark.
+pub fn csv_writer<W: Write>(mut to: W) -> io::Result<csv::Writer<W>> {
+    to.write_all("\u{feff}".as_bytes())?;
+    Ok(csv::Writer::from_writer(to))
 }
 
 /// An amount as a person typed it: decimal digits, and nothing that a locale reads another way.
@@ -122,39 +143,89 @@ pub fn minor_units(text: &str) -> Result<u64, String> {
     })
 }
 
-fn json_rows<T: Row>(bytes: &[u8]) -> anyhow::Result<Vec<T>> {
-    let rows: Vec<T> = from_json(bytes)
-        .context("it must be a JSON array of objects, with amounts as integers in minor units")?;
-    for (number, row) in (1..).zip(&rows) {
-        row.check().with_context(|| format!("item {number}"))?;
+/// UTF-8, or UTF-16 with a byte-order mark, which is Excel's "Unicode Text".
+fn decode(bytes: &[u8]) -> anyhow::Result<Cow<'_, str>> {
+    let (text, _, is_malformed) = encoding_rs::UTF_8.decode(bytes);
+    match text.find(char::REPLACEMENT_CHARACTER) {
+        Some(at) if is_malformed => bail!(
+            "line {} is not UTF-8; save the file as CSV UTF-8, or as Unicode Text",
+            1 + line_ends(&text[..at])
+        ),
+        _ => Ok(text),
     }
-    Ok(rows)
 }
 
-fn csv_rows<T: Row>(bytes: &[u8]) -> anyhow::Result<Vec<T>> {
-    // No column's name holds a separator, so the first in the file is the header's.
-    let separator = bytes.iter().find(|byte| SEPARATORS.contains(byte));
-    let reader = csv::ReaderBuilder::new()
-        .delimiter(*separator.unwrap_or(&b','))
+fn line_ends(text: &str) -> usize {
+    text.matches(['\r', '\n']).count() - text.matches("\r\n").count()
+}
+
+fn json_rows<T: Row>(text: &str) -> anyhow::Result<Vec<Numbered<T>>> {
+    let rows: Vec<T> = serde_json::from_str(text)
+        .context("it must be a JSON array of objects, with amounts as integers in minor units")?;
+    let check = |(line, row): (usize, T)| {
+        row.check().with_context(|| format!("item {line}"))?;
+        Ok(Numbered { line, row })
+    };
+    (1..).zip(rows).map(check).collect()
+}
+
+fn csv_rows<T: Row>(text: &str) -> anyhow::Result<Vec<Numbered<T>>> {
+    // No column's name holds a separator, so the first in the file is the header's, or the one
+    // that a `sep=` line names.
+    let separator = text.bytes().find(|byte| SEPARATORS.contains(byte));
+    let separator = separator.unwrap_or(b',');
+    let mut reader = csv::ReaderBuilder::new()
+        .delimiter(separator)
         .has_headers(false)
         .flexible(true)
-        .from_reader(bytes);
+        .from_reader(text.as_bytes());
     let (mut columns, mut rows) = (None, Vec::new());
-    let mut records = reader.into_records();
-    while let Some(record) = records.next() {
-        let record = record.context("save it as CSV in UTF-8")?;
-        let position = record.position().expect("a reader notes it");
-        let raw = &bytes[position.byte() as usize..records.reader().position().byte() as usize];
-        if record.iter().all(|cell| cell.trim().is_empty()) {
+    let (mut record, mut line, mut start, mut end) = (StringRecord::new(), 1, 0, 0);
+    while reader.read_record(&mut record)? {
+        // The reader's own line numbers count neither empty lines nor the second half of a CRLF.
+        let next = text.len() - text[end..].trim_start_matches(['\r', '\n']).len();
+        line += line_ends(&text[start..next]);
+        (start, end) = (next, reader.position().byte() as usize);
+        let raw = &text[start..end];
+        let is_hint = columns.is_none() && raw.trim_start_matches('"').starts_with("sep=");
+        if is_hint || record.iter().all(|cell| cell.trim().is_empty()) {
             continue;
         }
         let read = match &columns {
             None => header::<T>(&record).map(|found| columns = Some(found)),
-            Some(columns) => row(columns, &record, raw).map(|row| rows.push(row)),
+            Some(columns) => check_quotes(&record, raw, separator.into(), columns.len())
+                .and_then(|()| row(columns, &record))
+                .map(|row| rows.push(Numbered { line, row })),
         };
-        read.with_context(|| format!("line {}", position.line()))?;
+        read.with_context(|| format!("line {line}"))?;
     }
     Ok(rows)
+}
+
+/// The reader takes all that follows a stray quote, further rows included, for one cell.
+///
+/// Two rows have a ditto mark for their reference. The first opens a cell and the second closes it,
+/// so the file is well formed. The second row is never paid, and nothing says so.
+fn check_quotes(
+    record: &StringRecord,
+    raw: &str,
+    separator: char,
+    columns: usize,
+) -> anyhow::Result<()> {
+    for cell in record.iter().filter(|cell| cell.contains(['\n', '\r'])) {
+        ensure!(
+            raw.matches('"').count().is_multiple_of(2),
+            "a quote is never closed"
+        );
+        ensure!(
+            cell.matches(separator).count() + 2 < columns,
+            "a quote opens a cell that runs on for {} more lines, and seems to hold other rows: {}. \
+             Remove the stray quotes, or use JSON for such text",
+            line_ends(cell),
+            quoted(cell)
+        );
+    }
+    Ok(())
 }
 
 /// `None` for a column with no name, which a spreadsheet leaves beside a table.
@@ -180,7 +251,7 @@ fn header<T: Row>(record: &StringRecord) -> anyhow::Result<Vec<Column>> {
     Ok(columns)
 }
 
-fn row<T: Row>(columns: &[Column], record: &StringRecord, raw: &[u8]) -> anyhow::Result<T> {
+fn row<T: Row>(columns: &[Column], record: &StringRecord) -> anyhow::Result<T> {
     // `1,000` without quotes is two cells, and would otherwise pay 1.
     ensure!(
         record.len() == columns.len(),
@@ -189,10 +260,6 @@ fn row<T: Row>(columns: &[Column], record: &StringRecord, raw: &[u8]) -> anyhow:
         record.len(),
         columns.len()
     );
-    // The reader takes all that follows an unclosed quote, further rows included, for one cell.
-    let is_open = raw.iter().filter(|byte| **byte == b'"').count() % 2 == 1;
-    let has_lines = record.iter().any(|cell| cell.contains(['\n', '\r']));
-    ensure!(!(is_open && has_lines), "a quote is never closed");
     let mut fields = Map::new();
     for (column, written) in columns.iter().zip(record) {
         let text = written.trim();
@@ -238,7 +305,8 @@ mod tests {
     use super::*;
 
     fn payments(text: &str) -> Result<Vec<Payment>, String> {
-        csv_rows(text.as_bytes()).map_err(|error| format!("{error:#}"))
+        let rows = csv_rows(text).map_err(|error| format!("{error:#}"))?;
+        Ok(rows.into_iter().map(|each| each.row).collect())
     }
 
     #[test]
@@ -247,6 +315,7 @@ mod tests {
         assert_eq!(plain.as_ref().unwrap()[0].from, "007");
         for saved in [
             "FROM;To;Amount;CURRENCY;Reference\r\n007;B;1250;EUR;a, b\r\n;;;;\r\n",
+            "sep=;\r\nfrom;to;amount;currency;reference\r\n007;B;1250;EUR;a, b",
             "from\tto\tamount\tcurrency\treference\n007\tB\t0001250\tEUR\ta, b",
             ",,,,\n\nfrom, to, amount, currency,reference\n007 , B\u{a0}, 1250, EUR,\"a, b\"\n,,\n",
             ",reference,currency,amount,to,from,\r,\"a, b\",EUR,\"1250\",B,007,\r",
@@ -264,6 +333,8 @@ mod tests {
             ("A,B,eur,1,", "currency"),
             ("A, \"B\",EUR,1,", "space before"),
             ("A,B,EUR,1,\"open\nA,B,EUR,2,", "never closed"),
+            ("A,B,EUR,1,\"\nA,B,EUR,2,\"", "stray quotes"),
+            ("A,B,EUR,1,\"big\nA,B,EUR,2,pipe of 12\"", "stray quotes"),
         ] {
             let file = format!("from,to,currency,amount,reference\nA,B,EUR,1,\n{row}\n");
             let error = payments(&file).unwrap_err();
@@ -274,5 +345,14 @@ mod tests {
                 .unwrap_err()
                 .contains("two columns")
         );
+    }
+
+    #[test]
+    fn lines_are_counted_as_an_editor_shows_them() {
+        for end in ["\n", "\r\n", "\r"] {
+            let file = "\nfrom,to,amount,currency,reference\nA,B,1,EUR,\"x,\ny\"\n\n\nA,B,2,EUR,\n";
+            let rows = csv_rows::<Payment>(&file.replace('\n', end)).unwrap();
+            assert_eq!(Vec::from_iter(rows.iter().map(|each| each.line)), [3, 7]);
+        }
     }
 }

@@ -10,6 +10,7 @@ use serde_json::json;
 use tempfile::NamedTempFile;
 
 use super::connection::Connection;
+use super::rows::csv_writer;
 use super::table::{layout, word};
 use crate::output::Output;
 
@@ -74,7 +75,7 @@ impl Statement {
         let unwritable = || format!("cannot write {}", path.display());
         // Only a whole statement that adds up ever has the name.
         let draft = NamedTempFile::new_in(path.parent().unwrap_or(Path::new(".")));
-        let (mut file, mut count) = (csv::Writer::from_writer(draft.with_context(unwritable)?), 0);
+        let (mut file, mut count) = (draft.and_then(csv_writer).with_context(unwritable)?, 0);
         file.write_record(HEADER)?;
         file.write_record(first)?;
         while let Some(movements) = statement.next().await? {

@@ -32,7 +32,7 @@ fn a_new_bank_joins_pays_and_proves_it_from_the_command_line() {
     let paid = pay().ok();
     assert_eq!(pay().words("--sequence 1").ok(), paid);
     assert_eq!(pay().ok()["sequence"], 2);
-    assert_eq!(pay().ok()["results"][0]["reason"], "insufficient_funds");
+    assert_eq!(pay().refused().code, "payment_rejected");
     assert_eq!(
         pay().words("--sequence 1").refused().code,
         "sequence_conflict"

@@ -5,7 +5,7 @@ use std::fs;
 use super::{Service, account, ok, payment, request};
 use crate::harness::Kedge;
 
-fn pay(service: &Service, name: &str, text: &str) -> Kedge {
+pub(super) fn pay(service: &Service, name: &str, text: &str) -> Kedge {
     let file = service.cluster.dir().join(name);
     fs::write(&file, text).unwrap();
     service.command("pay --as bank01").with("--file", file)
@@ -90,8 +90,8 @@ fn an_id_never_opens_with_a_space_that_nobody_can_see() {
 fn the_same_file_pays_twice_only_when_asked_to() {
     let service = Service::up("");
     for (round, flags) in [(0, ""), (1, "--channel desk")] {
-        let rows = "from,to,amount,currency\na1,b,1,EUR\n";
-        let paid = pay(&service, "monday.csv", rows).words(flags).ok();
+        let rows = format!("from,to,amount,currency,reference\na1,b,1,EUR,{round}\n");
+        let paid = pay(&service, "monday.csv", &rows).words(flags).ok();
         if flags.is_empty() {
             pay(
                 &service,
@@ -101,7 +101,7 @@ fn the_same_file_pays_twice_only_when_asked_to() {
             .ok();
             service.cluster.command("recover").ok();
         }
-        let saved_again = "\u{feff}TO;FROM;AMOUNT;CURRENCY\r\nb;a1;1;EUR\r\n";
+        let saved_again = &format!("\u{feff}TO;FROM;AMOUNT;CURRENCY;Reference\r\nb;a1;1;EUR;{round}\r\n");
         let repeat = || pay(&service, "copy.csv", saved_again).words(flags);
         assert_eq!(repeat().refused().code, "already_sent");
         assert_eq!(repeat().words("--sequence 1").ok(), paid);

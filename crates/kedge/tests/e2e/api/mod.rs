@@ -12,6 +12,7 @@ mod greedy;
 mod input;
 mod load;
 mod losses;
+mod reruns;
 mod statements;
 mod status;
 

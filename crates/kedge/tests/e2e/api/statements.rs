@@ -300,7 +300,7 @@ fn a_statement_saved_as_csv_adds_up_and_runs_no_formula() {
     assert_eq!(
         std::fs::read_to_string(file).unwrap(),
         format!(
-            "entry,seqno,time,counterparty,amount,balance,reference\nopening,,,,,0,\n\
+            "\u{feff}entry,seqno,time,counterparty,amount,balance,reference\nopening,,,,,0,\n\
              payment,{seqno},{time},a1,30,30,\"'=1+1, \"\"x\"\"\"\nclosing,,,,,30,\n"
         )
     );

@@ -1,0 +1,26 @@
+# Payment files that come twice
+
+A file went on a channel named by the hash of its rows. Sorted, or with one row corrected, it had
+another hash and paid everything again. On a named channel it was known only until the next request.
+
+| option | outcome |
+| --- | --- |
+| hash the sorted rows | mends sorting alone. It also renames every file that was sent, and a long file resumed in another order would pay some rows twice |
+| a journal of rows on the bank's machine | exact and cheap, but another desk does not have it, and it is wrong after a loss |
+| a sketch (the four lowest row hashes) in the channel's name | one call at any age, but it cannot tell a settled row from a rejected one, so it would refuse the very file that `--rejected` writes. Named channels have no name to put it in |
+| look for the rows in the ledger, by payer | chosen: it is the one record that every desk shares, and it knows the outcomes |
+
+The search goes back five days, which spans a long weekend and leaves a weekly run of equal rows
+alone. It reads the newest first and at most 500,000 payments, since one busy account has more in
+minutes. The unchanged file is still known for ever, by its channel.
+
+A row that a gateway happened to pay does not refuse a file, but most of a file's rows do.
+
+## Stray quotes
+
+Two ditto marks make a well-formed file, so no stricter parser finds them. Refusing every cell with a
+line break would refuse addresses. A swallowed row leaves all but one of its separators in the cell,
+so that is the test.
+
+The `csv` crate's line numbers skip empty lines and are one short after a CRLF. Lines are now counted
+from its byte offsets.
