@@ -18,7 +18,8 @@ use kedge_tasks::offload;
 use kedge_trust::{Code, Epoch, Seqno};
 use kedge_wire::{
     AccountChangeResult, AccountChangesRequest, AccountResult, AccountsRequest, Acknowledged,
-    Applied, ChangesRequest, PaymentResult, PaymentResults, PaymentsRequest, Recoveries, Results, from_json,
+    Applied, ChangesRequest, PaymentResult, PaymentResults, PaymentsRequest, Recoveries, Results,
+    from_json,
 };
 
 use super::caller::Caller;
@@ -205,7 +206,12 @@ async fn admit_and_read(
 }
 
 /// `place` is the channel and sequence of a request of payments.
-fn respond(api: &Api, reply: Reply, items: usize, place: Option<(String, u64)>) -> Result<Response, ApiError> {
+fn respond(
+    api: &Api,
+    reply: Reply,
+    items: usize,
+    place: Option<(String, u64)>,
+) -> Result<Response, ApiError> {
     match reply {
         Reply::Payments {
             first,

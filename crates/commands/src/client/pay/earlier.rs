@@ -47,7 +47,9 @@ impl<'a> Earlier<'a> {
         payments: &'a [Payment],
         out: Output,
     ) -> Result<Self, Error> {
-        let rows = payments.iter().map(|row| (row.clone(), Sightings::default()));
+        let rows = payments
+            .iter()
+            .map(|row| (row.clone(), Sightings::default()));
         let mut earlier = Self {
             channel,
             payments,
@@ -68,7 +70,9 @@ impl<'a> Earlier<'a> {
                     limit: Some(MAX_PAGE),
                     ..PageParameters::default()
                 };
-                read += earlier.read(client, which, MOST_READ.saturating_sub(read)).await?;
+                read += earlier
+                    .read(client, which, MOST_READ.saturating_sub(read))
+                    .await?;
             }
             if read >= MOST_READ {
                 out.say(format_args!(
@@ -93,20 +97,28 @@ impl<'a> Earlier<'a> {
         let is_same_file = elsewhere > 1 && 2 * elsewhere > self.rows.len();
         let settled = self.payments.iter().zip(lines).filter_map(|(row, line)| {
             let row = &self.rows[row];
-            Some((line, row.from_file.or(row.elsewhere.filter(|_| is_same_file))?))
+            Some((
+                line,
+                row.from_file.or(row.elsewhere.filter(|_| is_same_file))?,
+            ))
         });
         let count = settled.clone().count();
         if count == 0 {
             return Ok(());
         }
         let named = settled.take(LINES_NAMED);
-        let named = Vec::from_iter(named.map(|(line, seqno)| format!("line {line} as seqno {seqno}")));
+        let named =
+            Vec::from_iter(named.map(|(line, seqno)| format!("line {line} as seqno {seqno}")));
         let message = format!(
             "{count} of these {} payments have settled already ({}{}), so nothing was paid now. \
              Take them out of the file, or pay all of it once more with --again",
             lines.len(),
             named.join(", "),
-            if count > LINES_NAMED { ", and more" } else { "" }
+            if count > LINES_NAMED {
+                ", and more"
+            } else {
+                ""
+            }
         );
         bail!(Refusal::new(Code::AlreadySent, message))
     }

@@ -113,7 +113,11 @@ impl Pay {
             first,
             payments: &payments,
             lines: self.file.as_ref().map(|_| &lines[..]),
-            sent_before: sending.passed_over(first).iter().map(|sent| sent.len()).sum(),
+            sent_before: sending
+                .passed_over(first)
+                .iter()
+                .map(|sent| sent.len())
+                .sum(),
             answers: Vec::new(),
         };
         let sent = sending.send(first, &mut results.answers, out).await;

@@ -39,7 +39,8 @@ struct Listed<'a> {
 pub(super) fn check_path(path: &Path, paid: Option<&Path>) -> anyhow::Result<()> {
     let found = path.canonicalize().ok();
     ensure!(
-        !path.is_dir() && (found.is_none() || found != paid.and_then(|paid| paid.canonicalize().ok())),
+        !path.is_dir()
+            && (found.is_none() || found != paid.and_then(|paid| paid.canonicalize().ok())),
         "--rejected would replace {}; name a new file",
         path.display()
     );
@@ -66,7 +67,8 @@ impl Results<'_> {
             },
         };
         let (count, of) = (rejected.len(), self.answers.len());
-        let summary = format!("{count} of {of} payments were rejected, and moved no money; {saved}");
+        let summary =
+            format!("{count} of {of} payments were rejected, and moved no money; {saved}");
         if sent.is_err() && count > 0 {
             out.say(format_args!("So far {summary}."));
         }
@@ -76,11 +78,24 @@ impl Results<'_> {
             line: self.lines.map(|lines| lines[index]),
             reference: &self.payments[index].reference,
         }));
-        let cells = listed.iter().map(|Listed { answer, line, reference }| {
-            [word(answer.seqno), word(answer.status), word(answer.reason), word(line), word(reference)]
-        });
+        let cells = listed.iter().map(
+            |Listed {
+                 answer,
+                 line,
+                 reference,
+             }| {
+                [
+                    word(answer.seqno),
+                    word(answer.status),
+                    word(answer.reason),
+                    word(line),
+                    word(reference),
+                ]
+            },
+        );
         let text = layout(["seqno", "status", "reason", "line", "reference"], cells);
-        let mut report = json!({"channel": self.channel, "sequence": self.first, "results": listed});
+        let mut report =
+            json!({"channel": self.channel, "sequence": self.first, "results": listed});
         if self.sent_before > 0 {
             report["sent_before"] = self.sent_before.into();
         }
@@ -88,7 +103,11 @@ impl Results<'_> {
             return out.print(&report, text);
         }
         let error = Refusal::new(Code::PaymentRejected, summary);
-        out.print_failing(&report, format!("{text}\nerror ({}): {error}", error.code), error)
+        out.print_failing(
+            &report,
+            format!("{text}\nerror ({}): {error}", error.code),
+            error,
+        )
     }
 }
 
@@ -101,7 +120,13 @@ fn save(path: &Path, payments: &[&Payment]) -> anyhow::Result<()> {
         file.write_record(Payment::COLUMNS.iter().map(|(name, _)| name))?;
         for each in payments {
             let amount = each.amount.to_string();
-            file.write_record([&each.from, &each.to, &amount, &each.currency, &each.reference])?;
+            file.write_record([
+                &each.from,
+                &each.to,
+                &amount,
+                &each.currency,
+                &each.reference,
+            ])?;
         }
         file.into_inner()?
     };

@@ -101,7 +101,8 @@ fn the_same_file_pays_twice_only_when_asked_to() {
             .ok();
             service.cluster.command("recover").ok();
         }
-        let saved_again = &format!("\u{feff}TO;FROM;AMOUNT;CURRENCY;Reference\r\nb;a1;1;EUR;{round}\r\n");
+        let saved_again =
+            &format!("\u{feff}TO;FROM;AMOUNT;CURRENCY;Reference\r\nb;a1;1;EUR;{round}\r\n");
         let repeat = || pay(&service, "copy.csv", saved_again).words(flags);
         assert_eq!(repeat().refused().code, "already_sent");
         assert_eq!(repeat().words("--sequence 1").ok(), paid);

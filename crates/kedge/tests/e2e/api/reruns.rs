@@ -9,7 +9,10 @@ use super::{Service, ok, payment};
 use crate::harness::Kedge;
 
 fn file(rows: &[&str]) -> String {
-    format!("from,to,amount,currency,reference\r\n{}\r\n", rows.join("\r\n"))
+    format!(
+        "from,to,amount,currency,reference\r\n{}\r\n",
+        rows.join("\r\n")
+    )
 }
 
 fn rejecting(command: Kedge) -> Value {
@@ -50,16 +53,29 @@ fn rejected_rows_fail_the_command_and_are_saved_ready_to_pay() {
     let result = &report["results"][1];
     assert_eq!(
         [&result["line"], &result["reference"], &result["reason"]],
-        [&json!(4), &json!("Zürich, \"2\""), &json!("insufficient_funds")]
+        [
+            &json!(4),
+            &json!("Zürich, \"2\""),
+            &json!("insufficient_funds")
+        ]
     );
 
     let rest = fs::read_to_string(&saved).unwrap();
     rejecting(pay(&service, "rest.csv", &rest));
-    ok(service.pay(&service.cluster.bank("bank01"), 1, &[payment("a2", "a1", 60)]));
-    let paid = pay(&service, "rest.csv", &rest).with("--rejected", &saved).ok();
+    ok(service.pay(
+        &service.cluster.bank("bank01"),
+        1,
+        &[payment("a2", "a1", 60)],
+    ));
+    let paid = pay(&service, "rest.csv", &rest)
+        .with("--rejected", &saved)
+        .ok();
     assert_eq!(paid["results"][0]["reference"], result["reference"]);
     assert_eq!(fs::read_to_string(&saved).unwrap().lines().count(), 1);
-    assert_eq!(pay(&service, "rest.csv", &rest).refused().code, "already_sent");
+    assert_eq!(
+        pay(&service, "rest.csv", &rest).refused().code,
+        "already_sent"
+    );
     assert_eq!(service.balance("b"), 151);
 }
 
@@ -72,8 +88,15 @@ fn excels_files_are_read_and_stray_quotes_pay_nothing() {
 
     let text = format!("\u{feff}{}", file(&["a1,b,5,EUR,Łódź"]).replace(',', "\t"));
     let unicode = service.cluster.dir().join("unicode.txt");
-    fs::write(&unicode, Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
-    let paid = service.command("pay --as bank01").with("--file", unicode).ok();
+    fs::write(
+        &unicode,
+        Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes)),
+    )
+    .unwrap();
+    let paid = service
+        .command("pay --as bank01")
+        .with("--file", unicode)
+        .ok();
     assert_eq!(paid["results"][0]["reference"], "Łódź");
     assert_eq!(service.balance("b"), 5);
 }
@@ -82,5 +105,8 @@ fn excels_files_are_read_and_stray_quotes_pay_nothing() {
 fn the_reply_to_a_write_says_which_request_it_answers() {
     let service = Service::up("");
     let reply = ok(service.pay(&service.cluster.bank("bank01"), 1, &[payment("a1", "b", 1)]));
-    assert_eq!([&reply["channel"], &reply["sequence"]], [&json!("gw"), &json!(1)]);
+    assert_eq!(
+        [&reply["channel"], &reply["sequence"]],
+        [&json!("gw"), &json!(1)]
+    );
 }
