@@ -145,6 +145,11 @@ def _parser() -> argparse.ArgumentParser:
         help="whether banks follow recoveries by themselves, or are handed each certificate",
     )
     whole.add_argument("--disk-budget", metavar="SIZE", help="replicas then rely on the archive")
+    whole.add_argument(
+        "--sites",
+        action="store_true",
+        help="four sites, warm spares and approvals; disasters leave too few replicas to sign",
+    )
     whole.set_defaults(act=_run)
 
     recording = add("record", parents=[record, site, clients], help="load a new, running service")

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from kedge import KedgeError
 from kedge_checker.clients.collect import collect
-from kedge_checker.faults import episodes, tampering, volumes
+from kedge_checker.faults import episodes, sites, tampering, volumes
 from kedge_checker.faults.cluster import ARCHIVE, Cluster, names
 from kedge_checker.faults.disasters import Disasters
 from kedge_checker.faults.drills import drill
@@ -39,6 +39,7 @@ class Plan:
     archive: bool
     follow: bool
     disk_budget: str | None
+    sites: bool
 
 
 def run(plan: Plan, no_sandbox: str | None) -> None:
@@ -52,8 +53,9 @@ def run(plan: Plan, no_sandbox: str | None) -> None:
             *("--mirrors", plan.mirrors, "--snapshot-every", plan.snapshot_every),
             *(["--archive", home / ARCHIVE] if plan.archive else []),
             *(["--disk-budget", plan.disk_budget] if plan.disk_budget else []),
+            *(sites.SHAPE if plan.sites else []),
         )
-        cluster = Cluster(program, home)
+        cluster = Cluster(program, home, sites.VOTERS + sites.SPARES if plan.sites else "")
         cluster.hand_out_keys()
         no_volumes = no_sandbox or volumes.why_not(plan.directory)
         rng = random.Random(plan.seed)
@@ -71,7 +73,7 @@ def run(plan: Plan, no_sandbox: str | None) -> None:
                 drill(program, node.data, cluster.sources(), record)
                 if tampering.snapshots(node.data):
                     break
-            if plan.archive and collected:
+            if plan.archive and collected and not plan.sites:
                 lose_every_disk(stage, collected)
     except (Stalled, KedgeError) as stall:
         record.add(Stall(repr(stall)))
@@ -110,8 +112,12 @@ def _schedule(plan: Plan, stage: Stage) -> list[Blow]:
     """Deals faults and disasters from shuffled decks, so that each comes up before any repeats."""
     # Under a disk budget the archive holds the only copy, so harming it is outside the promises.
     spared = [episodes.tamper_with_archive] if plan.disk_budget or not plan.archive else []
-    faults: list[Blow] = [(f.__name__, partial(f, stage)) for f in episodes.ALL if f not in spared]
-    disasters: list[Blow] = [(each.__name__, each) for each in Disasters(stage).all()]
+    kinds, recoveries = episodes.ALL, Disasters(stage).all()
+    if plan.sites:
+        spared.append(episodes.kill_in_a_change)  # Its operator acts alone.
+        kinds, recoveries = [*kinds, sites.lose_a_site], sites.SiteDisasters(stage).all()
+    faults: list[Blow] = [(f.__name__, partial(f, stage)) for f in kinds if f not in spared]
+    disasters: list[Blow] = [(each.__name__, each) for each in recoveries]
     blows = []
     for deck, count in ((faults, plan.faults), (disasters, plan.recoveries)):
         dealt = _deal(stage.rng, [blow for blow in deck if blow[0] in plan.only] or deck)

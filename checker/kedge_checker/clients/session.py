@@ -24,6 +24,14 @@ class Session:
     accounts: list[NewAccount] = field(default_factory=list)
     recent: deque[tuple[Request, Json, int]] = field(default_factory=lambda: deque(maxlen=4))
     """The newest acknowledged requests, each with its first payment and seqno."""
+    _highest: dict[str, int] = field(default_factory=dict)
+    _noting: threading.Lock = field(default_factory=threading.Lock)
+
+    def note_checkpoint(self, caller: str, response: Response) -> None:
+        with self._noting:
+            if (seen := response.checkpoint) and seen[0] > self._highest.get(caller, 0):
+                self._highest[caller] = seen[0]
+                self.site.note_checkpoint(caller, *seen)
 
     def trust_current_identity(self) -> None:
         self.trusted.mkdir(exist_ok=True)
@@ -72,4 +80,6 @@ class Lines:
             return None
         except Broken:
             response = Response(BROKEN, b"{}")
-        return Exchange(node, start, time.monotonic(), response)
+        end = time.monotonic()
+        self._session.note_checkpoint(caller, response)
+        return Exchange(node, start, end, response)

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import tempfile
 import time
@@ -46,9 +47,9 @@ class Site:
             url = moved[url]
         return url
 
-    def note_move(self, old: str, new: str) -> None:
+    def note_moves(self, moves: dict[str, str]) -> None:
         draft = self.keys / "moved.new"
-        draft.write_text(json.dumps(self._moved() | {old: new}))
+        draft.write_text(json.dumps(self._moved() | moves))
         draft.replace(self.keys / MOVED)
 
     def _moved(self) -> dict[str, str]:
@@ -58,6 +59,18 @@ class Site:
     def own_identity(self, bank: str) -> Path:
         """Where a bank that follows by itself keeps the service's certificate."""
         return self.keys / "banks" / f"{bank}.service"
+
+    def note_checkpoint(self, caller: str, seqno: int, root: str) -> None:
+        """Each process keeps the newest that it was given, as a bank's books would."""
+        file = self.keys / "checkpoints" / f"{caller}.{os.getpid()}"
+        file.parent.mkdir(exist_ok=True)
+        draft = file.with_name(f"new.{file.name}")
+        draft.write_text(f"{seqno}:{root}")
+        draft.replace(file)
+
+    def newest_checkpoint(self, caller: str) -> str:
+        noted = (file.read_text() for file in self.keys.glob(f"checkpoints/{caller}.*"))
+        return max(noted, key=lambda checkpoint: int(checkpoint.partition(":")[0]))
 
     def identity_of(self, caller: str) -> Path:
         own = self.own_identity(caller)

@@ -8,6 +8,7 @@ import signal
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass
+from itertools import cycle
 from pathlib import Path
 
 from kedge_checker.clients.site import Site
@@ -25,7 +26,8 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, program: Program, directory: Path) -> None:
+    def __init__(self, program: Program, directory: Path, sites: str = "") -> None:
+        """`sites` has a letter for each replica, and then for each spare."""
         self.program = program
         self.directory = directory
         self.nodes = self._listed()
@@ -35,6 +37,9 @@ class Cluster:
         """A replica whose removal may have begun, so that it may erase its keys and exit."""
         self.replicas = [node for node in self.nodes if node.role == "replica"]
         self.mirrors = [node for node in self.nodes if node.role == "mirror"]
+        self.spares = [node for node in self.nodes if node.role == "spare"]
+        self.sites = dict(zip(self.replicas + self.spares, sites, strict=False))
+        self._first_urls = urls(self.replicas)
         self.minority = (len(self.replicas) - 1) // 2
         self.operator = directory / "operator"
         """The key with which commands are given, without its suffix."""
@@ -95,12 +100,32 @@ class Cluster:
 
     def prepare_replica(self) -> Node:
         """Starts a new one, which no client knows of and which has not been added."""
-        known = self._listed()
-        self.program.must("cluster", "add", "--dir", self.directory)
-        (new,) = set(self._listed()) - set(known)
-        self.nodes.append(new)
+        new = self._prepare()
         self.replicas.append(new)
         return new
+
+    def prepare_spare(self, site: str) -> Node:
+        new = self._prepare("--spare", "--site", site)
+        self.spares.append(new)
+        self.sites[new] = site
+        return new
+
+    def in_sites(self, sites: str) -> list[Node]:
+        return [node for node in self.replicas + self.spares if self.sites[node] in sites]
+
+    def site_without(self, absent: list[Node]) -> Site:
+        present = [node for node in self.replicas if node not in absent]
+        return Site(self.site.keys, urls(present), urls(self.mirrors))
+
+    def write_off(self, lost: list[Node], voters: list[Node]) -> None:
+        """Sends all clients to `voters`, some of which may have been spares."""
+        self.former += lost
+        self.nodes = [node for node in self.nodes if node not in lost]
+        self.spares = [node for node in self.spares if node not in lost + voters]
+        self.replicas = voters
+        self.site = self.site_without([])
+        homeless = [url for url in self._first_urls if url not in self.site.replicas]
+        self.site.note_moves(dict(zip(homeless, cycle(self.site.replicas))))
 
     def retire(self, old: Node, new: Node) -> None:
         """Sends the clients of a removed replica to the one in its place."""
@@ -108,8 +133,8 @@ class Cluster:
         self.nodes.remove(old)
         self.replicas.remove(old)
         self.leaving = None
-        self.site = Site(self.site.keys, urls(self.replicas), urls(self.mirrors))
-        self.site.note_move(old.url, new.url)
+        self.site = self.site_without([])
+        self.site.note_moves({old.url: new.url})
 
     def change_replicas(self, verb: str, node: Node) -> list[object]:
         """The command that will `add` or `remove` a replica."""
@@ -124,14 +149,24 @@ class Cluster:
             shutil.copy(source.with_suffix(suffix), target.with_suffix(suffix))
 
     def hand_out_keys(self) -> None:
-        """The clients get an operator's key of their own, since the first one is rotated."""
+        """The clients get an operator's key of their own, where the first one is rotated."""
         keys = self.site.keys
         shutil.copytree(self.directory / "banks", keys / "banks")
         (keys / "service.pem").symlink_to(self.directory / "service.pem")
+        if self.sites:
+            self.copy_key(self.operator, keys / "operator")
+            return
         self.new_key(keys / "operator")
         self.program.must(
             "key", "add", "--dir", self.directory, "--operator", keys / "operator.pem"
         )
+
+    def _prepare(self, *flags: str) -> Node:
+        known = names(self._listed())
+        self.program.must("cluster", "add", "--dir", self.directory, *flags)
+        (new,) = (node for node in self._listed() if node.name not in known)
+        self.nodes.append(new)
+        return new
 
     def _listed(self) -> list[Node]:
         listed = json.loads((self.directory / "cluster.json").read_text())["nodes"]

@@ -2,8 +2,10 @@
 
 import shutil
 import subprocess
+import tempfile
 import time
 from collections.abc import Collection
+from pathlib import Path
 
 from kedge_checker.faults import signers
 from kedge_checker.faults.cluster import Cluster
@@ -20,6 +22,8 @@ class Followers:
     def __init__(self, cluster: Cluster, record: Writer) -> None:
         self._cluster = cluster
         self._record = record
+        self._urls = ",".join(cluster.site.replicas)
+        """A bank is never told of a new address."""
         self._running: dict[str, subprocess.Popen[bytes]] = {}
 
     def start(self) -> None:
@@ -43,6 +47,36 @@ class Followers:
                 self._cluster.program.must(*self._command(bank), "--once", "--accept", fingerprint)
                 self._running[bank] = self._cluster.program.start(*self._command(bank))
 
+    def catch_up_by_checkpoint(self, after: str, fingerprint: str) -> None:
+        """After an approved recovery, a bank follows only if the history holds all that it saw.
+
+        So it must stop when it does not say what it saw, and when it saw more than is there.
+        """
+        program, site = self._cluster.program, self._cluster.site
+        for bank in self._running:
+            stopped = self._wait(bank, after)
+            self._running[bank].kill()
+            unknown = finish(self._running[bank])
+            code = unknown.code if stopped else None
+            why = f"{after}, with no checkpoint"
+            self._record.add(Followed(bank, why, code, ["loss_accepted"], unknown.output))
+
+            seen = site.newest_checkpoint(bank)
+            seqno, root = seen.split(":")
+            with tempfile.TemporaryDirectory() as scratch:
+                copy = Path(shutil.copy(site.own_identity(bank), scratch))
+                shutil.copy(f"{site.own_identity(bank)}.state", scratch)
+                lost = f"{int(seqno) + 1}:{root}"
+                told = program.run(*self._command(bank, copy), "--once", "--checkpoint", lost)
+            why = f"{after}, having seen a lost payment"
+            self._record.add(Followed(bank, why, told.code, ["loss_accepted"], told.output))
+
+            followed = program.run(*self._command(bank), "--once", "--checkpoint", seen)
+            self._record.add(Followed(bank, after, followed.code, [None], followed.output))
+            if signers.of_certificate(site.own_identity(bank)) != fingerprint:
+                raise Stalled(f"{bank} did not follow after {after}: {followed}")
+            self._running[bank] = program.start(*self._command(bank))
+
     def _wait(self, bank: str, after: str) -> bool:
         """Whether the bank's follower stopped."""
         current, deadline = (
@@ -57,15 +91,9 @@ class Followers:
             time.sleep(0.02)
         return True
 
-    def _command(self, bank: str) -> list[object]:
-        keys = self._cluster.site.credentials(bank)
+    def _command(self, bank: str, identity: Path | None = None) -> list[object]:
+        keys = self._cluster.site.credentials(bank, identity)
         return [
-            *(
-                "follow",
-                "--url",
-                ",".join(self._cluster.site.replicas),
-                "--identity",
-                keys.identity,
-            ),
+            *("follow", "--url", self._urls, "--identity", keys.identity),
             *("--cert", keys.certificate, "--key", keys.key),
         ]

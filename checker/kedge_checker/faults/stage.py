@@ -11,6 +11,7 @@ from pathlib import Path
 from kedge_checker.faults import disks, network, volumes
 from kedge_checker.faults.cluster import ARCHIVE, Cluster, Node, names, urls
 from kedge_checker.faults.followers import Followers
+from kedge_checker.faults.operators import Operators
 from kedge_checker.faults.outcasts import Outcasts
 from kedge_checker.record import Fault, PowerLoss, Writer
 
@@ -35,6 +36,7 @@ class Stage:
 
     def __post_init__(self) -> None:
         self.followers = Followers(self.cluster, self.record)
+        self.operators = Operators(self.cluster, self.scratch)
         self.outcasts = Outcasts(self.cluster, self.record, self.scratch / "revoked")
 
     @contextlib.contextmanager
@@ -106,11 +108,7 @@ class Stage:
         """Gives an old replica and a new one, and afterwards completes the swap of the two."""
         cluster = self.cluster
         old = cluster.leaving = self.some_replicas(1)[0]
-        new = cluster.prepare_replica()
-        if self._volumes:
-            cluster.kill([new])
-            self._volumes[new.name] = volumes.Volume(new.data.parent)
-            cluster.start([new])
+        new = self._on_a_volume(cluster.prepare_replica())
         yield old, new
         cluster.start([new])
         cluster.program.must(*cluster.change_replicas("remove", old))
@@ -170,6 +168,25 @@ class Stage:
     def empty(self, node: Node) -> None:
         disks.empty(node.data)
         self._make_lasting(node)
+
+    def prepare_spare(self, site: str) -> Node:
+        return self._on_a_volume(self.cluster.prepare_spare(site))
+
+    def destroy_former(self) -> None:
+        """Frees the disks of the machines that have left for good."""
+        self.cluster.kill(self.cluster.former)
+        for node in self.cluster.former:
+            if volume := self._volumes.pop(node.name, None):
+                volume.destroy()
+            shutil.rmtree(self.backup(node), ignore_errors=True)
+        self.cluster.former.clear()
+
+    def _on_a_volume(self, new: Node) -> Node:
+        if self._volumes:
+            self.cluster.kill([new])
+            self._volumes[new.name] = volumes.Volume(new.data.parent)
+            self.cluster.start([new])
+        return new
 
     def _make_lasting(self, node: Node) -> None:
         """Or the next power loss could undo the harm."""

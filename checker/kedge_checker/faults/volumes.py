@@ -61,6 +61,10 @@ class Volume:
             time.sleep(0.1)
         return _run("umount", self._folder)
 
+    def destroy(self) -> None:
+        self.unmount()
+        self._image.unlink()
+
     def _mount(self) -> None:
         _run("mount", "-o", "loop,discard,noinit_itable", self._image, self._folder)
 
