@@ -1,5 +1,8 @@
 //! The Merkle proof vectors of github.com/transparency-dev/merkle, as one JSON case a line, from the
 //! folder that `KEDGE_MERKLE_VECTORS` names.
+//!
+//! To get them, clone that repository. Each file under `testdata/inclusion` is one case: add its path
+//! as `"file"`, and write them all to `inclusion.jsonl`. Do the same with `testdata/consistency`.
 
 use std::path::Path;
 
