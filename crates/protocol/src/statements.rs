@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use ciborium::Value;
 use kedge_rules::fence::Ballot;
 use kedge_rules::succession::FenceReport;
-use kedge_store::EntryId;
+use kedge_store::{EntryId, Tail};
 use kedge_trust::{Fingerprint, Hash, Link, Roster, Seqno, Signed, Statement, Succession, Term};
 use serde::{Deserialize, Serialize};
 
@@ -89,4 +89,18 @@ pub enum LogEnd {
     Entry(Option<EntryId>, Seqno),
     /// A history from anywhere, by the term and size that its last block is signed for.
     Signed(Term, Seqno),
+}
+
+impl LogEnd {
+    /// The log's last entry, if that is known.
+    pub fn last(&self) -> Option<EntryId> {
+        match *self {
+            Self::Entry(last, _) => last,
+            Self::Signed(..) => None,
+        }
+    }
+
+    pub fn is_end_of(&self, log: &Tail) -> bool {
+        *self == Self::Entry(log.last_id(), log.last_seqno())
+    }
 }

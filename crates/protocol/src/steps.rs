@@ -160,9 +160,8 @@ pub struct Choices {
     pub full_replay: bool,
     /// Receipts that the ledger must hold, each with a name for messages.
     pub receipts: Vec<(String, Bytes)>,
-    /// A replica that holds the state uses it, if its accounts and unsealed transactions are at
-    /// least this many. Otherwise it restores from its files.
-    pub reuse_from: u64,
+    /// Restore from files, although a replica holds the state in memory.
+    pub from_files: bool,
 }
 
 impl Choices {
@@ -234,7 +233,7 @@ pub struct Prepare {
 }
 
 /// Asks a replica that a recovery has stopped for the entries of its log that the caller lacks.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct FetchEntries {
     pub previous: Option<EntryId>,
     /// How many entries the caller has after `previous`, and their [`outline`].

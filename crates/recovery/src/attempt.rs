@@ -124,7 +124,7 @@ impl<'a> Attempt<'a> {
         if restored.is_err() && self.stalls == 0 && new.lacked_a_true_log() {
             return Err(Setback::Stalled);
         }
-        if restored.is_err() && new.disagree() && contacts.plan.choices.reuse_from < u64::MAX {
+        if restored.is_err() && new.disagree() && !contacts.plan.choices.from_files {
             self.stopwatch.lap("stalled");
             return Ok(Conclusion::Disagreed);
         }

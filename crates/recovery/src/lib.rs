@@ -105,7 +105,7 @@ pub async fn recover(
             Conclusion::Disagreed => {
                 tracing::warn!("the replicas' states differ; beginning again from their files");
                 // Under another number, no replica keeps what it has just built.
-                (plan.choices.reuse_from, plan.attempt) = (u64::MAX, plan.attempt.wrapping_add(1));
+                (plan.choices.from_files, plan.attempt) = (true, plan.attempt.wrapping_add(1));
             }
             Conclusion::Stalled => {
                 tracing::info!("a replica has fallen silent or has a false log; beginning again");

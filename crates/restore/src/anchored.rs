@@ -97,12 +97,6 @@ impl AnchoredLedger {
         *self.known_links.lock() = state.links().to_vec();
     }
 
-    /// Whether the tail records the evidence that this node `computed`. If it records other
-    /// evidence for that cut, that is an error.
-    pub fn confirms(&self, computed: &Evidence) -> Result<bool, Error> {
-        confirms(self.evidence.get(&computed.seqno), computed)
-    }
-
     /// The sidecar for `leaf`, which claims to be at `seqno`. It is `None` if the ledger holds
     /// another transaction there, or if the chain does not lead back to it.
     pub fn sidecar(&self, seqno: Seqno, leaf: &[u8]) -> Result<Option<Sidecar>, Error> {

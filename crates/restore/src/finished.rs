@@ -4,12 +4,15 @@
 //! an identity's log never exists on a disk without the history that it endorses. The old epoch's
 //! open files stay as they are.
 
-use kedge_books::{Block, Change, Executor, Signer};
-use kedge_store::{Cut, Disk, Draft, Head, Membership, Sealer, SegmentName};
+use std::time::Instant;
+
+use kedge_books::{Block, Change, Committed, Executor, Signer};
+use kedge_store::{Cut, Disk, Draft, Entry, Head, Membership, Sealer, SegmentName};
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, Chain, Completeness, Endorsement, Evidence};
 
 use crate::opening::{EpochPlan, endorsement};
+use crate::reseal::commit;
 use crate::{Error, FirstSegment, Report, tail};
 
 /// The executor and the sealer both stand at the epoch's end.
@@ -41,6 +44,44 @@ pub struct Installed {
 }
 
 impl Finished {
+    /// Executes `rest`, which the anchor signed, and ends the epoch there. The executor stands before
+    /// it, and the sealer before `backlog`: committed entries, with what committing them gave.
+    pub fn after<'a>(
+        (mut executor, mut sealer, chain): (Executor, Sealer, Chain),
+        mut report: Report,
+        backlog: &'a [(Entry, Option<Committed>)],
+        rest: impl Iterator<Item = &'a Entry> + Clone,
+    ) -> Result<Self, Error> {
+        let (started, head) = (Instant::now(), sealer.open_part().head().clone());
+        let mut cuts = Vec::new();
+        for (entry, committed) in backlog {
+            cuts.extend(sealer.feed(entry, committed.as_ref()));
+        }
+        for entry in rest.clone() {
+            cuts.extend(commit(&mut executor, &mut sealer, entry)?);
+        }
+        cuts.extend(sealer.end_epoch());
+        executor.begin_epoch();
+
+        let unrecorded = unrecorded(&cuts, backlog.iter().map(|(entry, _)| entry).chain(rest))?;
+        report.seqno = executor.tip();
+        report.state_digest = match cuts.last() {
+            Some(cut) => cut.evidence.state,
+            None => executor.digest(),
+        };
+        report.seconds += started.elapsed().as_secs_f64();
+        Ok(Self {
+            executor,
+            sealer,
+            chain,
+            report,
+            cuts,
+            draft: None,
+            head,
+            unrecorded,
+        })
+    }
+
     /// A head of the epoch that has ended, which names its ledger, epoch and key.
     pub fn head(&self) -> &Head {
         &self.head
@@ -193,8 +234,29 @@ impl Finished {
     }
 }
 
+/// The evidence of those `cuts` that `entries` have none for. The rest must agree with theirs.
+fn unrecorded<'a>(
+    cuts: &[Cut],
+    entries: impl Iterator<Item = &'a Entry>,
+) -> Result<Vec<Evidence>, Error> {
+    let mut unrecorded = Vec::from_iter(cuts.iter().map(|cut| cut.evidence));
+    for recorded in evidence_of(entries.filter_map(Entry::block)) {
+        if let Some(at) = (unrecorded.iter()).position(|own| own.seqno == recorded.seqno)
+            && unrecorded.remove(at) != recorded
+        {
+            let problem = "the ledger records other digests";
+            return Err(Error::diverged(recorded.seqno, problem));
+        }
+    }
+    Ok(unrecorded)
+}
+
 fn evidence_in(opening: &FirstSegment) -> impl Iterator<Item = Evidence> {
-    let leaves = opening.block().into_iter().flat_map(Block::records);
+    evidence_of(opening.block().into_iter())
+}
+
+fn evidence_of<'a>(blocks: impl Iterator<Item = &'a Block>) -> impl Iterator<Item = Evidence> {
+    let leaves = blocks.flat_map(Block::records);
     let records = leaves.filter(|leaf| leaf::kind(leaf) == Some(Kind::Evidence));
     records.filter_map(|leaf| Evidence::decode(leaf::body(leaf)).ok())
 }

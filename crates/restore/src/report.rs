@@ -4,7 +4,8 @@ use std::fmt;
 use std::ops::RangeInclusive;
 
 use kedge_ledger::Fault;
-use kedge_trust::{Code, Epoch, Hash, Seqno};
+use kedge_store::Sealer;
+use kedge_trust::{Chain, Code, Epoch, Hash, Seqno};
 use serde::{Deserialize, Serialize};
 
 use crate::Loss;
@@ -41,6 +42,29 @@ pub struct Report {
     /// Every loss that was accepted on the way to this state.
     #[serde(default)]
     pub losses: Vec<Loss>,
+}
+
+impl Report {
+    /// For a state that was in memory, whose seqno and digest [`crate::Finished::after`] fills in.
+    pub fn of_memory(chain: &Chain, sealer: &Sealer) -> Self {
+        Self {
+            path: Path::Memory,
+            snapshot: None,
+            rejected: Vec::new(),
+            dangling_ignored: 0,
+            seqno: Seqno(0),
+            epoch: chain.epoch(),
+            state_digest: Hash([0; 32]),
+            ledger_bytes: sealer.manifest().map_or(0, |last| last.ledger_bytes()),
+            bytes_read: 0,
+            reads: 0,
+            deltas_applied: 0,
+            segments_executed: 0,
+            seconds: 0.0,
+            warnings: Vec::new(),
+            losses: Loss::all_in(chain),
+        }
+    }
 }
 
 /// Something that did not stop the work, but that the operator should know.

@@ -14,7 +14,6 @@ use crate::candidate::Candidate;
 use crate::progress::Phase;
 use crate::replayed::Replayed;
 use crate::report::{Path, Rejected, SnapshotUsed, Warning};
-use crate::reseal::commit;
 use crate::slices::Jump;
 use crate::timeline::Timeline;
 use crate::{Error, Finished, Loss, Options, Report, Sources, receipts, tail};
@@ -169,50 +168,17 @@ impl Restored {
 
     /// Executes all of `tail` as committed and ends the epoch there, checking the evidence in it
     /// and the operator's receipts. Writes nothing.
-    pub fn finish(mut self, tail: &Tail) -> Result<Finished, Error> {
+    pub fn finish(self, tail: &Tail) -> Result<Finished, Error> {
+        let origin = self.origin;
         // Executing checks each block's root, so the last signature vouches for all of them.
-        tail::check_last_signature(&self.origin.ledger.anchor, tail)?;
-        let mut cuts = Vec::new();
-        for entry in tail.entries() {
-            cuts.extend(commit(&mut self.executor, &mut self.sealer, entry)?);
-        }
-        cuts.extend(self.sealer.end_epoch());
-        self.executor.begin_epoch();
-
-        let StateOrigin {
-            ledger,
-            options,
-            meter,
-            started,
-            ..
-        } = self.origin;
-        let mut unrecorded = Vec::new();
-        for cut in &cuts {
-            if !ledger.confirms(&cut.evidence)? {
-                unrecorded.push(cut.evidence);
-            }
-        }
-        receipts::check(&ledger, tail, &options)?;
-        let report = Report {
-            seqno: self.executor.tip(),
-            state_digest: cuts
-                .last()
-                .map_or(self.report.state_digest, |cut| cut.evidence.state),
-            bytes_read: meter.bytes(),
-            reads: meter.reads(),
-            seconds: started.elapsed().as_secs_f64(),
-            ..self.report
-        };
-        Ok(Finished {
-            executor: self.executor,
-            sealer: self.sealer,
-            chain: self.chain,
-            report,
-            cuts,
-            draft: None,
-            head: tail.head().clone(),
-            unrecorded,
-        })
+        tail::check_last_signature(&origin.ledger.anchor, tail)?;
+        let state = (self.executor, self.sealer, self.chain);
+        let mut finished = Finished::after(state, self.report, &[], tail.entries())?;
+        receipts::check(&origin.ledger, tail, &origin.options)?;
+        let report = &mut finished.report;
+        (report.bytes_read, report.reads) = (origin.meter.bytes(), origin.meter.reads());
+        report.seconds = origin.started.elapsed().as_secs_f64();
+        Ok(finished)
     }
 }
 

@@ -207,9 +207,11 @@ impl Tail {
         self.last_id().is_some_and(|id| id.term.0 >= 1)
     }
 
-    /// Adds the `entries` that follow the last. The files stay as they are.
-    pub fn extend(&mut self, entries: impl IntoIterator<Item = Entry>) {
+    /// Adds `entries`, as far as each follows the last. The files stay as they are.
+    pub fn extend(&mut self, entries: impl IntoIterator<Item = Entry>) -> Result<()> {
+        let mut end = self.end();
         for entry in entries {
+            end.advance(&entry)?;
             let last = &self.segments[self.segments.len() - 1];
             let closed = last.entries.last().is_some_and(Entry::closes);
             if let Some(head) = closed.then(|| last.next_head()).flatten() {
@@ -219,6 +221,7 @@ impl Tail {
             let last = self.segments.len() - 1;
             self.segments[last].entries.push(entry);
         }
+        Ok(())
     }
 
     /// Forgets the entries after `last`. The files stay as they are.

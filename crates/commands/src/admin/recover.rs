@@ -17,10 +17,6 @@ use super::folder::{self, Folder};
 use super::{approve, init};
 use crate::output::{Output, Refusal};
 
-/// A smaller state is restored from files in some tens of milliseconds. That costs less than a
-/// round of calls between sites, and shows that the files would do after a power cut.
-const REUSE_FROM: u64 = 50_000;
-
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The operator's settings, as `kedge init` wrote them
@@ -167,7 +163,7 @@ impl Recovery {
                     .transpose()?,
                 full_replay: flags.full_replay,
                 receipts: folder::read_receipts(&flags.receipts)?,
-                reuse_from: REUSE_FROM,
+                from_files: false,
             },
             attestation: Attestation {
                 disks_intact: flags.disks_intact,

@@ -1,4 +1,4 @@
-//! Takes committed entries from Raft, in order, to the machine and on to the sealer task.
+//! Takes committed entries from Raft, in order, to the ledger.
 //!
 //! Raft never installs a snapshot here. The one that it knows of stands for the sealed ledger up
 //! to some cut, and holds nothing: a follower that needs it restores.
@@ -7,18 +7,16 @@ use std::io;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt};
-use kedge_store::{Entry, EntryId, Head, Membership, Payload};
+use kedge_store::{Entry, EntryId, Membership, Payload};
+use kedge_trust::Code;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 
-use super::machine::Machine;
-use super::sealer_task::Feed;
 use super::types::{self, LogId, Types};
-use super::{Applied, Core, Ending, machine};
+use super::{Core, Ending};
 
 pub struct Applier {
     core: Arc<Core>,
-    feed: Feed,
     /// Where Raft's snapshot ends.
     base: SnapshotMetaOf<Types>,
     /// Where the newest segment closed, which is as far as a restore is sure to bring a follower.
@@ -27,7 +25,8 @@ pub struct Applier {
 }
 
 impl Applier {
-    pub fn new(core: Arc<Core>, feed: Feed, head: &Head) -> Self {
+    pub fn new(core: Arc<Core>) -> Self {
+        let head = &core.ledger.head;
         let base = SnapshotMetaOf::<Types> {
             last_log_id: head.previous.map(types::log_id),
             last_membership: head
@@ -38,7 +37,6 @@ impl Applier {
         };
         Self {
             core,
-            feed,
             closed: base.clone(),
             membership: base.last_membership.clone(),
             base,
@@ -46,36 +44,12 @@ impl Applier {
     }
 
     async fn commit(&mut self, entry: Entry) -> io::Result<()> {
-        let core = self.core.clone();
-        let (next, directory) = (entry.clone(), core.directory.load_full());
-        let bytes = move |machine: &Machine| {
-            if machine.has_executed(&next) {
-                0
-            } else {
-                next.encoded_len()
+        if let Err(refusal) = self.core.ledger.commit(&entry).await {
+            if !refusal.is(Code::CatchingUp) {
+                self.core.end(Ending::Diverged(refusal.message.clone()));
             }
-        };
-        let (entry, committed) = machine::with(&self.core.machine, bytes, move |machine| {
-            let committed = machine.commit(&entry);
-            if committed.is_ok() {
-                core.directory
-                    .store(machine.executor.committed().directory());
-                let applied = Applied {
-                    entry: Some(entry.id),
-                    seqno: machine.committed_seqno(),
-                    format: machine.executor.committed().format(),
-                };
-                core.applied.send_replace(applied);
-            }
-            (entry, committed)
-        })
-        .await;
-        let committed = committed.map_err(|divergence| {
-            let what =
-                format!("a committed block does not match this replica's state: {divergence}");
-            self.core.end(Ending::Diverged(what.clone()));
-            io::Error::other(what)
-        })?;
+            return Err(io::Error::other(refusal));
+        }
         if let Some(block) = entry.block() {
             self.core.subscriber.committed(block);
         }
@@ -88,15 +62,7 @@ impl Applier {
                 last_membership: self.membership.clone(),
             };
         }
-        // Before the change can be sealed, and so leave the log that a restart reads unrestored.
-        let now = self.core.directory.load_full();
-        if entry.block().is_some() && !Arc::ptr_eq(&directory, &now) {
-            let seqno = self.core.applied.borrow().seqno;
-            (self.core.host)
-                .note_operators(self.core.identity, seqno, now)
-                .await;
-        }
-        self.feed.send(entry, committed).await
+        Ok(())
     }
 }
 

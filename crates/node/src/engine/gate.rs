@@ -6,6 +6,7 @@
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, maybe_done, ready};
+use kedge_local::machine::{self, Machine, next_index};
 use kedge_protocol::Refusal;
 use kedge_protocol::{Append, Appended, Reading, TakeOver, Vote, VoteAsked, VoteGiven};
 use kedge_rules::clearance::{Candidacy, Clearance};
@@ -14,7 +15,6 @@ use kedge_trust::{BlockHeader, Term};
 use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
 use tokio::time::Instant;
 
-use super::machine::{self, Machine, next_index};
 use super::types::{self, Types};
 use super::{Core, Ending, Engine};
 

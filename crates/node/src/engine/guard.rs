@@ -57,7 +57,7 @@ impl Engine {
             .kept_by(append.previous, &append.entries);
         kept.map_or(Ok(()), |kept| {
             self.allow(leader, |counts, finding| {
-                discard::may_truncate(counts, self.committed(), kept, finding)
+                discard::may_truncate(counts, self.core.ledger.committed(), kept, finding)
             })
         })
     }
@@ -94,19 +94,13 @@ impl Engine {
         *self.guard.finding.lock() = Some((leader, finding, Instant::now()));
     }
 
-    /// The last seqno that was sealed, signed as committed, or applied.
-    pub(super) fn committed(&self) -> Seqno {
-        let applied = self.core.applied.borrow().seqno;
-        self.core.log.window.read().signed_commit().max(applied)
-    }
-
     /// The ledger at its commit point, unless this epoch has committed nothing yet.
     pub fn commit_checkpoint(&self) -> Option<Checkpoint> {
-        self.checkpoint_at(self.committed())
+        self.checkpoint_at(self.core.ledger.committed())
     }
 
     /// The end of the block that holds `seqno`, if that is in memory.
     pub fn checkpoint_at(&self, seqno: Seqno) -> Option<Checkpoint> {
-        self.core.log.window.read().checkpoint_at(seqno)
+        self.core.ledger.checkpoint_at(seqno)
     }
 }

@@ -1,22 +1,23 @@
-//! The segment files, as the Raft library's log.
+//! The ledger's log, as the Raft library's log.
 
 use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
+use kedge_local::{OpenLedger, OwnSegment, Window, Write, Writer};
 use kedge_protocol::Vote;
-use kedge_store::{Entry, EntryId, FileSource, Index};
+use kedge_rules::clearance::Candidacy;
+use kedge_store::{Entry, EntryId, Index, ReplicaId};
 use kedge_tasks::offload;
+use kedge_trust::{Fingerprint, Term};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
-use super::sealed::OwnSegment;
 use super::types::{self, LogId, RaftEntry, RaftVote, Types};
-use super::window::Window;
-use super::writer::{Write, Writer};
+use crate::host::Host;
 
 /// The entries in one message to a follower stop at this size, after the first.
 const MESSAGE_BYTES: usize = 4 << 20;
@@ -30,21 +31,33 @@ pub struct RaftLog {
     vote: Arc<Mutex<Vote>>,
     /// A sealed segment that a follower needs and that cannot be read, until Raft has given it up.
     pub unreadable: watch::Sender<Option<OwnSegment>>,
-    disk: Arc<dyn FileSource>,
+    host: Arc<Host>,
+    identity: Fingerprint,
     /// The sealed segment that this reader is working through.
     reread: Arc<Vec<Entry>>,
 }
 
 impl RaftLog {
-    pub fn new(window: Window, writer: Writer, vote: Vote, disk: Arc<dyn FileSource>) -> Self {
-        let (window, vote) = (Arc::new(RwLock::new(window)), Arc::new(Mutex::new(vote)));
+    pub fn new(host: Arc<Host>, ledger: &OpenLedger) -> Self {
+        let (identity, last) = (ledger.identity, ledger.window.read().last());
+        // A log copied from a peer can be from a later term than any vote on this disk.
+        let unvoted = Candidacy {
+            term: last.map_or(Term(0), |last| last.term),
+            replica: ReplicaId(0),
+        };
+        let stored = (host.durable_state.get().vote).filter(|(under, _)| *under == identity);
+        let vote = Vote {
+            candidacy: stored.map_or(unvoted, |(_, vote)| vote.max(unvoted)),
+            won: false,
+        };
         Self {
-            window,
-            writer,
+            window: ledger.window.clone(),
+            writer: ledger.writer.clone(),
             appended: watch::Sender::new(None),
-            vote,
+            vote: Arc::new(Mutex::new(vote)),
             unreadable: watch::Sender::new(None),
-            disk,
+            host,
+            identity,
             reread: Arc::default(),
         }
     }
@@ -74,7 +87,7 @@ impl RaftLog {
         };
         let wanted = |entry: &&Entry| (start..end).contains(&entry.id.index.0);
         if !self.reread.iter().any(|entry| entry.id.index.0 == start) {
-            let disk = self.disk.clone();
+            let disk = self.host.setup.disk.clone();
             let read = offload(move || segment.read(&*disk)).await;
             self.reread = Arc::new(read.inspect_err(|_| {
                 self.unreadable
@@ -158,7 +171,9 @@ impl RaftLogStorage<Types> for RaftLog {
     async fn save_vote(&mut self, vote: &RaftVote) -> io::Result<()> {
         let vote = types::vote(*vote);
         if vote.candidacy != self.vote().candidacy {
-            self.writer.write(Write::Vote(vote.candidacy)).await?;
+            let (host, cast) = (self.host.clone(), Some((self.identity, vote.candidacy)));
+            let note = move || host.durable_state.update(|state| state.vote = cast);
+            self.writer.write(Write::Note(Box::new(note))).await?;
         }
         *self.vote.lock() = vote;
         Ok(())
@@ -172,7 +187,7 @@ impl RaftLogStorage<Types> for RaftLog {
         let mut window = self.window.write();
         entries.iter().for_each(|entry| window.push(entry.clone()));
         self.appended.send_replace(window.last());
-        self.writer.append(entries, durable)
+        (self.writer).queue(Write::Append(entries), || durable.io_completed(Ok(())))
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {

@@ -1,8 +1,8 @@
 //! One run of consensus under one identity, from a verified state until it is stopped.
 //!
 //! ```text
-//! requests -> sequencer -> Raft -> log and writer -> segment files
-//!   leader's messages -> gate -^  \-> apply -> machine (acknowledges) -> sealer task (seals, snapshots)
+//! requests -> sequencer -> Raft -> log   -> the ledger's window and writer
+//! leader's messages -> gate -^  \-> apply -> the ledger's machine, which acknowledges
 //! ```
 //!
 //! Each epoch is a Raft group of its own. An engine starts unable to vote, acknowledge or stand;
@@ -17,21 +17,17 @@ mod guard;
 mod lineage;
 mod listing;
 mod log;
-mod machine;
 mod members;
 mod outbound;
 mod pace;
+mod receipts;
 mod requests;
 mod sealed;
-mod sealer_task;
 mod send_order;
 mod sequencer;
 mod stamps;
 mod start;
 mod types;
-mod vacate;
-mod window;
-mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -40,13 +36,14 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use kedge_api::feed::Subscriber;
 use kedge_books::{Directory, Member, Signer, View};
+use kedge_local::{Applied, OpenLedger, SealProgress, Write, machine};
 use kedge_rules::clearance::{Candidacy, Clearance};
 use kedge_rules::discard;
 use kedge_rules::disks::LogSummary;
 use kedge_rules::planned_stop::Deposit;
-use kedge_store::{EntryId, Index, Membership, ReplicaId};
+use kedge_store::{EntryId, Membership, ReplicaId};
 use kedge_tasks::Batched;
-use kedge_trust::{Chain, Fingerprint, Format, Seqno, Term};
+use kedge_trust::{Chain, Fingerprint, Seqno, Term};
 use openraft::ServerState;
 use openraft::async_runtime::watch::WatchReceiver;
 use parking_lot::Mutex;
@@ -56,11 +53,8 @@ use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
 pub use lineage::changes_between;
-pub use sealer_task::SealProgress;
-pub use start::Loaded;
 
 use crate::host::Host;
-use writer::Write;
 
 /// A leader that no majority has answered for this long stops taking requests.
 const MAJORITY_SILENCE: Duration = Duration::from_secs(1);
@@ -69,14 +63,6 @@ const MAJORITY_SILENCE: Duration = Duration::from_secs(1);
 const LONGEST_DISPUTE: Duration = Duration::from_secs(3);
 
 type Raft = openraft::Raft<types::Types, apply::Applier>;
-
-/// How far the committed log has been applied.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Applied {
-    pub entry: Option<EntryId>,
-    pub seqno: Seqno,
-    pub format: Format,
-}
 
 /// Why an engine cannot go on. The replica restores again and starts another.
 #[derive(Debug, Clone)]
@@ -94,9 +80,10 @@ pub struct Core {
     pub host: Arc<Host>,
     pub identity: Fingerprint,
     pub signer: Signer,
+    /// Borrowed until the engine stops. The chain, directory, commit point and machine are its own.
+    pub ledger: Arc<OpenLedger>,
     pub chain: Arc<Chain>,
-    /// As of the commit point.
-    pub directory: ArcSwap<Directory>,
+    pub directory: Arc<ArcSwap<Directory>>,
     pub applied: watch::Sender<Applied>,
     pub subscriber: Arc<dyn Subscriber>,
     machine: Arc<RwLock<machine::Machine>>,
@@ -125,6 +112,7 @@ impl Core {
     pub fn end(&self, ending: Ending) {
         self.ending
             .send_modify(|first| _ = first.get_or_insert(ending));
+        self.ledger.rest();
     }
 
     fn note_contact(&self) {
@@ -183,11 +171,10 @@ pub struct Engine {
     tasks: Mutex<JoinSet<()>>,
     /// Tasks that write files, and are waited for.
     writing: TaskTracker,
-    estate: vacate::Estate,
 }
 
 impl Engine {
-    /// Stops all activity. Once this returns, nothing of this engine touches the disk again.
+    /// Stops all activity, and gives the ledger back.
     pub async fn stop(&self) {
         self.core.end(Ending::Halted("it was stopped".into()));
         self.core.subscriber.close();
@@ -197,17 +184,16 @@ impl Engine {
         self.writing.close();
         self.writing.wait().await;
         // A refuted block would make this the best log, and one that nobody can restore.
-        if let Some(refuted) = self.core.refuted() {
-            let before = refuted.index.0.checked_sub(1).map(Index);
-            let _ = self
-                .core
-                .log
-                .writer
-                .write(Write::TruncateAfter(before))
-                .await;
-        }
-        let _ = self.core.log.writer.write(Write::Close).await;
-        self.core.machine.write().await.roll_back_to(0);
+        let refuted = self.core.refuted().map(|entry| entry.index);
+        self.core.ledger.take_back(refuted).await;
+    }
+
+    /// Whether anything has shown its state to differ from the majority's.
+    pub fn has_diverged(&self) -> bool {
+        let has_ended_so = matches!(*self.core.ending.borrow(), Some(Ending::Diverged(_)));
+        has_ended_so
+            || self.core.refuted().is_some()
+            || self.core.ledger.diverged.borrow().is_some()
     }
 
     pub async fn ended(&self) -> Ending {
@@ -312,18 +298,12 @@ impl Engine {
         window.range(first..u64::MAX).cloned().collect()
     }
 
-    /// The tree's root at the end of the log.
-    pub fn last_root(&self) -> Option<kedge_trust::Hash> {
-        let window = self.core.log.window.read();
-        Some(window.checkpoint_at(window.last_seqno())?.root)
-    }
-
     pub fn sealed_end(&self) -> Option<(EntryId, Seqno)> {
         self.core.log.window.read().sealed_end()
     }
 
     pub fn log_summary(&self) -> LogSummary {
-        let committed = self.committed();
+        let committed = self.core.ledger.committed();
         let window = self.core.log.window.read();
         let Core { host, identity, .. } = &*self.core;
         host.log_summary(

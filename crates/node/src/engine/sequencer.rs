@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kedge_books::{Directory, Request};
+use kedge_local::machine::{self, Machine, Responder, next_index};
 use kedge_protocol::Refusal;
 use kedge_store::{Entry, EntryId};
 use kedge_trust::{Code, Fingerprint, Format, Seqno};
@@ -23,7 +24,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Engine;
 use super::edit::Edit;
-use super::machine::{self, Machine, Responder, next_index};
 use super::types::{self, RaftBlock};
 
 /// A small block waits until those before it are committed, or the last is this old. Each costs

@@ -1,50 +1,28 @@
-//! Assembles an engine from a restored state and the log that follows it.
+//! Assembles an engine around the ledger that it borrows.
 
 use std::sync::{Arc, Weak};
 
-use arc_swap::ArcSwap;
 use futures::FutureExt;
-use kedge_books::{Executor, Signer};
+use kedge_books::Signer;
+use kedge_local::OpenLedger;
 use kedge_protocol::Refusal;
-use kedge_protocol::Vote;
-use kedge_rules::clearance::Candidacy;
-use kedge_store::{Cut, HighWaterMark, Log, ReplicaId, Sealer, Tail};
-use kedge_tasks::{Batched, offload};
-use kedge_trust::{Chain, Code, Evidence, ServiceKey, Term};
+use kedge_tasks::Batched;
+use kedge_trust::{Code, ServiceKey};
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::{Config, SnapshotPolicy};
-use tokio::sync::{RwLock, mpsc, watch};
-use tokio_util::task::TaskTracker;
+use tokio::sync::{mpsc, watch};
 
 use super::apply::Applier;
 use super::log::RaftLog;
-use super::machine::Machine;
 use super::outbound::Outbound;
 use super::sealed::skip_unreadable;
-use super::sealer_task::SealerTask;
 use super::stamps::Stamps;
 use super::types::Seeded;
-use super::window::Window;
-use super::writer::Writer;
-use super::{Applied, Core, Ending, Engine, Raft, attest, forward, listing, members, sequencer};
+use super::{Core, Ending, Engine, Raft, attest, forward, listing, members, receipts, sequencer};
 use crate::host::Host;
 
 /// Requests that wait for a block. Admission control bounds their bytes.
 const PROPOSALS: usize = 65_536;
-
-/// A verified state, and the replica's own log from there on.
-pub struct Loaded {
-    pub executor: Executor,
-    pub sealer: Sealer,
-    pub chain: Chain,
-    pub tail: Tail,
-    /// The cut that the state is at, if the log holds its evidence and it has no snapshot yet.
-    pub cut: Option<Cut>,
-    /// The snapshot that the state came from, and its size.
-    pub snapshot: Option<(Evidence, u64)>,
-    /// How the state was restored, unless a recovery handed it over.
-    pub report: Option<kedge_restore::Report>,
-}
 
 fn config() -> Config {
     Config {
@@ -69,52 +47,37 @@ fn config() -> Config {
 impl Engine {
     pub async fn start(
         host: Arc<Host>,
-        loaded: Loaded,
+        ledger: Arc<OpenLedger>,
         key: Arc<ServiceKey>,
     ) -> Result<Arc<Self>, Refusal> {
-        let Loaded {
-            executor,
-            sealer,
-            chain,
-            tail,
-            cut,
-            snapshot,
-            report,
-        } = loaded;
-        let (head, identity) = (tail.head().clone(), key.public().fingerprint());
-        let log = open_log(&host, tail).await?;
-        let applied = Applied {
-            entry: head.previous,
-            seqno: head.start.seqno(),
-            format: executor.committed().format(),
-        };
+        let head = &ledger.head;
         let core = Arc::new(Core {
             signer: Signer {
                 key,
                 ledger: head.ledger,
                 epoch: head.epoch,
             },
-            chain: Arc::new(chain),
-            directory: ArcSwap::new(executor.committed().directory()),
-            applied: watch::Sender::new(applied),
+            identity: ledger.identity,
+            chain: ledger.chain.clone(),
+            directory: ledger.directory.clone(),
+            applied: ledger.applied.clone(),
+            machine: ledger.machine.clone(),
+            log: RaftLog::new(host.clone(), &ledger),
             subscriber: (host.setup.subscribe)(),
-            machine: Arc::new(RwLock::new(Machine::new(executor, head.previous))),
             ending: watch::Sender::new(None),
             stamps: Stamps::new(&host.setup),
             contact: None.into(),
             dispute: None.into(),
             send_order: Default::default(),
             host,
-            identity,
-            log,
+            ledger,
         });
-        let (sealer_task, feed, seal_progress) = SealerTask::new(core.clone(), sealer, snapshot);
         let config = Arc::new(
             config()
                 .validate()
                 .expect("the settings agree with each other"),
         );
-        let applier = Applier::new(core.clone(), feed, &head);
+        let applier = Applier::new(core.clone());
         let raft = Raft::new(
             core.host.id.0,
             config,
@@ -127,8 +90,6 @@ impl Engine {
             .map_err(|error| {
                 Refusal::new(Code::LedgerDamaged, format!("the log is unusable: {error}"))
             })?;
-        let writing = TaskTracker::new();
-        let estate = super::vacate::Estate::new(writing.spawn(sealer_task.run(cut)), report);
         let (proposals, proposed) = mpsc::channel(PROPOSALS);
         let mut tasks = tokio::task::JoinSet::new();
         let (forwarded, waiting) = mpsc::channel(forward::WAITING);
@@ -140,8 +101,8 @@ impl Engine {
             });
             tasks.spawn(confirming);
             Self {
+                seal_progress: core.ledger.seal_progress.clone(),
                 core,
-                seal_progress,
                 deposits: Default::default(),
                 raft,
                 guard: Default::default(),
@@ -153,8 +114,7 @@ impl Engine {
                 forwarded,
                 voting: Default::default(),
                 tasks: Default::default(),
-                writing,
-                estate,
+                writing: Default::default(),
             }
         });
         tasks.spawn(forward::run(engine.clone(), waiting));
@@ -165,49 +125,19 @@ impl Engine {
         tasks.spawn(super::lineage::dismiss(engine.clone()));
         tasks.spawn(attest::run(engine.clone()));
         tasks.spawn(skip_unreadable(engine.clone()).map(drop));
+        tasks.spawn(receipts::run(engine.clone()).map(drop));
+        tasks.spawn(watch_ledger(engine.clone()).map(drop));
         tasks.spawn(watch_raft(engine.clone()));
         *engine.tasks.lock() = tasks;
         Ok(engine)
     }
 }
 
-async fn open_log(host: &Arc<Host>, tail: Tail) -> Result<RaftLog, Refusal> {
-    let identity = tail.head().key.fingerprint();
-    let mut window = Window::new(tail.head());
-    tail.entries().for_each(|entry| window.push(entry.clone()));
-    // A log copied from a peer can be from a later term than any vote on this disk.
-    let stored = host
-        .durable_state
-        .get()
-        .vote
-        .filter(|(under, _)| *under == identity);
-    let unvoted = Candidacy {
-        term: window.last().map_or(Term(0), |last| last.term),
-        replica: ReplicaId(0),
-    };
-    let candidacy = stored.map_or(unvoted, |(_, vote)| vote.max(unvoted));
-    let disk = host.setup.disk.clone();
-    let log = offload(move || {
-        let log = Log::open(disk.clone(), &tail)?;
-        // The open segments may yet be cut back, so only what is sealed is known for good.
-        HighWaterMark {
-            identity,
-            seqno: tail.head().start.seqno(),
-        }
-        .write(&*disk)?;
-        Ok::<_, Refusal>(log)
-    })
-    .await?;
-    let writer = Writer::spawn(host.clone(), identity, log);
-    Ok(RaftLog::new(
-        window,
-        writer,
-        Vote {
-            candidacy,
-            won: false,
-        },
-        host.setup.disk.clone(),
-    ))
+async fn watch_ledger(engine: Arc<Engine>) -> Option<()> {
+    let mut diverged = engine.core.ledger.diverged.clone();
+    let what = diverged.wait_for(Option::is_some).await.ok()?.clone()?;
+    engine.core.end(Ending::Diverged(what));
+    Some(())
 }
 
 async fn watch_raft(engine: Arc<Engine>) {

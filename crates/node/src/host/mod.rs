@@ -3,6 +3,7 @@
 
 pub(crate) mod durable_state;
 mod operators;
+mod owner;
 mod peers;
 mod setup;
 mod vault;

@@ -8,6 +8,7 @@ use backon::{ExponentialBuilder, Retryable};
 use futures::FutureExt;
 use futures::future::{OptionFuture, select_ok};
 use kedge_books::Member;
+use kedge_local::Loaded;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{Install, LogEnd, Mint, Open, Prepared, RaiseFence};
 use kedge_protocol::{DiskReport, Minted, Prepare, RecoveryStep, Reply, Request};
@@ -22,7 +23,7 @@ use tokio::time::sleep;
 use super::Replica;
 use super::job::{Handover, SupervisorJob};
 use super::steps::{admit, change_fence, interrupted};
-use super::{chosen_log, key, minting};
+use super::{key, minting};
 use crate::host::Host;
 
 const KEY_RETRY: Duration = Duration::from_millis(100);
@@ -88,7 +89,7 @@ impl Attempt {
         };
         replica.host.introduce(step.everyone);
         if step.verify {
-            replica.at_hand.distrust_log();
+            replica.ledger.verify_reads();
         }
         let replica = replica.clone();
         let fencing = offload(move || {
@@ -114,13 +115,12 @@ impl Attempt {
         // The key's handover and the new epoch's roll call then need no handshakes.
         let others = (step.sources.iter()).filter(|source| source.key != replica.host.setup.key);
         others.for_each(|other| replica.host.connection(other).warm());
-        self.drafting = replica.begin_draft(&anchor.fingerprint(), step.log);
+        let (reader, own_anchor) = (replica.clone(), anchor.clone());
+        let own = offload(move || reader.read_log(&own_anchor)).await.ok();
+        self.drafting = (own.as_ref()).and_then(|own| replica.ledger.begin_draft(own, step.log));
         let finished = match self.restored.take().filter(|earlier| earlier.log == log) {
             Some(earlier) => earlier.finished,
-            None => match replica.reuse(&anchor.fingerprint(), &step).await {
-                Some(finished) => finished,
-                None => chosen_log::restore(replica, anchor, step, job).await?,
-            },
+            None => replica.end_epoch(anchor, own, step, job).await?,
         };
         let prepared = Prepared {
             report: finished.report.clone(),
@@ -212,7 +212,7 @@ impl Attempt {
         let installed =
             (ended.installed).filter(|(opening, _)| opening.head.key == successor.key());
         let enter = |((opening, chain), restored): (_, RestoredLog)| {
-            minting::enter(restored.finished, chain, &opening)
+            Loaded::installed(restored.finished.enter(chain, &opening), opening.tail())
         };
         replica.release();
         replica.import.lock().take();

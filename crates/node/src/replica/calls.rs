@@ -66,7 +66,7 @@ impl Replica {
             Call::Replica(identity, ReplicaCall::Entries(wanted)) => {
                 self.file_reader(caller).map(|_| {
                     done(FetchEntries::reply(Ok(self
-                        .at_hand
+                        .ledger
                         .entries(&identity, &wanted))))
                 })
             }

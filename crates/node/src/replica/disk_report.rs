@@ -3,20 +3,18 @@
 use std::sync::Arc;
 
 use kedge_books::{Change, Member};
+use kedge_local::Summary;
 use kedge_protocol::DiskReport;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{Found, LogEnd, Rehearse};
-use kedge_restore::{Report, Sources, furthest, intact_log, own_log, restore, verify_blocks};
-use kedge_rules::discard;
+use kedge_restore::{Report, Sources, furthest, intact_log, own_log, restore};
 use kedge_rules::disks::LogSummary;
 use kedge_rules::quorum::Quorum;
 use kedge_store::{Entry, FileSource, Membership, Tail};
-use kedge_trust::{Anchor, BlockHeader, Code, Fingerprint, Hash, Term};
+use kedge_trust::{Anchor, Code, Fingerprint, Term};
 
 use super::Replica;
 use super::operators::changes_in;
-use super::reuse::FileLengths;
-use crate::engine::Engine;
 
 impl Replica {
     /// The report before a fence, which also finds out whether the disk could take one. Blocks.
@@ -58,15 +56,14 @@ impl Replica {
         if report.saw_replaced {
             return report;
         }
-        let stopped = || (self.at_hand.engine(&identity)).filter(|engine| engine.is_intact());
-        if let Some(engine) = self.engine(&identity).or_else(stopped) {
-            describe_running(&engine, &mut report);
-            return report;
-        }
-        match self.read_log(anchor) {
-            Ok(tail) => {
-                let found = self.describe(&identity, &tail);
-                (report.log_summary, report.root) = (Some(found.log), last_root(&tail));
+        let summary = match self.ledger.loaded(&identity) {
+            Some(open) => Ok(open.summary()),
+            None => self.read_log(anchor).map(|tail| Summary::from(&tail)),
+        };
+        match summary {
+            Ok(summary) => {
+                let found = self.describe(&identity, &summary);
+                (report.log_summary, report.root) = (Some(found.log), summary.root);
                 (report.members, report.replicas) = (found.members, found.replicas);
             }
             Err(trouble) => report.trouble = Some(trouble),
@@ -74,51 +71,25 @@ impl Replica {
         report
     }
 
-    /// The disk's log, if it is whole. Its signatures are left to the restore, unless one has failed.
+    /// This replica's log, if it is whole. Blocks.
     pub(super) fn read_log(&self, anchor: &Anchor) -> Result<Tail, Refusal> {
-        let (source, identity) = (self.offered(), anchor.fingerprint());
-        let files = self.open_files();
-        if let Some(read) = self.at_hand.log(&identity, &files) {
-            return Ok(read);
-        }
         // A replica that still serves under the anchor knows better than a file that says otherwise.
         let is_current = **self.anchor.load() == *anchor
-            && self.host.durable_state.get().counts_for.contains(&identity);
-        let tail = match is_current {
-            true => intact_log(&*source, anchor)?,
-            false => own_log(&*source, anchor)?,
+            && (self.host.durable_state.get().counts_for).contains(&anchor.fingerprint());
+        let read = if is_current { intact_log } else { own_log };
+        self.ledger.log(anchor, &*self.offered(), read)
+    }
+
+    fn describe(&self, identity: &Fingerprint, log: &Summary) -> Found {
+        let (members, quorum) = (members_of(&log.membership), Quorum::of(&log.membership));
+        let listed = match &log.directory {
+            Some(directory) => directory.replicas().cloned().collect(),
+            None => members.clone(),
         };
-        if self.at_hand.is_log_distrusted() {
-            verify_blocks(anchor, &tail)?;
-        }
-        self.at_hand.keep_log(files, tail.clone());
-        Ok(tail)
-    }
-
-    fn open_files(&self) -> FileLengths {
-        let source = self.offered();
-        let names = source.list_unsealed().unwrap_or_default().into_iter();
-        let with_length = |name: String| Some((name.clone(), source.read_end(&name, 0).ok()?.1));
-        names.filter_map(with_length).collect()
-    }
-
-    fn describe(&self, identity: &Fingerprint, tail: &Tail) -> Found {
-        let membership = tail
-            .membership()
-            .map(|(_, known)| known)
-            .unwrap_or_default();
-        let (last, seqno) = (tail.last_id(), tail.last_seqno());
-        let committed = discard::signed_commit(tail.entries(), &tail.head().key);
-        let members = members_of(&membership);
         Found {
-            log: (self.host).log_summary(
-                identity,
-                last,
-                (seqno, committed),
-                Quorum::of(&membership),
-            ),
-            end: LogEnd::Entry(last, seqno),
-            replicas: replicas_after(members.clone(), tail.entries()),
+            log: (self.host).log_summary(identity, log.last, (log.seqno, log.committed), quorum),
+            end: LogEnd::Entry(log.last, log.seqno),
+            replicas: replicas_after(listed, &log.unapplied),
             members,
             warnings: Vec::new(),
         }
@@ -127,7 +98,7 @@ impl Replica {
     /// The furthest history on this disk and in the archive. Blocks.
     pub(super) fn search(&self, anchor: &Anchor) -> Result<Found, Refusal> {
         let found = furthest(&self.near(), anchor)?;
-        let described = self.describe(&anchor.fingerprint(), &found.tail);
+        let described = self.describe(&anchor.fingerprint(), &Summary::from(&found.tail));
         Ok(Found {
             log: LogSummary {
                 counts: false,
@@ -157,22 +128,6 @@ impl Replica {
         let own: [Arc<dyn FileSource>; 1] = [self.offered()];
         let sources = own.into_iter().chain(self.host.archive_source()).collect();
         Sources { sources }
-    }
-}
-
-fn describe_running(engine: &Engine, report: &mut DiskReport) {
-    let applied = engine.core.applied.borrow().entry;
-    let listed = engine.core.directory.load().replicas().cloned().collect();
-    report.log_summary = Some(engine.log_summary());
-    report.root = engine.last_root();
-    report.members = members_of(&engine.membership());
-    report.replicas = replicas_after(listed, &engine.entries_after(applied));
-}
-
-fn last_root(tail: &Tail) -> Option<Hash> {
-    match tail.entries().rev().find_map(Entry::block) {
-        Some(block) => Some(BlockHeader::peek(&block.signature).ok()?.root),
-        None => Some(tail.head().start.root()),
     }
 }
 

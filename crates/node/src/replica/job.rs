@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
+use kedge_local::Loaded;
 use kedge_protocol::{RecoveryStep, Reply};
 use kedge_restore::Progress;
 use kedge_trust::Fingerprint;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
-
-use crate::engine::Loaded;
 
 /// A recovery's step, which the supervisor runs even if its sender has gone.
 pub struct Order {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_ledger::Error::Storage;
+use kedge_local::{Loaded, Supply};
 use kedge_protocol::Refusal;
 use kedge_restore::{Error, Options, Restored, own_log};
 use kedge_rules::clearance::Clearance;
@@ -22,9 +23,7 @@ use tokio::time::Instant;
 use super::job::SupervisorJob;
 use super::phase::Restoring;
 use super::roll::{self, RollWatch, Rolls};
-use super::supply::Supply;
 use super::{Replica, files, key};
-use crate::engine::Loaded;
 use crate::host::Host;
 
 /// A log that cannot be read for this long is given up, if the others are open without it.
@@ -111,8 +110,9 @@ impl<'a> Loader<'a> {
         peers.sort_by_key(|peer| (Some(peer.key) != donor, peer.key));
         peers.dedup_by_key(|peer| peer.key);
         let supply = Supply {
-            near: replica.host.own_sources(),
+            own: vec![replica.host.setup.disk.clone()],
             archive: replica.host.archive_source(),
+            archive_reader: replica.host.archive_source(),
             peers: peers
                 .iter()
                 .map(|peer| files::of_peer(&replica.host, peer, &job.cancelled))
@@ -130,7 +130,7 @@ impl<'a> Loader<'a> {
                 Some(tail) if donor.is_none() => tail,
                 _ => copy_of_log(&*supply.peers[0], &anchor, own.as_ref())?,
             };
-            let restored = supply.restore(&host, &anchor, &tail, &options)?;
+            let restored = supply.restore(&*host, &anchor, &tail, &options)?;
             let snapshot = restored.snapshot().and_then(|file| describe(file, &host));
             let Restored {
                 executor,

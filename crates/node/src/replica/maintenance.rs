@@ -11,6 +11,7 @@ use kedge_history::{
     AccountIndex, Coverage, History, Holdings, Maintenance, MaintenanceStatus, Pace, Settings,
     Shape, Worker,
 };
+use kedge_local::SealProgress;
 use kedge_protocol::Refusal;
 use kedge_restore::{Sources, own_log, write_sidecars};
 use kedge_rules::history::may_say_open;
@@ -23,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::Replica;
-use crate::engine::{Engine, SealProgress};
+use crate::engine::Engine;
 use peers::Peers;
 
 /// How long an idle worker rests, and how often the peers' answers are taken in.

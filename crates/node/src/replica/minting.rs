@@ -7,7 +7,7 @@ use kedge_protocol::Minted;
 use kedge_protocol::Refusal;
 use kedge_protocol::statements::{Installation, certificate_hash};
 use kedge_protocol::steps::{LogEnd, Mint, NOTED_STEPS};
-use kedge_restore::{EpochPlan, Finished, FirstSegment, Installed};
+use kedge_restore::{EpochPlan, Finished, FirstSegment};
 use kedge_store::Membership;
 use kedge_trust::{
     Anchor, Chain, Completeness, Epoch, Fingerprint, Format, Hash, Lineage, LineageRecords, Link,
@@ -15,7 +15,7 @@ use kedge_trust::{
 };
 
 use super::operators::NewOperators;
-use crate::engine::{Loaded, changes_between};
+use crate::engine::changes_between;
 use crate::host::Host;
 
 /// How many recoveries back a replica that stays behind can answer for.
@@ -215,26 +215,6 @@ fn installation(
         link: opening.head.link.as_ref().map_or(Hash([0; 32]), Link::hash),
         log,
         minter,
-    }
-}
-
-/// What the new identity's first engine starts from.
-pub fn enter(finished: Finished, chain: Chain, opening: &FirstSegment) -> Loaded {
-    let Installed {
-        executor,
-        sealer,
-        chain,
-        first_cut,
-        ..
-    } = finished.enter(chain, opening);
-    Loaded {
-        executor,
-        sealer,
-        chain,
-        cut: first_cut,
-        snapshot: None,
-        report: None,
-        tail: opening.tail(),
     }
 }
 

@@ -9,7 +9,6 @@ mod approvals;
 mod attempt;
 mod calls;
 mod campaign;
-mod chosen_log;
 mod clearing;
 mod disk_report;
 mod files;
@@ -25,14 +24,13 @@ mod minting;
 mod operators;
 mod phase;
 mod planned_stop;
-mod reuse;
 mod roll;
 mod seeding;
 mod shared_archive;
 mod signing;
+mod sources;
 mod steps;
 mod supervisor;
-mod supply;
 mod workers;
 
 use std::collections::BTreeMap;
@@ -41,6 +39,7 @@ use std::sync::{Arc, Weak};
 use arc_swap::{ArcSwap, ArcSwapOption};
 use kedge_api::feed::Served;
 use kedge_books::Member;
+use kedge_local::LocalLedger;
 use kedge_protocol::Refusal;
 use kedge_restore::FirstSegment;
 use kedge_store::{Disk, FileSource};
@@ -90,7 +89,7 @@ pub struct Replica {
     admission: operators::Admission,
     /// The identity that was last fenced, with the plan that came with that fence.
     approval: Mutex<Option<(Fingerprint, kedge_books::Proposal)>>,
-    at_hand: reuse::AtHand,
+    ledger: LocalLedger,
     lasting: Mutex<Lasting>,
     orders: mpsc::Sender<Order>,
     /// What the supervisor is doing.
@@ -121,7 +120,7 @@ impl Replica {
             archive_cache: Mutex::default(),
             admission: Default::default(),
             approval: Mutex::default(),
-            at_hand: Default::default(),
+            ledger: LocalLedger::new(host.setup.disk.clone(), host.clone()),
             lasting: Mutex::default(),
             orders,
             job: Mutex::default(),

@@ -196,7 +196,7 @@ impl Replica {
         job: &SupervisorJob,
         handover: Handover,
     ) -> Result<Option<Ending>, Refusal> {
-        self.at_hand.forget();
+        self.ledger.unload();
         let key = loader.key().await?;
         if self.lasting.lock().certificate.is_none() {
             self.certify(Some(&key));
@@ -205,7 +205,13 @@ impl Replica {
             Some(loaded) => loaded,
             None => loader.load().await?,
         };
-        let engine = Engine::start(self.host.clone(), loaded, Arc::new(key)).await?;
+        let ledger = self.ledger.open(loaded).await?;
+        let started = Engine::start(self.host.clone(), ledger.clone(), Arc::new(key)).await;
+        if started.is_err() {
+            ledger.take_back(None).await;
+            self.ledger.unload();
+        }
+        let engine = started?;
         let running = Arc::new(Running {
             engine: engine.clone(),
             maintenance: MaintenanceHandle::start(self, &engine),
@@ -228,8 +234,8 @@ impl Replica {
             planned_stop::leave(&engine).await;
         }
         running.maintenance.stop().await;
-        if ending.is_none() && job.cancelled.is_cancelled() {
-            self.at_hand.keep_engine(engine.clone());
+        if ending.is_some() || engine.has_diverged() {
+            self.ledger.unload();
         }
         let (served, total) = (
             engine.core.subscriber.served(),

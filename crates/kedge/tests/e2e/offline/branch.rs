@@ -106,7 +106,7 @@ impl Branch {
         };
         self.cuts
             .extend(sealer.feed(&entry, Some(&executor.commit())));
-        self.tail.extend([entry]);
+        self.tail.extend([entry]).unwrap();
         self
     }
 

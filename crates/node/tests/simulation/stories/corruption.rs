@@ -62,7 +62,9 @@ fn a_recovery_that_meets_a_wrong_state_in_memory_goes_on_from_the_files() {
         world.machines[victim]
             .request(|replica| async move { replica.corrupt(DORMANT, -1 << 40).await });
         world.until_acknowledged(3);
-        let report = world.recover(|plan| plan.choices.reuse_from = 0).unwrap();
+        let report = world
+            .recover(|plan| plan.choices.from_files = false)
+            .unwrap();
         // A snapshot that falls before the fence finds the fault first, and the replica rebuilds.
         let was_found = !world.status(victim).alarms.is_empty();
         assert!(was_found || report.path != kedge_restore::Path::Memory);

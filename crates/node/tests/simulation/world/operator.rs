@@ -63,7 +63,7 @@ impl Operator {
             spares: Vec::new(),
             approval: None,
             choices: Choices {
-                reuse_from: [0, u64::MAX][self.random.random_range(0..2)],
+                from_files: [false, true][self.random.random_range(0..2)],
                 ..Choices::default()
             },
             attestation: Attestation::default(),

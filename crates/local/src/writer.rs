@@ -7,32 +7,27 @@ use std::io;
 use std::sync::Arc;
 
 use kedge_protocol::Refusal;
-use kedge_rules::clearance::Candidacy;
-use kedge_store::{Entry, HighWaterMark, Index, Log};
+use kedge_store::{Disk, Entry, HighWaterMark, Index, Log};
 use kedge_tasks::offload;
 use kedge_trust::Fingerprint;
-use openraft::storage::IOFlushed;
 use tokio::sync::{mpsc, oneshot};
 
-use super::types::Types;
-use crate::host::Host;
+use crate::Owner;
 
 pub enum Write {
     Append(Vec<Entry>),
     TruncateAfter(Option<Index>),
-    Vote(Candidacy),
+    /// Writes a note, such as a vote, once all that came before is durable.
+    Note(Box<dyn FnOnce() -> Result<(), Refusal> + Send>),
     /// Nothing, but it is confirmed only after all that came before.
     Flush,
     /// Notes exactly how far the log reaches, and ends the task.
     Close,
 }
 
-enum Waiter {
-    Raft(IOFlushed<Types>),
-    Task(oneshot::Sender<()>),
-}
+type Waiter = Box<dyn FnOnce() + Send>;
 
-/// The queue is bounded by Raft, which has only so many entries in flight.
+/// The queue is bounded by consensus, which has only so many entries in flight.
 #[derive(Clone)]
 pub struct Writer(mpsc::UnboundedSender<(Write, Waiter)>);
 
@@ -41,31 +36,33 @@ fn stopped() -> io::Error {
 }
 
 impl Writer {
-    pub fn spawn(host: Arc<Host>, identity: Fingerprint, log: Log) -> Self {
+    pub(crate) fn spawn(
+        disk: Arc<dyn Disk>,
+        owner: Arc<dyn Owner>,
+        identity: Fingerprint,
+        log: Log,
+    ) -> Self {
         let (sender, queue) = mpsc::unbounded_channel();
-        tokio::spawn(run(
-            Files {
-                host,
-                identity,
-                log,
-            },
-            queue,
-        ));
+        let files = Files {
+            disk,
+            owner,
+            identity,
+            log,
+        };
+        tokio::spawn(run(files, queue));
         Self(sender)
     }
 
-    pub fn append(&self, entries: Vec<Entry>, durable: IOFlushed<Types>) -> io::Result<()> {
-        self.0
-            .send((Write::Append(entries), Waiter::Raft(durable)))
-            .map_err(|_| stopped())
+    /// Calls `durable` once `write` and all before it are, on the thread that synced them.
+    pub fn queue(&self, write: Write, durable: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        let queued = self.0.send((write, Box::new(durable)));
+        queued.map_err(|_| stopped())
     }
 
     /// Returns once `write` and all before it are durable.
     pub async fn write(&self, write: Write) -> io::Result<()> {
         let (done, durable) = oneshot::channel();
-        self.0
-            .send((write, Waiter::Task(done)))
-            .map_err(|_| stopped())?;
+        self.queue(write, || _ = done.send(()))?;
         durable.await.map_err(|_| stopped())
     }
 }
@@ -83,12 +80,12 @@ async fn run(mut files: Files, mut queue: mpsc::UnboundedReceiver<(Write, Waiter
             // Confirming from this thread saves waking one more on the way to a commit.
             let result = files
                 .write(writes)
-                .map(|()| waiters.into_iter().for_each(Waiter::confirm));
+                .map(|()| waiters.into_iter().for_each(|confirm| confirm()));
             (files, result)
         })
         .await;
         if let Err(error) = result {
-            return files.host.fail(error);
+            return files.owner.fail(error);
         }
         if closes.is_some() {
             return;
@@ -96,17 +93,9 @@ async fn run(mut files: Files, mut queue: mpsc::UnboundedReceiver<(Write, Waiter
     }
 }
 
-impl Waiter {
-    fn confirm(self) {
-        match self {
-            Self::Raft(callback) => callback.io_completed(Ok(())),
-            Self::Task(done) => drop(done.send(())),
-        }
-    }
-}
-
 struct Files {
-    host: Arc<Host>,
+    disk: Arc<dyn Disk>,
+    owner: Arc<dyn Owner>,
     identity: Fingerprint,
     log: Log,
 }
@@ -117,11 +106,9 @@ impl Files {
             match write {
                 Write::Append(entries) => self.log.append(&entries)?,
                 Write::TruncateAfter(last) => self.log.truncate_after(last)?,
-                Write::Vote(vote) => {
+                Write::Note(write) => {
                     self.log.sync()?;
-                    self.host
-                        .durable_state
-                        .update(|durable_state| durable_state.vote = Some((self.identity, vote)))?;
+                    write()?;
                 }
                 Write::Flush => {}
                 Write::Close => {
@@ -130,7 +117,7 @@ impl Files {
                         identity: self.identity,
                         seqno: self.log.last_seqno(),
                     };
-                    mark.write(&*self.host.setup.disk)?;
+                    mark.write(&*self.disk)?;
                 }
             }
         }

@@ -9,7 +9,7 @@ use kedge_rules::quorum::Quorum;
 use kedge_store::{Entry, EntryId, Head, Index, Membership, Payload};
 use kedge_trust::{BlockHeader, Fingerprint, Hash, Seqno};
 
-use super::sealed::OwnSegment;
+use crate::OwnSegment;
 
 /// Sealed entries stay in memory until all come to this many bytes, for followers that lag a little.
 const KEPT_BYTES: usize = 96 << 20;
@@ -180,7 +180,7 @@ impl Window {
     }
 
     /// Notes that the entries up to `last` are now in `segment`, and so may leave memory.
-    pub fn seal(&mut self, last: EntryId, seqno: Seqno, segment: OwnSegment) {
+    pub(crate) fn seal(&mut self, last: EntryId, seqno: Seqno, segment: OwnSegment) {
         self.sealed.push((last.index, segment));
         self.sealed_end = Some((last, seqno));
     }

@@ -1,0 +1,256 @@
+//! Brings the ledger to the end that a recovery has chosen, and ends its epoch there.
+//!
+//! The log is the node's own, cut or extended by the few entries that it lacks, or else a whole copy
+//! of another's. The state is the one in memory if that log holds its commit point, whatever its
+//! size, and is restored otherwise. No source of entries is trusted: a false one only costs time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use kedge_protocol::steps::LogEnd;
+use kedge_protocol::{FetchEntries, Refusal};
+use kedge_restore::{Finished, Options, Report, Sources, furthest, verify_blocks};
+use kedge_rules::discard;
+use kedge_store::{Draft, Entry, EntryId, FileSource, Head, Index, Tail};
+use kedge_tasks::offload;
+use kedge_trust::merkle::CompactRange;
+use kedge_trust::{Anchor, Code};
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use crate::ledger::entries_after;
+use crate::open::Books;
+use crate::{LocalLedger, OpenLedger, Supply};
+
+/// Each source of entries is asked this long after the one before it, unless one has answered.
+const HEDGE: Duration = Duration::from_millis(100);
+
+/// A replica, a spare or a mirror that may hold entries which this node lacks.
+#[async_trait]
+pub trait EntrySource: Send + Sync {
+    /// Gives up by itself on a peer that is silent.
+    async fn entries(&self, wanted: FetchEntries) -> Option<Vec<Entry>>;
+}
+
+/// Where an epoch is to end.
+#[derive(Clone)]
+pub struct Goal {
+    pub anchor: Anchor,
+    pub end: LogEnd,
+    /// The name of a node whose log ends there.
+    pub holder: String,
+    /// The best log among the other fenced disks, if there are any.
+    pub shared: Option<EntryId>,
+    /// Restore, although the state in memory would do.
+    pub from_files: bool,
+    pub options: Options,
+}
+
+/// Why an epoch was not ended with one log.
+enum Unended {
+    /// The anchor did not sign that log as it stands, so another may do.
+    FalseLog(Refusal),
+    Failed(Refusal),
+}
+
+impl LocalLedger {
+    /// The verified state at the goal, with the epoch ended. `own` is this node's [log](Self::log),
+    /// or one that it has found. The loan must have been taken back. The log's files stay as they are.
+    pub async fn end_epoch(
+        &self,
+        goal: Goal,
+        own: Option<Tail>,
+        (entry_sources, mut supply): (&[Arc<dyn EntrySource>], Supply),
+    ) -> Result<Finished, Refusal> {
+        let joined = own.zip(goal.end.last());
+        let joined = joined.map(|(own, last)| self.joined_logs(own, last, &goal, entry_sources));
+        let mut joined = joined.unwrap_or_default();
+        while let Some(log) = joined.next().await {
+            let Some(log) = log else { continue };
+            match self.end_with(log, &goal, &supply).await {
+                Ok(finished) => return Ok(finished),
+                Err(Unended::Failed(refusal)) => return Err(refusal),
+                Err(Unended::FalseLog(why)) => self.owner.alarm(format!("{why}; asking others")),
+            }
+        }
+        let (files, wanted) = (supply.clone(), goal.clone());
+        let (log, needs_peer) = offload(move || whole_log(&files, &wanted)).await?;
+        supply.needs_peer = needs_peer;
+        let ended = self.end_with(log, &goal, &supply).await;
+        ended.map_err(|(Unended::Failed(refusal) | Unended::FalseLog(refusal))| refusal)
+    }
+
+    /// Starts on the sealed copy of `own`'s first segment, as far as the goal's log goes.
+    pub fn begin_draft(&self, own: &Tail, end: LogEnd) -> Option<JoinHandle<Option<Draft>>> {
+        let (last, mut first) = (end.last()?, own.segments[0].clone());
+        first.entries.retain(|entry| entry.id <= last);
+        let disk = self.disk.clone();
+        // If it fails, the installation writes the whole copy, and reports what is wrong.
+        let write = move || Draft::write(disk, first.head, first.entries).ok();
+        Some(tokio::spawn(offload(write)))
+    }
+
+    /// `own` made to end at `last`: cut if it reaches so far, and otherwise as each source extends it.
+    ///
+    /// After a crash under load the logs differ by a few entries. Those are all that cross the
+    /// network, where the holder's open segment may be tens of megabytes.
+    fn joined_logs<'a>(
+        &self,
+        mut own: Tail,
+        last: EntryId,
+        goal: &'a Goal,
+        sources: &'a [Arc<dyn EntrySource>],
+    ) -> FuturesUnordered<BoxFuture<'a, Option<Tail>>> {
+        let ending = move |mut log: Tail| {
+            log.truncate_after(last);
+            (log.head().key == goal.anchor.key() && goal.end.is_end_of(&log)).then_some(log)
+        };
+        let logs = FuturesUnordered::<BoxFuture<_>>::new();
+        let cut = ending(own.clone());
+        let delay = u32::from(cut.is_some());
+        if cut.is_some() {
+            logs.push(Box::pin(async { cut }));
+        }
+        // What follows the commit point may be a deposed leader's, so it is asked for again.
+        let applied = (self.loaded(&goal.anchor.fingerprint())).map(|it| it.applied.borrow().entry);
+        match last_committed(&own).max(applied.flatten()) {
+            Some(committed) if Some(committed) > own.head().previous => {
+                own.truncate_after(committed)
+            }
+            _ => own = Tail::new(own.head().clone(), Vec::new()),
+        }
+        // Nothing signs an entry's id, so the source confirms those that were only read from files.
+        let open = &own.segments[own.segments.len() - 1];
+        let wanted = match applied {
+            Some(_) => FetchEntries::beyond(own.last_id(), &[]),
+            None => FetchEntries::beyond(open.head.previous, &open.entries),
+        };
+        let own = Arc::new(own);
+        for (place, source) in (delay..).zip(sources) {
+            let (own, wanted) = (own.clone(), wanted.clone());
+            logs.push(Box::pin(async move {
+                if place > 0 {
+                    sleep(HEDGE * place).await;
+                }
+                let (lacking, mut log) = (source.entries(wanted).await?, Tail::clone(&own));
+                log.extend(lacking).ok()?;
+                ending(log)
+            }));
+        }
+        logs
+    }
+
+    async fn end_with(&self, log: Tail, goal: &Goal, supply: &Supply) -> Result<Finished, Unended> {
+        let loaded = self.loaded(&goal.anchor.fingerprint());
+        if let Some(open) = loaded.filter(|open| open.has_books()) {
+            let rest = rest_of(&open, &log).filter(|_| !goal.from_files);
+            if let Some((rest, own)) = &rest {
+                check_new(&open, &goal.anchor, rest.clone(), *own).await?;
+            }
+            // If they are of no use, they make room for the restore.
+            let books = open.take_books().await;
+            if let Some((books, (rest, _))) = books.zip(rest) {
+                match offload(move || finish(books, &open, &rest)).await {
+                    Ok(finished) => return Ok(finished),
+                    Err(error) => tracing::warn!("{error}; restoring from the files instead"),
+                }
+            }
+        }
+        let (owner, goal, supply) = (self.owner.clone(), goal.clone(), supply.clone());
+        offload(move || {
+            let finished = supply.finish(&*owner, &goal, log.clone());
+            finished.map_err(|refusal| match verify_blocks(&goal.anchor, &log) {
+                Ok(()) => Unended::Failed(refusal),
+                Err(falsehood) => Unended::FalseLog(falsehood.into()),
+            })
+        })
+        .await
+    }
+}
+
+/// The last entry that `log` itself shows to be committed.
+fn last_committed(log: &Tail) -> Option<EntryId> {
+    let commit = discard::signed_commit(log.entries(), &log.head().key);
+    let is_under = |entry: &&Entry| {
+        (entry.block()).is_some_and(|block| block.count > 0 && block.last() <= commit)
+    };
+    log.entries().rfind(is_under).map(|entry| entry.id)
+}
+
+/// The entries of `log` after the commit point of `open`, and how many of them `open` has too.
+/// `None` unless the two are the same log up to that point.
+fn rest_of(open: &OpenLedger, log: &Tail) -> Option<(Vec<Entry>, usize)> {
+    let (own, applied) = (open.tail()?, open.applied.borrow().entry);
+    let mut log = log.clone();
+    log.extend_back(&own);
+    let from = (log.segments.iter()).position(|segment| segment.head == *own.head())?;
+    log.segments.drain(..from);
+    let pairs = own.entries().zip(log.entries());
+    let same = pairs.take_while(|(own, other)| own == other).count() as u64;
+    let committed = Index::after(applied).0 - Index::after(own.head().previous).0;
+    let shared = same.checked_sub(committed)?;
+    Some((entries_after(&log, applied)?, shared as usize))
+}
+
+/// Checks that the anchor signed all of `rest` but the `own` first entries, which are known.
+async fn check_new(
+    open: &OpenLedger,
+    anchor: &Anchor,
+    mut rest: Vec<Entry>,
+    own: usize,
+) -> Result<(), Unended> {
+    let new = rest.split_off(own);
+    if new.is_empty() {
+        return Ok(());
+    }
+    let mut start = (open.machine.read().await.executor.committed().frontier()).clone();
+    let (anchor, head) = (anchor.clone(), open.head.clone());
+    let check = move || {
+        for block in rest.iter().filter_map(Entry::block) {
+            let range = CompactRange::of_leaves(block.first.index(), &block.leaf_hashes());
+            start.append(&range).expect("its own log is in order");
+        }
+        verify_blocks(&anchor, &Tail::new(Head { start, ..head }, new))
+    };
+    (offload(check).await).map_err(|falsehood| Unended::FalseLog(falsehood.into()))
+}
+
+fn finish(
+    books: Books,
+    open: &OpenLedger,
+    rest: &[Entry],
+) -> Result<Finished, kedge_restore::Error> {
+    let chain = kedge_trust::Chain::clone(&open.chain);
+    let report = (books.restored).unwrap_or_else(|| Report::of_memory(&chain, &books.sealer));
+    let state = (books.executor, books.sealer, chain);
+    Finished::after(state, report, &books.backlog, rest.iter())
+}
+
+/// The goal's log from files, and whether it took a peer's. Blocks.
+fn whole_log(supply: &Supply, goal: &Goal) -> Result<(Tail, bool), Refusal> {
+    let Goal { anchor, end, .. } = goal;
+    let find_with = |peer: Option<&Arc<dyn FileSource>>| match *end {
+        LogEnd::Entry(..) => {
+            let mut log = Tail::read(&**peer?, &anchor.fingerprint()).ok()??;
+            log.damage = None;
+            (end.is_end_of(&log) && verify_blocks(anchor, &log).is_ok()).then_some(log)
+        }
+        LogEnd::Signed(..) => {
+            let sources = supply.near().into_iter().chain(peer.cloned()).collect();
+            let found = furthest(&Sources { sources }, anchor).ok()?;
+            (LogEnd::Signed(found.signed.term, found.signed.end.seqno) == *end)
+                .then_some(found.tail)
+        }
+    };
+    let near = find_with(None).map(|log| (log, false));
+    let far = || (supply.peers.iter()).find_map(|peer| Some((find_with(Some(peer))?, true)));
+    near.or_else(far).ok_or_else(|| {
+        let (place, holder) = (supply.keep_on.label(), &goal.holder);
+        let message = format!("the replica on {place} cannot read the log of {holder}");
+        Refusal::new(Code::Interrupted, message)
+    })
+}

@@ -1,0 +1,268 @@
+//! The ledger of one identity, loaded, as consensus borrows it.
+//!
+//! ```text
+//! entries -> window and writer -> segment files
+//!        \-> machine (executes, commits) -> sealer task (seals, snapshots)
+//! ```
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use kedge_books::{Committed, Directory, Executor, State};
+use kedge_protocol::{Checkpoint, Refusal};
+use kedge_restore::{Installed, Report};
+use kedge_store::{Cut, Disk, Entry, EntryId, Head, HighWaterMark, Index, Log, Sealer, Tail};
+use kedge_trust::{Chain, Evidence, Fingerprint, Format, Receipt, Seqno};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedRwLockWriteGuard, RwLock, watch};
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+
+use crate::machine::{self, Machine};
+use crate::sealer_task::{Feed, SealProgress, SealerTask, Surroundings};
+use crate::{Owner, Window, Write, Writer};
+
+/// A verified state, and the node's own log from there on.
+pub struct Loaded {
+    pub executor: Executor,
+    pub sealer: Sealer,
+    pub chain: Chain,
+    pub tail: Tail,
+    /// The cut that the state is at, if the log holds its evidence and it has no snapshot yet.
+    pub cut: Option<Cut>,
+    /// The snapshot that the state came from, and its size.
+    pub snapshot: Option<(Evidence, u64)>,
+    /// How the state was restored, unless a recovery handed it over.
+    pub report: Option<Report>,
+}
+
+impl Loaded {
+    /// The start of the epoch that a recovery has installed, whose log is `opening`.
+    pub fn installed(installed: Installed, opening: Tail) -> Self {
+        Self {
+            executor: installed.executor,
+            sealer: installed.sealer,
+            chain: installed.chain,
+            tail: opening,
+            cut: installed.first_cut,
+            snapshot: None,
+            report: None,
+        }
+    }
+}
+
+/// How far the committed log has been applied.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Applied {
+    pub entry: Option<EntryId>,
+    pub seqno: Seqno,
+    pub format: Format,
+}
+
+pub struct OpenLedger {
+    pub identity: Fingerprint,
+    /// Where the log began when it was opened.
+    pub head: Head,
+    pub chain: Arc<Chain>,
+    /// As of the commit point.
+    pub directory: Arc<ArcSwap<Directory>>,
+    pub applied: watch::Sender<Applied>,
+    pub machine: Arc<RwLock<Machine>>,
+    pub window: Arc<parking_lot::RwLock<Window>>,
+    pub writer: Writer,
+    pub seal_progress: watch::Receiver<SealProgress>,
+    /// Says how the state differs from the one that the ledger records, once it does.
+    pub diverged: watch::Receiver<Option<String>>,
+    feed: Feed,
+    resting: CancellationToken,
+    sealer_task: Mutex<Option<JoinHandle<Option<SealerTask>>>>,
+    /// Set once the loan is taken back, unless a write has failed.
+    stopped_sealer: Mutex<Option<SealerTask>>,
+    restored: Option<Report>,
+    /// Never released, so that a read that is still under way cannot see the emptied machine.
+    emptied: Mutex<Option<OwnedRwLockWriteGuard<Machine>>>,
+}
+
+/// The state at the commit point. It was verified when it was restored, and by every block since.
+pub(crate) struct Books {
+    pub executor: Executor,
+    pub sealer: Sealer,
+    /// The committed entries that the sealer has yet to be fed, with what committing them gave.
+    pub backlog: Vec<(Entry, Option<Committed>)>,
+    /// The restore that the state came from, if nothing has been committed since.
+    pub restored: Option<Report>,
+}
+
+impl OpenLedger {
+    /// Makes all of `tail` durable on `disk`, and gives its writer. Blocks.
+    pub(crate) fn open_log(disk: Arc<dyn Disk>, tail: &Tail) -> Result<Log, Refusal> {
+        let log = Log::open(disk.clone(), tail)?;
+        // The open segments may yet be cut back, so only what is sealed is known for good.
+        let mark = HighWaterMark {
+            identity: tail.head().key.fingerprint(),
+            seqno: tail.head().start.seqno(),
+        };
+        mark.write(&*disk)?;
+        Ok(log)
+    }
+
+    pub(crate) fn start(
+        (disk, owner): (Arc<dyn Disk>, Arc<dyn Owner>),
+        loaded: Loaded,
+        log: Log,
+    ) -> Self {
+        let (head, executor) = (loaded.tail.head().clone(), loaded.executor);
+        let (identity, chain) = (head.key.fingerprint(), Arc::new(loaded.chain));
+        let mut window = Window::new(&head);
+        (loaded.tail.entries()).for_each(|entry| window.push(entry.clone()));
+        let window = Arc::new(parking_lot::RwLock::new(window));
+        let writer = Writer::spawn(disk.clone(), owner.clone(), identity, log);
+        let (resting, (divergence, diverged)) = (CancellationToken::new(), watch::channel(None));
+        let around = Surroundings {
+            disk,
+            owner,
+            identity,
+            chain: chain.clone(),
+            window: window.clone(),
+            writer: writer.clone(),
+            resting: resting.clone(),
+            divergence,
+        };
+        let (task, feed, seal_progress) = SealerTask::new(around, loaded.sealer, loaded.snapshot);
+        Self {
+            directory: Arc::new(ArcSwap::new(executor.committed().directory())),
+            applied: watch::Sender::new(Applied {
+                entry: head.previous,
+                seqno: head.start.seqno(),
+                format: executor.committed().format(),
+            }),
+            machine: Arc::new(RwLock::new(Machine::new(executor, head.previous))),
+            sealer_task: Mutex::new(Some(tokio::spawn(task.run(loaded.cut)))),
+            stopped_sealer: Mutex::default(),
+            restored: loaded.report,
+            emptied: Mutex::default(),
+            identity,
+            head,
+            chain,
+            window,
+            writer,
+            seal_progress,
+            diverged,
+            feed,
+            resting,
+        }
+    }
+
+    /// Commits the next entry, acknowledges its requests, and hands it to the sealer.
+    /// After an error that is no [`kedge_trust::Code::CatchingUp`], the state is wrong.
+    pub async fn commit(self: &Arc<Self>, entry: &Entry) -> Result<(), Refusal> {
+        let taken_back = || Refusal::catching_up("the ledger takes no more entries");
+        let room = self.feed.reserve(entry).await.ok_or_else(taken_back)?;
+        let bytes = |machine: &Machine| match machine.has_executed(entry) {
+            true => 0,
+            false => entry.encoded_len(),
+        };
+        let (this, entry) = (self.clone(), entry.clone());
+        // All under the machine's lock, so that nothing is ever committed and not passed on.
+        let commit = move |machine: &mut Machine| {
+            if this.feed.is_closed() {
+                return Err(taken_back());
+            }
+            let committed = machine.commit(&entry).map_err(|divergence| {
+                let message =
+                    format!("a committed block does not match this replica's state: {divergence}");
+                Refusal::new(kedge_trust::Code::LedgerDamaged, message)
+            })?;
+            let view = machine.executor.committed();
+            this.directory.store(view.directory());
+            this.applied.send_replace(Applied {
+                entry: Some(entry.id),
+                seqno: view.seqno(),
+                format: view.format(),
+            });
+            this.feed.send(entry, committed, room);
+            Ok(())
+        };
+        machine::with(&self.machine, bytes, commit).await
+    }
+
+    /// Publishes the snapshot that waits for this verified receipt: see
+    /// [`SealProgress::unpublished`]. Gives its state, if there are mirrors to seed.
+    pub async fn publish(&self, receipt: Receipt) -> Option<State> {
+        self.feed.publish(receipt).await
+    }
+
+    /// Has the sealer give up what it is writing, ahead of [`Self::take_back`].
+    pub fn rest(&self) {
+        self.resting.cancel();
+    }
+
+    /// Ends the loan, dropping the entries from `refuted` on. Once this returns the log is durable,
+    /// its exact end is noted, and nothing here touches the disk again.
+    pub async fn take_back(&self, refuted: Option<Index>) {
+        self.rest();
+        self.feed.close();
+        let task = self.sealer_task.lock().take();
+        if let Some(task) = task {
+            let stopped = task.await.ok().flatten();
+            *self.stopped_sealer.lock() = stopped;
+        }
+        if let Some(refuted) = refuted {
+            let last = refuted.0.checked_sub(1).map(Index);
+            self.window.write().truncate_after(last);
+            let _ = self.writer.write(Write::TruncateAfter(last)).await;
+        }
+        let _ = self.writer.write(Write::Close).await;
+        self.machine.write().await.roll_back_to(0);
+    }
+
+    /// Whether the loan is over, and the state still here.
+    pub(crate) fn has_books(&self) -> bool {
+        self.stopped_sealer.lock().is_some()
+    }
+
+    pub(crate) async fn take_books(&self) -> Option<Books> {
+        let sealer_task = self.stopped_sealer.lock().take()?;
+        let mut machine = self.machine.clone().write_owned().await;
+        machine.roll_back_to(0);
+        let executor = std::mem::replace(&mut machine.executor, Executor::new(State::empty()));
+        let is_as_restored = machine.committed() == self.head.previous;
+        *self.emptied.lock() = Some(machine);
+        let (sealer, backlog) = sealer_task.into_backlog();
+        Some(Books {
+            executor,
+            sealer,
+            backlog,
+            restored: self.restored.clone().filter(|_| is_as_restored),
+        })
+    }
+
+    /// The entries after `previous`, if the log in memory has that entry or begins right after it.
+    pub fn entries_after(&self, previous: Option<EntryId>) -> Option<Vec<Entry>> {
+        let (window, first) = (self.window.read(), Index::after(previous));
+        let found = previous.and_then(|id| Some(window.get(id.index)?.id));
+        let joins = previous == window.base() || (previous.is_some() && previous == found);
+        (joins && window.evicted(first).is_none())
+            .then(|| window.range(first.0..u64::MAX).cloned().collect())
+    }
+
+    /// The part of the log that is not sealed.
+    pub(crate) fn tail(&self) -> Option<Tail> {
+        let head = self.seal_progress.borrow().open.head().clone();
+        let entries = self.entries_after(head.previous)?;
+        let mut tail = Tail::new(head, Vec::new());
+        tail.extend(entries).ok()?;
+        Some(tail)
+    }
+
+    /// The last seqno that was sealed, signed as committed, or applied.
+    pub fn committed(&self) -> Seqno {
+        let applied = self.applied.borrow().seqno;
+        self.window.read().signed_commit().max(applied)
+    }
+
+    /// The end of the block that holds `seqno`, if that is in memory.
+    pub fn checkpoint_at(&self, seqno: Seqno) -> Option<Checkpoint> {
+        self.window.read().checkpoint_at(seqno)
+    }
+}

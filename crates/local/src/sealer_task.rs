@@ -1,0 +1,412 @@
+//! Follows the committed log off the write path: seals segments, and publishes each snapshot once
+//! the ledger's evidence matches what this replica computed.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kedge_books::{Committed, State};
+use kedge_history::Vetted;
+use kedge_protocol::{Checkpoint, Refusal};
+use kedge_store::snapshot::Staged;
+use kedge_store::{
+    Cut, Disk, Entry, HighWaterMark, Index, InterruptibleDisk, OpenPart, Payload, Sealer,
+    SegmentFile, retire_logs,
+};
+use kedge_tasks::pool::Pool;
+use kedge_trust::{Chain, Evidence, Fingerprint, Hash, Receipt, Seqno, leaf};
+use parking_lot::RwLock;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+use crate::{OwnSegment, Owner, Window, Write, Writer};
+
+/// Applying waits once the sealer task is this many bytes behind: enough to ride out a few seconds of a
+/// slow disk at a million payments a second.
+const BACKLOG_BYTES: u32 = 512 << 20;
+/// Cuts that wait for their evidence or its receipt. An older one goes without a snapshot.
+const WAITING_CUTS: usize = 16;
+/// Waking for every block would cost more than following it, so rounds begin this far apart unless
+/// a reader waits or a round was full.
+const ROUND: Duration = Duration::from_millis(20);
+const ENTRIES_PER_ROUND: usize = 1024;
+
+/// How far the sealer task has come.
+#[derive(Clone)]
+pub struct SealProgress {
+    pub seqno: Seqno,
+    /// Everything after the sealed segments, up to `seqno`.
+    pub open: OpenPart,
+    /// What this replica computed for the cuts that have no evidence yet, oldest first.
+    pub unattested: Vec<Evidence>,
+    /// The evidence of the oldest snapshot that lacks only a receipt, which takes the service key.
+    pub unpublished: Option<Inclusion>,
+    /// The newest snapshot that it published or started from, and its size.
+    pub snapshot: Option<(Evidence, u64)>,
+    /// Learns of each segment before `open` moves past it.
+    pub vetted: Vetted,
+    /// The furthest that any reader has waited for.
+    wanted: watch::Sender<Seqno>,
+}
+
+/// A leaf's place in the committed tree: a receipt, but for its signature.
+#[derive(Clone)]
+pub struct Inclusion {
+    pub tree: Checkpoint,
+    pub leaf: Bytes,
+    pub path: Vec<Hash>,
+}
+
+impl SealProgress {
+    /// Asks the sealer task not to rest before it has reached `seqno`.
+    pub fn hurry_to(&self, seqno: Seqno) {
+        if seqno > self.seqno {
+            self.wanted
+                .send_modify(|wanted| *wanted = seqno.max(*wanted));
+        }
+    }
+}
+
+struct QueuedEntry {
+    entry: Entry,
+    committed: Option<Committed>,
+    _room: OwnedSemaphorePermit,
+}
+
+/// A receipt, and where the state of its snapshot goes.
+type Publication = (Receipt, oneshot::Sender<Option<State>>);
+
+pub struct Feed {
+    entries: mpsc::UnboundedSender<QueuedEntry>,
+    room: Arc<Semaphore>,
+    receipts: mpsc::Sender<Publication>,
+}
+
+impl Feed {
+    /// Waits for room for `entry`; `None` once the feed is closed.
+    pub async fn reserve(&self, entry: &Entry) -> Option<OwnedSemaphorePermit> {
+        let bytes = u32::try_from(entry.encoded_len())
+            .map_or(BACKLOG_BYTES, |bytes| bytes.min(BACKLOG_BYTES));
+        self.room.clone().acquire_many_owned(bytes).await.ok()
+    }
+
+    pub fn send(&self, entry: Entry, committed: Option<Committed>, _room: OwnedSemaphorePermit) {
+        // The task goes only after a failed write, which stops the node.
+        let _ = self.entries.send(QueuedEntry {
+            entry,
+            committed,
+            _room,
+        });
+    }
+
+    pub async fn publish(&self, receipt: Receipt) -> Option<State> {
+        let (done, state) = oneshot::channel();
+        self.receipts.send((receipt, done)).await.ok()?;
+        state.await.ok()?
+    }
+
+    pub fn close(&self) {
+        self.room.close();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.room.is_closed()
+    }
+}
+
+/// A cut whose snapshot is not published yet.
+struct Waiting {
+    evidence: Evidence,
+    /// Where the ledger records the same evidence, once it does.
+    recorded: Option<Inclusion>,
+    /// `None` if the disk had no room for its pieces.
+    staged: Option<Staged>,
+    /// Kept only while there are mirrors to seed.
+    state: Option<State>,
+}
+
+/// The rest of the ledger, as its sealer task sees it.
+pub struct Surroundings {
+    pub disk: Arc<dyn Disk>,
+    pub owner: Arc<dyn Owner>,
+    pub identity: Fingerprint,
+    pub chain: Arc<Chain>,
+    pub window: Arc<RwLock<Window>>,
+    pub writer: Writer,
+    pub resting: CancellationToken,
+    pub divergence: watch::Sender<Option<String>>,
+}
+
+pub struct SealerTask {
+    around: Surroundings,
+    sealer: Sealer,
+    entries: mpsc::UnboundedReceiver<QueuedEntry>,
+    receipts: mpsc::Receiver<Publication>,
+    /// What had been taken from `entries`, and not fed, when it was told to rest.
+    unfed: Vec<QueuedEntry>,
+    waiting: VecDeque<Waiting>,
+    seal_progress: watch::Sender<SealProgress>,
+}
+
+impl SealerTask {
+    pub fn new(
+        around: Surroundings,
+        sealer: Sealer,
+        snapshot: Option<(Evidence, u64)>,
+    ) -> (Self, Feed, watch::Receiver<SealProgress>) {
+        let (entry_sender, entries) = mpsc::unbounded_channel();
+        let (receipt_sender, receipts) = mpsc::channel(1);
+        let open = sealer.open_part().clone();
+        let (seal_progress, watched) = watch::channel(SealProgress {
+            seqno: open.seqno(),
+            open,
+            unattested: Vec::new(),
+            unpublished: None,
+            snapshot,
+            vetted: Vetted::default(),
+            wanted: watch::Sender::default(),
+        });
+        let feed = Feed {
+            entries: entry_sender,
+            room: Arc::new(Semaphore::new(BACKLOG_BYTES as usize)),
+            receipts: receipt_sender,
+        };
+        let task = Self {
+            around,
+            sealer,
+            entries,
+            receipts,
+            unfed: Vec::new(),
+            waiting: VecDeque::new(),
+            seal_progress,
+        };
+        (task, feed, watched)
+    }
+
+    /// Runs until it is told to rest, and gives itself back unless a write failed. `first` is a cut
+    /// to stage before anything else.
+    pub async fn run(mut self, first: Option<Cut>) -> Option<Self> {
+        let resting = self.around.resting.clone();
+        if let Some(cut) = first {
+            (self, ()) = self.blocking(move |task| task.stage(&cut)).await;
+        }
+        let mut wanted = self.seal_progress.borrow().wanted.subscribe();
+        let mut batch = Vec::new();
+        loop {
+            tokio::select! {
+                biased;
+                () = resting.cancelled() => break,
+                Some((receipt, done)) = self.receipts.recv() => {
+                    (self, _) = self.blocking(move |task| done.send(task.publish(&receipt))).await;
+                    continue;
+                }
+                taken = self.entries.recv_many(&mut batch, ENTRIES_PER_ROUND) => if taken == 0 { break },
+            }
+            let next_round = (batch.len() < ENTRIES_PER_ROUND).then(|| Instant::now() + ROUND);
+            // A majority can commit a closing block before this replica has written it.
+            if batch.iter().any(|fed| fed.entry.closes()) {
+                self.around.writer.write(Write::Flush).await.ok()?;
+            }
+            let (fed, result);
+            fed = std::mem::take(&mut batch);
+            (self, result) = self.blocking(move |task| task.follow(fed)).await;
+            if let Err(refusal) = result {
+                self.around.owner.fail(refusal);
+                return None;
+            }
+            if let Some(next_round) = next_round {
+                let reached = self.sealer.open_part().seqno();
+                tokio::select! {
+                    biased;
+                    () = resting.cancelled() => break,
+                    _ = wanted.wait_for(|wanted| *wanted > reached) => {}
+                    () = sleep_until(next_round) => {}
+                }
+            }
+        }
+        Some(self)
+    }
+
+    /// The sealer, and all that was committed but not fed to it. The feed must be closed.
+    pub fn into_backlog(mut self) -> (Sealer, Vec<(Entry, Option<Committed>)>) {
+        let queued = std::iter::from_fn(|| self.entries.try_recv().ok());
+        let backlog = self.unfed.into_iter().chain(queued);
+        let backlog = backlog.map(|queued| (queued.entry, queued.committed));
+        (self.sealer, backlog.collect())
+    }
+
+    async fn blocking<T: Send + 'static>(
+        mut self,
+        work: impl FnOnce(&mut Self) -> T + Send + 'static,
+    ) -> (Self, T) {
+        Pool::Snapshots
+            .run(move || {
+                let result = work(&mut self);
+                (self, result)
+            })
+            .await
+    }
+
+    fn follow(&mut self, batch: Vec<QueuedEntry>) -> Result<(), Refusal> {
+        let mut batch = batch.into_iter();
+        while !self.around.resting.is_cancelled()
+            && let Some(QueuedEntry {
+                entry, committed, ..
+            }) = &batch.next()
+        {
+            let before = self.sealer.state().directory().clone();
+            let cut = self.sealer.feed(entry, committed.as_ref());
+            let (
+                Surroundings {
+                    owner, identity, ..
+                },
+                state,
+            ) = (&self.around, self.sealer.state());
+            if !Arc::ptr_eq(&before, state.directory()) {
+                owner.note_directory(*identity, state.seqno(), state.directory())?;
+            }
+            for leaf in committed.iter().flat_map(Committed::evidence) {
+                let segment = cut.as_ref().map_or(self.sealer.open_part(), Cut::segment);
+                self.compare(Inclusion::of(leaf, segment))?;
+            }
+            if let Some(cut) = cut {
+                self.seal(entry, &cut)?;
+                self.stage(&cut);
+                self.retire_logs(0);
+            }
+            // A leader's entry has committed, so this identity is final. A rerun of the command that
+            // made it may still ask for its parent's log, which therefore stays until the next seal.
+            if entry.payload == Payload::Blank {
+                self.retire_logs(1);
+            }
+        }
+        self.unfed.extend(batch);
+        self.report();
+        write_snapshot(&self.around, |disk| self.sealer.tend(disk));
+        Ok(())
+    }
+
+    /// Clears away the logs of earlier epochs, but for the newest `kept`.
+    fn retire_logs(&self, kept: usize) {
+        let (Surroundings { disk, owner, .. }, links) = (&self.around, self.around.chain.links());
+        let ended = &links[..links.len().saturating_sub(kept)];
+        if let Err(error) = retire_logs(&**disk, ended) {
+            owner.alarm(format!("cannot remove an earlier identity's log: {error}"));
+        }
+    }
+
+    fn seal(&mut self, closing: &Entry, cut: &Cut) -> Result<(), Refusal> {
+        let (disk, seqno) = (&*self.around.disk, cut.evidence.seqno);
+        cut.seal_in_place(disk)?;
+        HighWaterMark {
+            identity: self.around.identity,
+            seqno,
+        }
+        .write(disk)?;
+        let file = SegmentFile {
+            name: cut.name(),
+            length: disk.length(&cut.name().to_string())?,
+        };
+        let segment = OwnSegment::new(file, cut.segment().entries_from(Index(0)));
+        (self.seal_progress.borrow().vetted).add_own(cut.name(), cut.segment().stripes());
+        self.report();
+        // Last, since the window must hold all that follows the open part's head.
+        (self.around.window.write()).seal(closing.id, seqno, segment);
+        Ok(())
+    }
+
+    fn stage(&mut self, cut: &Cut) {
+        let staged = write_snapshot(&self.around, |disk| self.sealer.stage(disk, cut));
+        let state = self.sealer.state();
+        let state = (state.directory().mirrors().len() > 0).then(|| state.clone());
+        self.waiting.push_back(Waiting {
+            evidence: cut.evidence,
+            recorded: None,
+            staged,
+            state,
+        });
+        if self.waiting.len() > WAITING_CUTS {
+            self.waiting.pop_front();
+        }
+    }
+
+    /// Takes committed evidence, and lets its snapshot be published if this node computed the same.
+    fn compare(&mut self, inclusion: Inclusion) -> Result<(), Refusal> {
+        let recorded = Evidence::decode(leaf::body(&inclusion.leaf))?;
+        let is_for = |cut: &&mut Waiting| cut.evidence.seqno == recorded.seqno;
+        match self.waiting.iter_mut().find(is_for) {
+            Some(cut) if cut.evidence == recorded => cut.recorded = Some(inclusion),
+            Some(_) => {
+                let seqno = recorded.seqno;
+                let what = format!("its digests at seqno {seqno} differ from the majority's");
+                self.around.divergence.send_replace(Some(what));
+                self.around.resting.cancel();
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn publish(&mut self, receipt: &Receipt) -> Option<State> {
+        let is_for = |cut: &Waiting| {
+            (cut.recorded.as_ref()).is_some_and(|recorded| recorded.leaf == receipt.leaf())
+        };
+        let cut = self.waiting.remove(self.waiting.iter().position(is_for)?)?;
+        let published = cut.staged.and_then(|staged| {
+            write_snapshot(&self.around, |disk| {
+                self.sealer.publish(disk, staged, receipt)
+            })
+        });
+        if published.is_some() {
+            let snapshot = Some((cut.evidence, self.sealer.snapshot_bytes()));
+            (self.seal_progress).send_modify(|progress| progress.snapshot = snapshot);
+        }
+        self.report();
+        cut.state
+    }
+
+    fn report(&self) {
+        let unattested = self.waiting.iter().filter(|cut| cut.recorded.is_none());
+        self.seal_progress.send_modify(|progress| {
+            progress.open = self.sealer.open_part().clone();
+            progress.seqno = progress.open.seqno();
+            progress.unattested = unattested.map(|cut| cut.evidence).collect();
+            progress.unpublished = self.waiting.iter().find_map(|cut| cut.recorded.clone());
+        });
+    }
+}
+
+impl Inclusion {
+    /// Of a `leaf` that `segment` holds, under the tree at that segment's end.
+    fn of(leaf: Bytes, segment: &OpenPart) -> Self {
+        let seqno = leaf::seqno(&leaf).expect("an executed leaf has a seqno");
+        let (mut nodes, tree) = (segment.nodes_for(seqno), segment.frontier());
+        let path = nodes.inclusion_proof(seqno.index(), tree.size());
+        Self {
+            tree: Checkpoint::of(&tree),
+            path: path.expect("the segment holds the leaf"),
+            leaf,
+        }
+    }
+}
+
+/// A snapshot only saves time. So a failure to write one stops nothing, and the writing gives way
+/// as soon as the task is told to rest: a fence waits for it.
+fn write_snapshot<T>(
+    around: &Surroundings,
+    write: impl FnOnce(&dyn Disk) -> kedge_store::Result<T>,
+) -> Option<T> {
+    let is_resting = || around.resting.is_cancelled();
+    let written = write(&InterruptibleDisk {
+        disk: &*around.disk,
+        is_interrupted: is_resting,
+    });
+    if let Err(error) = &written
+        && !is_resting()
+    {
+        (around.owner).alarm(format!("cannot write a snapshot: {error}"));
+    }
+    written.ok()
+}

@@ -1,0 +1,118 @@
+//! Restoring a log from wherever its files are: the disk, other replicas and the archive.
+
+use std::sync::Arc;
+
+use kedge_protocol::Refusal;
+use kedge_restore::{Error, Finished, Options, Restored, Sources, restore};
+use kedge_rules::discard;
+use kedge_store::{Disk, FileSource, Tail};
+use kedge_trust::{Anchor, Code};
+
+use crate::{Goal, Owner};
+
+/// Where a restore may read.
+#[derive(Clone)]
+pub struct Supply {
+    /// The node's own disk, then any folder that it imports.
+    pub own: Vec<Arc<dyn FileSource>>,
+    pub archive: Option<Arc<dyn FileSource>>,
+    /// The way to read that archive while restoring.
+    pub archive_reader: Option<Arc<dyn FileSource>>,
+    /// Other nodes, the most useful first.
+    pub peers: Vec<Arc<dyn FileSource>>,
+    /// Whether the first peer is asked before the archive.
+    pub needs_peer: bool,
+    /// Where what was read from them is kept.
+    pub keep_on: Arc<dyn Disk>,
+}
+
+impl Supply {
+    /// The sources that stay within reach whatever becomes of the peers.
+    pub(crate) fn near(&self) -> Vec<Arc<dyn FileSource>> {
+        self.own.iter().chain(&self.archive).cloned().collect()
+    }
+
+    /// Restores the state at the start of `tail`, and leaves on the disk what it takes to do so
+    /// again. Blocks.
+    pub fn restore(
+        &self,
+        owner: &dyn Owner,
+        anchor: &Anchor,
+        tail: &Tail,
+        options: &Options,
+    ) -> Result<Restored, Refusal> {
+        // A source is asked only when those before it fail, so those known to answer come first.
+        let (own, archive) = (self.own.iter(), &self.archive);
+        let (needed, others) =
+            (self.peers).split_at(usize::from(self.needs_peer).min(self.peers.len()));
+        let sources = own
+            .chain(needed)
+            .chain(&self.archive_reader)
+            .chain(others)
+            .cloned()
+            .collect();
+        let restored = restore(&Sources { sources }, anchor, tail, options)?;
+        owner.check_descent(&restored.chain)?;
+        restored.keep_segments(&*self.keep_on, archive.as_slice())?;
+        // An imported folder stays where it is, and the opening's snapshot is written within seconds.
+        // Until then the archive alone would do, by a full replay, so payments need not wait for a copy.
+        let ends_in_a_cut = tail.last_seqno() > tail.head().start.seqno();
+        let lasting = match archive.is_some() && ends_in_a_cut {
+            true => self.near(),
+            false => Vec::from_iter(archive.clone()),
+        };
+        restored.keep_snapshot(&*self.keep_on, &lasting)?;
+        Ok(restored)
+    }
+
+    /// Restores the state at the end of the chosen log, for a recovery. Blocks.
+    ///
+    /// The replica with the best log may be the only one to have sealed a segment. If that copy is
+    /// bad, the others still hold its entries in their open segments.
+    pub(crate) fn finish(
+        &self,
+        owner: &dyn Owner,
+        goal: &Goal,
+        mut tail: Tail,
+    ) -> Result<Finished, Refusal> {
+        let (anchor, options, holder) = (&goal.anchor, &goal.options, &goal.holder);
+        let restored = match self.restore(owner, anchor, &tail, options) {
+            Err(error) if error.is(Code::LedgerDamaged) && self.extend_back(&mut tail, anchor) => {
+                self.restore(owner, anchor, &tail, options)?
+            }
+            restored => restored?,
+        };
+        match restored.finish(&tail) {
+            Err(error @ Error::Diverged { seqno, .. }) => {
+                let Some(last) = goal.shared.and_then(|shared| {
+                    discard::before_false_block(tail.head().previous, tail.entries(), seqno, shared)
+                }) else {
+                    let message = format!(
+                        "{error}. If several replicas log this, {holder} made a false block that \
+                         nobody acknowledged: move its data directory aside, start it, and recover \
+                         again"
+                    );
+                    return Err(Refusal::new(error.code(), message));
+                };
+                owner.alarm(format!(
+                    "{holder} made a false block, which nobody acknowledged; it is dropped: {error}"
+                ));
+                tail.truncate_after(last);
+                let shortened = Goal {
+                    shared: None,
+                    ..goal.clone()
+                };
+                self.finish(owner, &shortened, tail)
+            }
+            finished => Ok(finished?),
+        }
+    }
+
+    fn extend_back(&self, tail: &mut Tail, anchor: &Anchor) -> bool {
+        let read =
+            |source: &Arc<dyn FileSource>| Tail::read(&**source, &anchor.fingerprint()).ok()?;
+        // Never the archive: no signature covers a log's membership entries.
+        let others = self.own.iter().take(1).chain(&self.peers).filter_map(read);
+        others.filter(|other| tail.extend_back(other)).count() > 0
+    }
+}
