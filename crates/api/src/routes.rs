@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use kedge_trust::Code;
-use kedge_wire::ProblemBody;
+use kedge_wire::{POLICY_HEADER, ProblemBody};
 use utoipa::openapi::security::{SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder, Schema};
 use utoipa::{Modify, OpenApi};
@@ -65,13 +65,16 @@ async fn check_and_time(
     static PARAMETERS: LazyLock<Described> = LazyLock::new(|| Described::of(openapi()));
     let (started, route) = (Instant::now(), route.as_str());
     let check = |query| PARAMETERS.check(request.method(), route, query);
-    let response = match request.uri().query().map_or(Ok(()), check) {
+    let mut response = match request.uri().query().map_or(Ok(()), check) {
         Ok(()) => next.run(request).await,
         Err(error) => {
             body::discard(request).await;
             error.into_response()
         }
     };
+    if let Some(version) = api.service.policy_version() {
+        response.headers_mut().insert(POLICY_HEADER, version.into());
+    }
     api.metrics
         .observe(route, response.status(), started.elapsed());
     response

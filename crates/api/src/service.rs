@@ -55,6 +55,11 @@ pub trait Service: Send + Sync + 'static {
     /// It may lag, and the caller verifies all of it.
     fn lineage(&self, from: Option<Fingerprint>) -> Result<Lineage, Refusal>;
 
+    /// The version of the newest policy in that lineage, if there is one.
+    fn policy_version(&self) -> Option<u64> {
+        None
+    }
+
     /// Applies a request. `Ok` is the acknowledgement. After `outcome_unknown` it may have been
     /// applied; after any other refusal it never will be. The leader refuses with `unknown_key`
     /// if its directory no longer lists `key`, the caller's.

@@ -5,7 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use kedge_trust::{Approval, Fingerprint, Hash, RecoveryPlan, Signature, Signed, Statement};
+use kedge_trust::{
+    Approval, BanksFollow, Fingerprint, Hash, RecoveryPlan, Signature, Signed, Statement,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{Change, Directory, Principal};
@@ -39,6 +41,7 @@ impl Policy {
                 self.version = self.version.saturating_add(1);
                 self.last = Some(approval.statement.plan);
             }
+            Change::Reopened => self.version = self.version.saturating_add(1),
             _ => {}
         }
     }
@@ -127,12 +130,39 @@ impl Directory {
         self.keys_of(&Principal::Operator).collect()
     }
 
-    /// Whether one operator could spend as a bank, or take over the service, by this change.
+    /// Whether banks follow a recovery that enough operators have approved.
+    pub fn follows_approved(&self) -> bool {
+        self.banks_follow() == BanksFollow::Approved
+    }
+
+    /// The policy that the replicas of `identity` are to sign, unless it is their last already.
+    /// There is none while banks follow only lossless recoveries, but for the one that says so.
+    pub fn due_policy(&self, identity: Fingerprint) -> Option<kedge_trust::Policy> {
+        let last = self.lineage().policy_of(&identity);
+        let was_approved = last.is_some_and(|last| last.banks_follow == BanksFollow::Approved);
+        let roster = (self.lineage().last_roster()).filter(|roster| {
+            roster.identity == identity && (was_approved || self.follows_approved())
+        })?;
+        let due = kedge_trust::Policy {
+            identity,
+            version: self.policy().version,
+            roster: roster.hash(),
+            banks_follow: self.banks_follow(),
+            operators: self.operators(),
+            needed: self.policy().needed,
+            spares: self.spares().map(Into::into).collect(),
+        };
+        (last != Some(&due)).then_some(due)
+    }
+
+    /// Whether one operator could spend as a bank, read every payment, or take over the service, by this change.
     fn guards(&self, change: &Change) -> bool {
         match change {
             Change::RevokeKey { key } => self.principal(key) != Some(Principal::Auditor),
             Change::AddBank { .. }
             | Change::AddOperator { .. }
+            | Change::AddAuditor { .. }
+            | Change::AddMirror(_)
             | Change::AddReplica(_)
             | Change::RemoveReplica { .. }
             | Change::AddSpare(_)
@@ -142,13 +172,15 @@ impl Directory {
             | Change::BanksFollow(_)
             | Change::OperatorsNeeded(_)
             | Change::Approved(_) => true,
-            Change::AddMirror(_)
-            | Change::RemoveMirror { .. }
+            Change::RemoveMirror { .. }
             | Change::SnapshotEvery(_)
-            | Change::AddAuditor { .. }
             | Change::AcknowledgeLoss { .. }
             | Change::Roster(_)
-            | Change::Succession(_) => false,
+            | Change::Succession(_)
+            | Change::Policy(_)
+            | Change::Plan(_)
+            | Change::Opened(_)
+            | Change::Reopened => false,
         }
     }
 
@@ -192,8 +224,12 @@ impl Directory {
 
 /// Why an approval of the directory's version `approved` is no good at version `now`.
 pub fn outdated(approved: u64, now: u64) -> String {
+    let why = match approved < now {
+        true => "it has been used, or another plan was carried out or the service reopened since",
+        false => "no plan is made for a version that has not come",
+    };
     format!(
-        "the approval is for version {approved} of the directory, which is now at {now}: it has been \
-         used, or another plan was carried out since. Make a new plan"
+        "the approval is for version {approved} of the directory, which is now at {now}: {why}. Make \
+         a new plan"
     )
 }

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kedge_trust::{
-    Approval, BanksFollow, Epoch, Fingerprint, Format, LineageRecords, Roster, RosterEntry, Signed,
-    Succession,
+    Approval, ApprovalRecords, ApprovedPlan, BanksFollow, Epoch, Fingerprint, Format,
+    LineageRecords, Opened, Roster, RosterEntry, Signed, Succession,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -143,12 +143,31 @@ pub enum Change {
     /// `lossless` or `approved`.
     #[schema(value_type = String)]
     BanksFollow(BanksFollow),
+    /// The operators, as banks pin them. Only the service itself records this and the next three.
+    #[schema(value_type = Object)]
+    Policy(Box<Signed<kedge_trust::Policy>>),
+    /// The approved plan of the recovery whose opening it is in.
+    #[schema(value_type = Object)]
+    Plan(Box<ApprovedPlan>),
+    /// The word of that plan's replicas on which identity opened.
+    #[schema(value_type = Object)]
+    Opened(Box<Signed<Opened>>),
+    /// The service has reopened by a roll call, so every approval so far has lapsed.
+    Reopened,
 }
 
 impl Change {
     /// Whether only the service itself may ask for it.
     pub fn is_lineage(&self) -> bool {
-        matches!(self, Self::Roster(_) | Self::Succession(_))
+        matches!(
+            self,
+            Self::Roster(_)
+                | Self::Succession(_)
+                | Self::Policy(_)
+                | Self::Plan(_)
+                | Self::Opened(_)
+                | Self::Reopened
+        )
     }
 
     /// Whether it can let other nodes acknowledge a payment than could before.
@@ -172,6 +191,7 @@ impl Change {
             Self::OperatorsNeeded(_) | Self::Approved(_) => Format::V2,
             Self::AddSpare(_) | Self::RemoveSpare { .. } | Self::Site { .. } => Format::V3,
             Self::SitesNeeded(_) | Self::BanksFollow(_) => Format::V3,
+            Self::Policy(_) | Self::Plan(_) | Self::Opened(_) | Self::Reopened => Format::V3,
             _ => Format::V1,
         }
     }
@@ -214,6 +234,7 @@ enum Section {
     Lineage(LineageRecords),
     Policy(Policy),
     Placement(Placement),
+    Approvals(ApprovalRecords),
 }
 
 impl Default for Directory {
@@ -316,6 +337,9 @@ impl Directory {
         if self.placement != Placement::default() {
             sections.push(Section::Placement(self.placement.clone()));
         }
+        if self.lineage.approvals != ApprovalRecords::default() {
+            sections.push(Section::Approvals(self.lineage.approvals.clone()));
+        }
         if sections.is_empty() && self.additions == Additions::default() {
             return Vec::new();
         }
@@ -338,6 +362,9 @@ impl Directory {
                 Section::Lineage(records) => directory.lineage = Arc::new(records),
                 Section::Policy(policy) => directory.policy = policy,
                 Section::Placement(placement) => directory.placement = placement,
+                Section::Approvals(records) => {
+                    Arc::make_mut(&mut directory.lineage).approvals = records
+                }
             }
         }
         (directory.encode_additions() == rest)
@@ -356,7 +383,9 @@ impl Directory {
                 Some(_) => Ok(self.additions.acknowledged.insert((bank.clone(), *epoch))),
                 None => Err(format!("there is no bank {bank:?}")),
             },
-            Change::Roster(_) | Change::Succession(_) | Change::Approved(_) if !change.fits() => {
+            _ if (change.is_lineage() || matches!(change, Change::Approved(_)))
+                && !change.fits() =>
+            {
                 Err(format!("a change takes at most {MAX_CHANGE_BYTES} bytes"))
             }
             Change::OperatorsNeeded(needed)
@@ -367,13 +396,16 @@ impl Directory {
                     self.operators().len()
                 ))
             }
-            Change::OperatorsNeeded(_) | Change::Approved(_) => {
+            Change::OperatorsNeeded(_) | Change::Approved(_) | Change::Reopened => {
                 let before = self.policy;
                 self.policy.follow(change);
                 Ok(self.policy != before)
             }
             Change::Roster(roster) => Arc::make_mut(&mut self.lineage).add_roster(roster),
             Change::Succession(signed) => Arc::make_mut(&mut self.lineage).add_succession(signed),
+            Change::Policy(policy) => Arc::make_mut(&mut self.lineage).add_policy(policy),
+            Change::Plan(approved) => Ok(Arc::make_mut(&mut self.lineage).add_plan(approved)),
+            Change::Opened(opened) => Arc::make_mut(&mut self.lineage).add_opened(opened),
             Change::AddReplica(member) => {
                 self.grant_node(member, Principal::Replica(member.name.clone()))?;
                 Ok(insert(&mut self.replicas, member))

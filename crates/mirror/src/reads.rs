@@ -214,6 +214,11 @@ impl Service for Mirror {
         }
     }
 
+    fn policy_version(&self) -> Option<u64> {
+        let directory = self.books.applied()?.directory;
+        (directory.lineage().policies().last()).map(|last| last.statement.version)
+    }
+
     async fn submit(
         &self,
         _key: Fingerprint,

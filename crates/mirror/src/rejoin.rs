@@ -207,6 +207,10 @@ impl Service for MirrorNode {
         self.mirror.load().lineage(from)
     }
 
+    fn policy_version(&self) -> Option<u64> {
+        self.mirror.load().policy_version()
+    }
+
     async fn submit(&self, key: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {
         self.mirror.load_full().submit(key, request).await
     }

@@ -29,6 +29,8 @@ requests! {
         Evidence(OwnEvidence) -> Option<Evidence>,
         SignRoster(SignRoster) -> Signature,
         Dismiss(Dismiss) -> (),
+        SignPolicy(SignPolicy) -> Signature,
+        SignOpened(SignOpened) -> Signature,
     }
 }
 
@@ -112,6 +114,14 @@ pub struct Dismiss(pub Vec<Signed<Roster>>);
 /// Asks the replica to sign the next roster with its own key.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SignRoster(pub Roster);
+
+/// Asks the replica to sign the policy that its committed directory calls for.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SignPolicy(pub kedge_trust::Policy);
+
+/// Asks for the replica's word that this identity has opened. It is answered once it has.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SignOpened(pub kedge_trust::Opened);
 
 /// Asks what the replica itself computed for the cut at this seqno.
 #[derive(Debug, Serialize, Deserialize)]

@@ -39,7 +39,7 @@ impl Seen {
         }
         let check = |proposal: &Proposal| {
             if proposal.identity == plan.anchor.fingerprint() {
-                approvals::check_version(proposal, Subject::Same, &policy)?;
+                approvals::check_version(proposal, Subject::Same, (&policy, false))?;
             }
             // Only the replicas know who the operators are.
             let approval = proposal.approval();

@@ -40,13 +40,53 @@ pub fn approved<'a>(
     Ok(plan)
 }
 
-/// Refuses at the fence a plan that was approved and then left lying while the directory changed.
-/// A replica that lags knows an earlier version, and a new machine none, so neither can object.
-pub fn check_version(proposal: &Proposal, subject: Subject, policy: &Policy) -> Result<(), String> {
-    match subject == Subject::Same && proposal.version < policy.version {
+/// Refuses a plan for another version than the directory's. `policy` `is_current` if it is a
+/// confirmed one, or the recovered ledger's. Otherwise it may lag, and objects only to an older plan.
+///
+/// One operator has a plan approved for a version far ahead. A replica is removed, as it was stolen.
+/// The plan has not lapsed, names that replica, and gives it the new key.
+pub fn check_version(
+    proposal: &Proposal,
+    subject: Subject,
+    (policy, is_current): (&Policy, bool),
+) -> Result<(), String> {
+    let differs =
+        proposal.version < policy.version || is_current && proposal.version > policy.version;
+    match subject == Subject::Same && differs {
         true => Err(outdated(proposal.version, policy.version)),
         false => Ok(()),
     }
+}
+
+/// How `identity` stands to the one that an approval has `named`, as a replica sees it at the fence.
+///
+/// A replica is fenced, and misses the opening. One operator sends it the used approval again, for
+/// the successor. It would be shut out of that one too, so it asks whether any peer `saw_open`.
+pub fn subject(
+    named: Fingerprint,
+    identity: Fingerprint,
+    is_fenced: bool,
+    saw_open: bool,
+) -> Subject {
+    match named == identity {
+        true => Subject::Same,
+        false if is_fenced && !saw_open => Subject::UnopenedSuccessor,
+        false => Subject::Other,
+    }
+}
+
+/// Whether a machine that has `chosen` so for a plan may go on with `identity` under the same plan.
+/// A rerun descends from the identities that it left unopened.
+pub fn may_choose<I: PartialEq>(chosen: Option<I>, identity: I, ancestors: &[I]) -> bool {
+    chosen.is_none_or(|chosen| chosen == identity || ancestors.contains(&chosen))
+}
+
+/// Whether a replica says that `identity` has opened, under the plan for which it has `chosen`.
+///
+/// Five machines store an identity, and the command dies. Its rerun opens another. If storing were
+/// enough, a bank could be led to the first, which never takes a payment.
+pub fn may_say_opened<I: PartialEq>(chosen: Option<I>, identity: I, is_cleared: bool) -> bool {
+    is_cleared && chosen == Some(identity)
 }
 
 /// Whether a successor on `replicas` is the one that `plan` allows.

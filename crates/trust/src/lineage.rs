@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Anchor, ApprovedPlan, BanksFollow, Chain, Epoch, Fingerprint, Halt, Link, Opened, Policy,
-    Roster, Signed, Statement, Succession,
+    Anchor, ApprovedPlan, Chain, Epoch, Fingerprint, Halt, Link, Opened, Policy, Roster, Signed,
+    Statement, Succession,
 };
 
 /// The reply to `GET /v1/succession`. Each list is oldest first.
@@ -63,6 +63,12 @@ impl Lineage {
         (self.successions.iter()).find(|one| one.statement.link == *link)
     }
 
+    /// The last policy of `identity`.
+    pub fn policy_of(&self, identity: &Fingerprint) -> Option<&Policy> {
+        let mut policies = self.policies.iter().map(|one| &one.statement);
+        policies.rfind(|policy| policy.identity == *identity)
+    }
+
     /// The word of `approved`'s replicas on what opened under it.
     pub fn opened_under(&self, approved: &ApprovedPlan) -> Option<&Signed<Opened>> {
         let approval = approved.approval.statement.hash();
@@ -82,15 +88,55 @@ impl Lineage {
 
     /// Whether the last identity has nobody's word yet, and a plan under which it may get one.
     pub fn awaits_opened(&self) -> bool {
-        let is_unsigned = |link| self.succession_by(link).is_none();
-        let is_awaited = |approved: &ApprovedPlan| {
-            let is_followed = |policy: &Signed<Policy>| {
-                policy.statement.identity == approved.approval.statement.identity
-                    && policy.statement.banks_follow == BanksFollow::Approved
-            };
-            self.opened_under(approved).is_none() && self.policies.iter().any(is_followed)
-        };
-        self.links.iter().any(is_unsigned) && self.plans.last().is_some_and(is_awaited)
+        self.links
+            .iter()
+            .any(|link| self.succession_by(link).is_none())
+            && (self.plans.last()).is_some_and(|last| self.opened_under(last).is_none())
+    }
+
+    /// Whether it has the word of the old replicas or the new on its last step.
+    pub fn is_vouched_for(&self) -> bool {
+        (self.links.last()).is_some_and(|link| self.succession_by(link).is_some())
+            || (self.opened.iter()).any(|one| one.statement.certificate == self.certificate)
+    }
+
+    /// Adds what `other`, which leads to the same identity, has beyond this. Nothing is verified.
+    pub fn supplement(&mut self, other: &Self) {
+        fn add<T: Clone, K: Ord>(own: &mut Vec<T>, others: &[T], key: impl Fn(&T) -> K) {
+            // Only the last steps are ever missing.
+            let known = BTreeSet::from_iter(own.iter().rev().take(others.len() + 1).map(&key));
+            own.extend(
+                others
+                    .iter()
+                    .filter(|one| !known.contains(&key(one)))
+                    .cloned(),
+            );
+        }
+        let own = self
+            .links
+            .first()
+            .map(|link| link.claims().previous.fingerprint());
+        let own = own.or(Anchor::from_pem(self.certificate.as_bytes())
+            .ok()
+            .map(|own| own.fingerprint()));
+        let part = own.and_then(|first| other.since(first));
+        let other = part.as_ref().unwrap_or(other);
+        let newest = self.rosters.last().map(|last| last.statement.version);
+        let later = |roster: &&Signed<Roster>| Some(roster.statement.version) > newest;
+        self.rosters
+            .extend(other.rosters.iter().filter(later).cloned());
+        add(&mut self.successions, &other.successions, |one| {
+            one.statement.link.hash()
+        });
+        add(&mut self.policies, &other.policies, |one| {
+            one.statement.identity
+        });
+        add(&mut self.plans, &other.plans, |one| {
+            one.approval.statement.hash()
+        });
+        add(&mut self.opened, &other.opened, |one| {
+            one.statement.approval
+        });
     }
 
     /// The part from the identity `from` on, if that is in it.

@@ -180,7 +180,7 @@ impl LineageRecords {
         for succession in &lineage.successions {
             let _unfit = self.add_succession(succession);
         }
-        if let Some(opened) = lineage.opened.last() {
+        for opened in &lineage.opened {
             let _unfit = self.add_opened(opened);
         }
     }

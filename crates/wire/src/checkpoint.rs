@@ -11,6 +11,9 @@ pub const CHECKPOINT_HEADER: &str = "kedge-checkpoint";
 /// The header in which a mirror gives that checkpoint under the service's signature, in base64.
 pub const SIGNED_CHECKPOINT_HEADER: &str = "kedge-signed-checkpoint";
 
+/// The header that gives the version of the newest policy, for callers to pin.
+pub const POLICY_HEADER: &str = "kedge-policy";
+
 pub fn checkpoint_to_header(Checkpoint { seqno, root }: Checkpoint) -> String {
     format!("{seqno}:{root}")
 }

@@ -7,13 +7,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use kedge_books::{Change, Member, Reply, Request};
 use kedge_protocol::Refusal;
-use kedge_protocol::{Dismiss, Request as _, SignRoster};
+use kedge_protocol::{self as protocol, Dismiss, Request as _, ServiceCall, SignRoster};
 use kedge_rules::clearance::Clearance;
 use kedge_rules::succession;
 use kedge_store::{Entry, Payload};
 use kedge_tasks::gather;
 use kedge_trust::{Anchor, Format, LineageRecords, Roster, RosterEntry, Signature, Signed};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Engine;
 
@@ -25,13 +25,16 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The changes that take the records from `known` to `all`.
 pub fn changes_between(known: &LineageRecords, all: &LineageRecords) -> Vec<Change> {
-    let rosters = all.rosters()[known.rosters().len()..].iter().cloned();
-    let successions = all.successions()[known.successions().len()..]
-        .iter()
-        .cloned();
-    let rosters = rosters.map(|roster| Change::Roster(roster.into()));
-    let successions = successions.map(|signed| Change::Succession(signed.into()));
-    rosters.chain(successions).filter(Change::fits).collect()
+    fn later<'a, T: Clone>(known: &[T], all: &'a [T]) -> impl Iterator<Item = Box<T>> + use<'a, T> {
+        all[known.len()..].iter().cloned().map(Box::new)
+    }
+    // A word on what opened is of the last plan so far, so it comes before the next.
+    (later(known.rosters(), all.rosters()).map(Change::Roster))
+        .chain(later(known.successions(), all.successions()).map(Change::Succession))
+        .chain(later(known.opened(), all.opened()).map(Change::Opened))
+        .chain(later(known.plans(), all.plans()).map(Change::Plan))
+        .filter(Change::fits)
+        .collect()
 }
 
 /// Has the ledger record whatever this replica has noted and the ledger lacks.
@@ -48,7 +51,13 @@ pub async fn run(engine: Arc<Engine>) {
             let own = engine.core.host.setup.key;
             let _tried_again = engine.submit(own, Request::Changes(changes)).await;
         }
-        sleep(INTERVAL).await;
+        let noted = async {
+            engine.lineage_noted.notified().await;
+            if !engine.is_leading() {
+                sleep(INTERVAL).await;
+            }
+        };
+        let _either_way = timeout(INTERVAL, noted).await;
     }
 }
 
@@ -82,7 +91,17 @@ impl Engine {
         let noted = durable_state.lineages.get(&core.identity)?;
         let anchor = Anchor::from_pem(noted.certificate.as_bytes()).ok()?;
         let directory = core.directory.load();
-        let mut all = directory.lineage().clone();
+        let known = directory.lineage();
+        let is_recorded = known.unopened_plan().is_none()
+            && known
+                .last_roster()
+                .is_some_and(|last| last.identity == core.identity)
+            && (noted.successions.iter())
+                .all(|one| known.succession_by(&one.statement.link).is_some());
+        if is_recorded {
+            return None;
+        }
+        let mut all = known.clone();
         all.complete(&anchor, noted);
         may_record.then(|| changes_between(directory.lineage(), &all))
     }
@@ -157,33 +176,48 @@ impl Engine {
 
     /// Has a majority of `current` sign `next`, and commits it. Says whether that worked.
     pub(super) async fn change_roster(&self, current: &Roster, next: Roster) -> bool {
-        let (host, call) = (&self.core.host, SignRoster(next.clone()));
-        let call = &call.under(self.core.identity);
+        let own = self.sign_roster(&next);
+        let Some(signatures) = self
+            .ask_majority(current, SignRoster(next.clone()), own)
+            .await
+        else {
+            return false;
+        };
+        let signed = Signed {
+            statement: next,
+            signatures,
+        };
+        self.record(Change::Roster(signed.into())).await
+    }
+
+    /// The signatures of a majority of `roster`, given this replica's `own` answer to `request`.
+    pub(super) async fn ask_majority(
+        &self,
+        roster: &Roster,
+        request: impl protocol::Request<Family = ServiceCall, Reply = Signature>,
+        own: Result<Signature, Refusal>,
+    ) -> Option<Vec<Signature>> {
+        let (host, call) = (&self.core.host, &request.under(self.core.identity));
         let members = self.membership().members.into_values();
-        let signers = members.filter(|member| current.keys().contains(&member.key));
+        let signers = members.filter(|member| roster.keys().contains(&member.key));
         let ask = async |member: Member| {
             let connection = host.connection(&member);
             let signature = match member.key == host.setup.key {
-                true => self.sign_roster(&next),
+                true => own.clone(),
                 false => connection.ask(call, CALL_TIMEOUT).await,
             };
             (connection.id(), signature)
         };
-        let needed = kedge_trust::majority(current.replicas.len());
+        let needed = kedge_trust::majority(roster.replicas.len());
         let is_enough = |got: &BTreeMap<_, Signature>| got.len() >= needed;
         let asked = Vec::from_iter(signers.map(ask));
         let got = gather(asked, is_enough, Duration::ZERO).await.answers;
-        if !is_enough(&got) {
-            return false;
-        }
-        let signed = Signed {
-            statement: next,
-            signatures: got.into_values().collect(),
-        };
-        let request = Request::Changes(vec![Change::Roster(signed.into())]);
-        matches!(
-            self.propose(None, request).await.map(|done| done.reply),
-            Ok(Reply::Changes(Ok(())))
-        )
+        is_enough(&got).then(|| got.into_values().collect())
+    }
+
+    /// Commits a change of the service's own, as the leader. Says whether that worked.
+    pub(super) async fn record(&self, change: Change) -> bool {
+        let recorded = self.sequence(None, Request::Changes(vec![change])).await;
+        matches!(recorded.map(|done| done.reply), Ok(Reply::Changes(Ok(()))))
     }
 }

@@ -18,8 +18,10 @@ mod lineage;
 mod listing;
 mod log;
 mod members;
+mod opened;
 mod outbound;
 mod pace;
+mod policy;
 mod receipts;
 mod requests;
 mod sealed;
@@ -162,6 +164,9 @@ pub struct Engine {
     proposals: mpsc::Sender<sequencer::Proposal>,
     /// Tells the sequencer that a request is waiting which is worth a block by itself.
     bulk_proposed: Notify,
+    /// The replica has noted something of the lineage that the ledger lacks.
+    lineage_noted: Notify,
+    policy: policy::PolicyWork,
     forwarded: mpsc::Sender<forward::Forwarded>,
     pace: Mutex<pace::Pace>,
     commit_points: Batched<EntryId>,

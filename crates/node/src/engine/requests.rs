@@ -83,10 +83,21 @@ impl Engine {
                 sleep(wait).await;
             }
         }
-        Ok(self
-            .enqueue(|responder| Proposal::Request(key, request, responder))
-            .await?
-            .0)
+        let is_change = matches!(request, Request::Changes(_));
+        let acknowledgement = self.sequence(key, request).await?;
+        if is_change {
+            self.commit_policy().await?;
+        }
+        Ok(acknowledgement)
+    }
+
+    pub(super) async fn sequence(
+        &self,
+        key: Option<Fingerprint>,
+        request: Request,
+    ) -> Result<Acknowledgement, Refusal> {
+        let proposal = |responder| Proposal::Request(key, request, responder);
+        Ok(self.enqueue(proposal).await?.0)
     }
 
     /// Commits an entry that is made after this call.

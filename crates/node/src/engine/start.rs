@@ -109,6 +109,8 @@ impl Engine {
                 promised_at: None.into(),
                 proposals,
                 bulk_proposed: Default::default(),
+                lineage_noted: Default::default(),
+                policy: Default::default(),
                 pace: Default::default(),
                 commit_points,
                 forwarded,
@@ -123,6 +125,8 @@ impl Engine {
         tasks.spawn(members::run(engine.clone()));
         tasks.spawn(super::lineage::run(engine.clone()));
         tasks.spawn(super::lineage::dismiss(engine.clone()));
+        tasks.spawn(super::policy::run(engine.clone()));
+        tasks.spawn(super::opened::run(engine.clone()));
         tasks.spawn(attest::run(engine.clone()));
         tasks.spawn(skip_unreadable(engine.clone()).map(drop));
         tasks.spawn(receipts::run(engine.clone()).map(drop));

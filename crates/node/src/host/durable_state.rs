@@ -73,23 +73,25 @@ impl DurableState {
         }
     }
 
-    /// Keeps `lineage`, unless one with more successions is known for its identity.
-    pub fn note_lineage(&mut self, lineage: Lineage) {
+    /// Keeps `lineage`, with whatever else is known for its identity.
+    pub fn note_lineage(&mut self, mut lineage: Lineage) {
         let Ok(anchor) = Anchor::from_pem(lineage.certificate.as_bytes()) else {
             return;
         };
-        let known = self.lineages.get(&anchor.fingerprint());
-        if known.is_none_or(|known| known.successions.len() < lineage.successions.len()) {
-            self.lineages.insert(anchor.fingerprint(), lineage);
+        if let Some(mut known) = self.lineages.remove(&anchor.fingerprint()) {
+            if known.links.len() > lineage.links.len() {
+                std::mem::swap(&mut known, &mut lineage);
+            }
+            lineage.supplement(&known);
         }
+        self.lineages.insert(anchor.fingerprint(), lineage);
     }
 
     /// Where the service has gone from `identity`, if it has gone on without the replica `own`.
     /// One that goes with it says nothing until it has the new anchor.
     pub fn onward(&self, identity: &Fingerprint, own: &Fingerprint) -> Option<&Lineage> {
         let leads_away = |lineage: &&Lineage| {
-            let last = lineage.successions.last().map(|last| &last.statement.link);
-            last == lineage.links.last()
+            lineage.is_vouched_for()
                 && descends(lineage, identity)
                 && (lineage.rosters.last()).is_some_and(|last| !last.statement.keys().contains(own))
         };

@@ -1,6 +1,7 @@
 //! What lasts as long as a replica's process, whichever identity it serves. The replica and its
 //! engines share it, and it knows of neither.
 
+mod chosen;
 pub(crate) mod durable_state;
 mod operators;
 mod owner;
@@ -24,11 +25,13 @@ use kedge_trust::{Anchor, Fingerprint, Seqno};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+pub use chosen::ChosenNote;
 pub use operators::OperatorsNote;
 pub(crate) use peers::StoredPeers;
 pub use setup::Setup;
 pub use vault::{KeyFolder, Vault};
 
+use chosen::Chosen;
 use durable_state::DurableStateFile;
 use operators::Operators;
 use peers::Peers;
@@ -41,6 +44,7 @@ pub(crate) struct Host {
     pub start: Start,
     pub durable_state: DurableStateFile,
     pub operators: Operators,
+    pub chosen: Chosen,
     pub addresses: Arc<AddressBook>,
     pub connections: Connections,
     /// Forwarded requests travel apart, so that a brief call neither waits behind them nor, by
@@ -62,6 +66,7 @@ impl Host {
             start: Start(setup.start),
             durable_state: DurableStateFile::read(setup.disk.clone(), setup.key)?,
             operators: Operators::read(setup.vault.clone(), setup.operator)?,
+            chosen: Chosen::read(setup.vault.clone())?,
             addresses,
             connections: Connections::new(setup.network.clone()),
             forwarding: Connections::new(setup.network.clone()),

@@ -10,7 +10,7 @@ use kedge_store::{LocalDisk, read_note, write_note};
 use kedge_trust::{Code, Fingerprint, ServiceKey};
 use kedge_wire::files::{self, DRAFT, Readers};
 
-use super::OperatorsNote;
+use super::{ChosenNote, OperatorsNote};
 
 pub trait Vault: Send + Sync {
     /// A key that was never used before. It is not stored yet.
@@ -33,6 +33,12 @@ pub trait Vault: Send + Sync {
     /// Stores the note durably.
     fn put_operators(&self, note: &OperatorsNote) -> Result<(), Refusal>;
 
+    /// Empty if none was stored. A damaged one is an error.
+    fn chosen(&self) -> Result<ChosenNote, Refusal>;
+
+    /// Stores the note durably.
+    fn put_chosen(&self, note: &ChosenNote) -> Result<(), Refusal>;
+
     /// The run whose planned stop no fence has followed, unless that is not known.
     fn planned_stop(&self) -> Option<u64>;
 
@@ -44,6 +50,7 @@ pub struct KeyFolder(pub PathBuf);
 
 const PREFIX: &str = "service-";
 const OPERATORS: &str = "operators";
+const CHOSEN: &str = "chosen";
 const PLANNED_STOP: &str = "planned-stop";
 
 impl KeyFolder {
@@ -98,6 +105,22 @@ impl Vault for KeyFolder {
             true => write_note(&folder, OPERATORS, note),
             false => write_note(&folder, OPERATORS, &(note, note.policy)),
         }?)
+    }
+
+    fn chosen(&self) -> Result<ChosenNote, Refusal> {
+        let note = read_note(&LocalDisk::new(&self.0), CHOSEN).map_err(|error| {
+            let message = format!(
+                "{error}. It lists the approved plans that this machine has carried out. Destroy \
+                 the operators' copies of those plans, then remove {}",
+                self.0.join(CHOSEN).display()
+            );
+            Refusal::new(Code::IoError, message)
+        });
+        Ok(note?.unwrap_or_default())
+    }
+
+    fn put_chosen(&self, note: &ChosenNote) -> Result<(), Refusal> {
+        Ok(write_note(&LocalDisk::new(&self.0), CHOSEN, note)?)
     }
 
     fn planned_stop(&self) -> Option<u64> {

@@ -1,15 +1,20 @@
 //! Holds a recovery's steps to what the operators approved, by [`kedge_rules::approvals`].
 
-use kedge_books::{Change, Plan, Proposal};
+use kedge_books::{Change, Plan, Policy, Proposal};
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{LogEnd, Mint};
 use kedge_protocol::{Minted, RecoveryStep, Successor};
 use kedge_restore::Finished;
 use kedge_rules::approvals::{self, Subject};
-use kedge_trust::{Code, Fingerprint, Format, Term};
+use kedge_trust::{
+    Anchor, ApprovedPlan, Code, Fingerprint, Format, Lineage, Link, Statement, Term,
+};
+use tokio::time::timeout;
 
 use super::Replica;
 use super::operators::NewOperators;
+use super::roll::{ROLL_TIMEOUT, RollWatch, Rolls};
+use crate::host::Host;
 
 fn not_approved(why: String) -> Refusal {
     Refusal::new(Code::NotApproved, why)
@@ -17,7 +22,7 @@ fn not_approved(why: String) -> Refusal {
 
 impl Replica {
     /// Refuses a step that stops or changes this replica, unless it follows an approved fence.
-    pub(super) fn check_approved(
+    pub(super) async fn check_approved(
         &self,
         identity: Fingerprint,
         step: &RecoveryStep,
@@ -44,22 +49,52 @@ impl Replica {
             };
         };
         if let Some(view) = view {
-            let (proposal, state) = (fence.approval.as_ref(), self.host.durable_state.get());
-            let subject = match proposal.map(|proposal| proposal.identity) {
-                Some(named) if named == identity => Subject::Same,
-                // Seeing any successor open retires an identity, and drops its fence.
-                Some(named) if state.fences.contains_key(&named) => Subject::UnopenedSuccessor,
-                _ => Subject::Other,
+            let proposal = fence.approval.as_ref();
+            let proposal = proposal.ok_or_else(|| not_approved(view.policy.unapproved()))?;
+            let check_signers = |subject| {
+                let approved =
+                    approvals::approved(Some(proposal), subject, (&view.keys, &view.policy));
+                approved.map(drop).map_err(not_approved)
             };
-            let check_version = |one| approvals::check_version(one, subject, &view.policy);
-            proposal
-                .map_or(Ok(()), check_version)
-                .map_err(not_approved)?;
-            approvals::approved(proposal, subject, (&view.keys, &view.policy))
-                .map_err(not_approved)?;
+            // Seeing any successor open retires an identity, and drops its fence.
+            let (named, state) = (proposal.identity, self.host.durable_state.get());
+            let subject = |saw_open| {
+                approvals::subject(named, identity, state.fences.contains_key(&named), saw_open)
+            };
+            let check_version = |policy| {
+                approvals::check_version(proposal, subject(false), policy).map_err(not_approved)
+            };
+            check_version((&view.policy, false))?;
+            check_signers(subject(false))?;
+            // Neither question is put in an ordinary recovery, which so waits for no peer.
+            if named != identity {
+                check_signers(subject(self.has_any_peer_served(identity).await))?;
+            } else if proposal.version > view.policy.version
+                && let Some(confirmed) = self.confirmed_policy(&identity).await
+            {
+                approvals::check_version(proposal, Subject::Same, (&confirmed, true))
+                    .map_err(not_approved)?;
+            }
         }
         *self.approval.lock() = fence.approval.clone().map(|proposal| (identity, proposal));
         Ok(())
+    }
+
+    async fn has_any_peer_served(&self, identity: Fingerprint) -> bool {
+        let has_served = |rolls: &Rolls| {
+            let mut logs = rolls
+                .values()
+                .filter_map(|(_, roll)| roll.presence.log_summary.as_ref());
+            logs.any(|log| log.last.is_some_and(|last| last.term > Term(0)))
+        };
+        has_served(&RollWatch::new(self, identity).once(has_served).await)
+    }
+
+    /// The version of a service that still commits.
+    async fn confirmed_policy(&self, identity: &Fingerprint) -> Option<Policy> {
+        let engine = (self.engine(identity)).filter(|engine| engine.is_led(ROLL_TIMEOUT))?;
+        timeout(ROLL_TIMEOUT, engine.catch_up()).await.ok()?.ok()?;
+        Some(engine.core.directory.load().policy())
     }
 
     /// Whether this replica may put its name to `successor`. One that it has recorded before was
@@ -82,17 +117,18 @@ impl Replica {
         ) || recorded.is_some_and(was_judged)
     }
 
-    /// Checks `step` against the recovered ledger's own rule, and gives the approval for it to keep.
+    /// Checks `step` against the recovered ledger's own rule, and gives what its opening keeps of the
+    /// approval.
     pub(super) fn approval_for(
         &self,
         (finished, log): (&Finished, LogEnd),
         step: &Mint,
         operators: &NewOperators,
-    ) -> Result<Option<Change>, Refusal> {
+    ) -> Result<Vec<Change>, Refusal> {
         let (identity, policy) = (finished.head().key.fingerprint(), operators.policy);
         let proposal = self.approved(&identity);
         if policy.needed == 1 || (step.completeness.is_drill() && proposal.is_none()) {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let last_term = match log {
             LogEnd::Entry(last, _) => last.map(|last| last.term),
@@ -111,8 +147,23 @@ impl Replica {
         if !adds_nothing || !approvals::is_as_planned(plan, &step.replicas, step.completeness) {
             return Err(unplanned());
         }
-        let can_keep = finished.executor.committed().format() >= Format::V2;
-        Ok((proposal.filter(|_| can_keep)).map(|one| Change::Approved(one.approval().into())))
+        let (proposal, state) = (
+            proposal.as_ref().expect("it is approved"),
+            finished.executor.committed(),
+        );
+        approvals::check_version(proposal, subject, (&policy, true)).map_err(not_approved)?;
+        let approved = ApprovedPlan {
+            plan: plan.clone(),
+            approval: proposal.approval(),
+        };
+        let approval =
+            (state.format() >= Format::V2).then(|| Change::Approved(proposal.approval().into()));
+        let is_followed = state.directory().follows_approved();
+        Ok(Vec::from_iter(
+            approval
+                .into_iter()
+                .chain(is_followed.then(|| Change::Plan(approved.into()))),
+        ))
     }
 
     fn has_recorded(&self, identity: &Fingerprint, certificate: &str) -> bool {
@@ -125,6 +176,49 @@ impl Replica {
         let (under, proposal) = self.approval.lock().clone()?;
         (under == *identity).then_some(proposal)
     }
+}
+
+/// Refuses to install `successor` under a plan unless one of the plan's machines is its `minter`,
+/// and this machine has chosen no other.
+///
+/// One operator takes an approved plan, and mints the identity on a machine of his own. The plan's
+/// machines open it and say so, and he holds the key that every bank then trusts.
+pub(super) fn check_custody(
+    host: &Host,
+    successor: &Anchor,
+    lineage: &Lineage,
+    minter: Option<Fingerprint>,
+) -> Result<(), Refusal> {
+    let Some((approved, ancestors)) = own_plan(lineage) else {
+        return Ok(());
+    };
+    if !approved.plan.onto.iter().any(|one| Some(one.key) == minter) {
+        return Err(not_approved(
+            "none of the plan's replicas minted the new identity".into(),
+        ));
+    }
+    let approval = approved.approval.statement.hash();
+    host.chosen
+        .check(&approval, successor.fingerprint(), &ancestors)
+}
+
+/// Chooses `successor` for its plan, if it has one and this machine has installed it. Blocks.
+pub(super) fn choose(host: &Host, successor: Fingerprint) -> Result<(), Refusal> {
+    let state = host.durable_state.get();
+    let noted = (state.lineages.get(&successor)).filter(|_| state.counts_for.contains(&successor));
+    noted
+        .and_then(own_plan)
+        .map_or(Ok(()), |(approved, ancestors)| {
+            host.chosen
+                .choose(approved.approval.statement.hash(), successor, &ancestors)
+        })
+}
+
+/// The plan under which the last identity of `lineage` is to open, and that identity's ancestors.
+fn own_plan(lineage: &Lineage) -> Option<(&ApprovedPlan, Vec<Fingerprint>)> {
+    let approved = (lineage.plans.last()).filter(|last| lineage.opened_under(last).is_none())?;
+    let parent = |link: &Link| link.claims().previous.fingerprint();
+    Some((approved, lineage.links.iter().map(parent).collect()))
 }
 
 fn is_planned(proposal: &Proposal, minted: &Minted) -> bool {

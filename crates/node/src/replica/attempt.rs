@@ -206,6 +206,7 @@ impl Attempt {
                 host.durable_state
                     .update(|state| state.note_lineage(lineage))?;
             }
+            super::approvals::choose(&host, new.fingerprint())?;
             file.replace(&parents, &new)
         })
         .await?;

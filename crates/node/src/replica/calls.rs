@@ -8,8 +8,8 @@ use kedge_protocol::Refusal;
 use kedge_protocol::{
     Append, AskHoldings, AskOperators, AskReplay, Call, CallRoll, Compare, Confirm, Dismiss,
     FetchEntries, FetchKey, FileCall, LeaveToken, LogStart, OwnEvidence, Permit, PreVote, Promise,
-    Redeem, ReplicaCall, Reply, ReportLoss, Request, Roll, ServiceCall, SignRoster, Submit,
-    TakeOver, VoteAsked, Vouch,
+    Redeem, ReplicaCall, Reply, ReportLoss, Request, Roll, ServiceCall, SignOpened, SignPolicy,
+    SignRoster, Submit, TakeOver, VoteAsked, Vouch,
 };
 use kedge_rules::clearance::Clearance;
 use kedge_rules::planned_stop::Deposit;
@@ -73,9 +73,13 @@ impl Replica {
             Call::Files(call) => self
                 .file_reader(caller)
                 .map(|reader| self.send_file(reader, call)),
-            Call::Recovery(identity, step) => self
-                .may_recover(&caller)
-                .then(|| self.accept_step(caller, identity, *step)),
+            Call::Recovery(..) if !self.may_recover(&caller) => None,
+            Call::Recovery(identity, step) => {
+                Some(match self.check_approved(identity, &step).await {
+                    Ok(()) => self.accept_step(caller, identity, *step),
+                    Err(refusal) => done(Err(refusal)),
+                })
+            }
         };
         work.unwrap_or_else(|| done(Err(self.stranger(&caller))))
     }
@@ -226,6 +230,12 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
             .await))
         }
         ServiceCall::SignRoster(SignRoster(next)) => SignRoster::reply(engine.sign_roster(&next)),
+        ServiceCall::SignPolicy(SignPolicy(due)) => {
+            SignPolicy::reply(engine.sign_policy(&due).await)
+        }
+        ServiceCall::SignOpened(SignOpened(word)) => {
+            SignOpened::reply(engine.sign_opened(&word).await)
+        }
         ServiceCall::Dismiss(Dismiss(rosters)) => {
             if engine.is_dropped_by(&rosters) {
                 replica.dismissed.cancel();

@@ -60,5 +60,8 @@ pub async fn run(engine: &Engine, candidacy: Candidacy, rolls: &Rolls) {
         candidacy.term
     );
     host.change_clearance(identity, |clearance| clearance.permit(candidacy));
+    if own.last.is_some_and(|last| last.term > Term(0)) {
+        engine.note_reopening();
+    }
     engine.stand().await;
 }

@@ -161,6 +161,12 @@ impl Service for Replica {
         self.lineage_from(from.unwrap_or_else(|| self.anchor.load().fingerprint()))
     }
 
+    fn policy_version(&self) -> Option<u64> {
+        let (directory, running) = (self.known_directory()?, self.running()?);
+        let policy = directory.lineage().policy_of(&running.engine.core.identity);
+        policy.map(|policy| policy.version)
+    }
+
     async fn submit(&self, key: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {
         self.open()?.engine.submit(key, request).await
     }

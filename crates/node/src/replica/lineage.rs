@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use kedge_api::service::{no_ancestor, no_succession_yet};
 use kedge_protocol::Refusal;
-use kedge_trust::{Code, Fingerprint, Lineage, links_between};
+use kedge_tasks::offload;
+use kedge_trust::{Code, Fingerprint, Lineage, Policy, links_between};
 
 use super::Replica;
+use crate::engine::Engine;
 
 /// By then a replica that holds a succession has had the ledger record it.
 const RECORDING_TIME: Duration = Duration::from_secs(5);
@@ -21,7 +23,9 @@ impl Replica {
         let lineage = self.known_lineage(from)?;
         let since = self.lasting.lock().serving_since;
         let would_know = since.is_some_and(|since| since.elapsed() > RECORDING_TIME);
-        match lineage.lacks_last_succession() && !(would_know && self.open().is_ok()) {
+        match (lineage.lacks_last_succession() || lineage.awaits_opened())
+            && !(would_know && self.open().is_ok())
+        {
             true => Err(no_succession_yet()),
             false => Ok(lineage),
         }
@@ -37,24 +41,52 @@ impl Replica {
         let noted = durable_state.lineages.get(&identity);
         let engine = self.engine(&identity);
         let directory = self.known_directory();
-        let mut records = directory.map_or_else(Default::default, |known| known.lineage().clone());
-        noted.inspect(|noted| records.complete(&anchor, noted));
         let links = match &engine {
             Some(engine) => engine.core.chain.links(),
             None => noted.map_or(&[][..], |noted| &noted.links),
         };
-        let is_whole = anchor.roster().is_none() || !records.rosters_of(&identity).is_empty();
         let not_yet = || {
             let message = format!("{} has not read that far yet", self.host.setup.name);
             Refusal::catching_up(message)
         };
-        match links_between(links, from, &anchor) {
-            Some(links) if is_whole || self.open().is_ok() => Ok(records.lineage(&anchor, links)),
-            None if self.open().is_ok() => Err(no_ancestor(from, identity)),
-            _ => noted
-                .and_then(|noted| noted.since(from))
-                .ok_or_else(not_yet),
+        let Some(links) = links_between(links, from, &anchor) else {
+            return match self.open() {
+                Ok(_) => Err(no_ancestor(from, identity)),
+                Err(_) => noted
+                    .and_then(|noted| noted.since(from))
+                    .ok_or_else(not_yet),
+            };
+        };
+        let directory = directory.unwrap_or_default();
+        let mut lineage = directory.lineage().lineage(&anchor, links);
+        noted.inspect(|noted| lineage.supplement(noted));
+        let is_whole = anchor.roster().is_none()
+            || (lineage.rosters.last()).is_some_and(|last| last.statement.identity == identity);
+        match is_whole || self.open().is_ok() {
+            true => Ok(lineage),
+            false => Err(not_yet()),
         }
+    }
+
+    /// Notes the newest policy, so that this replica can tell a recovery of it before it has restored.
+    pub(super) async fn note_policy(&self, engine: &Engine) {
+        let (host, identity) = (self.host.clone(), engine.core.identity);
+        let (state, directory) = (host.durable_state.get(), engine.core.directory.load_full());
+        let (noted, anchor) = (state.lineages.get(&identity), self.anchor.load_full());
+        let version = |policy: Option<&Policy>| policy.map(|policy| policy.version);
+        let is_newer = version(directory.lineage().policy_of(&identity))
+            > version(noted.and_then(|noted| noted.policy_of(&identity)));
+        if !is_newer || anchor.fingerprint() != identity {
+            return;
+        }
+        let links = noted.map_or(&[][..], |noted| &noted.links);
+        let mut lineage = directory.lineage().lineage(&anchor, links);
+        noted.inspect(|noted| lineage.certificate.clone_from(&noted.certificate));
+        let noting = move || {
+            host.durable_state
+                .update(|state| state.note_lineage(lineage))
+        };
+        (offload(noting).await).unwrap_or_else(|cause| self.host.fail(cause));
     }
 
     /// Notes `lineage`, which leads through `parent` to a successor. Blocks.

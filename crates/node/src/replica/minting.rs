@@ -10,11 +10,12 @@ use kedge_protocol::steps::{LogEnd, Mint, NOTED_STEPS};
 use kedge_restore::{EpochPlan, Finished, FirstSegment};
 use kedge_store::Membership;
 use kedge_trust::{
-    Anchor, Chain, Completeness, Epoch, Fingerprint, Format, Hash, Lineage, LineageRecords, Link,
-    PublicKey, Roster, Signature, Signed, Statement,
+    Anchor, BanksFollow, Chain, Completeness, Epoch, Fingerprint, Format, Hash, Lineage,
+    LineageRecords, Link, Policy, PublicKey, Roster, Signature, Signed, Statement,
 };
 
-use super::operators::NewOperators;
+use super::approvals;
+use super::operators::{NewOperators, changes_in};
 use crate::engine::changes_between;
 use crate::host::Host;
 
@@ -106,13 +107,20 @@ pub fn mint(
         finished.executor.committed().directory(),
         signer.key.public(),
     );
-    let (records, roster) = with_roster(finished, parent, &step.lineages, identity, &step.replicas);
+    let (mut records, roster) =
+        with_roster(finished, parent, &step.lineages, identity, &step.replicas);
     let mut changes = opening_changes(&directory, &step, operators);
+    for change in &changes {
+        if let Change::Plan(approved) = change {
+            records.add_plan(approved);
+        }
+    }
     changes.retain(|change| !change.is_lineage());
     // Format 1 cannot record them, so there they wait in the replicas' notes for the upgrade.
     if finished.executor.committed().format() >= Format::V2 {
         changes.extend(changes_between(directory.lineage(), &records));
     }
+    let policy = add_first_policy(&directory, &mut changes, identity.fingerprint());
     let epoch_plan = EpochPlan {
         operators_replaced: operators.are_replaced,
         ..finished.epoch_plan(step.completeness, Membership::of(step.replicas), changes)
@@ -120,13 +128,13 @@ pub fn mint(
     let opening = finished.succeed_by(&signer, epoch_plan)?;
     host.setup.vault.put(&signer.key)?;
     let (successor, minter) = (
-        signer.key.anchor_naming(&roster, None, epoch),
+        signer.key.anchor_naming(&roster, policy.as_ref(), epoch),
         host.setup.key,
     );
     let installation = installation(&successor, &opening, *log, minter);
     Ok(Minted {
         certificate: successor.pem().into(),
-        lineage: last_steps(&records, &successor, &finished.chain, &opening),
+        lineage: last_steps(records, &successor, &finished.chain, &opening),
         installation: Signed::by(&host.setup.own_key, installation),
         opening,
     })
@@ -157,19 +165,43 @@ pub fn install(
         let why = "its replicas are not the roster that its certificate names";
         return Err(kedge_restore::Error::BadOpening(why.into()).into());
     }
-    let chain = finished.store(&*host.setup.disk, &successor, opening)?;
-    host.durable_state.update(|durable_state| {
-        durable_state.counts_for.insert(successor.fingerprint());
-        durable_state.note_lineage(
-            last_steps(&records, &successor, &finished.chain, opening).last(NOTED_STEPS),
-        );
-    })?;
     // A replica that is named as the minter must not become one by signing.
     let minter = minted.installation.statement.minter;
     let own = installation(&successor, opening, *log, minter);
     let agrees =
         own == minted.installation.statement && minted.installation.signers().contains(&minter);
+    let lineage = last_steps(records, &successor, &finished.chain, opening);
+    approvals::check_custody(host, &successor, &lineage, agrees.then_some(minter))?;
+    let chain = finished.store(&*host.setup.disk, &successor, opening)?;
+    host.durable_state.update(|durable_state| {
+        durable_state.counts_for.insert(successor.fingerprint());
+        durable_state.note_lineage(lineage.last(NOTED_STEPS));
+    })?;
     Ok((chain, agrees.then(|| host.setup.own_key.sign(&own))))
+}
+
+/// Ends the `changes` that open `identity` with its first policy, if it has one. Where they leave
+/// too few operators to approve, as after a drill or root, banks follow no approvals any more.
+fn add_first_policy(
+    before: &Directory,
+    changes: &mut Vec<Change>,
+    identity: Fingerprint,
+) -> Option<Policy> {
+    let mut after = before.clone();
+    for change in &*changes {
+        let _refused_with_the_opening = after.apply(change);
+    }
+    if (after
+        .banks_follow()
+        .check(after.policy().needed, after.operators().len()))
+    .is_err()
+    {
+        changes.push(Change::BanksFollow(BanksFollow::Lossless));
+        return None;
+    }
+    let policy = after.due_policy(identity)?;
+    changes.push(Change::Policy(Signed::new(policy.clone()).into()));
+    Some(policy)
 }
 
 /// The records at the end of `parent`'s epoch, followed by the first roster of `identity`.
@@ -189,19 +221,37 @@ fn with_roster(
     (records, roster)
 }
 
+/// Its last plan lacks the word on what opened only if it is the `successor`'s own.
 fn last_steps(
-    records: &LineageRecords,
+    mut records: LineageRecords,
     successor: &Anchor,
     earlier: &Chain,
     opening: &FirstSegment,
 ) -> Lineage {
+    let changes = changes_in(opening.tail().entries());
+    let changes = Vec::from_iter(changes.into_iter().map(|(_, change)| change));
+    let approval = changes.iter().find_map(|change| match change {
+        Change::Approved(approval) => Some(&approval.statement),
+        _ => None,
+    });
+    for change in &changes {
+        match change {
+            Change::Plan(approved) => _ = records.add_plan(approved),
+            Change::Policy(policy) => _ = records.add_policy(policy),
+            _ => {}
+        }
+    }
     let skipped = earlier.links().len().saturating_sub(MINTED_STEPS - 1);
     let links = earlier
         .links()
         .iter()
         .skip(skipped)
         .chain(&opening.head.link);
-    records.lineage(successor, &Vec::from_iter(links.cloned()))
+    let mut lineage = records.lineage(successor, &Vec::from_iter(links.cloned()));
+    if (records.unopened_plan()).is_some_and(|last| Some(&last.approval.statement) != approval) {
+        lineage.plans.pop();
+    }
+    lineage
 }
 
 fn installation(
@@ -229,9 +279,12 @@ pub fn genesis(
         replicas.iter().map(Into::into),
     );
     let roster = Roster::after(None, signer.ledger, identity, entries.collect());
-    let anchor = signer.key.anchor_naming(&roster, None, signer.epoch);
     changes.splice(..0, replicas.iter().cloned().map(Change::AddReplica));
-    changes.extend(Some(Change::Roster(Signed::new(roster).into())).filter(Change::fits));
+    changes.extend(Some(Change::Roster(Signed::new(roster.clone()).into())).filter(Change::fits));
+    let policy = add_first_policy(&Directory::default(), &mut changes, identity);
+    let anchor = signer
+        .key
+        .anchor_naming(&roster, policy.as_ref(), signer.epoch);
     let membership = Membership::of(replicas.iter().cloned());
     Ok((FirstSegment::genesis(signer, membership, changes)?, anchor))
 }

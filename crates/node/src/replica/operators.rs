@@ -265,6 +265,7 @@ impl Replica {
         loop {
             tokio::time::sleep(INTERVAL).await;
             self.note_cleared(engine).await;
+            self.note_policy(engine).await;
         }
     }
 

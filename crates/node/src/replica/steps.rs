@@ -70,9 +70,6 @@ impl Replica {
         identity: Fingerprint,
         step: RecoveryStep,
     ) -> BoxFuture<'static, Reply> {
-        if let Err(refusal) = self.check_approved(identity, &step) {
-            return done(Err(refusal));
-        }
         let replica = self.clone();
         let parse = |pem: String| Anchor::from_pem(pem.as_bytes());
         match step {

@@ -5,6 +5,7 @@ mod caller;
 mod cluster;
 mod command;
 mod disks;
+mod operators;
 mod witness;
 
 use std::time::{Duration, Instant};
@@ -14,6 +15,7 @@ pub use caller::{Caller, Reply};
 pub use cluster::{Cluster, Node};
 pub use command::{Kedge, Refusal, kedge};
 pub use disks::{Backup, alter, files_under, state_in};
+pub use operators::approval;
 pub use witness::Witness;
 
 /// How long a test waits for what must happen. It only ends a hung test; it measures nothing.

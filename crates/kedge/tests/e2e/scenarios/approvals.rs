@@ -1,11 +1,11 @@
 //! Two of three operators must agree. One alone can neither recover nor change a key.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Kedge, Node, Witness, kedge};
+use crate::harness::{Cluster, Kedge, Node, Witness, approval, kedge};
 
 fn two_of_three(replicas: usize) -> (Cluster, Witness) {
     let cluster = Cluster::up(&format!(
@@ -16,40 +16,6 @@ fn two_of_three(replicas: usize) -> (Cluster, Witness) {
     (cluster, witness)
 }
 
-fn approve_as(plan: &Path, credentials: &Path) -> Value {
-    let [cert, key] = ["pem", "key"].map(|ending| credentials.with_extension(ending));
-    kedge("approve")
-        .arg(plan)
-        .with("--cert", cert)
-        .with("--key", key)
-        .ok()
-}
-
-fn approve(cluster: &Cluster, plan: &Path, operators: &[u32]) {
-    for number in operators {
-        approve_as(
-            plan,
-            &cluster.dir().join(format!("operators/operator{number}")),
-        );
-    }
-}
-
-/// Saves `command`'s plan under `name`, and has these operators approve it.
-fn planned(cluster: &Cluster, command: Kedge, name: &str, operators: &[u32]) -> PathBuf {
-    let plan = cluster.dir().join(name);
-    command.arg("--dry-run").with("--plan", &plan).ok();
-    approve(cluster, &plan, operators);
-    plan
-}
-
-fn change(cluster: &Cluster, words: &str) -> Kedge {
-    kedge(words).with("--dir", cluster.dir())
-}
-
-fn recover(cluster: &Cluster) -> Kedge {
-    kedge("recover").with("--config", cluster.dir().join("operator.toml"))
-}
-
 fn json_in(path: &Path) -> Value {
     serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
 }
@@ -58,12 +24,20 @@ fn json_in(path: &Path) -> Value {
 fn one_operator_changes_no_key_replica_or_number() {
     let (cluster, _) = two_of_three(3);
     let (key, bank) = ("ab".repeat(32), cluster.dir().join("banks/bank01.pem"));
+    let mirrors = cluster.dir().join("mirrors.csv");
+    fs::write(
+        &mirrors,
+        format!("name,url,key\nm1,https://127.0.0.1:1,{key}\n"),
+    )
+    .unwrap();
     for command in [
-        change(&cluster, &format!("key add --bank bank01 {key}")),
-        change(&cluster, &format!("key add --operator {key}")),
-        change(&cluster, "key revoke").arg(bank),
-        change(&cluster, "key require 1"),
-        change(&cluster, "replica remove replica3"),
+        cluster.change(&format!("key add --bank bank01 {key}")),
+        cluster.change(&format!("key add --operator {key}")),
+        cluster.change("key revoke").arg(bank),
+        cluster.change(&format!("key add --auditor {key}")),
+        cluster.change("mirror admit").with("--file", &mirrors),
+        cluster.change("key require 1"),
+        cluster.change("replica remove replica3"),
     ] {
         let refusal = command.refused();
         assert!(
@@ -72,25 +46,25 @@ fn one_operator_changes_no_key_replica_or_number() {
         );
     }
 
-    let add = || change(&cluster, &format!("bank add late {key}"));
-    let plan = planned(&cluster, add(), "plan.json", &[1, 1]);
-    let said = approve_as(&plan, &cluster.dir().join("banks/bank01"));
+    let add = || cluster.change(&format!("bank add late {key}"));
+    let plan = cluster.planned(add(), "plan.json", &[1, 1]);
+    let said = approval(&plan, &cluster.dir().join("banks/bank01")).ok();
     assert!(said["words"].to_string().contains(&key), "{said}");
     let refusal = add().with("--approved", &plan).refused();
     assert!(
         refusal.message.contains("and 1 of today's have"),
         "{refusal:?}"
     );
-    change(&cluster, &format!("key add --auditor {key}")).ok();
+    cluster.carry_out(|| cluster.change(&format!("key add --auditor {key}")));
 }
 
 #[test]
 fn an_approval_makes_its_own_change_once_and_the_ledger_keeps_it() {
     let (cluster, witness) = two_of_three(3);
     let (key, other) = ("ab".repeat(32), "cd".repeat(32));
-    let add = |key: &str| change(&cluster, &format!("key add --bank bank01 {key}"));
-    let plan = planned(&cluster, add(&key), "add.json", &[2, 3]);
-    let rival = planned(&cluster, add(&other), "rival.json", &[1, 2]);
+    let add = |key: &str| cluster.change(&format!("key add --bank bank01 {key}"));
+    let plan = cluster.planned(add(&key), "add.json", &[2, 3]);
+    let rival = cluster.planned(add(&other), "rival.json", &[1, 2]);
     assert_eq!(
         add(&other).with("--approved", &plan).refused().code,
         "not_approved"
@@ -102,8 +76,8 @@ fn an_approval_makes_its_own_change_once_and_the_ledger_keeps_it() {
             "not_approved"
         );
     }
-    let revoke = || change(&cluster, &format!("key revoke {key}"));
-    let revocation = planned(&cluster, revoke(), "revoke.json", &[1, 3]);
+    let revoke = || cluster.change(&format!("key revoke {key}"));
+    let revocation = cluster.planned(revoke(), "revoke.json", &[1, 3]);
     revoke().with("--approved", revocation).ok();
 
     // The same, past the command's own checks: the approval that the ledger kept is sent again.
@@ -143,22 +117,23 @@ fn there_are_never_fewer_operators_than_must_approve() {
     let (cluster, _) = two_of_three(3);
     let certificate = |n| cluster.dir().join(format!("operators/operator{n}.pem"));
     let revoke = || {
-        change(&cluster, "key revoke")
+        cluster
+            .change("key revoke")
             .arg(certificate(2))
             .arg(certificate(3))
     };
-    let plan = planned(&cluster, revoke(), "revoke.json", &[1, 2]);
+    let plan = cluster.planned(revoke(), "revoke.json", &[1, 2]);
     assert_eq!(
         revoke().with("--approved", plan).refused().code,
         "change_refused"
     );
-    let require = |n| change(&cluster, &format!("key require {n}"));
-    let plan = planned(&cluster, require(4), "four.json", &[1, 2]);
+    let require = |n| cluster.change(&format!("key require {n}"));
+    let plan = cluster.planned(require(4), "four.json", &[1, 2]);
     assert_eq!(
         require(4).with("--approved", plan).refused().code,
         "change_refused"
     );
-    let plan = planned(&cluster, require(1), "one.json", &[1, 2]);
+    let plan = cluster.planned(require(1), "one.json", &[1, 2]);
     require(1).with("--approved", plan).ok();
     revoke().ok();
 }
@@ -167,8 +142,8 @@ fn there_are_never_fewer_operators_than_must_approve() {
 fn an_approved_replacement_of_a_replica_takes_one_plan() {
     let (cluster, witness) = two_of_three(3);
     cluster.command("add").ok();
-    let replace = || change(&cluster, "replica replace replica1 replica4");
-    let plan = planned(&cluster, replace(), "plan.json", &[1, 2]);
+    let replace = || cluster.change("replica replace replica1 replica4");
+    let plan = cluster.planned(replace(), "plan.json", &[1, 2]);
     let mut voters = replace().with("--approved", plan).ok()["voters"].take();
     voters.as_array_mut().unwrap().sort_by_key(Value::to_string);
     assert_eq!(voters, json!(["replica2", "replica3", "replica4"]));
@@ -186,20 +161,20 @@ fn one_operator_stops_nothing_and_an_approval_serves_one_recovery() {
         witness.pay(1);
         assert_eq!(identity(), before);
     };
-    assert_refused(recover(&cluster));
-    let plan = planned(&cluster, recover(&cluster), "plan.json", &[1]);
-    let approved = || recover(&cluster).with("--approved", &plan);
+    assert_refused(cluster.recover());
+    let plan = cluster.planned(cluster.recover(), "plan.json", &[1]);
+    let approved = || cluster.recover().with("--approved", &plan);
     assert_refused(approved());
     // Two signatures get past the command, so here it is the replicas that refuse.
-    approve_as(&plan, &cluster.dir().join("banks/bank01"));
+    approval(&plan, &cluster.dir().join("banks/bank01")).ok();
     assert_refused(approved());
-    approve(&cluster, &plan, &[3]);
+    cluster.approve(&plan, &[3]);
     assert_refused(approved().words("--accept-loss-after 3"));
     assert_refused(approved().words("--onto replica1,replica2"));
     let (mut edited, copy) = (json_in(&plan), cluster.dir().join("edited.json"));
     edited["plan"]["recovery"]["disks_intact"] = true.into();
     fs::write(&copy, edited.to_string()).unwrap();
-    assert_refused(recover(&cluster).with("--approved", copy));
+    assert_refused(cluster.recover().with("--approved", copy));
 
     let report = approved().ok();
     assert_eq!(report["followed"], true, "{report}");
@@ -216,23 +191,49 @@ fn one_operator_stops_nothing_and_an_approval_serves_one_recovery() {
 #[test]
 fn a_recovery_approved_before_the_directory_changed_is_refused() {
     let (cluster, witness) = two_of_three(3);
-    let plan = planned(&cluster, recover(&cluster), "plan.json", &[1, 2]);
-    let add = || change(&cluster, &format!("bank add late {}", "ab".repeat(32)));
+    let plan = cluster.planned(cluster.recover(), "plan.json", &[1, 2]);
+    let add = || cluster.change(&format!("bank add late {}", "ab".repeat(32)));
     add()
-        .with("--approved", planned(&cluster, add(), "add.json", &[1, 2]))
+        .with("--approved", cluster.planned(add(), "add.json", &[1, 2]))
         .ok();
     assert_eq!(
-        recover(&cluster).with("--approved", plan).refused().code,
+        cluster.recover().with("--approved", plan).refused().code,
         "not_approved"
     );
     witness.pay(1);
 }
 
 #[test]
+fn a_plan_for_a_version_to_come_brings_no_removed_replica_back() {
+    let (cluster, witness) = two_of_three(4);
+    let plan = cluster.planned(cluster.recover(), "plan.json", &[]);
+    let mut edited = json_in(&plan);
+    edited["version"] = 1000.into();
+    fs::write(&plan, edited.to_string()).unwrap();
+    cluster.approve(&plan, &[1, 2]);
+    cluster.settle();
+    assert_eq!(
+        cluster.recover().with("--approved", &plan).refused().code,
+        "not_approved"
+    );
+    witness.pay(1);
+
+    // Replicas that are closed cannot tell that they do not lag, so here it is the ledger that refuses.
+    let before = fs::read(cluster.identity()).unwrap();
+    cluster.crash();
+    let refusal = cluster
+        .command("recover")
+        .with("--approved", &plan)
+        .refused();
+    assert_eq!(refusal.code, "not_approved");
+    assert_eq!(fs::read(cluster.identity()).unwrap(), before);
+}
+
+#[test]
 fn one_approval_covers_every_rerun_of_a_recovery_that_dies() {
     let (cluster, witness) = two_of_three(3);
     cluster.crash();
-    let plan = planned(&cluster, cluster.command("recover"), "plan.json", &[2, 3]);
+    let plan = cluster.planned(cluster.command("recover"), "plan.json", &[2, 3]);
     let approved = || cluster.command("recover").with("--approved", &plan);
     for step in ["fence", "mint", "record", "publish", "publish"] {
         let output = approved().with("--die-after", step).output();
@@ -248,7 +249,7 @@ fn one_approval_covers_every_rerun_of_a_recovery_that_dies() {
 fn a_loss_needs_its_own_approval_even_on_machines_that_remember_nothing() {
     let (cluster, witness) = two_of_three(3);
     cluster.settle();
-    let lossless = planned(&cluster, recover(&cluster), "lossless.json", &[1, 2]);
+    let lossless = cluster.planned(cluster.recover(), "lossless.json", &[1, 2]);
     let last = cluster.wait_open(&cluster.leader())["commit"].clone();
     cluster.crash();
     let nodes = cluster.replicas();
@@ -263,8 +264,8 @@ fn a_loss_needs_its_own_approval_even_on_machines_that_remember_nothing() {
         "not_approved"
     );
 
-    let plan = planned(&cluster, lossy(), "lossy.json", &[1]);
-    let said = approve_as(&plan, &cluster.dir().join("operators/operator2"));
+    let plan = cluster.planned(lossy(), "lossy.json", &[1]);
+    let said = approval(&plan, &cluster.dir().join("operators/operator2")).ok();
     assert!(
         said["words"].to_string().contains("ACCEPT THE LOSS"),
         "{said}"

@@ -14,6 +14,7 @@ mod lagging;
 mod membership;
 mod one_bad_replica;
 mod operators;
+mod policy;
 mod restarts;
 mod retired_key;
 mod rights;

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use super::busy_cluster;
 use crate::harness::{Caller, Cluster, Node, Witness, eventually, kedge};
 
-fn anchor_in(path: &Path) -> Anchor {
+pub fn anchor_in(path: &Path) -> Anchor {
     Anchor::from_pem(&fs::read(path).unwrap()).unwrap()
 }
 
@@ -46,7 +46,7 @@ fn lineage_to(cluster: &Cluster, node: &Node, held: &Anchor, newest: &Path) -> L
     })
 }
 
-fn lineage(cluster: &Cluster, node: &Node, held: &Anchor) -> Lineage {
+pub fn lineage(cluster: &Cluster, node: &Node, held: &Anchor) -> Lineage {
     lineage_to(cluster, node, held, &cluster.identity())
 }
 

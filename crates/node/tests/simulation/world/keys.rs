@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use kedge_node::host::{OperatorsNote, Vault};
+use kedge_node::host::{ChosenNote, OperatorsNote, Vault};
 use kedge_protocol::AnchorFile;
 use kedge_protocol::Refusal;
 use kedge_trust::{Anchor, Code, Fingerprint, ServiceKey};
@@ -15,6 +15,7 @@ pub struct MemoryVault {
     random: Mutex<StdRng>,
     keys: Mutex<BTreeMap<Fingerprint, String>>,
     operators: Mutex<Option<OperatorsNote>>,
+    chosen: Mutex<ChosenNote>,
     planned_stop: Mutex<Option<u64>>,
 }
 
@@ -24,6 +25,7 @@ impl MemoryVault {
             random: StdRng::seed_from_u64(seed).into(),
             keys: Mutex::default(),
             operators: Mutex::default(),
+            chosen: Mutex::default(),
             planned_stop: Mutex::default(),
         }
     }
@@ -56,6 +58,15 @@ impl Vault for MemoryVault {
 
     fn operators(&self) -> Result<Option<OperatorsNote>, Refusal> {
         Ok(self.operators.lock().clone())
+    }
+
+    fn chosen(&self) -> Result<ChosenNote, Refusal> {
+        Ok(self.chosen.lock().clone())
+    }
+
+    fn put_chosen(&self, note: &ChosenNote) -> Result<(), Refusal> {
+        self.chosen.lock().clone_from(note);
+        Ok(())
     }
 
     fn planned_stop(&self) -> Option<u64> {

@@ -1,0 +1,113 @@
+//! Keeps the signed policy in step with the committed directory.
+//!
+//! Any leader can pick this up at any point, since the policy that is due is worked out afresh from
+//! the directory. Replicas sign only the one that their own committed directory calls for.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::{Change, Request};
+use kedge_protocol::{Refusal, SignPolicy};
+use kedge_rules::clearance::Clearance;
+use kedge_trust::{Policy, Signature, Signed};
+use tokio::sync::{Mutex, Notify};
+use tokio::time::{sleep, timeout};
+
+use super::Engine;
+
+const INTERVAL: Duration = Duration::from_millis(100);
+const RETRY: Duration = Duration::from_millis(5);
+/// How long a change waits for its policy before its outcome is declared unknown.
+const SIGNING_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct PolicyWork {
+    /// Held while signatures are gathered.
+    signing: Mutex<()>,
+    reopened: Notify,
+}
+
+pub async fn run(engine: Arc<Engine>) {
+    loop {
+        if timeout(INTERVAL, engine.policy.reopened.notified())
+            .await
+            .is_ok()
+        {
+            engine.move_version().await;
+        }
+        if engine.has_majority() {
+            engine.try_to_commit_policy().await;
+        }
+    }
+}
+
+impl Engine {
+    /// Says that this replica is standing in a roll call, which reopens a service that had served.
+    pub fn note_reopening(&self) {
+        self.policy.reopened.notify_one();
+    }
+
+    /// The power fails, and the operators approve a recovery. The service reopens by itself first.
+    /// Weeks later one of them carries the plan out, and every mirror leaves a healthy service.
+    async fn move_version(&self) {
+        loop {
+            if self.core.clearance() == Clearance::Cleared {
+                let request = Request::Changes(vec![Change::Reopened]);
+                if !self.core.directory.load().follows_approved()
+                    || self.submit(self.core.host.setup.key, request).await.is_ok()
+                {
+                    return;
+                }
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    /// Returns once the policy that the committed directory calls for is committed too.
+    ///
+    /// A stolen operator's key is revoked, and the change is acknowledged. The replicas are lost
+    /// before they have signed the policy. Banks still take that key for an operator's.
+    pub(super) async fn commit_policy(&self) -> Result<(), Refusal> {
+        let committing = async {
+            while !self.try_to_commit_policy().await {
+                sleep(RETRY).await;
+            }
+        };
+        (timeout(SIGNING_TIMEOUT, committing).await).map_err(|_| Refusal::outcome_unknown())
+    }
+
+    /// Says whether none is due any more.
+    async fn try_to_commit_policy(&self) -> bool {
+        let _one_at_a_time = self.policy.signing.lock().await;
+        let (Some(due), Some(roster)) = (self.due_policy(), self.roster()) else {
+            return true;
+        };
+        let own = self.core.host.setup.own_key.sign(&due);
+        let signatures = self.ask_majority(&roster, SignPolicy(due.clone()), Ok(own));
+        let Some(signatures) = signatures.await else {
+            return false;
+        };
+        let signed = Signed {
+            statement: due,
+            signatures,
+        };
+        self.record(Change::Policy(signed.into())).await && self.due_policy().is_none()
+    }
+
+    fn due_policy(&self) -> Option<Policy> {
+        let directory = self.core.directory.load();
+        directory.due_policy(self.core.identity)
+    }
+
+    pub async fn sign_policy(&self, policy: &Policy) -> Result<Signature, Refusal> {
+        let is_due = || {
+            self.core.clearance() == Clearance::Cleared
+                && self.due_policy().as_ref() == Some(policy)
+        };
+        if !is_due() {
+            self.catch_up().await?;
+        }
+        (is_due().then(|| self.core.host.setup.own_key.sign(policy)))
+            .ok_or_else(|| Refusal::catching_up("this replica has not committed that change"))
+    }
+}
