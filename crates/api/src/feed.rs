@@ -1,11 +1,13 @@
 //! The stream of commits that a replica gives out. Consensus does not know who follows it.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use kedge_books::{Block, Directory, Principal, Signer, State};
+use kedge_books::{Directory, Principal, Signer, State};
 use kedge_peer::Stream;
 use kedge_protocol::Refusal;
+use kedge_store::{Entry, Head};
 use kedge_trust::{Fingerprint, Receipt, Seqno};
 
 use crate::query::{Answer, Query};
@@ -13,8 +15,11 @@ use crate::query::{Answer, Query};
 /// Follows one engine's commits, and serves them to mirrors. No method may hold consensus up.
 #[async_trait]
 pub trait Subscriber: Send + Sync {
-    /// Takes each committed block, in order.
-    fn committed(&self, block: &Block);
+    /// Takes the head of the segment with whose first entry the commits begin.
+    fn begins(&self, head: &Head);
+
+    /// Takes each committed entry, in order.
+    fn committed(&self, entry: &Entry);
 
     /// Takes each snapshot when it is published.
     fn published(&self, snapshot: Snapshot);
@@ -47,9 +52,13 @@ pub trait Source: Send + Sync {
     /// published none lately.
     fn load_snapshot(&self) -> Option<Snapshot>;
 
-    /// The blocks of the sealed segment that holds `seqno`. May block. Called only for blocks from
-    /// before the replica started.
-    fn sealed_blocks(&self, seqno: Seqno) -> Option<Vec<Block>>;
+    /// Some entries of the segment that holds `seqno`, from those that lead up to its block, with
+    /// that segment's head. May block. Called only for entries from before the replica started.
+    fn entries_from(&self, seqno: Seqno) -> Option<(Head, Vec<Entry>)>;
+
+    /// The newest stretch of the ledger that the archive holds without a gap, which may be empty.
+    /// `None` if there is no archive.
+    fn archived(&self) -> Option<RangeInclusive<Seqno>>;
 
     /// A commit point that covers every transaction acknowledged before this call.
     async fn confirm(&self) -> Result<Seqno, Refusal>;

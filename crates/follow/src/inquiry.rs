@@ -12,6 +12,7 @@ use bytes::Bytes;
 use kedge_api::query::{HistoryQuery, Query};
 use kedge_api::service::Service;
 use kedge_books::Member;
+use kedge_follower::{Node, Refused};
 use kedge_peer::{self as peer, Dialer, Limits, Network, Stream};
 use kedge_protocol::Refusal;
 use kedge_trust::{Code, Fingerprint, Lineage, Seqno};
@@ -63,14 +64,15 @@ pub async fn unless_inquiry(
 
 async fn answer(service: Arc<dyn Service>, key: Fingerprint, question: Question) -> Answer {
     match (question, service.principal(&key)) {
-        (_, Ok(None)) => Err(Refusal::new(
-            Code::UnknownKey,
-            format!("the key {key} is not listed"),
-        )),
+        // A spare that is only prepared, and a replica that a recovery left behind, are not listed.
         (Question::Lineage(from), _) => {
             let json = serde_json::to_vec(&service.lineage(Some(from))?);
             Ok(json.expect("a lineage is plain data").into())
         }
+        (Question::Checkpoint(_), Ok(None)) => Err(Refusal::new(
+            Code::UnknownKey,
+            format!("the key {key} is not listed"),
+        )),
         (Question::Checkpoint(from), Ok(Some(caller))) => {
             let query = Query::History(HistoryQuery::Checkpoint(from));
             Ok(service
@@ -83,39 +85,72 @@ async fn answer(service: Arc<dyn Service>, key: Fingerprint, question: Question)
     }
 }
 
-/// A connection for inquiries, to whoever is at a node's address.
+/// A connection for inquiries.
 pub(super) struct Inquiry(Dialer<Question, Answer>);
 
-struct Marked(Arc<dyn Network>);
+/// The code of a refusal, or `None` for silence.
+pub(super) struct Unanswered(pub Option<Code>);
+
+struct Marked {
+    network: Arc<dyn Network>,
+    needs_key: bool,
+}
 
 #[async_trait]
 impl Network for Marked {
     async fn connect(&self, peer: &Member) -> io::Result<Stream> {
-        let mut stream = self.0.connect_to_anyone_at(peer).await?;
+        let mut stream = match self.needs_key {
+            true => self.network.connect(peer).await?,
+            false => self.network.connect_to_anyone_at(peer).await?,
+        };
         stream.write_all(&[MARK]).await.map(|()| stream)
     }
 }
 
 impl Inquiry {
-    pub(super) fn new(network: Arc<dyn Network>, node: Member) -> Self {
-        Self(Dialer::new(Arc::new(Marked(network)), node))
+    pub(super) fn of_anyone_at(network: Arc<dyn Network>, node: Member) -> Self {
+        Self(Dialer::new(
+            Arc::new(Marked {
+                network,
+                needs_key: false,
+            }),
+            node,
+        ))
     }
 
-    pub(super) async fn lineage(&self, from: Fingerprint) -> Result<Lineage, Refusal> {
+    pub(super) fn of_holder(network: Arc<dyn Network>, node: Member) -> Self {
+        Self(Dialer::new(
+            Arc::new(Marked {
+                network,
+                needs_key: true,
+            }),
+            node,
+        ))
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, question: Question) -> Result<T, Unanswered> {
+        match timeout(ANSWER_TIMEOUT, self.0.call(&question, ANSWER_TIMEOUT)).await {
+            Ok(Ok(Ok(json))) => from_json(&json).map_err(|_| Unanswered(None)),
+            Ok(Ok(Err(refusal))) => Err(Unanswered(Some(refusal.code))),
+            _ => Err(Unanswered(None)),
+        }
+    }
+}
+
+impl Node for Inquiry {
+    type Error = Unanswered;
+
+    async fn lineage(&self, from: Fingerprint) -> Result<Lineage, Unanswered> {
         self.ask(Question::Lineage(from)).await
     }
 
-    pub(super) async fn checkpoint(
-        &self,
-        from: Option<Seqno>,
-    ) -> Result<SignedCheckpoint, Refusal> {
+    async fn checkpoint(&self, from: Option<Seqno>) -> Result<SignedCheckpoint, Unanswered> {
         self.ask(Question::Checkpoint(from)).await
     }
+}
 
-    async fn ask<T: DeserializeOwned>(&self, question: Question) -> Result<T, Refusal> {
-        let silent = || Refusal::new(Code::Unreachable, "it gives no answer that can be read");
-        let asked = timeout(ANSWER_TIMEOUT, self.0.call(&question, ANSWER_TIMEOUT)).await;
-        let json = asked.map_err(|_| silent())?.map_err(|_| silent())??;
-        from_json(&json).map_err(|_| silent())
+impl Refused for Unanswered {
+    fn code(&self) -> Option<Code> {
+        self.0
     }
 }

@@ -1,29 +1,63 @@
-//! How a mirror, or a replica that missed a recovery, finds the identity that the service has now.
+//! How a mirror, a spare, or a replica that missed a recovery finds the identity that the service
+//! has now. The conversation with each node is a bank's ([`kedge_follower`]); this chooses whom to ask.
 //!
-//! The rules are a bank's (`docs/formats/succession.md`): no node is trusted, every step is signed
-//! by the replicas before it, none lost anything, and the new history holds what this node saw.
+//! Invariants:
+//! - A lineage may come from anyone, since it proves itself.
+//! - An approved successor is judged by the newest policy that any node asked can show. Operators
+//!   approve a plan, and the service reopens without it. Weeks later someone uses the approval, and
+//!   a node that had slept through the reopening would end a healthy service.
+//! - Only the successor's own replicas are asked what its history holds. "It lacks that" has no
+//!   proof, and a lying mirror could have a node set aside all that it has.
 
 mod inquiry;
+mod pins;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use kedge_books::Member;
+use kedge_follower::{Halted, Lead, Seen, Stop, trace};
 use kedge_peer::{Network, Race};
-use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Followed, Halt, Lineage, Roster};
+use kedge_trust::{
+    Anchor, Checkpoint, Code, Fingerprint, Followed, Lineage, Link, Pins, Policy, Roster, Route,
+};
 use parking_lot::Mutex;
+use tokio::time::sleep;
 
-use self::inquiry::Inquiry;
 pub use self::inquiry::unless_inquiry;
+use self::inquiry::{Inquiry, Unanswered};
+pub use self::pins::{read_parent, write_parent};
 
 /// How long a node has to answer before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(100);
+/// How long nodes that are asked all at once have to answer.
+const CANVASS: Duration = Duration::from_millis(250);
 
-/// A successor that is open, and whose history holds the checkpoint that was `seen`.
+/// A successor that the old replicas signed or the operators approved. It may not be open.
 pub struct Successor {
     pub followed: Followed,
     pub lineage: Lineage,
-    pub seen: Option<Checkpoint>,
+    lead: Lead,
+    told_by: Member,
+}
+
+impl Successor {
+    /// The link that ended the identity that was held, or else the one whose place this one takes.
+    pub fn first_link(&self) -> &Link {
+        &self.lineage.links[0]
+    }
+}
+
+/// What an open successor says of the checkpoint that a node has seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proof {
+    Holds,
+    /// Its history lacks it, and the operators approved.
+    Lacks,
+    /// Its directory does not list the node, so it says nothing.
+    Unlisted,
 }
 
 /// The search for the successor of one identity.
@@ -33,18 +67,20 @@ pub struct Search {
     progress: Mutex<Progress>,
 }
 
+#[derive(Default)]
 struct Progress {
     /// Where the next look begins. It differs from node to node, so that the load is even.
     turn: usize,
-    /// The newest roster of a successor that has verified.
-    lead: Option<Roster>,
-    halt: Option<String>,
+    /// The newest that any node has shown for the identity that is held.
+    policy: Option<Policy>,
+    halt: Option<(Code, String)>,
+    alarm: Option<String>,
 }
 
 enum Heard {
     Nothing,
     NoSuccessor,
-    Successor(Box<Successor>),
+    Successor(Box<Lead>, Member),
 }
 
 impl Search {
@@ -52,8 +88,7 @@ impl Search {
         let turn = usize::from(u16::from_be_bytes([own.0[0], own.0[1]]));
         let progress = Mutex::new(Progress {
             turn,
-            lead: None,
-            halt: None,
+            ..Progress::default()
         });
         Self {
             network,
@@ -62,122 +97,178 @@ impl Search {
         }
     }
 
-    /// Asks `nodes` until one answers, and then any replicas that answers have led to. A whole fleet
-    /// looks during an outage, so each look asks few, and the next begins elsewhere.
-    pub async fn look<Seen>(
+    /// Asks `nodes` until one answers. A whole fleet looks during an outage, so each look asks few,
+    /// and the next begins elsewhere. `witnesses` are those who may know of a newer policy.
+    pub async fn look(
         &self,
         nodes: &[Member],
-        pinned: Option<&Roster>,
-        seen: impl Fn() -> Seen,
-    ) -> Option<Successor>
-    where
-        Seen: Future<Output = Option<Checkpoint>>,
-    {
-        let turn = {
-            let mut progress = self.progress.lock();
-            progress.turn += 1;
-            progress.turn
-        };
-        if let Some(found) = self.first_answer(nodes, turn, pinned, &seen).await {
-            return Some(found);
+        witnesses: &[Member],
+        pins: &Pins,
+    ) -> Option<Successor> {
+        let mut turns = self.in_turn(nodes);
+        let mut race = Race::new(HEAD_START);
+        loop {
+            match race
+                .next(|| turns.next().map(|node| self.ask(node, pins)))
+                .await?
+            {
+                Heard::Nothing => {}
+                Heard::NoSuccessor => return None,
+                Heard::Successor(lead, told_by) => {
+                    if lead.is_approved() {
+                        self.hear_all(witnesses, pins).await;
+                    }
+                    return self.judge(*lead, told_by, pins);
+                }
+            }
         }
-        let lead = members(self.progress.lock().lead.as_ref()?);
-        self.first_answer(&lead, turn, pinned, &seen).await
+    }
+
+    /// Asks all of `nodes` at once, and waits for none beyond a quarter of a second.
+    pub async fn canvass(&self, nodes: &[Member], pins: &Pins) -> Option<Successor> {
+        let mut leads = self.hear_all(nodes, pins).await;
+        leads.sort_by_key(|(lead, _)| lead.lineage().map(|lineage| lineage.links.len()));
+        (leads.into_iter().rev()).find_map(|(lead, told_by)| self.judge(lead, told_by, pins))
+    }
+
+    /// Has one of the successor's replicas show that it is open, and whether it holds `seen`.
+    pub async fn prove(&self, successor: &Successor, seen: Option<Checkpoint>) -> Option<Proof> {
+        let replicas = members(successor.followed.roster());
+        // The address that has just answered may be a better one than the roster's.
+        let told_by = Some(&successor.told_by);
+        let first = told_by.filter(|node| replicas.iter().any(|replica| replica.key == node.key));
+        let mut turns = first.into_iter().chain(self.in_turn(&replicas));
+        let mut race = Race::new(HEAD_START);
+        let ask = async |replica: &Member| {
+            let inquiry = Inquiry::of_holder(self.network.clone(), replica.clone());
+            successor.lead.prove(&inquiry, &Seen::Node(seen)).await
+        };
+        loop {
+            match race.next(|| turns.next().map(ask)).await? {
+                Ok(proved) if proved.lacks => return Some(Proof::Lacks),
+                Ok(_) => return Some(Proof::Holds),
+                Err(Stop::Later(Unanswered(Some(Code::UnknownKey)))) => {
+                    return Some(Proof::Unlisted);
+                }
+                Err(Stop::Halt(halted)) => break self.halted("its replicas", &halted),
+                Err(_) => {}
+            }
+        }
+        None
     }
 
     /// Why this node has not followed, if some node has said that the service went on.
-    pub fn halt(&self) -> Option<String> {
+    pub fn halt(&self) -> Option<(Code, String)> {
         self.progress.lock().halt.clone()
     }
 
-    async fn first_answer<Seen>(
-        &self,
-        nodes: &[Member],
-        turn: usize,
-        pinned: Option<&Roster>,
-        seen: &impl Fn() -> Seen,
-    ) -> Option<Successor>
-    where
-        Seen: Future<Output = Option<Checkpoint>>,
-    {
-        let (mut places, mut race) = (turn..turn + nodes.len(), Race::new(HEAD_START));
-        let ask = |place: usize| self.ask(&nodes[place % nodes.len()], pinned, seen);
-        loop {
-            match race.next(|| places.next().map(ask)).await? {
-                Heard::Nothing => {}
-                Heard::NoSuccessor => return None,
-                Heard::Successor(found) => return Some(*found),
-            }
-        }
+    /// Says that someone has opened a successor under a plan that has lapsed.
+    pub fn alarm(&self) -> Option<String> {
+        self.progress.lock().alarm.clone()
     }
 
-    async fn ask<Seen>(
-        &self,
-        node: &Member,
-        pinned: Option<&Roster>,
-        seen: &impl Fn() -> Seen,
-    ) -> Heard
-    where
-        Seen: Future<Output = Option<Checkpoint>>,
-    {
-        let inquiry = Inquiry::new(self.network.clone(), node.clone());
-        let lineage = match inquiry.lineage(self.held.fingerprint()).await {
-            Ok(lineage) if !lineage.links.is_empty() => lineage,
-            Err(refusal) if refusal.is(Code::Unreachable) => return Heard::Nothing,
-            _ => return Heard::NoSuccessor,
-        };
-        let followed = match lineage.follow(&self.held, pinned) {
-            Ok(followed) => followed,
-            Err(halt) => return self.halted(node, &halt, &lineage),
-        };
-        self.note_lead(followed.roster());
-        let seen = seen().await;
-        let held = match (inquiry.checkpoint(seen.map(|seen| seen.seqno)).await, seen) {
-            (Ok(signed), _) if Checkpoint::verify(&signed.signed, followed.anchor()).is_err() => {
-                return Heard::NoSuccessor;
-            }
-            (Ok(signed), Some(seen)) => signed.holding(&seen, followed.anchor()).map(drop),
-            (Ok(_), None) => Ok(()),
-            (Err(refusal), Some(seen)) if refusal.is(Code::HistoryDiverged) => {
-                Err(Halt::HistoryDiverged(seen.seqno))
-            }
-            (Err(_), _) => return Heard::NoSuccessor,
-        };
-        match held {
-            Ok(()) => Heard::Successor(Box::new(Successor {
-                followed,
-                lineage,
-                seen,
-            })),
-            Err(halt) => self.halted(node, &halt, &lineage),
-        }
+    fn in_turn<'a>(&self, nodes: &'a [Member]) -> impl Iterator<Item = &'a Member> + use<'a> {
+        let mut progress = self.progress.lock();
+        progress.turn += 1;
+        let first = progress.turn % nodes.len().max(1);
+        nodes[first..].iter().chain(&nodes[..first])
     }
 
-    fn note_lead(&self, roster: &Roster) {
-        let lead = &mut self.progress.lock().lead;
-        if lead
-            .as_ref()
-            .is_none_or(|lead| lead.version < roster.version)
-        {
-            *lead = Some(roster.clone());
-        }
+    async fn hear_all(&self, nodes: &[Member], pins: &Pins) -> Vec<(Lead, Member)> {
+        let asked = FuturesUnordered::from_iter(nodes.iter().map(|node| self.ask(node, pins)));
+        let heard: Vec<_> = asked.take_until(sleep(CANVASS)).collect().await;
+        let lead = |heard| match heard {
+            Heard::Successor(lead, told_by) => Some((*lead, told_by)),
+            _ => None,
+        };
+        heard.into_iter().filter_map(lead).collect()
     }
 
-    fn halted(&self, node: &Member, halt: &Halt, lineage: &Lineage) -> Heard {
-        let Ok(claimed) = lineage.claimed(&self.held) else {
-            return Heard::NoSuccessor;
+    /// A plan is judged afterwards, so that one that has lapsed can be told from a forgery.
+    async fn ask(&self, node: &Member, pins: &Pins) -> Heard {
+        let inquiry = Inquiry::of_anyone_at(self.network.clone(), node.clone());
+        let lenient = Pins {
+            policy: None,
+            ..pins.clone()
         };
-        let message = format!(
-            "the service is said to have gone on as identity {}, which this node does not follow \
-             ({}): {halt}. If the operator confirms it, put that certificate in its service.pem",
-            claimed.fingerprint(),
-            halt.code()
-        );
-        if self.progress.lock().halt.replace(message.clone()).is_none() {
-            tracing::warn!("by the word of {}, {message}", node.name);
+        match trace(&inquiry, &self.held, &lenient).await {
+            Ok(lead) if lead.is_successor() => {
+                return Heard::Successor(Box::new(lead), node.clone());
+            }
+            Ok(lead) => {
+                let (shown, known) = (
+                    lead.pins().and_then(|pins| pins.policy),
+                    &mut self.progress.lock().policy,
+                );
+                *known = newest(known.take(), shown);
+            }
+            Err(Stop::Later(Unanswered(None))) => return Heard::Nothing,
+            Err(Stop::Halt(halted)) => self.halted(&node.name, &halted),
+            Err(_) => {}
         }
         Heard::NoSuccessor
     }
+
+    fn judge(&self, lead: Lead, told_by: Member, pins: &Pins) -> Option<Successor> {
+        let policy = newest(pins.policy.clone(), self.progress.lock().policy.clone());
+        let (lineage, pins) = (
+            lead.lineage()?.clone(),
+            Pins {
+                policy,
+                ..pins.clone()
+            },
+        );
+        let followed = match lineage.verify(&self.held, &pins) {
+            Ok(Route::Signed(followed)) => followed,
+            Ok(Route::Approved(provisional)) => provisional.whatever_it_lost(),
+            Err(unfollowed) => {
+                let alarm = format!(
+                    "identity {} has opened under a plan that has lapsed, and this node does not \
+                     follow it: {}. Find out who used that approval, and stop those machines",
+                    lead.anchor().fingerprint(),
+                    unfollowed.why
+                );
+                if self.progress.lock().alarm.replace(alarm.clone()).is_none() {
+                    tracing::error!("{alarm}");
+                }
+                return None;
+            }
+        };
+        Some(Successor {
+            followed,
+            lineage,
+            lead,
+            told_by,
+        })
+    }
+
+    fn halted(&self, source: &str, Halted { halt, claimed, why }: &Halted) {
+        let Some(claimed) = claimed.as_ref().filter(|claimed| **claimed != self.held) else {
+            return;
+        };
+        let message = format!(
+            "the service is said to have gone on as identity {}, which this node does not follow \
+             ({}): {halt}{}. If the operator confirms it, put that certificate in its service.pem",
+            claimed.fingerprint(),
+            halt.code(),
+            why.as_ref().map_or(String::new(), |why| format!("; {why}")),
+        );
+        if self
+            .progress
+            .lock()
+            .halt
+            .replace((halt.code(), message.clone()))
+            .is_none()
+        {
+            tracing::warn!("by the word of {source}, {message}");
+        }
+    }
+}
+
+fn newest(one: Option<Policy>, other: Option<Policy>) -> Option<Policy> {
+    one.into_iter()
+        .chain(other)
+        .max_by_key(|policy| policy.version)
 }
 
 /// The replicas of `roster`.

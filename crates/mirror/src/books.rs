@@ -14,13 +14,14 @@ use kedge_books::{Block, Directory, Executor, Member, State, View};
 use kedge_rules::rights::OwnDirectory;
 use kedge_tasks::offload;
 use kedge_trust::leaf::{self, Kind};
-use kedge_trust::{Epoch, Format, Seqno};
+use kedge_trust::{Anchor, Epoch, Format, Lineage, Link, Seqno};
 use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
 use super::Mirror;
+use super::known::{NOTED_STEPS, is_whole};
 use super::pieces::{HeldSnapshot, Stock, proven_evidence};
-use super::relay::{RUN_BYTES, Run, Span};
+use super::relay::{Logged, Preface, RUN_BYTES, Run, Span};
 use super::rounds::Setback;
 
 /// Cuts kept until their evidence comes. It comes within the next segment, if at all.
@@ -45,14 +46,29 @@ impl ReadState for Applied {
 }
 
 impl Applied {
-    pub fn links(&self) -> Vec<kedge_trust::Link> {
+    pub fn links(&self) -> Vec<Link> {
         self.executor.read().state().links().to_vec()
+    }
+
+    pub fn lineage(&self, anchor: &Anchor, links: &[Link]) -> Lineage {
+        self.directory.lineage().lineage(anchor, links)
+    }
+
+    /// Whether the books have reached the anchor's epoch.
+    pub fn is_own(&self) -> bool {
+        self.own.is_some()
     }
 
     /// The only nodes whose word on a commit point counts, once the books are the anchor's own.
     pub fn replicas(&self) -> Option<Vec<Member>> {
         self.own.map(|own| own.confirmers(&self.directory))
     }
+}
+
+struct Executed {
+    /// The states at the last cuts.
+    cuts: Vec<State>,
+    own: Option<OwnDirectory>,
 }
 
 /// Open from when a verified state is loaded until the round ends.
@@ -96,10 +112,9 @@ impl Mirror {
     /// Opens the books, and keeps them up with the backlog.
     pub(super) async fn keep_books(
         self: &Arc<Self>,
-        executor: Executor,
+        executor: Arc<RwLock<Executor>>,
         mut epoch: Option<Epoch>,
     ) -> Result<Infallible, Setback> {
-        let executor = Arc::new(RwLock::new(executor));
         let mut relay = self.follower.relay.subscribe();
         let mut cuts: VecDeque<State> = VecDeque::new();
         let mut own = None;
@@ -124,22 +139,67 @@ impl Mirror {
                 continue;
             };
             epoch = Some(last.epoch());
-            if own.is_none() {
-                let blocks = last.blocks().map_err(Setback::diverged)?;
-                own = blocks
-                    .last()
-                    .and_then(|block| OwnDirectory::after(block, &self.swarm.anchor));
-            }
             // A snapshot can wait until the mirror has caught up.
             let live = Span::last(last) == end
                 || self.swarm.stock.oldest().is_none() && self.is_rejoining();
-            let (mirror, executor) = (self.clone(), executor.clone());
-            cuts.extend(
-                offload(move || execute(&executor, &runs, live.then_some(&mirror.swarm.stock)))
-                    .await?,
-            );
+            let (mirror, books) = (self.clone(), executor.clone());
+            let executed = offload(move || mirror.execute(&books, &runs, live, own)).await?;
+            cuts.extend(executed.cuts);
             cuts.drain(..cuts.len().saturating_sub(PENDING_CUTS));
+            own = executed.own;
         }
+    }
+
+    /// Logs and executes the blocks of `runs` that are new. Takes no cuts unless `is_live`.
+    fn execute(
+        &self,
+        executor: &RwLock<Executor>,
+        runs: &[Run],
+        is_live: bool,
+        own: Option<OwnDirectory>,
+    ) -> Result<Executed, Setback> {
+        let (home, anchor) = (&self.home, &self.swarm.anchor);
+        let mut executed = Executed {
+            cuts: Vec::new(),
+            own,
+        };
+        for run in runs {
+            let _turn = home.executing.lock();
+            if self.stopped.is_cancelled() {
+                break;
+            }
+            let blocks = run.blocks().map_err(Setback::diverged)?;
+            // Replicas divide the ledger into different runs, so those of a new parent can overlap.
+            let tip = executor.read().tip();
+            let (old, new) = blocks.split_at(blocks.partition_point(|block| block.first <= tip));
+            let preface = run.preface().map_err(Setback::diverged)?;
+            self.mirror_status.lock().checkpoint = preface.as_ref().map(|it| it.checkpoint.clone());
+            match preface {
+                Some(Preface {
+                    places,
+                    checkpoint,
+                    archived,
+                }) => {
+                    let places = places.into_iter().skip(old.len()).zip(new.iter().cloned());
+                    let logged =
+                        Vec::from_iter(places.map(|(place, block)| Logged { place, block }));
+                    home.log.append(&logged, &checkpoint.1, archived);
+                }
+                None => home.log.interrupt(),
+            }
+            replay(
+                executor,
+                new,
+                is_live.then_some(&self.swarm.stock),
+                &mut executed.cuts,
+            )?;
+            if executed.own.is_none() {
+                executed.own = new
+                    .last()
+                    .and_then(|last| OwnDirectory::after(last, anchor));
+            }
+        }
+        Ok(executed)
     }
 
     /// Lets readers and peers see what has been executed, and returns its last seqno.
@@ -149,20 +209,56 @@ impl Mirror {
         epoch: Option<Epoch>,
         own: Option<OwnDirectory>,
     ) -> Seqno {
-        let (seqno, directory) = {
+        let (seqno, format, directory) = {
             let executor = executor.read();
-            (executor.tip(), executor.state().directory().clone())
+            let state = executor.state();
+            (executor.tip(), state.format(), state.directory().clone())
         };
-        self.learn(&directory, seqno);
-        self.books.0.send_replace(Some(Applied {
+        let executor = executor.clone();
+        let applied = Applied {
             seqno,
             epoch,
-            format: executor.read().state().format(),
+            format,
             directory,
             own,
-            executor: executor.clone(),
-        }));
+            executor,
+        };
+        self.learn(&applied, seqno);
+        let is_known = self.books.applied().is_some_and(|before| {
+            before.is_own() && Arc::ptr_eq(&before.directory, &applied.directory)
+        });
+        if !is_known
+            && !self
+                .home
+                .known
+                .borrow()
+                .is_after(self.swarm.anchor.fingerprint(), seqno)
+        {
+            self.note_known(&applied);
+        }
+        self.books.0.send_replace(Some(applied));
         seqno
+    }
+
+    pub(super) fn note_known(&self, applied: &Applied) {
+        let anchor = &self.swarm.anchor;
+        if applied.is_own() {
+            let links = applied.links();
+            let lineage =
+                applied.lineage(anchor, &links[links.len().saturating_sub(NOTED_STEPS)..]);
+            self.home.known.send_modify(|known| {
+                known.take((anchor.fingerprint(), applied.seqno), &applied.directory);
+                // The word for the last step reaches the ledger a moment after the opening.
+                if is_whole(&lineage)
+                    || known
+                        .lineage
+                        .as_ref()
+                        .is_none_or(|it| it.certificate != lineage.certificate)
+                {
+                    known.lineage = Some(lineage);
+                }
+            });
+        }
     }
 
     fn publish(&self, mut state: State, receipt: Bytes) -> Result<(), Setback> {
@@ -179,27 +275,21 @@ impl Mirror {
     }
 }
 
-/// Executes the blocks of `runs` that are new. If there is a `stock` to put them in, returns the
-/// states at the last cuts among them.
-fn execute(
+/// Executes `blocks`. If there is a `stock` to put them in, adds the states at their last cuts.
+fn replay(
     executor: &RwLock<Executor>,
-    runs: &[Run],
+    blocks: &[Block],
     stock: Option<&Stock>,
-) -> Result<Vec<State>, Setback> {
-    let mut cuts = Vec::new();
-    let blocks: Result<Vec<_>, _> = runs.iter().map(Run::blocks).collect();
-    for block in blocks.map_err(Setback::diverged)?.into_iter().flatten() {
-        // Replicas divide the ledger into different runs, so those of a new parent can overlap.
-        if block.first <= executor.read().tip() {
-            continue;
-        }
-        if opens_epoch(&block) {
+    cuts: &mut Vec<State>,
+) -> Result<(), Setback> {
+    for block in blocks {
+        if opens_epoch(block) {
             executor.write().begin_epoch();
             cuts.extend(stock.map(|stock| cut(executor, stock)));
         }
         {
             let mut executor = executor.write();
-            executor.replay(&block).map_err(Setback::diverged)?;
+            executor.replay(block).map_err(Setback::diverged)?;
             executor.commit();
         }
         if block.closes.is_some() {
@@ -207,7 +297,7 @@ fn execute(
         }
         cuts.drain(..cuts.len().saturating_sub(PENDING_CUTS));
     }
-    Ok(cuts)
+    Ok(())
 }
 
 fn opens_epoch(block: &Block) -> bool {
@@ -220,37 +310,4 @@ fn cut(executor: &RwLock<Executor>, stock: &Stock) -> State {
     let mut executor = executor.write();
     executor.digest();
     RwLockWriteGuard::downgrade(executor).state().clone()
-}
-
-#[cfg(test)]
-mod tests {
-    use kedge_books::{Change, Request, Signer};
-    use kedge_trust::{LedgerId, ServiceKey, Term};
-
-    use super::*;
-    use crate::relay::runs_of;
-
-    #[test]
-    fn a_block_in_two_runs_is_executed_once() {
-        let key = Arc::new(ServiceKey::from_seed([1; 32]));
-        let signer = Signer {
-            key,
-            ledger: LedgerId([1; 16]),
-            epoch: Epoch(0),
-        };
-        let mut leader = Executor::new(State::empty());
-        let blocks = [100, 200, 300].map(|every| {
-            let request = Request::Changes(vec![Change::SnapshotEvery(every)]);
-            leader.execute(&[request], &signer, Term(1)).0
-        });
-        let runs = [
-            runs_of(&blocks[..2], &signer),
-            runs_of(&blocks[1..], &signer),
-        ]
-        .concat();
-
-        let mirror = RwLock::new(Executor::new(State::empty()));
-        execute(&mirror, &runs, None).unwrap();
-        assert_eq!(mirror.write().digest(), leader.digest());
-    }
 }

@@ -98,7 +98,7 @@ impl Mirror {
         let mut fleet = self.fleet.subscribe();
         loop {
             if let Some(position) = self.position() {
-                self.contacts.note(&position).await;
+                self.home.contacts.note(&position).await;
             }
             let _ = fleet.changed().await;
         }

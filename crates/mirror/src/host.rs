@@ -10,6 +10,7 @@ use kedge_protocol::Refusal;
 use kedge_trust::{Fingerprint, Seqno};
 use tokio::time::timeout;
 
+use super::books::Applied;
 use super::pieces::{self, Ungated};
 use super::position::{ACTIVE_NEIGHBOURS, Position};
 use super::relay::{self, Gone, RUN_BYTES, Relay, Run, Supply};
@@ -21,13 +22,15 @@ use super::{Mirror, admitted};
 const PIECE_SLOTS: usize = 2 * ACTIVE_NEIGHBOURS + 4;
 const CALL_SLOTS: usize = 256;
 /// In a storm a peer may come a moment before this mirror knows of it, or has a feed to give.
-const EARLY: Duration = Duration::from_secs(8);
+pub(super) const EARLY: Duration = Duration::from_secs(8);
 
 /// What a mirror knows of the others.
 #[derive(Clone)]
 pub(super) struct Fleet {
     pub position: Arc<Position>,
     listing: Listing,
+    /// The replicas of a recovery that the books have yet to reach.
+    rostered: Option<Vec<Member>>,
 }
 
 #[derive(Clone)]
@@ -42,28 +45,40 @@ impl Fleet {
         Self {
             position,
             listing: Listing::Introduced(as_of),
+            rostered: None,
         }
     }
 
     /// `None` if `directory` does not list the mirror that holds `key`.
-    pub fn listed(key: &Fingerprint, directory: Arc<Directory>) -> Option<Self> {
-        let position = Arc::new(Position::in_directory(key, &directory)?);
+    pub fn listed(
+        key: &Fingerprint,
+        directory: Arc<Directory>,
+        rostered: Option<Vec<Member>>,
+    ) -> Option<Self> {
+        let position = match &rostered {
+            Some(replicas) => Position::of(key, directory.mirrors(), replicas),
+            None => Position::in_directory(key, &directory),
+        };
         Some(Self {
-            position,
+            position: Arc::new(position?),
             listing: Listing::Own(directory),
+            rostered,
         })
     }
 
-    /// Takes the mirror's own directory as of `seqno`, unless the introduction was newer. Returns
-    /// whether anything changed.
-    fn learn(&mut self, directory: &Arc<Directory>, seqno: Seqno) -> bool {
+    /// Takes the books' directory as of `seqno`, unless the introduction was newer. Returns whether
+    /// anything changed.
+    fn learn(&mut self, applied: &Applied, seqno: Seqno) -> bool {
+        let directory = &applied.directory;
+        let has_reached = self.rostered.take_if(|_| applied.is_own()).is_some();
         match &self.listing {
             Listing::Introduced(as_of) if seqno < *as_of => return false,
-            Listing::Own(known) if Arc::ptr_eq(known, directory) => return false,
+            Listing::Own(known) if Arc::ptr_eq(known, directory) && !has_reached => return false,
             _ => self.listing = Listing::Own(directory.clone()),
         }
-        if let Some(position) = Position::in_directory(&self.position.me.key, directory) {
-            self.position = Arc::new(position);
+        let (key, rostered) = (&self.position.me.key, self.rostered.clone());
+        if let Some(listed) = Self::listed(key, directory.clone(), rostered) {
+            *self = listed;
         }
         true
     }
@@ -91,33 +106,41 @@ impl Mirror {
     }
 
     /// Takes the mirror's own directory as of `seqno`.
-    pub(super) fn learn(&self, directory: &Arc<Directory>, seqno: Seqno) {
+    pub(super) fn learn(&self, applied: &Applied, seqno: Seqno) {
         self.fleet.send_if_modified(|fleet| {
             fleet
                 .as_mut()
-                .is_some_and(|fleet| fleet.learn(directory, seqno))
+                .is_some_and(|fleet| fleet.learn(applied, seqno))
         });
     }
 
-    /// Serves a stream from the holder of `key` for as long as that is an admitted mirror.
-    pub(super) async fn host(&self, key: Fingerprint, stream: Stream) -> io::Result<()> {
+    /// The admitted mirror that holds `key`.
+    pub(super) async fn admit(&self, key: &Fingerprint) -> io::Result<Member> {
         let mut fleet = self.fleet.subscribe();
+        let known = timeout(EARLY, fleet.wait_for(Option::is_some)).await?;
+        let peer = known.ok().and_then(|fleet| fleet.as_ref()?.admitted(key));
+        peer.ok_or(io::ErrorKind::PermissionDenied.into())
+    }
+
+    /// Serves a stream from the holder of `key` for as long as that is an admitted mirror.
+    pub(super) async fn host(
+        &self,
+        key: Fingerprint,
+        opening: StreamPurpose,
+        stream: Stream,
+    ) -> io::Result<()> {
+        let (peer, mut fleet) = (self.admit(&key).await?, self.fleet.subscribe());
         let admitted =
             |fleet: &Option<Fleet>| fleet.as_ref().and_then(|fleet| fleet.admitted(&key));
-        let known = timeout(EARLY, fleet.wait_for(Option::is_some))
-            .await?
-            .ok()
-            .and_then(|fleet| admitted(&fleet));
-        let peer = known.ok_or(io::ErrorKind::PermissionDenied)?;
         tokio::select! {
-            ended = self.serve(&peer, stream) => ended,
+            ended = self.serve(&peer, opening, stream) => ended,
             _revoked = fleet.wait_for(|fleet| admitted(fleet).is_none()) => Ok(()),
             () = self.stopped.cancelled() => Ok(()),
         }
     }
 
-    async fn serve(&self, peer: &Member, mut stream: Stream) -> io::Result<()> {
-        match wire::opening(&mut stream).await? {
+    async fn serve(&self, peer: &Member, opening: StreamPurpose, stream: Stream) -> io::Result<()> {
+        match opening {
             opening if !opening.suits(&self.swarm.anchor.fingerprint()) => Ok(()),
             StreamPurpose::Calls => {
                 let answer =
@@ -131,12 +154,12 @@ impl Mirror {
                     .await
             }
             StreamPurpose::Pieces { .. } => {
-                let (reader, writer) = wire::split(stream, self.meter.clone());
+                let (reader, writer) = wire::split(stream, self.home.meter.clone());
                 let serving = pieces::serve(reader, writer, &self.swarm.stock, &Ungated);
                 self.piece_slots.serve(peer, PIECE_SLOTS, serving).await
             }
             StreamPurpose::Feed { after, .. } => {
-                self.feed(peer, after, wire::split(stream, self.meter.clone()).1)
+                self.feed(peer, after, wire::split(stream, self.home.meter.clone()).1)
                     .await
             }
         }
@@ -172,8 +195,12 @@ impl Mirror {
 
     /// A mirror with a directory can introduce others, so a restart does not hang on the replicas.
     fn answer(&self, peer: &Member, call: &Call) -> Replied {
-        let refusal =
-            || Refusal::catching_up(format!("{} is a mirror, and cannot answer that", self.name));
+        let refusal = || {
+            Refusal::catching_up(format!(
+                "{} is a mirror, and cannot answer that",
+                self.home.setup.name
+            ))
+        };
         let (Call::Introduce { .. }, Some(applied)) = (call, self.books.applied()) else {
             return Err(refusal());
         };

@@ -3,7 +3,8 @@
 //! A mirror lives in [`rounds`]: it is introduced to the fleet, fetches a snapshot from the swarm
 //! ([`pieces`]), and follows the ledger from there through the relay tree ([`relay`]). Meanwhile it
 //! serves both to its peers ([`host`]) and answers reads ([`reads`]). [`MirrorNode`] starts it again
-//! under each new identity. The replicas' side is the [`Seeder`].
+//! under each new identity, in the same [`home`]: it keeps its books, and the [`log`] that it gives
+//! to a recovery ([`source`]). The replicas' side is the [`Seeder`].
 //!
 //! Invariants:
 //! - State comes only from pieces under evidence that the anchor signed, and from blocks that the
@@ -11,11 +12,15 @@
 //! - A read waits for a commit point that a replica confirmed after the read arrived.
 //! - Ledger data goes only to keys that the ledger lists as mirrors.
 
+mod anchor_file;
 mod backoff;
 mod books;
-mod carried;
 mod contacts;
+mod home;
 mod host;
+mod known;
+mod log;
+mod node;
 mod packing;
 mod pieces;
 mod position;
@@ -26,6 +31,7 @@ mod rounds;
 mod seeder;
 mod seen;
 mod slots;
+mod source;
 #[cfg(test)]
 mod tests;
 mod uplink;
@@ -34,29 +40,29 @@ pub mod wire;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use bytes::Bytes;
 use kedge_books::{Directory, Member, Principal};
 use kedge_peer::{AddressBook, Network};
 use kedge_protocol::Refusal;
 use kedge_store::Disk;
 use kedge_tasks::Batched;
-use kedge_trust::{Anchor, Fingerprint, Seqno};
+use kedge_trust::{Anchor, Checkpoint, Fingerprint, Seqno};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-pub use rejoin::MirrorNode;
+pub use node::MirrorNode;
 pub use seeder::Seeder;
 
 use self::books::MirrorState;
-use self::carried::{Carried, MARGIN_LIFETIME};
-use self::contacts::Contacts;
+use self::home::Home;
 use self::host::Fleet;
 use self::pieces::{Cache, Stock, Swarm};
 use self::relay::{Follower, Relay};
+use self::rounds::Rejoining;
 use self::slots::StreamSlots;
 use self::uplink::Uplink;
-use self::wire::Meter;
 
 /// What a mirror starts from.
 #[derive(Clone)]
@@ -73,18 +79,15 @@ pub struct Setup {
 
 /// A running mirror, under one identity.
 struct Mirror {
-    name: String,
-    spki: Vec<u8>,
+    home: Arc<Home>,
     key: Fingerprint,
-    contacts: Contacts,
     /// `None` until the mirror has been introduced or has a directory of its own.
     fleet: watch::Sender<Option<Fleet>>,
     swarm: Swarm,
     follower: Follower,
     books: MirrorState,
-    /// The books from before a recovery, until the first round takes them.
-    carried: Mutex<Option<Carried>>,
-    carried_at: Option<Instant>,
+    /// Set if the mirror came to this identity by following a recovery.
+    rejoining: Option<Rejoining>,
     uplink: Uplink,
     /// Confirms a commit point, once for all the reads that are waiting.
     confirmation: Batched<Seqno>,
@@ -93,7 +96,6 @@ struct Mirror {
     feed_slots: StreamSlots,
     piece_slots: StreamSlots,
     call_slots: StreamSlots,
-    meter: Arc<Meter>,
     mirror_status: Mutex<MirrorStatus>,
     stopped: CancellationToken,
 }
@@ -101,8 +103,12 @@ struct Mirror {
 /// What the mirror says of itself.
 #[derive(Default)]
 struct MirrorStatus {
-    /// With the key of the node that it came from.
-    certificate: Option<(Fingerprint, Vec<u8>)>,
+    /// One that the anchor issued.
+    certificate: Option<Vec<u8>>,
+    /// The key of the node that last gave it one.
+    certified_by: Option<Fingerprint>,
+    /// The end of the newest run that it has begun to execute, under the service's signature.
+    checkpoint: Option<(Checkpoint, Bytes)>,
     /// Whether it had caught up when it last checked with a replica.
     current: bool,
     /// When it first became current.
@@ -128,26 +134,28 @@ impl MirrorStatus {
 
 impl Mirror {
     /// Starts the mirror's tasks on the current runtime, and returns at once.
-    fn start(setup: Setup, anchor: Anchor, carried: Option<Carried>) -> Arc<Self> {
+    fn start(home: Arc<Home>, anchor: Anchor, rejoining: Option<Rejoining>) -> Arc<Self> {
         let Setup {
-            name,
             spki,
             network,
             disk,
             peers,
-        } = setup;
+            ..
+        } = home.setup.clone();
         let key = Fingerprint::of_spki(&spki);
-        let network: Arc<dyn Network> = AddressBook::new(network, peers.clone());
+        let network: Arc<dyn Network> = AddressBook::new(network, peers);
+        let noted = home.known.borrow().certificate.clone();
+        let mirror_status = Mutex::new(MirrorStatus {
+            certificate: noted.filter(|noted| is_own_certificate(noted, &anchor, &key)),
+            ..MirrorStatus::default()
+        });
         let stopped = CancellationToken::new();
         let mirror = Arc::new_cyclic(|mirror: &std::sync::Weak<Self>| {
             let mirror = mirror.clone();
             let (confirmation, confirming) = Batched::new(move || reads::confirm(mirror.upgrade()));
             tokio::spawn(confirming);
             Self {
-                name,
-                spki,
                 key,
-                contacts: Contacts::read(disk.clone(), peers),
                 fleet: watch::Sender::new(None),
                 uplink: Uplink::new(network.clone(), anchor.fingerprint(), &key),
                 follower: Follower {
@@ -155,7 +163,8 @@ impl Mirror {
                     anchor: anchor.clone(),
                     relay: Relay::default(),
                     starved: Notify::new(),
-                    parted: Notify::new(),
+                    parted: home.news.clone(),
+                    hurries_until: rejoining.as_ref().map(Rejoining::until),
                     awaited: 0.into(),
                 },
                 swarm: Swarm {
@@ -165,15 +174,14 @@ impl Mirror {
                     cache: Cache::new(disk),
                 },
                 books: MirrorState::default(),
-                carried_at: carried.as_ref().map(|_| Instant::now()),
-                carried: Mutex::new(carried),
+                rejoining,
+                home,
                 confirmation,
                 doubt: Notify::new(),
                 feed_slots: StreamSlots::default(),
                 piece_slots: StreamSlots::default(),
                 call_slots: StreamSlots::default(),
-                meter: Arc::default(),
-                mirror_status: Mutex::default(),
+                mirror_status,
                 stopped: stopped.clone(),
             }
         });
@@ -181,14 +189,26 @@ impl Mirror {
         mirror
     }
 
-    /// Whether it has just come through a recovery with its books.
+    /// Whether it has just come through a recovery.
     fn is_rejoining(&self) -> bool {
-        self.carried_at
-            .is_some_and(|at| at.elapsed() < MARGIN_LIFETIME)
+        (self.rejoining.as_ref()).is_some_and(|it| Instant::now() < it.until())
+    }
+
+    /// Takes a certificate from the node with the key `from`, which need not be trusted.
+    fn certify(&self, from: Fingerprint, certificate: Vec<u8>) {
+        if is_own_certificate(&certificate, &self.swarm.anchor, &self.key) {
+            let certificate = Some(certificate);
+            self.home.known.send_if_modified(|known| {
+                std::mem::replace(&mut known.certificate, certificate.clone()) != certificate
+            });
+            let mut status = self.mirror_status.lock();
+            (status.certificate, status.certified_by) = (certificate, Some(from));
+        }
     }
 
     fn stop(&self) {
         self.stopped.cancel();
+        self.books.close();
     }
 }
 
@@ -198,4 +218,10 @@ fn admitted(directory: &Directory, key: &Fingerprint) -> Option<Member> {
         Principal::Mirror(name) => directory.mirror(&name).cloned(),
         _ => None,
     }
+}
+
+/// A mirror that showed a retired identity's certificate would answer callers who missed a loss.
+fn is_own_certificate(certificate: &[u8], anchor: &Anchor, key: &Fingerprint) -> bool {
+    anchor.has_issued(certificate)
+        && kedge_trust::certificate_fingerprint(certificate).is_ok_and(|its| its == *key)
 }

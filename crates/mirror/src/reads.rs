@@ -3,22 +3,22 @@
 //! Accounts and channels are read from the mirror's own books. It keeps no ledger and cannot sign,
 //! so it passes reads of history to a replica.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, UNIX_EPOCH};
 
-use async_trait::async_trait;
 use kedge_api::query::{Answer, Query, from_state};
-use kedge_api::service::{Acknowledgement, PeerKind, Progress, Readiness, Role, Service, Status};
-use kedge_books::{Principal, Request};
-use kedge_peer::Stream;
+use kedge_api::service::{Progress, Readiness, Role, Status, no_ancestor, no_succession_yet};
+use kedge_books::Principal;
 use kedge_protocol::Refusal;
-use kedge_trust::{Code, Fingerprint, Seqno};
+use kedge_trust::{Anchor, Fingerprint, Lineage, Seqno, links_between};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Mirror;
 use super::backoff::{Backoff, jittered};
 use super::books::Applied;
+use super::known::is_whole;
 
 /// How long a read waits for a commit point, and for the feed to bring it.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -36,10 +36,11 @@ const AFTER_REFUSAL: Duration = Duration::from_millis(250);
 
 /// One confirmation, for every read that was waiting when it began.
 pub(super) async fn confirm(mirror: Option<Arc<Mirror>>) -> Result<Seqno, Refusal> {
-    let known = mirror.and_then(|mirror| Some((mirror.books.applied()?, mirror)));
-    let (applied, mirror) = known.ok_or_else(not_ready)?;
+    let mirror = mirror.ok_or_else(not_ready)?;
+    let applied = mirror.books.applied().ok_or_else(not_ready)?;
     let replicas = applied.replicas().ok_or_else(not_ready)?;
     let gap = CONFIRMATION_GAP * applied.directory.mirrors().len() as u32;
+    drop(applied);
     let due = mirror.mirror_status.lock().next_confirmation;
     if let Some(due) = due.filter(|due| *due > Instant::now()) {
         tokio::time::sleep_until(due).await;
@@ -109,7 +110,7 @@ impl Mirror {
 
     fn forget_introduction(&self) {
         if let Some(applied) = self.books.applied() {
-            self.learn(&applied.directory, Seqno(u64::MAX));
+            self.learn(&applied, Seqno(u64::MAX));
         }
     }
 
@@ -117,12 +118,15 @@ impl Mirror {
     async fn settle_in(&self, applied: &Applied) -> Result<(), Refusal> {
         self.forget_introduction();
         let replicas = applied.replicas().ok_or_else(not_ready)?;
-        let issuer = self
-            .mirror_status
-            .lock()
-            .certificate
-            .as_ref()
-            .map(|(issuer, _)| *issuer);
+        if self
+            .home
+            .known
+            .borrow()
+            .is_after(self.swarm.anchor.fingerprint(), applied.seqno)
+        {
+            self.note_known(&self.books.applied().ok_or_else(not_ready)?);
+        }
+        let issuer = self.mirror_status.lock().certified_by;
         if !replicas.iter().any(|replica| Some(replica.key) == issuer) {
             self.introduce(&replicas).await?;
         }
@@ -130,10 +134,17 @@ impl Mirror {
     }
 
     /// Returns books that reflect everything acknowledged before the call.
-    async fn barrier(&self) -> Result<Applied, Refusal> {
+    pub(super) async fn barrier(&self) -> Result<Applied, Refusal> {
         self.books.applied().ok_or_else(not_ready)?;
+        self.reach(self.confirmation.call()).await
+    }
+
+    async fn reach(
+        &self,
+        point: impl Future<Output = Result<Seqno, Refusal>>,
+    ) -> Result<Applied, Refusal> {
         let reached = async {
-            let point = self.confirmation.call().await?;
+            let point = point.await?;
             self.follower.awaited.fetch_max(point.0, Ordering::Relaxed);
             self.books.reached(point).await.ok_or_else(not_ready)
         };
@@ -143,11 +154,13 @@ impl Mirror {
     }
 }
 
-#[async_trait]
-impl Service for Mirror {
-    fn status(&self) -> Status {
-        let mut status =
-            Status::starting(&self.name, Role::Mirror, self.swarm.anchor.fingerprint());
+impl Mirror {
+    pub(super) fn status(&self) -> Status {
+        let mut status = Status::starting(
+            &self.home.setup.name,
+            Role::Mirror,
+            self.swarm.anchor.fingerprint(),
+        );
         let applied = self.books.applied();
         if let Some(applied) = &applied {
             (status.epoch, status.commit) = (applied.epoch, applied.seqno);
@@ -170,7 +183,7 @@ impl Service for Mirror {
             }
             None => {}
         }
-        let served = self.meter.served();
+        let served = self.home.meter.served();
         (status.snapshot_bytes_served, status.bytes_served) = (served.snapshot_bytes, served.bytes);
         let mirror_status = self.mirror_status.lock();
         if mirror_status.current && applied.is_some() {
@@ -182,86 +195,65 @@ impl Service for Mirror {
         status.open_since = since.map(|since| since.as_secs_f64());
         Status {
             message: mirror_status.message.clone(),
-            alarms: mirror_status.alarms.clone(),
+            alarms: [mirror_status.alarms.clone(), self.home.log.alarms()].concat(),
             ..status
         }
     }
 
-    fn principal(&self, key: &Fingerprint) -> Result<Option<Principal>, Refusal> {
-        Ok(self
-            .books
-            .applied()
-            .ok_or_else(not_ready)?
-            .directory
-            .principal(key))
-    }
-
-    fn certificate(&self) -> Option<Vec<u8>> {
-        let issued = self.mirror_status.lock().certificate.clone();
-        issued.map(|(_, certificate)| certificate)
-    }
-
-    fn lineage(&self, from: Option<Fingerprint>) -> Result<kedge_trust::Lineage, Refusal> {
-        let (anchor, applied) = (&self.swarm.anchor, self.books.applied());
-        let applied = applied.filter(|applied| applied.replicas().is_some());
-        let (applied, own) = (applied.ok_or_else(not_ready)?, anchor.fingerprint());
-        let (from, links) = (from.unwrap_or(own), applied.links());
-        match kedge_trust::links_between(&links, from, anchor) {
-            Some(links) => Some(applied.directory.lineage().lineage(anchor, links))
-                .filter(|lineage| !lineage.lacks_last_succession())
-                .ok_or_else(kedge_api::service::no_succession_yet),
-            None => Err(kedge_api::service::no_ancestor(from, own)),
+    /// Who holds `key`, by the books, or by the note while that is newer.
+    pub(super) fn holder(&self, key: &Fingerprint) -> Result<Option<Principal>, Refusal> {
+        let (applied, known) = (self.books.applied(), self.home.known.borrow());
+        let identity = self.swarm.anchor.fingerprint();
+        match applied.filter(|applied| !known.is_after(identity, applied.seqno)) {
+            Some(applied) => Ok(applied.directory.principal(key)),
+            None => known.keys.get(key).cloned().map(Some).ok_or_else(not_ready),
         }
     }
 
-    fn policy_version(&self) -> Option<u64> {
-        let directory = self.books.applied()?.directory;
-        (directory.lineage().policies().last()).map(|last| last.statement.version)
-    }
-
-    async fn submit(
-        &self,
-        _key: Fingerprint,
-        _request: Request,
-    ) -> Result<Acknowledgement, Refusal> {
-        Err(Refusal::new(
-            Code::ReadOnly,
-            "this node is a mirror; send writes to a replica",
-        ))
-    }
-
-    async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
-        let applied = self.barrier().await?;
-        match query {
-            Query::State(query) => from_state(&applied, &caller, query).await,
-            history @ Query::History(_) => {
-                self.uplink
-                    .query(&applied.replicas().ok_or_else(not_ready)?, caller, history)
-                    .await
-            }
-        }
-    }
-
-    async fn refresh(&self) -> Result<(), Refusal> {
-        self.barrier().await.map(drop)
-    }
-
-    async fn committed_beyond(&self, seqno: Seqno) {
-        self.books.reached(seqno.next()).await;
-    }
-
-    fn peer_kind(&self, key: &Fingerprint) -> PeerKind {
-        let peer = self
-            .fleet
+    pub(super) fn lineage_from(&self, from: Fingerprint) -> Result<Lineage, Refusal> {
+        let anchor = &self.swarm.anchor;
+        let noted = self
+            .home
+            .known
             .borrow()
+            .lineage
             .as_ref()
-            .and_then(|fleet| fleet.admitted(key));
-        peer.map_or(PeerKind::Unknown, |peer| PeerKind::Mirror(peer.name))
+            .and_then(|it| it.since(from));
+        // Between two identities the note is already the next one's. After a person's choice it is stale.
+        let is_own = |it: &Lineage| {
+            Anchor::from_pem(it.certificate.as_bytes()).is_ok_and(|its| its == *anchor)
+        };
+        let noted = noted.filter(|it| self.stopped.is_cancelled() || is_own(it));
+        let lineage = match noted {
+            Some(noted) => noted,
+            None => {
+                let applied = self
+                    .books
+                    .applied()
+                    .filter(Applied::is_own)
+                    .ok_or_else(not_ready)?;
+                let links = applied.links();
+                let links = links_between(&links, from, anchor);
+                applied.lineage(
+                    anchor,
+                    links.ok_or_else(|| no_ancestor(from, anchor.fingerprint()))?,
+                )
+            }
+        };
+        Some(lineage).filter(is_whole).ok_or_else(no_succession_yet)
     }
 
-    async fn serve_peer(&self, key: Fingerprint, stream: Stream) {
-        if let Err(error) = self.host(key, stream).await {
-            tracing::debug!("a stream from {key} ended: {error}");
-        }
+    pub(super) async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
+        let applied = self.barrier().await?;
+        let Query::State(query) = query else {
+            let replicas = applied.replicas().ok_or_else(not_ready)?;
+            let answer = self.uplink.query(&replicas, caller, query).await?;
+            // The reply carries this mirror's signed checkpoint, which must cover the replica's.
+            if let Some(shown) = answer.checkpoint() {
+                self.reach(ready(Ok(shown.seqno))).await?;
+            }
+            return Ok(answer);
+        };
+        from_state(&applied, &caller, query).await
     }
 }

@@ -1,241 +1,276 @@
 //! Rejoining after a disaster recovery, without a restart.
 //!
-//! A [`Mirror`] lives under one identity. When it finds that the replicas have signed a successor,
-//! or the operator puts another in its anchor file, it is stopped and a new one started on the same
-//! disk. Stopping closes its children's feeds, so the news goes down the tree at once.
+//! A [`Mirror`] lives under one identity. When it finds a successor, or the operator puts another in
+//! its anchor file, it is stopped and a new one started in the same [`Home`]. Stopping closes its
+//! children's feeds, and asking its parent for the new feed tells that, so the news spreads both ways.
+//!
+//! Invariant: the books go on only if the successor has proved that its history holds their very
+//! size and root, or goes at least as far, so that its next block's root will show it before any
+//! read is answered. The same history executes to the same state, whoever signed it.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
-use async_trait::async_trait;
-use futures::future::{Either, select};
-use kedge_api::query::{Answer, Query};
-use kedge_api::service::{Acknowledgement, PeerKind, Service, Status};
-use kedge_books::{Principal, Request};
-use kedge_follow::{Search, Successor, members, unless_inquiry};
-use kedge_peer::Stream;
-use kedge_protocol::AnchorFile;
-use kedge_protocol::Refusal;
+use futures::future::select_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use kedge_books::Member;
+use kedge_follow::{Proof, Search, Successor, members, read_parent, write_parent};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Fingerprint, Seqno};
-use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
-use tokio_util::sync::CancellationToken;
+use kedge_trust::{Anchor, Checkpoint, Code, Parent, Pins};
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep};
 
-use super::backoff::jittered;
+use super::anchor_file::Watched;
+use super::backoff::{Backoff, jittered};
+use super::home::Home;
+use super::known::NOTED_STEPS;
+use super::rounds::Rejoining;
 use super::seen::Seen;
-use super::{Mirror, Setup};
+use super::{Mirror, MirrorNode};
 
-const READ_FILE_EVERY: Duration = Duration::from_millis(500);
 /// During an outage, 500 mirrors then cost each of seven replicas 70 handshakes a second.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A successor's replicas may need a moment to sign that it has opened.
+const LOOKS_AFTER_NEWS: usize = 5;
+/// Looks under way at once, whatever news comes.
+const MOST_LOOKS: usize = 3;
 const NOTE_EVERY: Duration = Duration::from_secs(5);
+/// Of the replicas and spares, so few are asked for the newest policy, since a whole fleet asks.
+const WITNESSES: usize = 2;
 
-/// A node's mirror, under the newest identity that it has followed to or been given.
-pub struct MirrorNode {
-    this: Weak<Self>,
-    mirror: ArcSwap<Mirror>,
-    /// Why it has not followed a recovery that it has heard of.
-    not_following: Mutex<Option<String>>,
-    stopped: CancellationToken,
-}
-
-/// The anchor file, which may be behind if it cannot be written.
-struct Watched {
-    file: Arc<dyn AnchorFile>,
-    holds: Fingerprint,
+/// One identity's search for the next.
+struct Lookout<'a> {
+    mirror: &'a Arc<Mirror>,
+    search: &'a Search,
+    noted: &'a Seen,
+    parent: Option<Parent>,
 }
 
 impl MirrorNode {
-    /// Starts on the current runtime, and returns at once.
-    pub fn start(setup: Setup, file: Arc<dyn AnchorFile>) -> Result<Arc<Self>, Refusal> {
-        let anchor = file.read()?;
-        let holds = anchor.fingerprint();
-        let node = Arc::new_cyclic(|this| Self {
-            this: this.clone(),
-            mirror: ArcSwap::new(Mirror::start(setup.clone(), anchor, None)),
-            not_following: Mutex::default(),
-            stopped: CancellationToken::new(),
-        });
-        let running = node.clone();
-        tokio::spawn(async move {
-            let rejoining = running.keep_rejoining(setup, Watched { file, holds });
-            running.stopped.run_until_cancelled(rejoining).await;
-            running.mirror.load().stop();
-        });
-        Ok(node)
-    }
-
-    /// Ends the mirror's tasks and streams. Its disk needs no clean stop.
-    pub fn stop(&self) {
-        self.stopped.cancel();
-    }
-
-    async fn keep_rejoining(&self, mut setup: Setup, mut file: Watched) {
-        let mut seen = Seen::read(&*setup.disk, file.holds);
+    pub(super) async fn keep_rejoining(&self, mut file: Watched) {
+        let mut seen = Seen::read(&*self.home.setup.disk, file.holds);
         loop {
-            let mirror = self.mirror.load_full();
-            let (anchor, carried) = tokio::select! {
-                anchor = file.replaced(&mirror.swarm.anchor) => {
+            let (home, mirror) = (&self.home, self.mirror());
+            let held = &mirror.swarm.anchor;
+            let search = Arc::new(Search::new(
+                home.setup.network.clone(),
+                held.clone(),
+                &mirror.key,
+            ));
+            *self.search.lock() = Some(search.clone());
+            let parent = read_parent(&*home.setup.disk, held.fingerprint());
+            let lookout = Lookout {
+                mirror: &mirror,
+                search: &search,
+                noted: &seen,
+                parent,
+            };
+            let (anchor, rejoining) = tokio::select! {
+                anchor = file.replaced(held) => {
+                    let has_forked = search.halt().is_some_and(|(code, _)| code == Code::HistoryDiverged);
                     mirror.stop();
+                    home.drop_books(has_forked).await;
                     seen = Seen::default();
                     (anchor, None)
                 }
-                () = keep_noting(&mirror, &setup, &seen) => unreachable!("it has no end"),
-                successor = self.successor(&mirror, &setup, &seen) => {
-                    let (followed, carried) = (&successor.followed, mirror.hand_on(&successor).await);
-                    let replicas = members(followed.roster());
-                    // Dead addresses would delay the introduction. They are tried again after a restart.
-                    setup.peers.clone_from(&replicas);
-                    mirror.contacts.note_replicas(replicas).await;
-                    file.store(followed.anchor()).await;
-                    seen = Seen { roster: Some(followed.roster().clone()), checkpoint: successor.seen };
-                    (followed.anchor().clone(), carried)
+                () = keep_noting(&mirror, &seen) => unreachable!("it has no end"),
+                found = lookout.successor() => {
+                    let rejoining;
+                    (seen, rejoining) = self.adopt(&mirror, found, &mut file).await;
+                    (rejoining.anchor.clone(), Some(rejoining))
                 }
             };
             tracing::info!("rejoining under identity {}", anchor.fingerprint());
-            *self.not_following.lock() = None;
+            home.named.lock().clear();
             self.mirror
-                .store(Mirror::start(setup.clone(), anchor, carried));
+                .send_replace(Mirror::start(home.clone(), anchor, rejoining));
         }
     }
 
-    /// Looks for a successor whenever the mirror loses its parent, and while it is not current.
-    async fn successor(&self, mirror: &Mirror, setup: &Setup, noted: &Seen) -> Successor {
-        let search = || {
-            Search::new(
-                setup.network.clone(),
-                mirror.swarm.anchor.clone(),
-                &mirror.key,
-            )
+    async fn adopt(
+        &self,
+        mirror: &Arc<Mirror>,
+        found: Found,
+        file: &mut Watched,
+    ) -> (Seen, Rejoining) {
+        let Found {
+            successor,
+            seen,
+            proof,
+        } = found;
+        let (home, followed) = (&self.home, successor.followed.clone());
+        let (anchor, replicas) = (followed.anchor().clone(), members(followed.roster()));
+        home.known
+            .send_modify(|known| known.lineage = Some(successor.lineage.last(NOTED_STEPS)));
+        mirror.stop();
+        let stopped = home.clone();
+        // A run that was under way may have taken the books beyond what was proved.
+        let executed = offload(move || stopped.executed()).await;
+        let end = successor.first_link().claims().last;
+        let is_within =
+            |checkpoint: Option<Checkpoint>| checkpoint.is_some_and(|it| it.seqno <= end);
+        if proof == Proof::Lacks || executed != seen && !is_within(executed) {
+            home.drop_books(proof == Proof::Lacks && is_within(seen))
+                .await;
+        } else {
+            home.log.doubt(false);
+        }
+        let disk = home.setup.disk.clone();
+        let roster = Some(followed.roster().clone());
+        tokio::join!(
+            home.contacts.note_replicas(replicas.clone()),
+            offload(move || write_parent(&*disk, &followed)),
+            file.store(&anchor),
+        );
+        let checkpoint = seen.filter(|_| proof == Proof::Holds);
+        let last = successor
+            .lineage
+            .links
+            .last()
+            .unwrap_or(successor.first_link());
+        let (at, after) = (Instant::now(), last.claims().last);
+        (
+            Seen { roster, checkpoint },
+            Rejoining {
+                anchor,
+                at,
+                after,
+                replicas,
+            },
+        )
+    }
+}
+
+/// A successor that is open, with what it says of the checkpoint that the mirror had `seen`.
+struct Found {
+    successor: Successor,
+    seen: Option<Checkpoint>,
+    proof: Proof,
+}
+
+impl Lookout<'_> {
+    /// Replicas, mirrors and the bearers of news are asked side by side, so that dark machines among
+    /// one kind, or liars, do not keep the mirror from the others.
+    async fn successor(&self) -> Found {
+        let home = &self.mirror.home;
+        let replicas = || {
+            let named = Vec::from_iter(home.named.lock().iter().cloned());
+            [self.voters_and_spares(), named].concat()
         };
-        let (among_replicas, among_mirrors) = (search(), search());
-        let seen = || std::future::ready(noted.or_later(mirror).checkpoint);
-        // A fleet that starts or rejoins has handshakes enough to make.
-        let mut has_parted = timeout(jittered(LOOK_EVERY), mirror.follower.parted.notified())
-            .await
-            .is_ok();
+        let looks = [
+            self.while_not_current(replicas).boxed(),
+            self.while_not_current(|| home.contacts.mirrors_and_others().0)
+                .boxed(),
+            self.after_news().boxed(),
+        ];
+        select_all(looks).await.0
+    }
+
+    async fn while_not_current(&self, nodes: impl Fn() -> Vec<Member>) -> Found {
         loop {
-            if has_parted {
-                mirror.doubt.notify_waiters();
+            sleep(jittered(LOOK_EVERY)).await;
+            let is_current = self.mirror.mirror_status.lock().current;
+            if !is_current && let Some(found) = self.look(&nodes()).await {
+                return found;
             }
-            if has_parted || !mirror.mirror_status.lock().current {
-                let (mirrors, others) = mirror.contacts.mirrors_and_others();
-                let pinned = noted.or_later(mirror).roster;
-                let first = std::pin::pin!(among_replicas.look(&others, pinned.as_ref(), seen));
-                let second = std::pin::pin!(among_mirrors.look(&mirrors, pinned.as_ref(), seen));
-                let found = match select(first, second).await {
-                    Either::Left((None, other)) => other.await,
-                    Either::Right((None, other)) => other.await,
-                    Either::Left((found, _)) | Either::Right((found, _)) => found,
-                };
-                // The feed may have brought more while the proof was on its way.
-                if let Some(found) =
-                    found.filter(|found| found.seen == noted.or_later(mirror).checkpoint)
-                {
+        }
+    }
+
+    async fn after_news(&self) -> Found {
+        let (mut news, mut looks) = (self.mirror.home.news.subscribe(), FuturesUnordered::new());
+        loop {
+            tokio::select! {
+                _ = news.changed(), if looks.len() < MOST_LOOKS => {
+                    self.mirror.doubt.notify_waiters();
+                    looks.push(self.look_after(news.borrow_and_update().clone()));
+                }
+                Some(found) = looks.next() => if let Some(found) = found {
                     return found;
                 }
-                *self.not_following.lock() = among_replicas.halt().or(among_mirrors.halt());
             }
-            has_parted = timeout(jittered(LOOK_EVERY), mirror.follower.parted.notified())
-                .await
-                .is_ok();
+        }
+    }
+
+    async fn look_after(&self, bearers: Vec<Member>) -> Option<Found> {
+        let mut backoff = Backoff::up_to(LOOK_EVERY);
+        // One bearer is a peer, which knows already or not at all.
+        for _ in 0..if bearers.len() > 1 {
+            LOOKS_AFTER_NEWS
+        } else {
+            1
+        } {
+            if let Some(found) = self.look(&bearers).await {
+                return Some(found);
+            }
+            backoff.wait().await;
+        }
+        None
+    }
+
+    async fn look(&self, nodes: &[Member]) -> Option<Found> {
+        let mut witnesses = self.voters_and_spares();
+        witnesses.shuffle(&mut rand::rng());
+        witnesses.truncate(WITNESSES);
+        witnesses.extend(self.mirror.home.contacts.mirrors_and_others().0);
+        let successor = self.search.look(nodes, &witnesses, &self.pins()).await?;
+        let seen = self.noted.or_later(self.mirror).checkpoint;
+        let proof = self.search.prove(&successor, seen).await?;
+        (proof != Proof::Unlisted).then_some(Found {
+            successor,
+            seen,
+            proof,
+        })
+    }
+
+    fn voters_and_spares(&self) -> Vec<Member> {
+        let home = &self.mirror.home;
+        let spares = home.known.borrow().spares.clone();
+        [home.contacts.mirrors_and_others().1, spares].concat()
+    }
+
+    fn pins(&self) -> Pins {
+        let anchor: &Anchor = &self.mirror.swarm.anchor;
+        let own = self.mirror.home.known.borrow().lineage.clone();
+        let own = own.and_then(|own| own.accept(anchor).ok());
+        Pins {
+            roster: self.noted.or_later(self.mirror).roster,
+            policy: own.and_then(|own| own.policy().cloned()),
+            parent: self.parent.clone(),
         }
     }
 }
 
-async fn keep_noting(mirror: &Mirror, setup: &Setup, since: &Seen) {
+impl Home {
+    /// Where the books stand, once no run is being executed. Blocks.
+    fn executed(&self) -> Option<Checkpoint> {
+        let (_turn, books) = (self.executing.lock(), self.books.lock().clone()?);
+        books.read().committed().checkpoint()
+    }
+
+    async fn drop_books(self: &Arc<Self>, has_forked: bool) {
+        let home = self.clone();
+        offload(move || {
+            let _turn = home.executing.lock();
+            *home.books.lock() = None;
+            home.log.doubt(has_forked);
+        })
+        .await;
+    }
+}
+
+async fn keep_noting(mirror: &Mirror, since: &Seen) {
     let mut noted = Seen::default();
     loop {
         let now = since.or_later(mirror);
         if now != noted && now.checkpoint >= noted.checkpoint {
             noted = now.clone();
-            now.write(setup.disk.clone(), mirror.swarm.anchor.fingerprint())
-                .await;
+            now.write(
+                mirror.home.setup.disk.clone(),
+                mirror.swarm.anchor.fingerprint(),
+            )
+            .await;
         }
         sleep(NOTE_EVERY).await;
-    }
-}
-
-impl Watched {
-    /// Returns when somebody has put an identity other than `held` in the file.
-    async fn replaced(&mut self, held: &Anchor) -> Anchor {
-        loop {
-            sleep(READ_FILE_EVERY).await;
-            // A file that is being replaced may be unreadable for a moment.
-            if let Ok(anchor) = self.file.read()
-                && std::mem::replace(&mut self.holds, anchor.fingerprint()) != self.holds
-                && anchor != *held
-            {
-                return anchor;
-            }
-        }
-    }
-
-    async fn store(&mut self, anchor: &Anchor) {
-        let (file, holds, successor) = (self.file.clone(), self.holds, anchor.clone());
-        match offload(move || file.replace(&[holds], &successor)).await {
-            Ok(()) => self.holds = anchor.fingerprint(),
-            Err(why) => tracing::warn!("{why}; this mirror follows only until it is restarted"),
-        }
-    }
-}
-
-#[async_trait]
-impl Service for MirrorNode {
-    fn status(&self) -> Status {
-        let status = self.mirror.load().status();
-        let not_following = self.not_following.lock().clone();
-        Status {
-            message: not_following
-                .filter(|_| !status.serves())
-                .or(status.message.clone()),
-            ..status
-        }
-    }
-
-    fn principal(&self, key: &Fingerprint) -> Result<Option<Principal>, Refusal> {
-        self.mirror.load().principal(key)
-    }
-
-    fn certificate(&self) -> Option<Vec<u8>> {
-        self.mirror.load().certificate()
-    }
-
-    fn lineage(&self, from: Option<Fingerprint>) -> Result<kedge_trust::Lineage, Refusal> {
-        self.mirror.load().lineage(from)
-    }
-
-    fn policy_version(&self) -> Option<u64> {
-        self.mirror.load().policy_version()
-    }
-
-    async fn submit(&self, key: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {
-        self.mirror.load_full().submit(key, request).await
-    }
-
-    async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
-        self.mirror.load_full().query(caller, query).await
-    }
-
-    async fn refresh(&self) -> Result<(), Refusal> {
-        self.mirror.load_full().refresh().await
-    }
-
-    async fn committed_beyond(&self, seqno: Seqno) {
-        self.mirror.load_full().committed_beyond(seqno).await;
-    }
-
-    fn peer_kind(&self, key: &Fingerprint) -> PeerKind {
-        self.mirror.load().peer_kind(key)
-    }
-
-    async fn serve_peer(&self, key: Fingerprint, stream: Stream) {
-        if let Some(node) = self.this.upgrade()
-            && let Some(stream) = unless_inquiry(node, key, stream).await
-        {
-            self.mirror.load_full().serve_peer(key, stream).await;
-        }
     }
 }

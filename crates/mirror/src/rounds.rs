@@ -9,13 +9,14 @@ use std::time::Duration;
 use kedge_books::{Executor, Member, State};
 use kedge_protocol::Refusal;
 use kedge_tasks::offload;
-use kedge_trust::{Receipt, Seqno};
+use kedge_trust::{Anchor, Receipt, Seqno};
+use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Mirror;
 use super::backoff::Backoff;
-use super::carried::Carried;
+use super::books::Applied;
 use super::host::Fleet;
 use super::pieces::{Fetched, HeldSnapshot, Unavailable};
 use super::relay::{Backlog, Gone};
@@ -25,6 +26,29 @@ use super::wire::Introduction;
 const SAVE_EVERY: Duration = Duration::from_secs(60);
 const LONGEST_GRACE: Duration = Duration::from_secs(8);
 const ALARMS_KEPT: usize = 16;
+const SYNC_EVERY: Duration = Duration::from_secs(1);
+/// How far before a recovery's end every mirror's feed begins: two seconds of a full load. Mirrors
+/// stopped at different seqnos, and with a common start each can feed any other.
+const MARGIN: u64 = 1 << 16;
+/// How long mirrors keep that much of the feed, for those that rejoin a little later.
+const REJOINING: Duration = Duration::from_secs(30);
+
+type Books = Arc<RwLock<Executor>>;
+
+/// A recovery that the mirror has followed.
+pub(super) struct Rejoining {
+    pub anchor: Anchor,
+    pub at: Instant,
+    /// The last seqno before it.
+    pub after: Seqno,
+    pub replicas: Vec<Member>,
+}
+
+impl Rejoining {
+    pub fn until(&self) -> Instant {
+        self.at + REJOINING
+    }
+}
 
 /// Why a round ended.
 #[derive(Debug, thiserror::Error)]
@@ -57,6 +81,8 @@ impl Mirror {
             self.go_round(),
             self.keep_checking(),
             self.keep_saving(),
+            self.keep_syncing(),
+            self.get_certified(),
             self.keep_noting_contacts()
         );
     }
@@ -73,6 +99,7 @@ impl Mirror {
                 _ => Seqno(0),
             };
             self.books.close();
+            *self.home.books.lock() = None;
             self.follower
                 .relay
                 .send_modify(|relayed| relayed.backlog = None);
@@ -104,14 +131,15 @@ impl Mirror {
         first: bool,
         least: Seqno,
     ) -> Result<std::convert::Infallible, Setback> {
-        let asked = Instant::now();
-        let (executor, following) = match self.introduce(&self.contacts.to_ask(first)).await {
-            Ok(mut introduction) => {
-                introduction.floor = introduction.floor.map(|floor| floor.max(least));
-                self.join(introduction, asked.elapsed()).await?
+        let (books, following) = match self.go_on() {
+            Some(kept) => kept,
+            None => {
+                let (executor, following) = self.start_afresh(first, least).await?;
+                let books = Arc::new(RwLock::new(executor));
+                *self.home.books.lock() = Some(books.clone());
+                self.home.log.interrupt();
+                (books, following)
             }
-            Err(refusal) if first => self.resume_alone().await.ok_or(refusal)?,
-            Err(refusal) => return Err(refusal.into()),
         };
         let receipt = self
             .swarm
@@ -119,17 +147,64 @@ impl Mirror {
             .newest()
             .and_then(|newest| Receipt::from_bytes(&newest.offer().receipt).ok());
         tokio::select! {
-            ended = self.keep_books(executor, receipt.map(|receipt| receipt.epoch())) => ended,
+            ended = self.keep_books(books, receipt.map(|receipt| receipt.epoch())) => ended,
             _gone = following => Err(Setback::Behind),
         }
     }
 
+    /// Goes on from the books that the mirror had before a recovery. It needs no introduction.
+    fn go_on(self: &Arc<Self>) -> Option<(Books, AbortOnDropHandle<Gone>)> {
+        let (rejoining, books) = (self.rejoining.as_ref()?, self.home.books.lock().clone()?);
+        let (tip, directory) = {
+            let executor = books.read();
+            (executor.tip(), executor.state().directory().clone())
+        };
+        let fleet = Fleet::listed(&self.key, directory, Some(rejoining.replicas.clone()))?;
+        self.fleet.send_replace(Some(fleet));
+        tracing::info!("going on from seqno {tip}");
+        let from = Seqno(rejoining.after.0.saturating_sub(MARGIN)).min(tip);
+        Some((books, self.follow_from(from)))
+    }
+
+    async fn start_afresh(
+        self: &Arc<Self>,
+        first: bool,
+        least: Seqno,
+    ) -> Result<(Executor, AbortOnDropHandle<Gone>), Setback> {
+        // Dead addresses would delay the introduction. They are tried again in later rounds.
+        let peers = match self.rejoining.as_ref().filter(|_| first) {
+            Some(rejoining) => rejoining.replicas.clone(),
+            None => self.home.contacts.to_ask(first),
+        };
+        let asked = Instant::now();
+        match self.introduce(&peers).await {
+            Ok(mut introduction) => {
+                introduction.floor = introduction.floor.map(|floor| floor.max(least));
+                self.join(introduction, asked.elapsed()).await
+            }
+            Err(refusal) if first => Ok(self.resume_alone().await.ok_or(refusal)?),
+            Err(refusal) => Err(refusal.into()),
+        }
+    }
+
     pub(super) async fn introduce(&self, peers: &[Member]) -> Result<Introduction, Refusal> {
-        let (from, introduction) = self.uplink.introduce(peers, self.spki.clone()).await?;
+        let spki = self.home.setup.spki.clone();
+        let (from, introduction) = self.uplink.introduce(peers, spki).await?;
         if let Some(certificate) = &introduction.certificate {
-            self.mirror_status.lock().certificate = Some((from, certificate.clone()));
+            self.certify(from, certificate.clone());
         }
         Ok(introduction)
+    }
+
+    /// After a recovery, banks may be waiting to hear from this mirror where the service has gone.
+    async fn get_certified(&self) {
+        let Some(rejoining) = &self.rejoining else {
+            return;
+        };
+        let spki = &self.home.setup.spki;
+        if let Some((from, certificate)) = self.uplink.certify(&rejoining.replicas, spki).await {
+            self.certify(from, certificate);
+        }
     }
 
     /// Fetches a snapshot, while the feed from its seqno on gathers in the backlog.
@@ -143,10 +218,6 @@ impl Mirror {
             position.clone(),
             introduction.as_of,
         )));
-        if let Some(Carried { executor, from }) = self.carried.lock().take() {
-            tracing::info!("going on from seqno {}", executor.tip());
-            return Ok((executor, self.follow_from(from)));
-        }
         let Some(floor) = introduction.floor else {
             return Ok((Executor::new(State::empty()), self.follow_from(Seqno(0))));
         };
@@ -171,8 +242,11 @@ impl Mirror {
     /// It tries only in its first round: a snapshot that would not do then will not later.
     async fn resume_alone(self: &Arc<Self>) -> Option<(Executor, AbortOnDropHandle<Gone>)> {
         let (receipt, state) = self.swarm.cache.load(&self.swarm.anchor).await?;
-        self.fleet
-            .send_replace(Some(Fleet::listed(&self.key, state.directory().clone())?));
+        self.fleet.send_replace(Some(Fleet::listed(
+            &self.key,
+            state.directory().clone(),
+            None,
+        )?));
         self.swarm
             .stock
             .add(Arc::new(HeldSnapshot::of_state(receipt, state.clone())));
@@ -193,6 +267,19 @@ impl Mirror {
             };
             mirror.follower.follow(&position).await
         }))
+    }
+
+    async fn keep_syncing(&self) {
+        loop {
+            sleep(SYNC_EVERY).await;
+            let (home, identity) = (self.home.clone(), self.swarm.anchor.fingerprint());
+            let own = self.books.applied().filter(Applied::is_own);
+            offload(move || {
+                home.log.sync();
+                own.inspect(|own| home.log.reconcile(&identity, || own.links()));
+            })
+            .await;
+        }
     }
 
     async fn keep_saving(&self) {

@@ -21,6 +21,8 @@ use super::wire::{self, Call, Introduction, Replied, Reply, StreamPurpose};
 
 /// How long a node has to accept a connection before the next is tried as well.
 const HEAD_START: Duration = Duration::from_secs(2);
+/// The same just after a recovery, for the whole of a call that needs no work.
+const HURRIED_HEAD_START: Duration = Duration::from_millis(250);
 /// A replica may first have to load a snapshot.
 const INTRODUCE_WITHIN: Duration = Duration::from_secs(6);
 const CONFIRM_WITHIN: Duration = Duration::from_secs(2);
@@ -100,6 +102,44 @@ impl Uplink {
         }
     }
 
+    /// Asks `replicas` for a certificate, and keeps to the first that gives one. Just after a recovery
+    /// some may be dark, and others take a connection long before they can answer.
+    pub async fn certify(
+        &self,
+        replicas: &[Member],
+        spki: &[u8],
+    ) -> Option<(Fingerprint, Vec<u8>)> {
+        let _turn = self.connecting.lock().await;
+        let call = &Call::Certify { spki: spki.into() };
+        let ask = |moves: usize| async move {
+            let caller = self.dialer(&replicas[(self.offset + moves) % replicas.len()], None);
+            (
+                moves,
+                timeout(CONFIRM_WITHIN, caller.call(call, CONFIRM_WITHIN)).await,
+                caller,
+            )
+        };
+        let (mut turns, mut race) = (0..replicas.len(), Race::new(HURRIED_HEAD_START));
+        loop {
+            let (moves, replied, caller) = race.next(|| turns.next().map(ask)).await?;
+            if let Ok(Ok(Ok((identity, Reply::Certificate(certificate))))) = replied
+                && identity == self.identity
+            {
+                let (key, mut current) = (caller.peer().key, self.current.lock());
+                (current.moves, current.caller) = (moves, Some(caller));
+                return Some((key, certificate));
+            }
+        }
+    }
+
+    fn dialer(&self, node: &Member, first: Option<Stream>) -> Arc<Dialer<Call, Replied>> {
+        let (network, first) = (self.network.clone(), Mutex::new(first));
+        Arc::new(Dialer::new(
+            Arc::new(ForCalls { network, first }),
+            node.clone(),
+        ))
+    }
+
     /// A commit point that covers everything acknowledged before the call.
     pub async fn confirm(&self, replicas: &[Member]) -> Result<Seqno, Refusal> {
         match self
@@ -161,10 +201,11 @@ impl Uplink {
                     return Ok((caller.peer().key, reply));
                 }
                 Ok(Ok((identity, _))) => Refusal::recovering(format!(
-                    "{name} serves identity {identity}, and this mirror was given {}; after a \
-                     recovery, give it the new certificate",
+                    "{name} serves identity {identity}, and this mirror holds {}. After a recovery \
+                     it follows by itself, or its status says why it needs the new certificate",
                     self.identity
                 )),
+                Ok(Err(refusal)) if refusal.is(Code::NotAdmitted) => not_listed(name),
                 Ok(Err(refusal)) => refusal,
                 Err(error) => no_answer(caller.peer(), error),
             };
@@ -201,13 +242,9 @@ impl Uplink {
         while let Some((moves, node, opened)) = race.next(|| turns.next().map(open)).await {
             match opened {
                 Ok(stream) => {
-                    let network = Arc::new(ForCalls {
-                        network: self.network.clone(),
-                        first: Mutex::new(Some(stream)),
-                    });
                     let mut current = self.current.lock();
                     current.moves = moves;
-                    let caller = Arc::new(Dialer::new(network, node.clone()));
+                    let caller = self.dialer(node, Some(stream));
                     return Ok(current.caller.insert(caller).clone());
                 }
                 Err(error) => refusal = no_answer(node, error),
@@ -234,13 +271,8 @@ impl Uplink {
     ///
     /// No refusal of an introduction is final: it may come from a removed replica or a lying mirror.
     fn is_worth_moving(&self, call: &Call, refusal: &Refusal) -> bool {
-        let about_the_node = [
-            Code::Recovering,
-            Code::CatchingUp,
-            Code::NoLeader,
-            Code::NotAdmitted,
-        ]
-        .contains(&refusal.code);
+        let about_the_node =
+            [Code::Recovering, Code::CatchingUp, Code::NoLeader].contains(&refusal.code);
         let moved = self.current.lock().last_failure;
         let settled = moved.is_none_or(|at| at.elapsed() > CONFIRM_WITHIN);
         matches!(call, Call::Introduce { .. }) || (about_the_node && settled)
@@ -253,8 +285,17 @@ fn no_replica() -> Refusal {
 
 fn no_answer(node: &Member, error: impl Display) -> Refusal {
     Refusal::catching_up(format!(
-        "{} does not answer this mirror ({error}); check that it runs, and that the mirror is admitted",
+        "this mirror cannot reach the service: {} does not answer ({error}). `kedge status` says \
+         whether the service is open; the mirror goes on by itself once it is",
         node.name
+    ))
+}
+
+/// A replica that has no ledger yet lists nobody, so its refusal says nothing of this mirror's key.
+fn not_listed(replica: &str) -> Refusal {
+    Refusal::catching_up(format!(
+        "{replica} has no ledger that lists this mirror. If the service is closed, the mirror goes \
+         on by itself once it opens; if it is open, run `kedge mirror admit`"
     ))
 }
 

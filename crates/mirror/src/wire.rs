@@ -52,13 +52,17 @@ pub enum StreamPurpose {
 }
 
 impl StreamPurpose {
+    pub fn identity(&self) -> Option<Fingerprint> {
+        match self {
+            Self::Calls => None,
+            Self::Pieces { identity, .. } | Self::Feed { identity, .. } => Some(*identity),
+        }
+    }
+
     /// After a recovery, nodes under different identities have nothing to give each other. Calls
     /// go ahead, so that the reply can say so.
     pub fn suits(&self, own: &Fingerprint) -> bool {
-        match self {
-            Self::Calls => true,
-            Self::Pieces { identity, .. } | Self::Feed { identity, .. } => identity == own,
-        }
+        self.identity().is_none_or(|identity| identity == *own)
     }
 }
 
@@ -70,6 +74,10 @@ pub enum Call {
     },
     Confirm,
     Query(Principal, Query),
+    /// For a mirror that needs only its certificate. An introduction may wait for a snapshot to load.
+    Certify {
+        spki: Vec<u8>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,6 +85,7 @@ pub enum Reply {
     Introduction(Box<Introduction>),
     Confirmed(Seqno),
     Answer(Answer),
+    Certificate(Vec<u8>),
 }
 
 /// A reply, with the identity under which it was made.

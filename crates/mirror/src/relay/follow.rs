@@ -11,7 +11,7 @@ use kedge_books::Member;
 use kedge_peer::Network;
 use kedge_peer::Race;
 use kedge_trust::{Anchor, Fingerprint, Seqno};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::search::{Candidate, Search};
@@ -27,6 +27,7 @@ const QUIET: Duration = Duration::from_secs(3);
 const QUIET_FOR_A_READ: Duration = Duration::from_millis(1200);
 /// How long a candidate has to answer before the next is asked as well.
 const HEAD_START: Duration = Duration::from_secs(4);
+const HURRIED_HEAD_START: Duration = Duration::from_millis(250);
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 /// At its start, a mirror leaves the replicas alone this long for each level of the tree above it.
 /// Its parents may be about to start too, and each slot that changes hands costs a replica a backlog.
@@ -41,8 +42,10 @@ pub struct Follower {
     pub relay: Relay<Run>,
     /// Says that the ledger has gone on and the parent has not passed it down.
     pub starved: Notify,
-    /// Says that a parent was lost, as every mirror's is at a recovery.
-    pub parted: Notify,
+    /// Names each parent that is lost, as every mirror's is at a recovery.
+    pub parted: watch::Sender<Vec<Member>>,
+    /// Just after a recovery, a node that is slow to answer has probably gone for good.
+    pub hurries_until: Option<Instant>,
     /// The highest commit point that a read has waited for.
     pub awaited: AtomicU64,
 }
@@ -82,12 +85,13 @@ impl Follower {
                 Ok(None) => (shunned, silent) = Default::default(),
                 Ok(Some((parent, reader))) => {
                     let before = self.end();
-                    match self.stay(parent, reader, position, &shunned).await {
-                        (key, Parting::Failed) => shunned.insert(key),
-                        (key, Parting::Silent) => silent.insert(key),
-                        (key, Parting::Closed) => silent.remove(&key),
+                    let (parent, parting) = self.stay(parent, reader, position, &shunned).await;
+                    match parting {
+                        Parting::Failed => shunned.insert(parent.key),
+                        Parting::Silent => silent.insert(parent.key),
+                        Parting::Closed => silent.remove(&parent.key),
                     };
-                    self.parted.notify_one();
+                    self.parted.send_replace(vec![parent]);
                     if self.end() > before {
                         backoff = Backoff::up_to(Duration::from_secs(4));
                     }
@@ -108,7 +112,10 @@ impl Follower {
         shunned: &BTreeSet<Fingerprint>,
     ) -> Result<Option<(Member, Reader)>, Gone> {
         let mut search = Search::new(position, shunned);
-        let mut race = Race::new(HEAD_START);
+        let mut race = Race::new(match Some(Instant::now()) < self.hurries_until {
+            true => HURRIED_HEAD_START,
+            false => HEAD_START,
+        });
         let ask = |candidate| async move { (self.ask(&candidate).await, candidate) };
         while let Some((answer, candidate)) = race.next(|| search.next().map(ask)).await {
             match answer {
@@ -144,21 +151,21 @@ impl Follower {
     }
 
     /// Listens to `parent`, or to the mirror's own parent once that has a slot, until the stream
-    /// fails. Returns the key of the last parent.
+    /// fails. Returns the last parent.
     async fn stay(
         &self,
         mut parent: Member,
         mut reader: Reader,
         position: &Locate<'_>,
         shunned: &BTreeSet<Fingerprint>,
-    ) -> (Fingerprint, Parting) {
+    ) -> (Member, Parting) {
         loop {
             tracing::info!("following {}", parent.name);
             (parent, reader) = tokio::select! {
                 home = self.go_home(&parent, position, shunned) => home,
                 () = self.starved.notified() => {
                     tracing::warn!("leaving {}, which does not keep up with the ledger", parent.name);
-                    return (parent.key, Parting::Failed);
+                    return (parent, Parting::Failed);
                 }
                 Err(error) = self.listen(reader) => {
                     tracing::info!("lost the feed from {}: {error}", parent.name);
@@ -167,7 +174,7 @@ impl Follower {
                         io::ErrorKind::TimedOut => Parting::Silent,
                         _ => Parting::Closed,
                     };
-                    return (parent.key, parting);
+                    return (parent, parting);
                 }
             };
         }

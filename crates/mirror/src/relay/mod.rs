@@ -6,6 +6,7 @@
 
 mod backlog;
 mod follow;
+mod logged;
 mod run;
 mod search;
 mod serve;
@@ -16,7 +17,8 @@ use tokio::sync::watch;
 
 pub use backlog::{Backlog, Gone, Span};
 pub use follow::Follower;
-pub use run::{RUN_BYTES, Run, runs_of};
+pub use logged::{Gatherer, Logged, Place};
+pub use run::{Archived, Preface, RUN_BYTES, Run, runs_of};
 pub use serve::{Supply, serve};
 
 /// A mirror's slots for followers: its own children, and as many orphans.

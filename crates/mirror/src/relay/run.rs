@@ -1,14 +1,16 @@
 //! Committed blocks under one signed [`Dispatch`]: what a relay checks, keeps and passes on whole.
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use bytes::{Buf, Bytes};
 use kedge_books::{Block, Signer};
-use kedge_trust::{Anchor, Dispatch, Epoch, Hash, Seqno};
+use kedge_trust::{Anchor, BlockHeader, Checkpoint, Dispatch, Epoch, Hash, Seqno};
+use serde::{Deserialize, Serialize};
 
-use super::Span;
 use super::backlog::up_to;
-use crate::packing::{pack, unpack};
+use super::{Logged, Place, Span};
+use crate::packing::{pack, preface, unpack, with_preface};
 use crate::wire::{Feed, Reader, Writer, lie};
 
 /// A run ends with the block that takes it to this size.
@@ -19,34 +21,62 @@ pub const RUN_BYTES: usize = 1 << 20;
 pub struct Run {
     dispatch: Dispatch,
     signed: Bytes,
-    /// The blocks, each after its length in four bytes, packed.
+    /// The blocks, each after its length in four bytes, packed, with a [`Preface`].
     body: Bytes,
 }
 
-/// Signs consecutive blocks, which must be committed and not empty.
-pub fn runs_of(mut blocks: &[Block], signer: &Signer) -> Vec<Run> {
+/// What a run says besides its blocks. A replica of 0.2.0 sends none, and its mirrors skip it.
+#[derive(Serialize, Deserialize)]
+pub struct Preface {
+    /// One for each block.
+    pub places: Vec<Place>,
+    /// The run's end, and the service's signature on it.
+    pub checkpoint: (Checkpoint, Bytes),
+    pub archived: Archived,
+}
+
+/// The newest stretch of the ledger that the archive holds without a gap, if there is an archive.
+pub type Archived = Option<RangeInclusive<Seqno>>;
+
+/// Signs consecutive blocks, which must be committed.
+pub fn runs_of(mut blocks: &[Logged], archived: &Archived, signer: &Signer) -> Vec<Run> {
     let mut runs = Vec::new();
     while !blocks.is_empty() {
         let run = up_to(RUN_BYTES, blocks.iter().cloned());
         blocks = &blocks[run.len()..];
-        runs.push(Run::sign(&run, signer));
+        runs.push(Run::sign(run, archived.clone(), signer));
     }
     runs
 }
 
 impl Run {
-    fn sign(blocks: &[Block], signer: &Signer) -> Self {
+    fn sign(logged: Vec<Logged>, archived: Archived, signer: &Signer) -> Self {
+        let (places, blocks): (Vec<_>, Vec<_>) =
+            logged.into_iter().map(|it| (it.place, it.block)).unzip();
         let mut body = Vec::with_capacity(blocks.iter().map(|block| 4 + block.encoded_len()).sum());
-        for block in blocks {
+        for block in &blocks {
             body.extend_from_slice(&(block.encoded_len() as u32).to_be_bytes());
             block.encode(&mut body);
         }
-        let (unpacked, body) = (body.len() as u64, pack(&body));
+        let (unpacked, mut body, last) =
+            (body.len() as u64, pack(&body), &blocks[blocks.len() - 1]);
+        // A damaged header is for the mirror to refuse, as it executes the block.
+        if let Ok(BlockHeader { size, root, .. }) = BlockHeader::peek(&last.signature) {
+            let end = Checkpoint { seqno: size, root };
+            let checkpoint = (end, end.sign(&signer.key, signer.ledger, signer.epoch));
+            let preface = Preface {
+                places,
+                checkpoint,
+                archived,
+            };
+            let preface = postcard::to_stdvec(&preface).expect("it has a postcard form");
+            body = with_preface(&preface, &body);
+        }
         let dispatch = Dispatch {
             ledger: signer.ledger,
             epoch: signer.epoch,
             first: blocks[0].first,
-            last: blocks[blocks.len() - 1].last(),
+            last: last.last(),
             unpacked,
             bytes: body.len() as u64,
             hash: Hash(blake3::hash(&body).into()),
@@ -86,6 +116,11 @@ impl Run {
         self.dispatch.epoch
     }
 
+    pub fn preface(&self) -> io::Result<Option<Preface>> {
+        let decode = |bytes| postcard::from_bytes(bytes).map_err(lie);
+        preface(&self.body).map(decode).transpose()
+    }
+
     pub fn blocks(&self) -> io::Result<Vec<Block>> {
         let mut rest = unpack(&self.body, self.dispatch.unpacked as usize)?;
         let next = || {
@@ -107,19 +142,5 @@ impl Span for Run {
 
     fn bytes(&self) -> usize {
         self.body.len()
-    }
-}
-
-impl Span for Block {
-    fn first(&self) -> Seqno {
-        self.first
-    }
-
-    fn last(&self) -> Seqno {
-        Block::last(self)
-    }
-
-    fn bytes(&self) -> usize {
-        self.signature.len() + self.records.len()
     }
 }

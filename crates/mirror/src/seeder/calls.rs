@@ -44,6 +44,7 @@ impl Visit {
             Call::Introduce { spki } => {
                 Reply::Introduction(Box::new(self.introduce(replica.clone(), spki).await?))
             }
+            Call::Certify { spki } => Reply::Certificate(certify(&self.mirror, &replica, &spki)?),
             Call::Confirm => Reply::Confirmed(self.source.confirm().await?),
             Call::Query(caller, query) => {
                 let _room = self
@@ -63,8 +64,12 @@ impl Visit {
         spki: Vec<u8>,
     ) -> Result<Introduction, Refusal> {
         let mirror = self.mirror.clone();
-        let place = move || place(&mirror, &replica, &spki);
-        let (position, certificate) = Pool::Introductions.run(place).await?;
+        let place = move || {
+            let position = Position::in_directory(&mirror.key, &replica.directory);
+            (position, certify(&mirror, &replica, &spki))
+        };
+        let (position, certificate) = Pool::Introductions.run(place).await;
+        let (position, certificate) = (position.ok_or_else(not_admitted)?, certificate?);
         self.stock_up().await;
         self.seeder.stock.rally();
         let as_of = self.seeder.relay.borrow().end();
@@ -77,25 +82,20 @@ impl Visit {
     }
 }
 
-/// A mirror's position, and its certificate. That is for the key that the stream proved and the
-/// host that the operator admitted, so a mirror can pass for nobody else.
-fn place(
-    mirror: &Member,
-    replica: &ReplicaStatus,
-    spki: &[u8],
-) -> Result<(Position, Vec<u8>), Refusal> {
-    let unknown = || {
-        Refusal::new(
-            Code::UnknownKey,
-            "the key is not that of an admitted mirror",
-        )
-    };
+/// A certificate for the key that the stream proved and the host that the operator admitted, so
+/// that a mirror can pass for nobody else.
+fn certify(mirror: &Member, replica: &ReplicaStatus, spki: &[u8]) -> Result<Vec<u8>, Refusal> {
     if Fingerprint::of_spki(spki) != mirror.key {
-        return Err(unknown());
+        return Err(not_admitted());
     }
-    let position = Position::in_directory(&mirror.key, &replica.directory).ok_or_else(unknown)?;
     let (host, _port) = host_and_port(&mirror.url)?;
     let certificate = replica.signer.key.issue(spki, &[host]);
-    let certificate = certificate.map_err(|error| Refusal::new(error.code(), error.to_string()))?;
-    Ok((position, certificate))
+    certificate.map_err(|error| Refusal::new(error.code(), error.to_string()))
+}
+
+fn not_admitted() -> Refusal {
+    Refusal::new(
+        Code::UnknownKey,
+        "the key is not that of an admitted mirror",
+    )
 }

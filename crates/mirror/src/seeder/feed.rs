@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use kedge_books::Block;
 use kedge_tasks::offload;
 use kedge_trust::Seqno;
 
 use super::Visit;
-use crate::carried::rejoin_from;
-use crate::relay::{Gone, RUN_BYTES, Run, Span, Supply, runs_of};
+use crate::relay::{Gatherer, Gone, Logged, RUN_BYTES, Run, Span, Supply, runs_of};
 
 /// Blocks are gathered for this long. Every mirror pays a signature check and a few packets for
 /// each run, whatever its size.
 const GATHER: Duration = Duration::from_millis(4);
+/// How far before a recovery's end a mirror may go on from its books: 17 s of a full load.
+const BEFORE_A_RECOVERY: u64 = 1 << 19;
 
 impl Visit {
     /// Whether a mirror may follow on from `seqno`. From further back, a snapshot is cheaper.
@@ -23,18 +23,18 @@ impl Visit {
             .replica_status()
             .and_then(|now| now.recovered_at);
         let reach = recovered_at
-            .filter(|last| rejoin_from(*last) <= seqno)
+            .filter(|last| last.0 <= seqno.0.saturating_add(BEFORE_A_RECOVERY))
             .map_or(seqno, |last| last.max(seqno));
         in_memory || self.seeder.stock.floor().is_none_or(|floor| floor <= reach)
     }
 
-    async fn blocks_after(&self, seqno: Seqno) -> Result<Vec<Block>, Gone> {
+    async fn blocks_after(&self, seqno: Seqno) -> Result<Vec<Logged>, Gone> {
         let recent = self.seeder.relay.borrow().read(seqno, RUN_BYTES);
         if recent.is_ok() || !self.reaches_back_to(seqno) {
             return recent;
         }
         let source = self.source.clone();
-        let Some(mut sealed) = offload(move || source.sealed_blocks(seqno.next())).await else {
+        let Some((head, entries)) = offload(move || source.entries_from(seqno.next())).await else {
             // A replica that has only just started has yet to commit its open segment again.
             return if self.seeder.relay.borrow().backlog.is_none() {
                 Ok(Vec::new())
@@ -42,8 +42,8 @@ impl Visit {
                 Err(Gone)
             };
         };
-        sealed.retain(|block| block.count > 0 && block.last() > seqno);
-        Ok(sealed)
+        let mut gatherer = Gatherer::in_segment(head);
+        Ok(entries.iter().filter_map(|it| gatherer.push(it)).collect())
     }
 }
 
@@ -58,6 +58,7 @@ impl Supply for Visit {
             return Ok(Vec::new());
         }
         let replica = self.source.replica_status().ok_or(Gone)?;
-        Ok(offload(move || runs_of(&blocks, &replica.signer)).await)
+        let archived = self.source.archived();
+        Ok(offload(move || runs_of(&blocks, &archived, &replica.signer)).await)
     }
 }

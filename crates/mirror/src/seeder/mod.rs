@@ -15,10 +15,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use kedge_api::feed::{Served, Snapshot, Source, Subscriber};
-use kedge_books::{Block, Member};
+use kedge_books::Member;
 use kedge_peer::Stream;
+use kedge_store::{Entry, Head};
 use kedge_tasks::offload;
 use kedge_trust::{Fingerprint, Seqno};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -26,7 +28,7 @@ use tokio_util::sync::CancellationToken;
 use self::budget::{Budget, cost};
 use super::pieces::{self, Gate, HeldSnapshot, Stock};
 use super::position::GATEWAYS;
-use super::relay::{self, Backlog, Relay, Span};
+use super::relay::{self, Backlog, Gatherer, Logged, Relay, Span};
 use super::slots::{Claim, StreamSlots};
 use super::wire::{self, Feed, Meter, Reader, StreamPurpose, Writer};
 
@@ -57,7 +59,8 @@ impl Meter {
 /// Serves mirrors for one replica under one identity.
 pub struct Seeder {
     stock: Stock,
-    relay: Relay<Block>,
+    gatherer: Mutex<Option<Gatherer>>,
+    relay: Relay<Logged>,
     /// Cuts since the newest snapshot in stock.
     unpublished: AtomicUsize,
     /// Held while the disk is searched for a snapshot.
@@ -88,6 +91,7 @@ impl Seeder {
     pub(crate) fn new() -> Arc<Self> {
         Arc::new(Self {
             stock: Stock::default(),
+            gatherer: Mutex::default(),
             relay: Relay::default(),
             unpublished: AtomicUsize::new(0),
             loading: tokio::sync::Mutex::new(()),
@@ -104,11 +108,14 @@ impl Seeder {
 
 #[async_trait]
 impl Subscriber for Seeder {
-    fn committed(&self, block: &Block) {
-        if block.count == 0 {
-            return;
-        }
-        if block.closes.is_some() {
+    fn begins(&self, head: &Head) {
+        *self.gatherer.lock() = Some(Gatherer::in_segment(head.clone()));
+    }
+
+    fn committed(&self, entry: &Entry) {
+        let logged = self.gatherer.lock().as_mut().and_then(|it| it.push(entry));
+        let Some(logged) = logged else { return };
+        if entry.closes() {
             match self.unpublished.fetch_add(1, Ordering::Relaxed) {
                 STALE_AFTER => self.stock.clear(),
                 _ => self.stock.make_room(),
@@ -116,13 +123,13 @@ impl Subscriber for Seeder {
         }
         let keeps_snapshots = self.stock.oldest().is_some();
         self.relay.send_modify(|relayed| {
-            let before = Seqno(Span::first(block).0 - 1);
+            let before = Seqno(logged.first().0 - 1);
             relayed
                 .backlog
                 .get_or_insert_with(|| Backlog::after(before))
-                .push(block.clone());
+                .push(logged);
             // With no snapshot to go on from, a sealed segment is better read from the disk.
-            if block.closes.is_some() && !keeps_snapshots {
+            if entry.closes() && !keeps_snapshots {
                 relayed.trim(Some(before));
             }
         });

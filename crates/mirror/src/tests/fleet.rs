@@ -7,15 +7,15 @@ use kedge_api::feed::Subscriber;
 use kedge_api::query::ReadState;
 use kedge_api::service::{Readiness, Service};
 use kedge_books::Member;
-use kedge_protocol::Refusal;
+use kedge_protocol::{AnchorFile, Refusal};
 use kedge_store::MemoryDisk;
-use kedge_trust::{Fingerprint, ServiceKey};
+use kedge_trust::{Anchor, Fingerprint, ServiceKey};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::ledger::{Ledger, SNAPSHOT_EVERY, account};
 use super::network::{Port, Through, Wires};
-use crate::{Mirror, Seeder, Setup};
+use crate::{Mirror, MirrorNode, Seeder, Setup};
 
 pub struct Fleet {
     pub ledger: Arc<Ledger>,
@@ -27,9 +27,27 @@ pub struct Fleet {
 
 /// One start of a mirror. Dropping it is a crash.
 pub struct Running {
+    pub node: Arc<MirrorNode>,
+    /// Under the identity that it started with.
     pub mirror: Arc<Mirror>,
     pub port: Arc<Port>,
     pub disk: Arc<MemoryDisk>,
+}
+
+struct Given(Anchor);
+
+impl AnchorFile for Given {
+    fn read(&self) -> Result<Anchor, Refusal> {
+        Ok(self.0.clone())
+    }
+
+    fn check_replaceable(&self) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    fn replace(&self, _: &[Fingerprint], _: &Anchor) -> Result<(), Refusal> {
+        unreachable!("this ledger signs no succession")
+    }
 }
 
 fn spki(role: &str, number: usize) -> Vec<u8> {
@@ -95,7 +113,7 @@ impl Fleet {
 
     pub fn start_with(&self, number: usize, disk: Arc<MemoryDisk>, peers: Vec<Member>) -> Running {
         let port = self.wires.plug(self.mirrors[number].key);
-        let mirror = Mirror::start(
+        let node = MirrorNode::start(
             Setup {
                 name: self.mirrors[number].name.clone(),
                 spki: spki("mirror", number),
@@ -103,15 +121,20 @@ impl Fleet {
                 disk: disk.clone(),
                 peers,
             },
-            self.ledger.anchor(),
-            None,
+            Arc::new(Given(self.ledger.anchor())),
         );
-        let serving = mirror.clone();
+        let node = node.unwrap();
+        let (serving, mirror) = (node.clone(), node.mirror());
         port.listen(move |key, stream| {
             let mirror = serving.clone();
             async move { mirror.serve_peer(key, stream).await }
         });
-        Running { mirror, port, disk }
+        Running {
+            node,
+            mirror,
+            port,
+            disk,
+        }
     }
 
     /// Pays ten times a second, with a snapshot about every `period`, until dropped.
@@ -135,6 +158,11 @@ impl Fleet {
     /// Waits for the mirrors to open, and then checks that each reads a payment made just before,
     /// and holds a state with a digest that the ledger had.
     pub async fn all_current(&self, running: &[Running], within: Duration) {
+        assert_eq!(self.alarms_once_current(running, within).await, [""; 0]);
+    }
+
+    pub async fn alarms_once_current(&self, running: &[Running], within: Duration) -> Vec<String> {
+        let mut alarms = Vec::new();
         until(within, "every mirror opens", || {
             running.iter().all(Running::is_open)
         })
@@ -150,8 +178,9 @@ impl Fleet {
                     .snapshots()
                     .contains(&status.snapshot_seqno.zip(status.snapshot_digest).unwrap())
             );
-            assert_eq!(status.alarms, Vec::<String>::new());
+            alarms.extend(status.alarms);
         }
+        alarms
     }
 }
 
@@ -162,7 +191,7 @@ impl Running {
 
     /// A linearizable read.
     pub async fn balance(&self, id: &str) -> Result<i64, Refusal> {
-        self.mirror.refresh().await?;
+        self.node.refresh().await?;
         let applied = self.mirror.books.applied().unwrap();
         Ok(applied.read(|view| view.account(id).unwrap().balance).await)
     }
@@ -179,7 +208,7 @@ impl Running {
 impl Drop for Running {
     fn drop(&mut self) {
         self.port.kill();
-        self.mirror.stop();
+        self.node.stop();
     }
 }
 

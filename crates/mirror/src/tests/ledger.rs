@@ -10,14 +10,16 @@ use kedge_books::{
     Batch, Block, Change, Executor, Member, NewAccount, Payment, Principal, Request, Signer,
 };
 use kedge_protocol::Refusal;
+use kedge_store::{Entry, EntryId, Head, Index, Membership, OpenSegment, Payload};
 use kedge_trust::merkle::Nodes;
 use kedge_trust::{
-    Anchor, Code, Epoch, Evidence, Fingerprint, Hash, LedgerId, Seqno, ServiceKey, Term,
+    Anchor, Code, Epoch, Evidence, Fingerprint, Format, Hash, LedgerId, Seqno, ServiceKey, Term,
 };
 use parking_lot::Mutex;
 
 use crate::Seeder;
 use crate::packing::pack;
+use crate::relay::Archived;
 
 /// Enough for 16 chunks, so 34 pieces.
 pub const ACCOUNTS: u64 = 256_000;
@@ -36,8 +38,11 @@ struct LedgerState {
     last_cut: Seqno,
     is_stale: bool,
     newest: Option<Snapshot>,
-    /// The blocks since the newest snapshot.
-    tail: Vec<Block>,
+    /// The log since the newest snapshot.
+    tail: OpenSegment,
+    next: Index,
+    /// Every segment that has been closed.
+    closed: Vec<OpenSegment>,
     digests: Vec<(Seqno, Hash)>,
     seeders: Vec<Arc<Seeder>>,
 }
@@ -46,6 +51,7 @@ pub struct Ledger {
     books: Mutex<LedgerState>,
     pub has_leader: AtomicBool,
     pub strained: AtomicBool,
+    pub archived: Mutex<Seqno>,
 }
 
 impl Ledger {
@@ -70,12 +76,17 @@ impl Ledger {
         let mut books = LedgerState {
             executor: Executor::new(kedge_books::State::empty()),
             tree: Nodes::new(),
+            tail: OpenSegment {
+                head: Head::genesis(Format::NEWEST, signer.ledger, signer.key.public()),
+                entries: Vec::new(),
+            },
+            next: Index(0),
+            closed: Vec::new(),
             signer,
             sequence: 0,
             last_cut: Seqno(0),
             is_stale: false,
             newest: None,
-            tail: Vec::new(),
             digests: Vec::new(),
             seeders: Vec::new(),
         };
@@ -97,6 +108,7 @@ impl Ledger {
             books: Mutex::new(books),
             has_leader: true.into(),
             strained: false.into(),
+            archived: Mutex::default(),
         })
     }
 
@@ -109,7 +121,8 @@ impl Ledger {
     pub fn seeder(&self) -> Arc<Seeder> {
         let seeder = Seeder::new();
         let mut books = self.books.lock();
-        books.tail.iter().for_each(|block| seeder.committed(block));
+        seeder.begins(&books.tail.head);
+        (books.tail.entries.iter()).for_each(|entry| seeder.committed(entry));
         books.seeders.push(seeder.clone());
         seeder
     }
@@ -130,6 +143,22 @@ impl Ledger {
         books.commit(&[Request::Payments(batch)]);
     }
 
+    /// Logs what an election and an idle leader do: entries that hold no transaction.
+    pub fn idle(&self) {
+        let mut books = self.books.lock();
+        let replicas = books.executor.state().directory().replicas().cloned();
+        let members = Membership::of(replicas);
+        books.log(Payload::Blank);
+        books.log(Payload::Members(members));
+        books.commit(&[]);
+    }
+
+    /// The whole log, oldest first.
+    pub fn segments(&self) -> Vec<OpenSegment> {
+        let books = self.books.lock();
+        books.closed.iter().chain([&books.tail]).cloned().collect()
+    }
+
     pub fn change(&self, change: Change) {
         self.books.lock().commit(&[Request::Changes(vec![change])]);
     }
@@ -147,7 +176,7 @@ impl Ledger {
     /// Makes seeders that start from now on pretend that the ledger ends at its newest snapshot.
     pub fn stop_at_the_snapshot(&self) {
         let mut books = self.books.lock();
-        books.tail.clear();
+        books.tail.entries.clear();
         books.is_stale = true;
     }
 
@@ -191,15 +220,25 @@ impl LedgerState {
         let (block, _) = self.executor.execute(requests, &self.signer, Term(1));
         self.tree
             .add_leaves(block.first.index(), &self.executor.commit().leaf_hashes);
-        self.seeders
-            .iter()
-            .for_each(|seeder| seeder.committed(&block));
-        self.tail.push(block.clone());
-        if block.closes.is_some() {
-            self.tail.clear();
+        self.log(Payload::Block(block.clone()));
+        if let Some(head) = self.tail.next_head() {
+            let entries = Vec::new();
+            let closed = std::mem::replace(&mut self.tail, OpenSegment { head, entries });
+            self.closed.push(closed);
             self.publish();
         }
         block
+    }
+
+    fn log(&mut self, payload: Payload) {
+        let id = EntryId {
+            term: Term(1),
+            index: self.next,
+        };
+        let entry = Entry { id, payload };
+        self.next = Index::after(Some(id));
+        (self.seeders.iter()).for_each(|seeder| seeder.committed(&entry));
+        self.tail.entries.push(entry);
     }
 
     fn publish(&mut self) {
@@ -254,8 +293,12 @@ impl Source for Ledger {
         self.books.lock().snapshot()
     }
 
-    fn sealed_blocks(&self, _seqno: Seqno) -> Option<Vec<Block>> {
+    fn entries_from(&self, _seqno: Seqno) -> Option<(Head, Vec<Entry>)> {
         None
+    }
+
+    fn archived(&self) -> Archived {
+        Some(Seqno(1)..=*self.archived.lock())
     }
 
     async fn confirm(&self) -> Result<Seqno, Refusal> {

@@ -10,8 +10,8 @@ use kedge_api::service::Service;
 use kedge_books::{Block, Signer};
 use kedge_peer::{self as peer, Stream};
 use kedge_protocol::Refusal;
-use kedge_store::MemoryDisk;
-use kedge_trust::{Code, Epoch, LedgerId, Seqno, ServiceKey};
+use kedge_store::{EntryId, Index, MemoryDisk};
+use kedge_trust::{Code, Epoch, LedgerId, Seqno, ServiceKey, Term};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::io::AsyncWriteExt;
@@ -23,7 +23,7 @@ use crate::Mirror;
 use crate::packing::pack;
 use crate::pieces::{self, Ungated};
 use crate::position::Position;
-use crate::relay::runs_of;
+use crate::relay::{Logged, Place, runs_of};
 use crate::wire::{
     self, Ask, Call, Feed, Give, HEARTBEAT, Introduction, Replied, Reply, StreamPurpose,
 };
@@ -115,7 +115,16 @@ fn forged_run(after: Seqno) -> crate::relay::Run {
         ledger: LedgerId([7; 16]),
         epoch: Epoch(0),
     };
-    runs_of(&[block], &signer).remove(0)
+    let id = EntryId {
+        term: Term(1),
+        index: Index(1),
+    };
+    let place = Place {
+        head: None,
+        before: Vec::new(),
+        id,
+    };
+    runs_of(&[Logged { place, block }], &None, &signer).remove(0)
 }
 
 /// Two of the liars are parents that keep their streams alive and pass nothing down.
@@ -189,7 +198,7 @@ async fn a_lying_introducer_cannot_make_a_read_stale() {
 
     let dupe = [fleet.start_with(1, Arc::new(MemoryDisk::new(0)), fleet.mirrors[..1].to_vec())];
     fleet.all_current(&dupe, seconds(30)).await;
-    assert_ne!(dupe[0].mirror.certificate(), Some(vec![1]));
+    assert_ne!(dupe[0].node.certificate(), Some(vec![1]));
 }
 
 /// A removed replica may run on at a configured address, and know nothing of the mirror.

@@ -3,6 +3,7 @@
 mod fleet;
 mod ledger;
 mod liars;
+mod log;
 mod network;
 mod reads;
 mod storms;

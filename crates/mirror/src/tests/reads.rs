@@ -1,6 +1,5 @@
 //! Reads on mirrors, and who is served.
 
-use kedge_api::service::Service;
 use kedge_books::Change;
 use tokio::time::sleep;
 

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use kedge_api::feed::{Source, Subscriber};
-use kedge_api::service::Service;
 use kedge_store::{FileSource, MemoryDisk, PIECES};
 use kedge_trust::Code;
 use tokio::time::sleep;
@@ -247,5 +246,9 @@ async fn a_full_disk_does_not_stop_a_mirror() {
     let fleet = Fleet::new(3, 1);
     let running = fleet.start_all();
     running[0].disk.set_capacity(100_000);
-    fleet.all_current(&running, seconds(20)).await;
+    let alarms = fleet.alarms_once_current(&running, seconds(20)).await;
+    assert!(
+        matches!(&alarms[..], [alarm] if alarm.contains("cannot keep its log")),
+        "{alarms:?}"
+    );
 }

@@ -27,6 +27,7 @@ pub struct Applier {
 impl Applier {
     pub fn new(core: Arc<Core>) -> Self {
         let head = &core.ledger.head;
+        core.subscriber.begins(head);
         let base = SnapshotMetaOf::<Types> {
             last_log_id: head.previous.map(types::log_id),
             last_membership: head
@@ -50,9 +51,7 @@ impl Applier {
             }
             return Err(io::Error::other(refusal));
         }
-        if let Some(block) = entry.block() {
-            self.core.subscriber.committed(block);
-        }
+        self.core.subscriber.committed(&entry);
         if let Payload::Members(members) = &entry.payload {
             self.membership = stored(entry.id, members);
         }

@@ -229,7 +229,7 @@ impl Clearing<'_> {
                 let is_under_way = everyone()
                     .any(|roll| roll.promised_ago.is_some_and(|ago| ago < ROLL_CALL_TIME));
                 let is_due = first || (candidacy.replica == host.id && !may_come && !is_under_way);
-                if is_due {
+                if is_due && (first || !self.replica.is_succeeded().await) {
                     let own = Candidacy {
                         replica: host.id,
                         ..candidacy

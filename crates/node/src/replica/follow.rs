@@ -1,57 +1,129 @@
-//! Following a recovery that this replica missed, by replacing its own anchor file.
+//! Following a recovery that this replica or spare missed, by replacing its own anchor file.
 //!
-//! Invariant: it follows only to an identity whose roster lists it. One that was left behind keeps
-//! its anchor, under which it serves its files and says where the service went.
+//! Invariants:
+//! - Once it has verified a successor, it never serves the parent again, whether or not it follows.
+//!   Three replicas sleep through a recovery, wake, hear of it, and find themselves left behind. A
+//!   fourth comes back from an old image, and the four acknowledge payments that the service lacks.
+//! - One that was left behind keeps its anchor, under which it serves its files and says where the
+//!   service went.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Member;
-use kedge_follow::{Search, Successor, members};
+use kedge_follow::{Proof, Search, Successor, members, read_parent, write_parent};
 use kedge_protocol::Refusal;
 use kedge_rules::discard;
 use kedge_store::{Entry, Tail};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, BlockHeader, Checkpoint};
+use kedge_trust::{Anchor, BlockHeader, Checkpoint, Pins};
 use tokio::time::sleep;
 
-use super::Replica;
+use super::{Replica, planned_stop};
 
 /// The first look comes this long after a recovery's last step here, so as not to race its next.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// While the service commits, only one look in this many is made. Operators may have taken these
+/// replicas for dead when they were only cut off.
+const WHILE_COMMITTING: u64 = 5;
+/// Mirrors asked at a time. They tell each other.
+const MIRRORS_ASKED: usize = 8;
 
 impl Replica {
-    /// Looks for a successor of `anchor` whenever nothing commits under it.
+    /// Looks for a successor of `anchor`, for as long as that is the anchor.
     pub(super) async fn follow(self: &Arc<Self>, anchor: &Anchor) -> Infallible {
-        let setup = &self.host.setup;
-        let search = Search::new(setup.network.clone(), anchor.clone(), &setup.key);
-        let mut applied = None;
-        loop {
+        let (search, mut applied) = (self.search_for_successor(anchor), None);
+        for turn in 1.. {
             sleep(LOOK_EVERY).await;
-            if self.is_held() {
-                continue;
-            }
+            let mut commits = false;
             if let Ok(running) = self.open() {
                 let now = running.engine.core.applied.borrow().entry;
-                if std::mem::replace(&mut applied, now) != now
-                    || running.engine.catch_up().await.is_ok()
-                {
-                    continue;
-                }
+                commits = std::mem::replace(&mut applied, now) != now
+                    || running.engine.catch_up().await.is_ok();
             }
-            let (directory, identity) = (self.known_directory(), anchor.fingerprint());
-            let pinned =
-                (directory.as_ref()).and_then(|known| known.lineage().rosters_of(&identity).pop());
-            let found = search
-                .look(&self.addresses(), pinned, || self.checkpoint(anchor))
-                .await;
+            if self.is_held() || commits && turn % WHILE_COMMITTING != 0 {
+                continue;
+            }
+            let pins = self.pins(anchor).await;
+            let mut nodes = self.outsiders(turn as usize);
+            let mut found = None;
+            if !commits {
+                nodes.extend(self.addresses());
+                // A canvass gives up on a node that is far away or busy.
+                found = search.look(&nodes, &nodes, &pins).await;
+            }
+            if found.is_none() {
+                found = search.canvass(&nodes, &pins).await;
+            }
             let trouble = match found {
-                Some(found) => self.adopt(anchor, found).await.err().map(|why| why.message),
-                None => search.halt(),
+                Some(found) => self
+                    .adopt(anchor, &search, found)
+                    .await
+                    .err()
+                    .map(|why| why.message),
+                None => None,
             };
-            self.lasting.lock().not_following = trouble;
+            search
+                .alarm()
+                .inspect(|alarm| self.host.alarm(alarm.clone()));
+            self.lasting.lock().not_following = trouble.or(search.halt().map(|(_, why)| why));
         }
+        unreachable!("the turns have no end")
+    }
+
+    /// Whether the spares and mirrors know of a successor, in which case this replica is now fenced.
+    /// A roll call asks first, since the replicas that a recovery took for lost may all come back.
+    pub(super) async fn is_succeeded(&self) -> bool {
+        let (anchor, nodes) = (self.anchor.load_full(), self.outsiders(0));
+        if nodes.is_empty() {
+            return false;
+        }
+        let pins = self.pins(&anchor).await;
+        let Some(found) = self
+            .search_for_successor(&anchor)
+            .canvass(&nodes, &pins)
+            .await
+        else {
+            return false;
+        };
+        if let Err(refusal) = self.fence_for(&anchor, &found).await {
+            self.host.fail(refusal);
+        }
+        true
+    }
+
+    fn search_for_successor(&self, anchor: &Anchor) -> Search {
+        let setup = &self.host.setup;
+        Search::new(setup.network.clone(), anchor.clone(), &setup.key)
+    }
+
+    async fn pins(&self, anchor: &Anchor) -> Pins {
+        let (disk, identity) = (self.host.setup.disk.clone(), anchor.fingerprint());
+        let own = self
+            .lineage_from(identity)
+            .ok()
+            .and_then(|own| own.accept(anchor).ok());
+        Pins {
+            parent: offload(move || read_parent(&*disk, identity)).await,
+            ..own.map(|own| own.pins()).unwrap_or_default()
+        }
+    }
+
+    /// The spares, and a few of the mirrors that differ with each `turn`.
+    fn outsiders(&self, turn: usize) -> Vec<Member> {
+        let Some(directory) = self.known_directory() else {
+            return Vec::new();
+        };
+        let mirrors = directory.mirrors();
+        let step = mirrors.len().div_ceil(MIRRORS_ASKED).max(1);
+        let nodes = directory
+            .spares()
+            .chain(mirrors.skip(turn % step).step_by(step));
+        nodes
+            .filter(|node| node.key != self.host.setup.key)
+            .cloned()
+            .collect()
     }
 
     /// The replicas of the anchor's newest roster that this replica has noted.
@@ -83,19 +155,62 @@ impl Replica {
         offload(move || committed_in(&replica.read_log(&anchor).ok()?)).await
     }
 
-    async fn adopt(&self, parent: &Anchor, found: Successor) -> Result<(), Refusal> {
+    /// Stops this replica for good under `parent`. It calls off the supervisor's job, and so perhaps
+    /// its own caller.
+    async fn fence_for(&self, parent: &Anchor, found: &Successor) -> Result<(), Refusal> {
         let (host, parent) = (self.host.clone(), parent.fingerprint());
-        let Successor {
-            followed, lineage, ..
-        } = found;
-        let identity = followed.anchor().fingerprint();
-        if !followed.roster().keys().contains(&host.setup.key) {
-            return Err(Refusal::recovering(format!(
-                "the service has gone on as identity {identity}, without this replica"
-            )));
-        }
+        let (lineage, job) = (found.lineage.clone(), self.job.lock().clone());
         offload(move || {
-            (host.durable_state).update(|durable_state| durable_state.note_lineage(lineage))?;
+            let was_fenced = host.durable_state.get().is_fenced(&parent);
+            planned_stop::void(&host)?;
+            host.durable_state.update(|durable_state| {
+                if !was_fenced {
+                    durable_state.fences.entry(parent).or_default();
+                }
+                durable_state.note_lineage(lineage);
+            })?;
+            if !was_fenced && !job.is_step {
+                job.cancel();
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    async fn adopt(
+        self: &Arc<Self>,
+        parent: &Anchor,
+        search: &Search,
+        found: Successor,
+    ) -> Result<(), Refusal> {
+        self.fence_for(parent, &found).await?;
+        let seen = self.checkpoint(parent).await;
+        let (own, followed) = (self.host.setup.key, found.followed.clone());
+        let identity = followed.anchor().fingerprint();
+        let was_rostered =
+            (found.lineage.rosters.iter()).any(|it| it.statement.keys().contains(&own));
+        let mut spares = followed
+            .policy()
+            .into_iter()
+            .flat_map(|policy| &policy.spares);
+        let has_place =
+            followed.roster().keys().contains(&own) || spares.any(|spare| spare.key == own);
+        let proof = match was_rostered && !has_place {
+            true => Some(Proof::Unlisted),
+            false => search.prove(&found, seen).await,
+        };
+        match proof {
+            None => return Ok(()),
+            Some(Proof::Unlisted) if was_rostered || seen.is_some() => {
+                return Err(Refusal::recovering(format!(
+                    "the service has gone on as identity {identity}, without this replica"
+                )));
+            }
+            Some(_) => {}
+        }
+        let (host, parent) = (self.host.clone(), parent.fingerprint());
+        offload(move || {
+            write_parent(&*host.setup.disk, &followed);
             host.setup.anchor.replace(&[parent], followed.anchor())
         })
         .await?;

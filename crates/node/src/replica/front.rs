@@ -201,6 +201,10 @@ impl Service for Replica {
         }
     }
 
+    fn note_claim(&self, bank: &str, claimed: kedge_trust::Checkpoint) {
+        (self.claims).note(self.anchor.load().fingerprint(), bank, claimed);
+    }
+
     fn peer_kind(&self, key: &Fingerprint) -> PeerKind {
         match self.principal(key) {
             Ok(Some(Principal::Mirror(name))) => PeerKind::Mirror(name),

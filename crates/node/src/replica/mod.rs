@@ -91,6 +91,7 @@ pub struct Replica {
     approval: Mutex<Option<(Fingerprint, kedge_books::Proposal)>>,
     ledger: LocalLedger,
     lasting: Mutex<Lasting>,
+    claims: kedge_api::Claims,
     orders: mpsc::Sender<Order>,
     /// What the supervisor is doing.
     job: Mutex<SupervisorJob>,
@@ -122,6 +123,7 @@ impl Replica {
             approval: Mutex::default(),
             ledger: LocalLedger::new(host.setup.disk.clone(), host.clone()),
             lasting: Mutex::default(),
+            claims: Default::default(),
             orders,
             job: Mutex::default(),
             stopping: CancellationToken::new(),

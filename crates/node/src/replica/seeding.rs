@@ -1,12 +1,15 @@
 //! A running replica, as the source of its mirrors' snapshots and blocks.
 
+use std::ops::RangeInclusive;
+
 use async_trait::async_trait;
 use kedge_api::feed::{ReplicaStatus, Snapshot, Source};
 use kedge_api::query::{Answer, Query};
-use kedge_books::{Block, Principal};
+use kedge_books::Principal;
 use kedge_protocol::Refusal;
 use kedge_rules::clearance::Clearance;
 use kedge_store::snapshot::{self, SnapshotFile};
+use kedge_store::{Entry, Head};
 use kedge_trust::{Seqno, leaf};
 
 use super::Running;
@@ -60,12 +63,15 @@ impl Source for Running {
             .find_map(|listed| self.verified_snapshot(&listed.name))
     }
 
-    fn sealed_blocks(&self, seqno: Seqno) -> Option<Vec<Block>> {
-        self.maintenance
-            .history()
-            .blocks_from(seqno, BLOCKS_BYTES)
-            .ok()
-            .filter(|blocks| !blocks.is_empty())
+    fn entries_from(&self, seqno: Seqno) -> Option<(Head, Vec<Entry>)> {
+        let history = self.maintenance.history();
+        history.entries_from(seqno, BLOCKS_BYTES).ok()?
+    }
+
+    fn archived(&self) -> Option<RangeInclusive<Seqno>> {
+        self.engine.core.host.setup.archive.as_ref()?;
+        let archived = self.maintenance.status().archived.unwrap_or_default();
+        Some(archived.runs().last().unwrap_or(Seqno(1)..=Seqno(0)))
     }
 
     async fn confirm(&self) -> Result<Seqno, Refusal> {

@@ -1,0 +1,414 @@
+//! The end of the log on a mirror's disk: what a recovery would lose if it had only the archive.
+//!
+//! The files are open segments, as a replica writes them, and are never sealed.
+//!
+//! Invariants:
+//! - An entry is written before it is executed, and synced within about a second.
+//! - A file is deleted only once the archive holds all of it, or to stay within the bound.
+//! - What the service's history turns out to lack is set aside, and never deleted.
+
+use std::collections::VecDeque;
+use std::error::Error;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kedge_store::{
+    COMMIT, Disk, DiskFile, Entry, EntryId, Head, Index, LEDGER, OpenSegment, SET_ASIDE,
+    SegmentName, Tail, move_aside,
+};
+use kedge_trust::{BlockHeader, Completeness, Endorsement, Fingerprint, Link};
+use parking_lot::Mutex;
+
+use super::relay::{Archived, Logged};
+
+/// About four minutes of a full load.
+const MOST_BYTES: u64 = 1 << 30;
+/// Without an archive the log can only lengthen a backup or a disk that is a little behind.
+const MOST_BYTES_WITHOUT_ARCHIVE: u64 = 128 << 20;
+const MOST_FILES: usize = 4096;
+const LONGEST_CHECKPOINT: u64 = 1 << 10;
+
+type Outcome<T = ()> = Result<T, Box<dyn Error + Send + Sync>>;
+
+/// Every method blocks. A disk that fails raises an alarm, and the mirror serves on.
+pub(super) struct Log {
+    disk: Arc<dyn Disk>,
+    writing: Mutex<Writing>,
+    alarms: Mutex<Alarms>,
+}
+
+#[derive(Default)]
+struct Writing {
+    /// `None` until a segment begins, and after any break in the entries.
+    open: Option<Open>,
+    /// The last block's signed header, and the signed checkpoint there. Only with `open`.
+    end: Option<(Bytes, Bytes)>,
+    unsynced: Vec<String>,
+    /// As of the last append, unless that has been synced.
+    archived: Option<Archived>,
+    /// Until then a file may be all that is left of a payment, whatever the archive holds.
+    is_reconciled: bool,
+}
+
+struct Open {
+    identity: Fingerprint,
+    name: String,
+    file: Box<dyn DiskFile>,
+    /// Whether no later file of that identity is there.
+    is_last: bool,
+    next: Index,
+    /// What the file holds from `next` on, since a restarted mirror is fed some entries again.
+    ahead: VecDeque<Entry>,
+    /// The file's bytes before those.
+    length: u64,
+}
+
+#[derive(Default)]
+struct Alarms {
+    failure: Option<String>,
+    has_set_aside: bool,
+}
+
+impl Log {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        let (writing, alarms) = Default::default();
+        let log = Self {
+            disk,
+            writing,
+            alarms,
+        };
+        log.look_aside();
+        log
+    }
+
+    pub fn alarms(&self) -> Vec<String> {
+        let alarms = self.alarms.lock();
+        let aside = alarms.has_set_aside.then(|| {
+            format!(
+                "this mirror executed transactions that the service's history lacks, and has set \
+                 them aside. `kedge lost --data {}` lists them; move {SET_ASIDE}/ away once they \
+                 are reconciled",
+                self.disk.label()
+            )
+        });
+        aside.into_iter().chain(alarms.failure.clone()).collect()
+    }
+
+    /// Adds blocks that are about to be executed. `checkpoint` is the signed one at their end.
+    pub fn append(&self, blocks: &[Logged], checkpoint: &Bytes, archived: Archived) {
+        let Some(last) = blocks.last() else { return };
+        let writing = &mut *self.writing.lock();
+        writing.archived = Some(archived);
+        let mut bytes = Vec::new();
+        let written = blocks.iter().try_for_each(|logged| {
+            if let Some(head) = &logged.place.head {
+                writing.flush(&mut bytes)?;
+                writing.open = Some(self.begin(head)?);
+            }
+            logged
+                .entries()
+                .try_for_each(|entry| self.add(&mut writing.open, &entry, &mut bytes))
+        });
+        let written = written.and_then(|()| writing.flush(&mut bytes));
+        if written.is_err() {
+            (writing.open, writing.end) = (None, None);
+        }
+        if let Some(open) = &writing.open {
+            self.alarms.lock().failure = None;
+            // A restarted mirror may hold more than it has been fed again.
+            let is_end = open.ahead.is_empty() && open.is_last;
+            writing.end = is_end.then(|| (last.block.signature.clone(), checkpoint.clone()));
+        }
+        self.report(written);
+    }
+
+    /// Keeps nothing more until a segment begins.
+    pub fn interrupt(&self) {
+        let mut writing = self.writing.lock();
+        (writing.open, writing.end) = (None, None);
+    }
+
+    fn begin(&self, head: &Head) -> Outcome<Open> {
+        let (name, start) = (head.open_name().to_string(), head.encode());
+        let (file, ahead) = match self.read(&name) {
+            Some(held) if held.head == *head => {
+                let entries = held.entries.iter().map(Entry::encoded_len);
+                let mut file = self.disk.open(&name)?;
+                file.truncate((start.len() + entries.sum::<usize>()) as u64)?;
+                (file, held.entries.into())
+            }
+            other => {
+                other.map(|_| self.set_aside(&name)).transpose()?;
+                let mut file = self.disk.create(&name)?;
+                file.append(&start)?;
+                (file, VecDeque::new())
+            }
+        };
+        let (next, length) = (Index::after(head.previous), start.len() as u64);
+        let identity = head.key.fingerprint();
+        let is_later = |(other, _): &(SegmentName, u64)| {
+            other.is_open_under(&identity) && other.first() > head.first()
+        };
+        let is_last = !self.files()?.iter().any(is_later);
+        Ok(Open {
+            identity,
+            is_last,
+            name,
+            file,
+            next,
+            ahead,
+            length,
+        })
+    }
+
+    fn add(&self, open: &mut Option<Open>, entry: &Entry, bytes: &mut Vec<u8>) -> Outcome {
+        let Some(open) = open else { return Ok(()) };
+        if entry.id.index != open.next {
+            return Err(
+                format!("the feed gave entry {} in place of {}", entry.id, open.next).into(),
+            );
+        }
+        match open.ahead.pop_front() {
+            Some(held) if held == *entry => {}
+            // Every replica was rolled back, and the service has gone another way.
+            Some(_) => {
+                let shared = self.disk.read(&open.name, 0..open.length)?;
+                self.set_aside(&open.name)?;
+                (open.file, open.ahead) = (self.disk.create(&open.name)?, VecDeque::new());
+                open.file.append(&shared)?;
+                entry.encode(bytes);
+            }
+            None => entry.encode(bytes),
+        }
+        open.next = Index::after(Some(entry.id));
+        open.length += entry.encoded_len() as u64;
+        Ok(())
+    }
+
+    /// Makes what has been added durable, and deletes what is no longer needed.
+    pub fn sync(&self) {
+        let (unsynced, archived, may_trim) = {
+            let mut writing = self.writing.lock();
+            (
+                std::mem::take(&mut writing.unsynced),
+                writing.archived.take(),
+                writing.is_reconciled,
+            )
+        };
+        self.look_aside();
+        let Some(archived) = archived else { return };
+        let sync = || {
+            let kept = if may_trim {
+                self.trim(&archived)?
+            } else {
+                unsynced.clone()
+            };
+            for name in unsynced.iter().filter(|name| kept.contains(name)) {
+                self.disk.open(name)?.sync()?;
+                self.disk.uncache(name);
+            }
+            self.note_commit()?;
+            Ok(self.disk.sync_folder(LEDGER)?)
+        };
+        self.report(sync());
+    }
+
+    /// Brings the file [`COMMIT`] up to the log's end. It proves itself, so it is not synced.
+    pub fn note_commit(&self) -> Outcome {
+        let writing = self.writing.lock();
+        if let Some((_, checkpoint)) = &writing.end {
+            let draft = format!("{COMMIT}.partial");
+            self.disk.create(&draft)?.append(checkpoint)?;
+            self.disk.rename(&draft, COMMIT)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the names that are left. A file ends no later than the next begins.
+    fn trim(&self, archived: &Archived) -> Outcome<Vec<String>> {
+        let files = self.files()?;
+        let most = archived
+            .as_ref()
+            .map_or(MOST_BYTES_WITHOUT_ARCHIVE, |_| MOST_BYTES);
+        let (mut bytes, mut kept) = (0, Vec::new());
+        let mut next: Option<SegmentName> = None;
+        for (name, length) in files.into_iter().rev() {
+            let is_archived = archived.as_ref().zip(next).is_some_and(|(archived, next)| {
+                *archived.start() <= name.first() && next.first() <= archived.end().next()
+            });
+            bytes += length;
+            let is_too_much = next.is_some() && (bytes > most || kept.len() >= MOST_FILES);
+            match is_archived || is_too_much {
+                true => self.disk.remove(&name.to_string())?,
+                false => kept.push(name.to_string()),
+            }
+            next = Some(name);
+        }
+        Ok(kept)
+    }
+
+    /// Deletes nothing more until it has been reconciled with another identity's history. If that
+    /// `has_forked` from this log, no file is known to be part of it.
+    pub fn doubt(&self, has_forked: bool) {
+        self.writing.lock().is_reconciled = false;
+        let all_aside =
+            || (self.files()?.iter()).try_for_each(|(name, _)| self.set_aside(&name.to_string()));
+        if has_forked {
+            self.interrupt();
+            self.report(all_aside());
+        }
+    }
+
+    /// Sets aside every file that holds more than the history of `anchor` does, by its `links`.
+    pub fn reconcile(&self, anchor: &Fingerprint, links: impl FnOnce() -> Vec<Link>) {
+        if self.writing.lock().is_reconciled {
+            return;
+        }
+        let links = links();
+        let is_held = |name: &SegmentName| {
+            let mut ends = links.iter().map(Link::claims);
+            let end = ends.rfind(|end| name.is_open_under(&end.previous.fingerprint()));
+            let header = self
+                .read(&name.to_string())
+                .and_then(|log| last_header(&log));
+            let last = header.and_then(|header| BlockHeader::peek(&header).ok());
+            last.is_none_or(|last| end.is_some_and(|end| holds(end, &last)))
+        };
+        let reconcile = || {
+            for (name, _) in self.files()? {
+                if !name.is_open_under(anchor) && !is_held(&name) {
+                    self.set_aside(&name.to_string())?;
+                }
+            }
+            self.writing.lock().is_reconciled = true;
+            Ok(())
+        };
+        self.report(reconcile());
+    }
+
+    /// The signed header of the last block that the log holds under `identity`, and the newest
+    /// signed checkpoint.
+    pub fn end(&self, identity: &Fingerprint) -> (Option<Bytes>, Option<Bytes>) {
+        let in_memory = {
+            let writing = self.writing.lock();
+            let open = writing
+                .open
+                .as_ref()
+                .filter(|open| open.identity == *identity);
+            open.and(writing.end.clone())
+        };
+        match in_memory {
+            Some((header, checkpoint)) => (Some(header), Some(checkpoint)),
+            None => (
+                self.segments(identity).find_map(|log| last_header(&log)),
+                self.disk.read(COMMIT, 0..LONGEST_CHECKPOINT).ok(),
+            ),
+        }
+    }
+
+    /// The entries after `previous`, if a segment begins there and no gap follows.
+    pub fn entries_after(
+        &self,
+        identity: &Fingerprint,
+        previous: Option<EntryId>,
+    ) -> Option<Vec<Entry>> {
+        let mut later: Vec<OpenSegment> = Vec::new();
+        for log in self.segments(identity) {
+            if later
+                .last()
+                .is_some_and(|next| log.next_head().as_ref() != Some(&next.head))
+            {
+                later.clear();
+            }
+            let is_first = log.head.previous == previous;
+            later.push(log);
+            if is_first {
+                return Some(
+                    later
+                        .into_iter()
+                        .rev()
+                        .flat_map(|log| log.entries)
+                        .collect(),
+                );
+            }
+        }
+        None
+    }
+
+    /// Newest first.
+    fn segments(&self, identity: &Fingerprint) -> impl Iterator<Item = OpenSegment> {
+        let names = self.files().unwrap_or_default().into_iter().rev();
+        let own = names.filter(|(name, _)| name.is_open_under(identity));
+        own.filter_map(|(name, _)| self.read(&name.to_string()))
+    }
+
+    /// In order of their first seqnos, with their lengths.
+    fn files(&self) -> Outcome<Vec<(SegmentName, u64)>> {
+        let parse = |(name, length): (String, u64)| Some((SegmentName::parse(&name)?, length));
+        let files = self.disk.list(LEDGER)?.into_iter().filter_map(parse);
+        Ok(files
+            .filter(|(name, _)| matches!(name, SegmentName::Open { .. }))
+            .collect())
+    }
+
+    /// As much of a file as is sound.
+    fn read(&self, name: &str) -> Option<OpenSegment> {
+        Tail::of_file(&*self.disk, name).ok()?.segments.pop()
+    }
+
+    fn set_aside(&self, name: &str) -> Outcome {
+        tracing::error!(
+            "setting {name} aside, since the service's history does not hold all of it"
+        );
+        move_aside(&*self.disk, name)?;
+        self.look_aside();
+        Ok(())
+    }
+
+    fn look_aside(&self) {
+        let has_any = self
+            .disk
+            .list(SET_ASIDE)
+            .is_ok_and(|files| !files.is_empty());
+        self.alarms.lock().has_set_aside = has_any;
+    }
+
+    fn report(&self, outcome: Outcome) {
+        if let Err(error) = outcome {
+            let alarm =
+                format!("this mirror cannot keep its log, so a recovery could not use it: {error}");
+            if self.alarms.lock().failure.replace(alarm.clone()).is_none() {
+                tracing::error!("{alarm}");
+            }
+        }
+    }
+}
+
+impl Writing {
+    fn flush(&mut self, bytes: &mut Vec<u8>) -> Outcome {
+        if let Some(open) = &mut self.open {
+            open.file.append(&std::mem::take(bytes))?;
+            if !self.unsynced.contains(&open.name) {
+                self.unsynced.push(open.name.clone());
+            }
+        }
+        Ok(())
+    }
+}
+
+fn last_header(log: &OpenSegment) -> Option<Bytes> {
+    let block = log.entries.iter().rev().find_map(Entry::block)?;
+    Some(Bytes::copy_from_slice(&block.signature))
+}
+
+/// Whether the epoch that ended in `end` kept the block with `header`.
+fn holds(end: &Endorsement, header: &BlockHeader) -> bool {
+    let shared = match end.completeness {
+        Completeness::LossAccepted { after, .. } => after.min(end.last),
+        _ => end.last,
+    };
+    match header.size == end.last {
+        true => header.root == end.root,
+        false => header.size <= shared,
+    }
+}

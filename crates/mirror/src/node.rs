@@ -1,0 +1,167 @@
+//! A mirror's process as its listener sees it, whichever identity it is under.
+
+use std::io;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use kedge_api::query::{Answer, Query};
+use kedge_api::service::{Acknowledgement, PeerKind, Service, Status};
+use kedge_books::{Principal, Request};
+use kedge_follow::{Search, unless_inquiry};
+use kedge_peer::Stream;
+use kedge_protocol::{AnchorFile, Refusal};
+use kedge_trust::{Checkpoint, Code, Fingerprint, Lineage, Seqno};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::anchor_file::Watched;
+use super::home::Home;
+use super::host::EARLY;
+use super::{Mirror, Setup, wire};
+
+/// A node's mirror, under the newest identity that it has followed to or been given.
+pub struct MirrorNode {
+    this: std::sync::Weak<Self>,
+    pub(super) home: Arc<Home>,
+    pub(super) mirror: watch::Sender<Arc<Mirror>>,
+    /// For the successor of that identity.
+    pub(super) search: Mutex<Option<Arc<Search>>>,
+    stopped: CancellationToken,
+}
+
+impl MirrorNode {
+    /// Starts on the current runtime, and returns at once.
+    pub fn start(setup: Setup, file: Arc<dyn AnchorFile>) -> Result<Arc<Self>, Refusal> {
+        let (anchor, home) = (file.read()?, Home::new(setup));
+        let holds = anchor.fingerprint();
+        let node = Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            mirror: watch::Sender::new(Mirror::start(home.clone(), anchor, None)),
+            home,
+            search: Mutex::default(),
+            stopped: CancellationToken::new(),
+        });
+        let running = node.clone();
+        tokio::spawn(async move {
+            let rejoining = running.keep_rejoining(Watched { file, holds });
+            let living = async { tokio::join!(rejoining, running.home.keep_noting()) };
+            running.stopped.run_until_cancelled(living).await;
+        });
+        Ok(node)
+    }
+
+    /// Ends the mirror's tasks and streams. Its disk needs no clean stop.
+    pub fn stop(&self) {
+        self.stopped.cancel();
+        self.mirror().stop();
+    }
+
+    pub(super) fn mirror(&self) -> Arc<Mirror> {
+        self.mirror.borrow().clone()
+    }
+
+    async fn serve(&self, key: Fingerprint, mut stream: Stream) -> io::Result<()> {
+        let mut mirror = self.mirror();
+        if mirror.log_reader(&key).is_some()
+            && !matches!(mirror.holder(&key), Ok(Some(Principal::Mirror(_))))
+        {
+            return mirror.serve_recovery(key, stream).await;
+        }
+        let opening = wire::opening(&mut stream).await?;
+        // A peer that asks under an identity unknown here may have followed a recovery first.
+        if let Some(identity) = opening.identity()
+            && identity != mirror.swarm.anchor.fingerprint()
+            && mirror.lineage_from(identity).is_err()
+        {
+            self.home.news.send_replace(vec![mirror.admit(&key).await?]);
+            let mut mirrors = self.mirror.subscribe();
+            let is_same = |mirror: &Arc<Mirror>| mirror.swarm.anchor.fingerprint() == identity;
+            timeout(EARLY, mirrors.wait_for(is_same)).await?.ok();
+            mirror = self.mirror();
+        }
+        mirror.host(key, opening, stream).await
+    }
+}
+
+#[async_trait]
+impl Service for MirrorNode {
+    fn status(&self) -> Status {
+        let (mut status, search) = (self.mirror().status(), self.search.lock().clone());
+        if let Some(search) = search {
+            status.alarms.extend(search.alarm());
+            let halt = search.halt().filter(|_| !status.serves());
+            status.message = halt.map(|(_, why)| why).or(status.message);
+        }
+        status
+    }
+
+    fn principal(&self, key: &Fingerprint) -> Result<Option<Principal>, Refusal> {
+        self.mirror().holder(key)
+    }
+
+    fn certificate(&self) -> Option<Vec<u8>> {
+        self.mirror().mirror_status.lock().certificate.clone()
+    }
+
+    fn lineage(&self, from: Option<Fingerprint>) -> Result<Lineage, Refusal> {
+        let mirror = self.mirror();
+        mirror.lineage_from(from.unwrap_or(mirror.swarm.anchor.fingerprint()))
+    }
+
+    fn policy_version(&self) -> Option<u64> {
+        let directory = self.mirror().books.applied()?.directory;
+        (directory.lineage().policies().last()).map(|last| last.statement.version)
+    }
+
+    async fn submit(&self, _: Fingerprint, _: Request) -> Result<Acknowledgement, Refusal> {
+        let message = "this node is a mirror; send writes to a replica";
+        Err(Refusal::new(Code::ReadOnly, message))
+    }
+
+    async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
+        self.mirror().query(caller, query).await
+    }
+
+    async fn refresh(&self) -> Result<(), Refusal> {
+        self.mirror().barrier().await.map(drop)
+    }
+
+    async fn committed_beyond(&self, seqno: Seqno) {
+        self.mirror().books.reached(seqno.next()).await;
+    }
+
+    fn note_claim(&self, bank: &str, claimed: Checkpoint) {
+        let identity = self.mirror().swarm.anchor.fingerprint();
+        self.home.claims.note(identity, bank, claimed);
+    }
+
+    fn signed_checkpoint(&self) -> Option<(Checkpoint, Bytes)> {
+        self.mirror().mirror_status.lock().checkpoint.clone()
+    }
+
+    fn peer_kind(&self, key: &Fingerprint) -> PeerKind {
+        let mirror = self.mirror();
+        let peer = mirror
+            .fleet
+            .borrow()
+            .as_ref()
+            .and_then(|fleet| fleet.admitted(key));
+        match peer {
+            Some(peer) => PeerKind::Mirror(peer.name),
+            None if mirror.log_reader(key).is_some() => PeerKind::Trusted,
+            None => PeerKind::Unknown,
+        }
+    }
+
+    async fn serve_peer(&self, key: Fingerprint, stream: Stream) {
+        if let Some(node) = self.this.upgrade()
+            && let Some(stream) = unless_inquiry(node, key, stream).await
+            && let Err(error) = self.serve(key, stream).await
+        {
+            tracing::debug!("a stream from {key} ended: {error}");
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! A mirror as a source of a recovery, which believes nothing that the service did not sign.
+//!
+//! It answers in the replicas' protocol, whether or not it is current or has any books.
+
+use std::future::ready;
+use std::io;
+use std::sync::Arc;
+
+use kedge_books::Principal;
+use kedge_peer::{self as peer, Limits, Stream};
+use kedge_protocol::{
+    AskSource, Call, FetchEntries, FileCall, Refusal, ReplicaCall, Reply, Request, SourceReport,
+    files,
+};
+use kedge_rules::rights::{self, FileReader};
+use kedge_store::COMMIT;
+use kedge_tasks::offload;
+use kedge_trust::{Code, Fingerprint};
+
+use super::Mirror;
+
+/// Room for the names and addresses of a recovery's machines.
+const LIMITS: Limits = Limits {
+    call_bytes: 64 << 10,
+    open_calls: 8,
+};
+
+impl Mirror {
+    /// Operators, replicas and spares may read the log, and so may those whom an operator named.
+    pub(super) fn log_reader(&self, key: &Fingerprint) -> Option<FileReader> {
+        let is_listed = matches!(
+            self.holder(key),
+            Ok(Some(
+                Principal::Operator | Principal::Replica(_) | Principal::Spare(_)
+            ))
+        );
+        let is_named = (self.home.named.lock().iter()).any(|machine| machine.key == *key);
+        rights::file_reader(None, is_listed || is_named)
+    }
+
+    pub(super) async fn serve_recovery(
+        self: &Arc<Self>,
+        key: Fingerprint,
+        stream: Stream,
+    ) -> io::Result<()> {
+        let accept = |call| {
+            let mirror = self.clone();
+            ready(offload(move || mirror.answer_recovery(key, call)))
+        };
+        let serving = peer::serve(stream, LIMITS, accept);
+        self.stopped
+            .run_until_cancelled(serving)
+            .await
+            .unwrap_or(Ok(()))
+    }
+
+    /// Blocks.
+    fn answer_recovery(&self, key: Fingerprint, call: Call) -> Reply {
+        let (home, name) = (&self.home, &self.home.setup.name);
+        let refused = || {
+            Refusal::new(
+                Code::NotAdmitted,
+                format!("{name} is a mirror, and does not answer that to key {key}"),
+            )
+        };
+        let reader = self.log_reader(&key).ok_or_else(refused)?;
+        match call {
+            Call::Files(FileCall::Source(asked)) => {
+                let is_operator = matches!(self.holder(&key), Ok(Some(Principal::Operator)));
+                AskSource::reply(is_operator.then(|| self.report(asked)).ok_or_else(refused))
+            }
+            Call::Files(call) => {
+                if matches!(&call, FileCall::Read(read) if read.name == COMMIT) {
+                    let _older_will_do = home.log.note_commit();
+                }
+                files::answer(reader, &*home.setup.disk, call)
+            }
+            Call::Replica(identity, ReplicaCall::Entries(wanted)) => {
+                let entries = home.log.entries_after(&identity, wanted.previous);
+                FetchEntries::reply(Ok(
+                    entries.and_then(|all| Some(wanted.lacking(&all)?.to_vec()))
+                ))
+            }
+            _ => Err(refused()),
+        }
+    }
+
+    fn report(&self, asked: AskSource) -> SourceReport {
+        let (home, identity) = (&self.home, asked.identity);
+        home.name(&asked.replicas);
+        if asked.has_opened && identity == self.swarm.anchor.fingerprint() {
+            home.news.send_replace(asked.replicas);
+        }
+        let (header, checkpoint) = home.log.end(&identity);
+        let mut report = SourceReport {
+            header,
+            checkpoint,
+            claims: home.claims.highest(&identity),
+            ..SourceReport::default()
+        };
+        if asked.with_mirrors {
+            report.mirrors = home.known.borrow().mirrors.clone();
+            report.lineage = self.lineage_from(identity).ok();
+        }
+        report
+    }
+}

@@ -1,0 +1,167 @@
+//! The log that a mirror keeps, and gives to a recovery.
+
+use std::sync::Arc;
+
+use kedge_api::service::Service;
+use kedge_books::{Change, Member};
+use kedge_protocol::{
+    AskSource, Connection, FetchEntries, ListUnsealed, Refusal, Request, SourceReport, TypedCall,
+};
+use kedge_store::{Disk, FileSource, LEDGER, OpenSegment, Tail};
+use kedge_trust::{BlockHeader, Checkpoint, Fingerprint, Seqno};
+use tokio::time::sleep;
+
+use super::fleet::{Fleet, Running, until};
+use super::ledger::{BANK, SNAPSHOT_EVERY};
+use super::network::Through;
+use super::seconds;
+
+const OPERATOR: Fingerprint = Fingerprint([5; 32]);
+const EMPTY_MACHINE: Fingerprint = Fingerprint([6; 32]);
+
+fn kept(running: &Running) -> Vec<OpenSegment> {
+    let read = |(name, _): (String, u64)| Tail::of_file(&*running.disk, &name).unwrap().segments;
+    let files = running.disk.list(LEDGER).unwrap();
+    files.into_iter().flat_map(read).collect()
+}
+
+/// The ledger's own segments, from where `running`'s begin.
+fn expected(fleet: &Fleet, running: &Running) -> Vec<OpenSegment> {
+    let mut segments = fleet.ledger.segments();
+    let first = kept(running)[0].head.first();
+    segments.retain(|segment| segment.head.first() >= first);
+    segments
+}
+
+async fn go_on(fleet: &Fleet, running: &[Running], segments: usize) {
+    for _ in 0..segments * 2 {
+        fleet.ledger.idle();
+        fleet.ledger.pay(SNAPSHOT_EVERY / 2);
+        sleep(seconds(1) / 10).await;
+    }
+    let has_all = |one: &Running| one.mirror.status().commit == fleet.ledger.seqno();
+    until(seconds(20), "all is executed", || {
+        running.iter().all(has_all)
+    })
+    .await;
+}
+
+fn connect(fleet: &Fleet, caller: Fingerprint) -> Connection {
+    let network = Arc::new(Through(fleet.wires.plug(caller)));
+    Connection::new(network, fleet.mirrors[0].clone())
+}
+
+async fn ask(fleet: &Fleet, caller: Fingerprint) -> Result<SourceReport, Refusal> {
+    let asked = AskSource {
+        identity: fleet.ledger.anchor().fingerprint(),
+        replicas: vec![Member {
+            key: EMPTY_MACHINE,
+            ..fleet.replicas[0].clone()
+        }],
+        with_mirrors: true,
+        has_opened: false,
+    };
+    connect(fleet, caller)
+        .ask(&TypedCall::for_files(asked), seconds(30))
+        .await
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_mirror_keeps_the_replicas_own_entries_until_the_archive_has_them() {
+    let fleet = Fleet::new(3, 12);
+    let running = fleet.start_all();
+    fleet.all_current(&running, seconds(20)).await;
+    go_on(&fleet, &running, 5).await;
+    sleep(seconds(3)).await;
+    for one in &running {
+        assert!(kept(one).len() > 5 && kept(one) == expected(&fleet, one));
+    }
+
+    let unarchived = kept(&running[0])[3].head.first();
+    *fleet.ledger.archived.lock() = unarchived;
+    go_on(&fleet, &running, 1).await;
+    sleep(seconds(3)).await;
+    for one in &running {
+        assert_eq!(kept(one)[0].head.first(), unarchived);
+        assert!(kept(one) == expected(&fleet, one));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_that_restarts_with_a_torn_log_holds_each_entry_once() {
+    let fleet = Fleet::new(3, 1);
+    let running = fleet.start_all();
+    fleet.all_current(&running, seconds(20)).await;
+    go_on(&fleet, &running, 2).await;
+    fleet.ledger.pay(3);
+    sleep(seconds(3)).await;
+    let (name, length) = running[0].disk.list(LEDGER).unwrap().pop().unwrap();
+    let mut file = running[0].disk.open(&name).unwrap();
+    file.truncate(length - 7)
+        .and_then(|()| file.sync())
+        .unwrap();
+
+    let running = Vec::from_iter(running.into_iter().map(|one| fleet.restart(0, one)));
+    fleet.all_current(&running, seconds(20)).await;
+    go_on(&fleet, &running, 1).await;
+    assert!(kept(&running[0]).len() > 4 && kept(&running[0]) == expected(&fleet, &running[0]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_every_replica_lost_a_restarted_mirror_gives_its_log_to_the_operator_and_those_named()
+{
+    let fleet = Fleet::new(3, 1);
+    fleet.ledger.change(Change::AddOperator { key: OPERATOR });
+    let running = fleet.start_all();
+    fleet.all_current(&running, seconds(20)).await;
+    go_on(&fleet, &running, 2).await;
+    sleep(seconds(2)).await;
+    fleet.seeders.iter().for_each(|(_, port)| port.kill());
+    let running = fleet.restart(0, running.into_iter().next().unwrap());
+
+    let list = TypedCall::for_files(ListUnsealed);
+    assert!(ask(&fleet, EMPTY_MACHINE).await.is_err());
+    assert!(
+        connect(&fleet, EMPTY_MACHINE)
+            .ask(&list, seconds(30))
+            .await
+            .is_err()
+    );
+    let claim = |seqno| Checkpoint {
+        seqno: Seqno(seqno),
+        root: kedge_trust::Hash([0; 32]),
+    };
+    [7, 9, 8]
+        .into_iter()
+        .for_each(|seqno| running.node.note_claim(BANK, claim(seqno)));
+
+    let (report, anchor) = (ask(&fleet, OPERATOR).await.unwrap(), fleet.ledger.anchor());
+    let header = BlockHeader::verify(&report.header.unwrap(), &anchor.key()).unwrap();
+    let committed = Checkpoint::verify(&report.checkpoint.unwrap(), &anchor).unwrap();
+    assert_eq!([header.size, committed.seqno], [fleet.ledger.seqno(); 2]);
+    assert_eq!(report.claims, [(BANK.into(), claim(9))]);
+    assert_eq!(report.mirrors, fleet.mirrors);
+
+    assert!(ask(&fleet, EMPTY_MACHINE).await.is_err());
+    let segments = expected(&fleet, &running);
+    let fetch = FetchEntries::beyond(segments[1].head.previous, &[]).under(anchor.fingerprint());
+    let entries = connect(&fleet, EMPTY_MACHINE)
+        .ask(&fetch, seconds(30))
+        .await;
+    let later = segments[1..].iter().flat_map(|segment| &segment.entries);
+    assert!(entries.unwrap().unwrap().iter().eq(later));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_shows_a_checkpoint_that_the_service_signed() {
+    let fleet = Fleet::new(3, 7);
+    let running = fleet.start_all();
+    fleet.all_current(&running, seconds(20)).await;
+    go_on(&fleet, &running, 1).await;
+    let (shown, signed) = running[6].node.signed_checkpoint().unwrap();
+    assert_eq!(
+        Checkpoint::verify(&signed, &fleet.ledger.anchor()).unwrap(),
+        shown
+    );
+    assert_eq!(shown.seqno, fleet.ledger.seqno());
+}
