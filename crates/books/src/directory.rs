@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kedge_trust::{
-    Approval, ApprovalRecords, ApprovedPlan, BanksFollow, Epoch, Fingerprint, Format,
-    LineageRecords, Opened, Roster, RosterEntry, Signed, Succession,
+    Approval, ApprovedPlan, BanksFollow, Epoch, Fingerprint, Format, LineageRecords, Opened,
+    Roster, RosterEntry, Signed, Succession,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -212,7 +212,7 @@ pub struct Directory {
     #[serde(skip)]
     additions: Additions,
     #[serde(skip)]
-    lineage: Arc<LineageRecords>,
+    pub(crate) lineage: Arc<LineageRecords>,
     #[serde(skip)]
     policy: Policy,
     #[serde(skip)]
@@ -234,7 +234,6 @@ enum Section {
     Lineage(LineageRecords),
     Policy(Policy),
     Placement(Placement),
-    Approvals(ApprovalRecords),
 }
 
 impl Default for Directory {
@@ -322,13 +321,14 @@ impl Directory {
         self.policy
     }
 
-    pub(crate) fn encode(&self) -> Vec<u8> {
-        [wire::pack(self), self.encode_additions()].concat()
+    /// From format 3 on, a state stores the lineage apart.
+    pub(crate) fn encode(&self, format: Format) -> Vec<u8> {
+        [wire::pack(self), self.encode_additions(format < Format::V3)].concat()
     }
 
-    fn encode_additions(&self) -> Vec<u8> {
+    fn encode_additions(&self, with_lineage: bool) -> Vec<u8> {
         let mut sections = Vec::new();
-        if *self.lineage != LineageRecords::default() {
+        if with_lineage && *self.lineage != LineageRecords::default() {
             sections.push(Section::Lineage((*self.lineage).clone()));
         }
         if self.policy != Policy::default() {
@@ -336,9 +336,6 @@ impl Directory {
         }
         if self.placement != Placement::default() {
             sections.push(Section::Placement(self.placement.clone()));
-        }
-        if self.lineage.approvals != ApprovalRecords::default() {
-            sections.push(Section::Approvals(self.lineage.approvals.clone()));
         }
         if sections.is_empty() && self.additions == Additions::default() {
             return Vec::new();
@@ -362,12 +359,9 @@ impl Directory {
                 Section::Lineage(records) => directory.lineage = Arc::new(records),
                 Section::Policy(policy) => directory.policy = policy,
                 Section::Placement(placement) => directory.placement = placement,
-                Section::Approvals(records) => {
-                    Arc::make_mut(&mut directory.lineage).approvals = records
-                }
             }
         }
-        (directory.encode_additions() == rest)
+        (directory.encode_additions(true) == rest)
             .then_some(directory)
             .ok_or(Malformed(UNREADABLE))
     }

@@ -45,7 +45,7 @@ pub use shadow::Shadow;
 pub use stamp::Stamp;
 pub use state::limits::Limit;
 pub use state::{
-    Delta, FullTerms, Outline, Part, Piece, PieceEntry, PieceId, Slice, State, StateError,
+    Delta, FullTerms, List, Outline, Part, Piece, PieceEntry, PieceId, Slice, State, StateError,
     Unverified,
 };
 pub use transaction::{Detail, RecordedEndorsement, RecordedPayment, Transaction};

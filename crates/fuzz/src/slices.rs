@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use kedge_books::{Delta, FullTerms, Slice, State, Unverified};
 use kedge_store::{Image, Manifest, Sealed};
+use kedge_trust::Format;
 use kedge_trust::ProvenEvidence;
 
 use crate::sample::SAMPLE;
@@ -48,7 +49,8 @@ pub fn slice(input: &[u8]) {
         return;
     };
     let deltas = [Delta::decode(delta.clone()).unwrap()];
-    let terms = Vec::from_iter(FullTerms::decode(&Bytes::copy_from_slice(bytes)));
+    let decode = |format| FullTerms::decode(format, bytes).ok();
+    let terms = Vec::from_iter([Format::V2, Format::V3].into_iter().filter_map(decode));
     for (cut, older) in [(before.seqno(), &State::empty()), (sealed.last(), before)] {
         let parts = (terms.clone(), Vec::from_iter(Slice::decode(cut, bytes)));
         let _ = Unverified::from_slices(older.clone(), parts, &deltas, sealed.end().clone());
@@ -74,7 +76,10 @@ pub fn manifest(input: &[u8]) {
         return;
     };
     let mut wanted = image.wanted();
-    wanted.extend(manifest.links_extent().filter(|_| wanted.is_empty()));
+    if wanted.is_empty() {
+        wanted = manifest.links_extents();
+    }
+    _ = manifest.ranges();
     while let Some(extent) = wanted.pop() {
         let range = extent.bytes.start as usize..extent.bytes.end as usize;
         let file = SAMPLE.files.get(&extent.name.to_string());

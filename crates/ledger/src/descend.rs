@@ -4,6 +4,9 @@
 //! that shorter tree ends must reproduce it from its own start and range, which makes its start a
 //! trusted frontier too. Each such step at least halves the node over the target, so a few
 //! summaries reach any segment. The nodes met on the way are what an inclusion proof needs.
+//!
+//! A segment on the way may be lost. In format 3 the manifests after it repeat its start and range,
+//! so it hides only its own transactions.
 
 use std::mem;
 
@@ -12,9 +15,13 @@ use kedge_trust::merkle::{CompactRange, Nodes};
 use kedge_trust::{Seqno, TrustedRoot};
 
 use crate::copy::last_of;
+use crate::description::Derived;
 use crate::search::Wanted;
 use crate::tree::split;
 use crate::{Error, ProvenSegment, Reader, SegmentCopy, Tree};
+
+/// So many of the segments after a lost one are asked for its range.
+const LATER_ASKED: usize = 6;
 
 /// One step back from a tree: the segment in which one of its nodes ends.
 pub(crate) struct Step {
@@ -23,6 +30,7 @@ pub(crate) struct Step {
     pub range: CompactRange,
     /// Where the segment claims to end.
     pub last: Seqno,
+    /// Where that was read.
     pub copy: SegmentCopy,
 }
 
@@ -48,11 +56,14 @@ impl Reader {
             if tree.seqno() <= seqno {
                 return Ok(tree);
             }
-            let last = self.last_segment(&tree)?;
-            if last.first() <= seqno {
+            let start = match self.last_segment(&tree) {
+                Ok(last) => last.start().clone(),
+                Err(error) => self.step_over(&tree, tree.seqno()).ok_or(error)?.start,
+            };
+            if start.seqno() < seqno {
                 return Ok(tree);
             }
-            tree = last.start().clone();
+            tree = start;
         }
     }
 
@@ -84,7 +95,19 @@ impl Reader {
         }
         let mut tree = tree.clone();
         loop {
-            let segment = self.last_segment(&self.narrow(tree, seqno, nodes)?)?;
+            tree = (self.narrow(tree, seqno, nodes)).map_err(|error| error.hiding(seqno))?;
+            let segment = match self.last_segment(&tree) {
+                Ok(segment) => segment,
+                Err(error) => {
+                    let over = self.step_over(&tree, tree.seqno());
+                    let Some(over) = over.filter(|over| over.start.seqno() >= seqno) else {
+                        return Err(error.hiding(seqno));
+                    };
+                    nodes.add_range(&over.range);
+                    tree = over.start;
+                    continue;
+                }
+            };
             nodes.add_range(segment.range());
             nodes.add_frontier(segment.start().frontier());
             if segment.first() <= seqno {
@@ -132,7 +155,7 @@ impl Reader {
 
     /// The start of the segment that holds `end`, where one of `tree`'s nodes ends.
     pub(crate) fn step(&self, tree: &Tree, end: Seqno) -> Result<Step, Error> {
-        self.find(tree.pointers(), Wanted::holding(end), |description| {
+        let found = self.find(tree.pointers(), Wanted::holding(end), |description| {
             let range = split(&description.range, end.0).0;
             let (start, _) = tree.rewind(&description.head, &range)?;
             let last = Seqno(description.range.end());
@@ -142,7 +165,48 @@ impl Reader {
                 last,
                 copy: description.copy.clone(),
             })
-        })
+        });
+        found.or_else(|error| self.step_over(tree, end).ok_or(error))
+    }
+
+    /// [`Self::step`] without that segment, by the manifest of one of the next. The search that
+    /// failed has listed their names.
+    fn step_over(&self, tree: &Tree, end: Seqno) -> Option<Step> {
+        let later = Vec::from_iter(self.memory.listed.lock().near(end.next()));
+        let in_copy = |copy: SegmentCopy| {
+            let description = self.describe(&copy, Derived::Stored).ok()?;
+            let manifest = description
+                .sealed
+                .as_ref()?
+                .manifest(&*copy.source)
+                .ok()??;
+            let holds_end =
+                |(_, range): &(_, CompactRange)| range.start() < end.0 && end.0 <= range.end();
+            let (start, whole) = manifest.ranges().into_iter().find(holds_end)?;
+            // Its pointers are those of the later head that are early enough, and still only hints.
+            let mut head = Head {
+                start,
+                ..description.head.clone()
+            };
+            head.earlier
+                .retain(|name| last_of(*name) <= head.start.seqno());
+            let range = split(&whole, end.0).0;
+            let (start, _) = tree
+                .rewind(&head, &range)
+                .filter(|_| range.end() == end.0)?;
+            let last = Seqno(whole.end());
+            Some(Step {
+                start,
+                range,
+                last,
+                copy,
+            })
+        };
+        let copies = later
+            .into_iter()
+            .take(LATER_ASKED)
+            .flat_map(|name| self.copies(name));
+        copies.into_iter().find_map(in_copy)
     }
 }
 

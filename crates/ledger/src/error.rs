@@ -31,6 +31,9 @@ pub enum Error {
     #[error("no segment that holds seqno {seqno} is in {places}; put it back from a backup")]
     NotHeld { seqno: Seqno, places: String },
 
+    #[error("seqno {seqno} cannot be proved: {cause}")]
+    Hidden { seqno: Seqno, cause: Box<Error> },
+
     #[error("could not use {place}: {cause}; put that right and try again")]
     Storage {
         place: String,
@@ -50,6 +53,21 @@ impl Error {
     /// Whether a source simply does not have the file that it was asked for.
     pub fn is_absent(&self) -> bool {
         matches!(self, Error::Storage { cause, .. } if cause.is_not_found())
+    }
+
+    /// Says that a segment which is missing was on the way to `seqno`.
+    pub(crate) fn hiding(self, seqno: Seqno) -> Error {
+        match self {
+            Error::NotHeld { seqno: lost, .. } | Error::Missing { last: lost, .. }
+                if lost != seqno =>
+            {
+                Error::Hidden {
+                    seqno,
+                    cause: Box::new(self),
+                }
+            }
+            other => other,
+        }
     }
 
     pub fn damaged(file: impl ToString, seqno: Seqno, problem: impl ToString) -> Error {

@@ -1,6 +1,6 @@
 //! Collects the chain of endorsements, and makes sidecars.
 //!
-//! In format 2 one slice holds all the links. Besides, every segment's head carries its epoch's
+//! From format 2 on, a manifest names the slices that hold the links. Besides, every segment's head carries its epoch's
 //! endorsement, and each endorsement says where its parent epoch ends. A link is taken only if it has
 //! the hash that its child fixed, so the place that it came from needs no proof.
 

@@ -256,6 +256,7 @@ pub(crate) struct Failures {
 impl Failures {
     pub fn add(&mut self, error: Error) {
         match error {
+            Error::Hidden { cause, .. } => self.add(*cause),
             Error::Damaged { .. } => _ = self.damage.get_or_insert(error),
             Error::Storage { place, cause } => {
                 if self.unreachable.iter().all(|(other, _)| *other != place) {

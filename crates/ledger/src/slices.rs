@@ -4,7 +4,7 @@ use kedge_store::{Extent, Fetched, Manifest};
 use kedge_trust::{Evidence, Link};
 
 use crate::description::Derived;
-use crate::{Error, ProvenSegment, Reader, SegmentCopy, Spread, Tree};
+use crate::{Error, ProvenSegment, Reader, SegmentCopy, Spread, Tree, read_all};
 
 impl Reader {
     /// The segment's manifest, if some copy has the one that `evidence` names.
@@ -54,15 +54,12 @@ impl Reader {
         if segment.head().format == kedge_trust::Format::V1 {
             return None;
         }
-        let extent = self
+        let extents = self
             .manifest_where(&segment, |_| true)
             .ok()?
-            .links_extent()?;
-        Some(
-            self.extent(&extent, &self.spread([]))
-                .ok()?
-                .links()?
-                .to_vec(),
-        )
+            .links_extents();
+        let spread = self.spread([]);
+        let read = read_all(&extents, |extent| self.extent(extent, &spread));
+        Some(read.iter().flatten().flat_map(Fetched::links).collect())
     }
 }

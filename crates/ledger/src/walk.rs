@@ -33,7 +33,8 @@ pub struct Walk {
 enum Stretch {
     Unread(Unread),
     Segment(ProvenSegment),
-    Gap(Gap),
+    /// With the tree before it, if that is known.
+    Gap(Gap, Option<Tree>),
 }
 
 struct Unread {
@@ -83,19 +84,15 @@ impl Reader {
         let last = end.seqno();
         let ends = end
             .node_ends()
-            .filter(|end| (low.next()..last).contains(end));
+            .filter(|end| (low.next()..=last).contains(end));
         let ends: Vec<_> = ends.collect();
         let before = ends
             .iter()
             .rev()
             .find_map(|node| self.step(end, *node).ok());
-        let before = before
-            .map(|step| step.start)
-            .filter(|start| start.seqno() > low);
-        let first = before.as_ref().map_or(low, Tree::seqno).next();
-        let earlier = before.map(|start| unread(&start, low, true));
-        let gap = Stretch::Gap(Gap { first, last, error });
-        earlier.into_iter().chain([gap]).collect()
+        let start = before.map(|step| step.start);
+        let first = low.next();
+        vec![Stretch::Gap(Gap { first, last, error }, start)]
     }
 }
 
@@ -112,7 +109,7 @@ impl Stretch {
         match self {
             Stretch::Unread(unread) => unread.end.seqno(),
             Stretch::Segment(segment) => segment.last(),
-            Stretch::Gap(gap) => gap.last,
+            Stretch::Gap(gap, _) => gap.last,
         }
     }
 }
@@ -147,7 +144,11 @@ impl Walk {
                     Stretch::Segment(next) if next.start().seqno() > low => {
                         row.push(unread(next.start(), low, true));
                     }
-                    Stretch::Gap(gap) => gap.first = low.next(),
+                    Stretch::Gap(gap, Some(start)) if start.seqno() > low => {
+                        gap.first = start.seqno().next();
+                        row.push(unread(start, low, true));
+                    }
+                    Stretch::Gap(gap, _) => gap.first = low.next(),
                     _ => {}
                 }
                 row.push(part);
@@ -170,7 +171,7 @@ impl Iterator for Walk {
         self.reached = stretch.last();
         match stretch {
             Stretch::Segment(segment) => Some(Ok(segment)),
-            Stretch::Gap(gap) => Some(Err(gap)),
+            Stretch::Gap(gap, _) => Some(Err(gap)),
             Stretch::Unread(_) => unreachable!("the front has been read"),
         }
     }

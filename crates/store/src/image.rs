@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use kedge_books::{Delta, FullTerms, Slice, State, Unverified};
-use kedge_trust::{Link, ProvenEvidence, Seqno, merkle::Frontier};
+use kedge_trust::{Format, Link, ProvenEvidence, Seqno, merkle::Frontier};
 
 use crate::{
     error::{Error, InFile, Result},
@@ -64,7 +64,7 @@ pub struct Fetched(Content);
 #[derive(Clone, Debug)]
 enum Content {
     Terms(FullTerms),
-    SliceAndDelta(Slice, Delta),
+    SliceAndDelta(Slice, Box<Delta>),
     Places(Vec<Place>),
 }
 
@@ -134,7 +134,7 @@ impl Image {
             Content::Terms(terms) => self.terms.push(terms),
             Content::SliceAndDelta(slice, delta) => {
                 self.slices.push(slice);
-                self.deltas.push(delta);
+                self.deltas.push(*delta);
             }
             Content::Places(places) => self.want_segments(&places),
         }
@@ -163,10 +163,15 @@ impl Image {
 }
 
 impl Manifest {
-    /// The read that gives [`Fetched::links`] as of this cut.
-    pub fn links_extent(&self) -> Option<Extent> {
-        let place = self.stored.links_at.as_ref()?;
-        Some(Extent::of(place, Holds::SliceAndDelta))
+    /// The reads that give [`Fetched::links`] as of this cut.
+    pub fn links_extents(&self) -> Vec<Extent> {
+        let mut places = Vec::from_iter(&self.stored.links_at);
+        places.dedup();
+        Vec::from_iter(
+            places
+                .into_iter()
+                .map(|it| Extent::of(it, Holds::SliceAndDelta)),
+        )
     }
 }
 
@@ -200,7 +205,11 @@ impl Extent {
         };
         Ok(Fetched(match self.holds {
             Holds::Terms => {
-                let terms = FullTerms::decode(&frame::body(bytes, Kind::Terms)?);
+                let (kind, format) = match frame::claims_layout(&bytes, Kind::Terms) {
+                    true => (Kind::Terms, Format::V2),
+                    false => (Kind::Terms3, Format::V3),
+                };
+                let terms = FullTerms::decode(format, &frame::body(bytes, kind)?);
                 let terms = terms.map_err(FrameError::malformed)?;
                 expect(terms.hash())?;
                 Content::Terms(terms)
@@ -212,7 +221,7 @@ impl Extent {
                 let delta = Delta::decode(frame::body(bytes, Kind::Delta)?);
                 Content::SliceAndDelta(
                     slice.map_err(FrameError::malformed)?,
-                    delta.map_err(FrameError::malformed)?,
+                    Box::new(delta.map_err(FrameError::malformed)?),
                 )
             }
             Holds::Manifest => {
@@ -225,11 +234,11 @@ impl Extent {
 }
 
 impl Fetched {
-    /// The links that it holds, oldest first. Only a walk from the anchor gives them a meaning.
-    pub fn links(&self) -> Option<&[Link]> {
+    /// The links that it holds. Only a walk from the anchor gives them a meaning.
+    pub fn links(&self) -> Vec<Link> {
         match &self.0 {
-            Content::SliceAndDelta(slice, _) => slice.links(),
-            Content::Terms(_) | Content::Places(_) => None,
+            Content::SliceAndDelta(slice, _) => slice.links().cloned().collect(),
+            Content::Terms(_) | Content::Places(_) => Vec::new(),
         }
     }
 }

@@ -19,6 +19,8 @@ pub enum Format {
 }
 
 impl Format {
+    /// Every format, oldest first.
+    pub const ALL: [Self; 3] = [Self::V1, Self::V2, Self::V3];
     /// The newest that this program can write.
     pub const NEWEST: Self = Self::V3;
 

@@ -76,7 +76,7 @@ pub use plan::{ApprovedPlan, Opened, RecoveryPlan};
 pub use policy::Policy;
 pub use proven::{ProvenEvidence, ProvenLeaf, TrustedRoot, TrustedSpan};
 pub use receipt::Receipt;
-pub use records::{ApprovalRecords, LineageRecords, links_between};
+pub use records::{ApprovalRecords, LineageRecords, Record, links_between};
 pub use roster::{Roster, RosterEntry, majority, spare_majority};
 pub use sidecar::Sidecar;
 pub use signed::{OwnKey, Signature, Signed, Statement};

@@ -30,7 +30,28 @@ pub struct ApprovalRecords {
     opened: Vec<Signed<Opened>>,
 }
 
+/// One item of any of the lists.
+#[derive(Clone, Debug)]
+pub enum Record {
+    Roster(Signed<Roster>),
+    Succession(Signed<Succession>),
+    Policy(Signed<Policy>),
+    Plan(ApprovedPlan),
+    Opened(Signed<Opened>),
+}
+
 impl LineageRecords {
+    /// Appends what a state had stored, unchecked: the state's digest answers for it.
+    pub fn push_stored(&mut self, record: Record) {
+        match record {
+            Record::Roster(roster) => self.rosters.push(roster),
+            Record::Succession(succession) => self.successions.push(succession),
+            Record::Policy(policy) => self.approvals.policies.push(policy),
+            Record::Plan(plan) => self.approvals.plans.push(plan),
+            Record::Opened(opened) => self.approvals.opened.push(opened),
+        }
+    }
+
     /// Oldest first.
     pub fn rosters(&self) -> &[Signed<Roster>] {
         &self.rosters

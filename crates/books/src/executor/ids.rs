@@ -8,7 +8,7 @@ use std::collections::BinaryHeap;
 use std::sync::Arc;
 
 use crate::directory::{BankNumber, Directory};
-use crate::state::accounts::TermsColumn;
+use crate::state::terms::TermsColumn;
 
 /// The accounts that were open at one commit. It holds nothing that execution waits for.
 pub struct AccountIds {
@@ -67,7 +67,7 @@ impl<'a> Run<'a> {
         loop {
             let slot = usize::from(*self.slots.split_off_first()?);
             if slot < self.committed {
-                return Some(self.column.get(slot).id);
+                return Some(self.column.id(slot));
             }
         }
     }

@@ -13,7 +13,8 @@ use rayon::prelude::*;
 
 use super::table::{Entry, Table};
 use crate::cache::fetch;
-use crate::state::accounts::{AccountNumber, Accounts, Terms};
+use crate::state::accounts::{AccountNumber, Accounts};
+use crate::state::terms::Terms;
 
 const TABLES: usize = 512;
 /// The fewest and the most accounts that one task of a bulk build hashes. With few threads a build

@@ -19,9 +19,10 @@ use crate::limits::MAX_CHANNELS;
 use crate::payment::{Outcome, Reason};
 use crate::record::{AccountRecord, ChangeRecord, RecordedAccountChange};
 use crate::state::State;
-use crate::state::accounts::{AccountNumber, Accounts, Terms};
+use crate::state::accounts::{AccountNumber, Accounts};
 use crate::state::channels::Channel;
 use crate::state::limits::Limit;
+use crate::state::terms::Terms;
 use crate::wire::Put;
 
 /// Payments that are worth waking another thread to plan.

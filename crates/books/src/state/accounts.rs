@@ -1,20 +1,16 @@
 //! The accounts: numbered densely in the order of their opening, and kept in chunks.
 //!
-//! A chunk's two columns are held in memory in exactly the bytes of their pieces, so loading and
-//! hashing them converts nothing. Every chunk but the last is full, and none is empty.
+//! A chunk's balances are held in exactly the bytes of their piece, so loading and hashing them
+//! converts nothing. Every chunk but the last is full, and none is empty.
 
-use std::sync::{Arc, OnceLock};
-
-use bytes::{Bytes, BytesMut};
 use kedge_trust::Hash;
 use rayon::prelude::*;
 
 use super::CHUNK;
 use super::limits::{Limit, LimitColumn};
+use super::terms::{Terms, TermsColumn};
 use crate::cache::fetch;
-use crate::directory::BankNumber;
-use crate::limits::MAX_AMOUNT;
-use crate::wire::{self, Malformed, Put, Reader};
+use crate::wire::{self, Malformed};
 
 /// An account's place in the order of opening.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,150 +34,6 @@ impl AccountNumber {
     pub fn place(self) -> (usize, usize) {
         (self.get() / CHUNK, self.get() % CHUNK)
     }
-}
-
-/// What never changes about an account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Terms<'a> {
-    pub id: &'a [u8],
-    pub currency: &'a [u8],
-    pub bank: BankNumber,
-    /// The limit that it was opened with.
-    pub credit_limit: u64,
-}
-
-impl<'a> Terms<'a> {
-    #[inline]
-    pub fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
-        Ok(Self {
-            id: reader.short()?,
-            currency: reader.short()?,
-            bank: BankNumber(reader.u16()?),
-            credit_limit: reader.varint()?,
-        })
-    }
-
-    /// The account's limit until the operator sets another.
-    #[inline]
-    pub fn first_limit(&self) -> Limit {
-        Limit {
-            credit_limit: self.credit_limit,
-            frozen: false,
-        }
-    }
-
-    pub fn put(&self, out: &mut Vec<u8>) {
-        out.put_short(self.id);
-        out.put_short(self.currency);
-        out.extend_from_slice(&self.bank.0.to_le_bytes());
-        out.put_varint(self.credit_limit);
-    }
-}
-
-/// The terms of one chunk's accounts. Clones share the bytes until one of them grows.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct TermsColumn {
-    bytes: Bytes,
-    starts: Arc<Vec<u32>>,
-    /// The slots in order of bank and id, once somebody has asked.
-    sorted: Arc<OnceLock<Box<[u16]>>>,
-    hash: Option<Hash>,
-}
-
-impl TermsColumn {
-    /// Takes over a piece whose hash is known.
-    pub fn from_piece(bytes: Bytes, hash: Hash) -> Result<Self, Malformed> {
-        let starts = Arc::new(find_starts(&bytes, 0, CHUNK)?);
-        Ok(Self {
-            bytes,
-            starts,
-            sorted: Arc::default(),
-            hash: Some(hash),
-        })
-    }
-
-    pub fn len(&self) -> usize {
-        self.starts.len()
-    }
-
-    #[inline(always)]
-    pub fn get(&self, slot: usize) -> Terms<'_> {
-        Terms::read(&mut Reader::new(&self.bytes[self.starts[slot] as usize..]))
-            .expect("checked on the way in")
-    }
-
-    pub fn sorted(&self) -> &[u16] {
-        self.sorted.get_or_init(|| {
-            let mut slots = Box::from_iter(0..self.len() as u16);
-            slots.sort_by_cached_key(|&slot| {
-                let terms = self.get(slot.into());
-                (terms.bank, terms.id)
-            });
-            slots
-        })
-    }
-
-    pub fn bytes(&self) -> &Bytes {
-        &self.bytes
-    }
-
-    /// The encoded terms from `slot` on.
-    #[inline]
-    pub fn since(&self, slot: usize) -> &[u8] {
-        self.starts
-            .get(slot)
-            .map_or(&[], |&start| &self.bytes[start as usize..])
-    }
-
-    pub fn hash(&mut self) -> Hash {
-        *self.hash.get_or_insert_with(|| wire::blake3(&self.bytes))
-    }
-
-    fn extend(&mut self, encoded: &[u8]) -> Result<(), Malformed> {
-        let starts = find_starts(encoded, self.bytes.len(), CHUNK - self.len())?;
-        Arc::make_mut(&mut self.starts).extend(starts);
-        let mut bytes = BytesMut::from(std::mem::take(&mut self.bytes));
-        bytes.extend_from_slice(encoded);
-        // Growth doubles, and a full chunk would keep the slack for ever.
-        self.bytes = if self.len() == CHUNK {
-            Bytes::copy_from_slice(&bytes)
-        } else {
-            bytes.freeze()
-        };
-        self.forget_derived();
-        Ok(())
-    }
-
-    fn truncate(&mut self, len: usize) {
-        self.bytes
-            .truncate(self.bytes.len() - self.since(len).len());
-        Arc::make_mut(&mut self.starts).truncate(len);
-        self.forget_derived();
-    }
-
-    fn forget_derived(&mut self) {
-        self.hash = None;
-        match Arc::get_mut(&mut self.sorted) {
-            Some(sorted) => drop(sorted.take()),
-            None => self.sorted = Arc::default(),
-        }
-    }
-}
-
-/// Where each account starts in `encoded`, counting from `base`, if there is `room` for them all.
-fn find_starts(encoded: &[u8], base: usize, room: usize) -> Result<Vec<u32>, Malformed> {
-    let mut starts = Vec::new();
-    let mut reader = Reader::new(encoded);
-    while !reader.is_empty() {
-        if starts.len() == room {
-            return Err(Malformed("a chunk holds too many accounts"));
-        }
-        starts.push((base + encoded.len() - reader.rest().len()) as u32);
-        if Terms::read(&mut reader)?.credit_limit > MAX_AMOUNT {
-            return Err(Malformed("a credit limit is out of range"));
-        }
-    }
-    Ok(starts)
 }
 
 /// The balances of one chunk's accounts.
@@ -311,22 +163,17 @@ impl Accounts {
     #[inline]
     pub fn id(&self, account: AccountNumber) -> &[u8] {
         let (chunk, slot) = account.place();
-        let mut terms = Reader::new(self.chunks[chunk].terms.since(slot));
-        terms.short().expect("checked on the way in")
+        self.chunks[chunk].terms.id(slot)
     }
 
     /// Brings these accounts' terms into cache: where each starts, then its two ends.
     pub fn fetch_terms(&self, accounts: &[Option<AccountNumber>]) {
-        const TYPICAL_LEN: usize = 36;
         let places = || {
             let places = accounts.iter().flatten().map(|account| account.place());
             places.map(|(chunk, slot)| (&self.chunks[chunk].terms, slot))
         };
-        fetch(places().map(|(column, slot)| &column.starts[slot]));
-        fetch(places().flat_map(|(column, slot)| {
-            let terms = column.since(slot);
-            [&terms[0], &terms[TYPICAL_LEN.min(terms.len() - 1)]]
-        }));
+        fetch(places().filter_map(|(column, slot)| column.start(slot)));
+        fetch(places().flat_map(|(column, slot)| column.row_ends(slot)));
     }
 
     /// Brings these accounts' balances into cache.

@@ -16,7 +16,8 @@ use super::CHUNK;
 use super::accounts::{AccountNumber, Accounts, Chunk};
 use super::channels::{Channel, Channels};
 use super::limits::LimitColumn;
-use super::{State, links};
+use super::lineage::Run;
+use super::{List, State, links};
 use crate::bits::Bits;
 use crate::directory::{BankNumber, Directory};
 use crate::wire::{self, Malformed, Put, Reader};
@@ -38,6 +39,7 @@ pub struct Delta {
     time: Time,
     directory: Range<usize>,
     channels: Range<usize>,
+    /// The new links, or from format 3 on the new items of the whole lineage.
     links: Range<usize>,
     limits: Range<usize>,
     /// In order of chunk.
@@ -207,21 +209,30 @@ impl Eq for Delta {}
 /// Applies deltas that are known to be consecutive, leaving the frontier to the caller.
 ///
 /// A chunk that has an entry in `ages` stands at that cut already, and skips the deltas up to it.
-/// Nothing else need skip any: the last value that is written to it is the right one.
+/// Nothing else need skip any: the last value that is written to it is the right one. `runs` are
+/// what slices hold of the lineage.
 pub(super) fn apply_all(
     state: &mut State,
     deltas: &[Delta],
     ages: &[Seqno],
+    mut runs: Vec<Run>,
 ) -> Result<(), Malformed> {
-    if let Some(delta) = deltas.iter().rfind(|delta| !delta.directory.is_empty()) {
-        state.directory = Directory::decode(delta.part(&delta.directory))?.into();
+    // The last directory of format 2 holds the lineage up to the upgrade.
+    for same in deltas.chunk_by(|a, b| a.format == b.format) {
+        if let Some(delta) = same.iter().rfind(|delta| !delta.directory.is_empty()) {
+            state.take_directory(Directory::decode(delta.part(&delta.directory))?.into());
+        }
     }
     if let Some(last) = deltas.last() {
         (state.format, state.time) = (last.format, last.time);
     }
     for delta in deltas {
-        links::extend(&mut state.links, delta.part(&delta.links))?;
+        match delta.format >= Format::V3 {
+            true => runs.extend(Run::all_in(delta.part(&delta.links))?),
+            false => links::extend(&mut state.links, delta.part(&delta.links))?,
+        }
     }
+    state.append(runs)?;
     let (accounts, channels) = rayon::join(
         || apply_to_accounts(&mut state.accounts, deltas, ages),
         || {
@@ -266,7 +277,7 @@ fn apply_to_accounts(
 pub(crate) struct Changed {
     after: Seqno,
     accounts_at_cut: usize,
-    links_at_cut: usize,
+    lineage_at_cut: [usize; List::ALL.len()],
     limits_at_cut: Vec<LimitColumn>,
     /// A bit for each account.
     balances: Vec<Bits<{ CHUNK / 64 }>>,
@@ -279,7 +290,7 @@ impl Changed {
         Self {
             after: cut.seqno(),
             accounts_at_cut: cut.account_count(),
-            links_at_cut: cut.links.len(),
+            lineage_at_cut: List::ALL.map(|list| list.len(cut)),
             limits_at_cut: (cut.accounts.chunks.iter())
                 .map(|chunk| chunk.limits.clone())
                 .collect(),
@@ -334,13 +345,16 @@ impl Changed {
         out.extend_from_slice(&self.after.0.to_le_bytes());
         out.extend_from_slice(&state.seqno().0.to_le_bytes());
         out.put_long(&if self.directory {
-            state.directory.encode()
+            state.directory.encode(state.format)
         } else {
             Vec::new()
         });
         out.put_long(&channels);
         if state.format >= Format::V2 {
-            out.put_long(&links::encode(&state.links[self.links_at_cut..]));
+            out.put_long(&match state.format >= Format::V3 {
+                true => state.lineage_since(self.lineage_at_cut),
+                false => links::encode(&state.links[self.lineage_at_cut[List::Links as usize]..]),
+            });
             out.put_long(&self.limits(&state.accounts));
         }
         out.reserve_exact(sections.iter().map(Vec::len).sum());
@@ -377,7 +391,7 @@ impl Changed {
         let mut section = Vec::new();
         if !opened.is_empty() || !balances.is_empty() {
             section.extend_from_slice(&(index as u32).to_le_bytes());
-            section.put_long(opened);
+            section.put_long(&opened);
             section.put_long(&balances);
         }
         section

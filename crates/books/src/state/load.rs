@@ -9,9 +9,11 @@ use bytes::Bytes;
 use kedge_trust::merkle::Frontier;
 use kedge_trust::{Format, Hash, Link, ProvenEvidence, Seqno, Time};
 
-use super::accounts::{BalanceColumn, Chunk, TermsColumn};
+use super::accounts::{BalanceColumn, Chunk};
 use super::channels::Bucket;
 use super::limits::LimitColumn;
+use super::lineage::Run;
+use super::terms::TermsColumn;
 use super::{Delta, PieceEntry, PieceId, State, StateError, expect_seqno, links};
 use crate::directory::{BankNumber, Directory};
 use crate::wire::{self, Malformed};
@@ -33,6 +35,7 @@ enum Content {
     Clock((Format, Time)),
     Links(Arc<Vec<Link>>),
     Limits(u32, LimitColumn),
+    Lineage(Run),
 }
 
 impl Piece {
@@ -51,13 +54,14 @@ impl Piece {
                 Content::Channels(BankNumber(bank), Bucket::from_piece(&bytes)?)
             }
             PieceId::Accounts(index) => {
-                Content::Accounts(index, TermsColumn::from_piece(bytes, hash)?)
+                Content::Accounts(index, TermsColumn::from_piece(&bytes, hash)?)
             }
             PieceId::Balances(index) => {
                 Content::Balances(index, BalanceColumn::from_piece(&bytes, hash)?)
             }
             PieceId::Clock => Content::Clock(wire::unpack(&bytes, "the clock is unreadable")?),
             PieceId::Links => Content::Links(links::decode(&bytes)?),
+            PieceId::Lineage(list, page) => Content::Lineage(Run::of_page(list, page, &bytes)?),
             PieceId::Limits(index) => Content::Limits(index, LimitColumn::from_piece(&bytes)?),
         };
         Ok(Self {
@@ -69,6 +73,14 @@ impl Piece {
     /// Its id, size and hash as found, to compare with an outline's.
     pub fn entry(&self) -> &PieceEntry {
         &self.entry
+    }
+
+    /// Its bytes again, if it is a piece of terms. A state that is made of it shares its memory.
+    pub fn terms(&self) -> Option<Bytes> {
+        match &self.content {
+            Content::Accounts(_, terms) => Some(terms.since(0).into()),
+            _ => None,
+        }
     }
 
     pub fn hash(&self) -> Hash {
@@ -93,7 +105,7 @@ impl Unverified {
             frontier,
             ..State::empty()
         };
-        let chunks = &mut state.accounts.chunks;
+        let (chunks, mut pages) = (&mut state.accounts.chunks, Vec::new());
         for piece in pieces {
             match piece.content {
                 Content::Directory(directory) => state.directory = directory,
@@ -105,6 +117,7 @@ impl Unverified {
                     });
                 }
                 Content::Clock(clock) => (state.format, state.time) = clock,
+                Content::Lineage(page) => pages.push(page),
                 Content::Links(links) => state.links = links,
                 Content::Limits(index, limits) => {
                     chunks.get_mut(index as usize).ok_or(INCOMPLETE)?.limits = limits;
@@ -115,6 +128,7 @@ impl Unverified {
                 }
             }
         }
+        state.append(pages)?;
         state.accounts.check_dense()?;
         Ok(Self(state))
     }

@@ -7,10 +7,13 @@ pub(crate) mod accounts;
 pub(crate) mod channels;
 pub(crate) mod delta;
 pub(crate) mod limits;
+mod lineage;
 mod links;
 mod load;
 mod outline;
+mod packed;
 mod slice;
+pub(crate) mod terms;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -21,6 +24,7 @@ use kedge_trust::{Format, Hash, Link, Seqno, Time};
 use rayon::prelude::*;
 
 pub use self::delta::Delta;
+pub use self::lineage::List;
 pub use self::load::{Piece, Unverified};
 pub use self::outline::{Outline, PieceEntry, PieceId};
 pub use self::slice::{FullTerms, Part, Slice};
@@ -121,7 +125,7 @@ impl State {
         self.accounts.chunks.iter().flat_map(|chunk| {
             (0..chunk.len()).map(|slot| {
                 (
-                    String::from_utf8_lossy(chunk.terms.get(slot).id),
+                    String::from_utf8_lossy(chunk.terms.id(slot)),
                     chunk.balances.get(slot),
                 )
             })
@@ -132,7 +136,10 @@ impl State {
     pub fn outline(&mut self) -> Outline {
         let limits = (0..self.accounts.chunks.len() as u32).map(PieceId::Limits);
         let small = [PieceId::Directory, PieceId::Clock, PieceId::Links];
-        let mut pieces: Vec<_> = (small.into_iter().chain(limits))
+        let pages = self
+            .pages()
+            .map(|(list, page)| PieceId::Lineage(list, page));
+        let mut pieces: Vec<_> = (small.into_iter().chain(limits).chain(pages))
             .filter_map(|id| Some((id, self.piece(id)?)))
             .map(|(id, piece)| PieceEntry::new(id, piece.len(), wire::blake3(&piece)))
             .collect();
@@ -151,12 +158,9 @@ impl State {
             .enumerate()
             .with_min_len(2);
         pieces.par_extend(chunks.flat_map_iter(|(index, chunk)| {
+            let (size, hash) = chunk.terms.summary();
             [
-                PieceEntry::new(
-                    PieceId::Accounts(index as u32),
-                    chunk.terms.bytes().len(),
-                    chunk.terms.hash(),
-                ),
+                PieceEntry::new(PieceId::Accounts(index as u32), size, hash),
                 PieceEntry::new(
                     PieceId::Balances(index as u32),
                     chunk.balances.bytes().len(),
@@ -180,18 +184,19 @@ impl State {
     pub fn piece(&self, id: PieceId) -> Option<Bytes> {
         let chunk = |index: u32| self.accounts.chunks.get(index as usize);
         Some(match id {
-            PieceId::Directory => self.directory.encode().into(),
+            PieceId::Directory => self.directory.encode(self.format).into(),
             PieceId::Channels(bank) => self
                 .channels
                 .buckets
                 .get(&BankNumber(bank.try_into().ok()?))?
                 .encode()
                 .into(),
-            PieceId::Accounts(index) => chunk(index)?.terms.bytes().clone(),
+            PieceId::Accounts(index) => chunk(index)?.terms.since(0).into(),
             PieceId::Balances(index) => Bytes::copy_from_slice(chunk(index)?.balances.bytes()),
             PieceId::Clock if self.format == Format::V1 => return None,
             PieceId::Clock => wire::pack(&(self.format, self.time)).into(),
-            PieceId::Links if self.links.is_empty() => return None,
+            PieceId::Links if self.links.is_empty() || self.format >= Format::V3 => return None,
+            PieceId::Lineage(list, page) => self.page(list, page)?.into(),
             PieceId::Links => links::encode(&self.links).into(),
             PieceId::Limits(index) if chunk(index)?.limits.is_empty() => return None,
             PieceId::Limits(index) => chunk(index)?.limits.encode().into(),
@@ -211,7 +216,7 @@ impl State {
     /// other error the state is spoilt and must be dropped.
     pub fn apply_all(&mut self, deltas: &[Delta], end: Frontier) -> Result<(), StateError> {
         expect_consecutive(self.seqno(), deltas, end.seqno())?;
-        delta::apply_all(self, deltas, &[])?;
+        delta::apply_all(self, deltas, &[], Vec::new())?;
         self.frontier = end;
         Ok(())
     }

@@ -4,6 +4,7 @@ use kedge_trust::Hash;
 use kedge_trust::merkle::Frontier;
 use serde::{Deserialize, Serialize};
 
+use super::List;
 use crate::wire::{self, Malformed};
 
 /// The domain tag and format version with which an encoded outline starts.
@@ -25,6 +26,8 @@ pub enum PieceId {
     Links,
     /// The limits and freezes that have been set in a chunk of accounts, if any have.
     Limits(u32),
+    /// A page of one of the lists that grow with every recovery, from format 3 on.
+    Lineage(List, u32),
 }
 
 /// What an [`Outline`] says about one piece.

@@ -7,15 +7,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use kedge_trust::merkle::Frontier;
-use kedge_trust::{Hash, Link, Seqno};
+use kedge_trust::{Format, Hash, Link, Seqno};
 
 use super::CHUNK;
-use super::accounts::{BalanceColumn, Chunk, TermsColumn};
+use super::accounts::{BalanceColumn, Chunk};
 use super::channels::Bucket;
 use super::limits::LimitColumn;
-use super::{Delta, State, StateError, Unverified, delta, expect_consecutive, links};
+use super::lineage::Run;
+use super::terms::TermsColumn;
+use super::{Delta, List, State, StateError, Unverified, delta, expect_consecutive, links, packed};
 use crate::directory::{BankNumber, Directory};
 use crate::wire::{self, Malformed, Put, Reader};
 
@@ -24,12 +25,15 @@ const INCOMPLETE: Malformed = Malformed("the slices do not make a whole state");
 /// What a slice holds whole or not at all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Part {
+    /// In format 2 only.
     Links,
     Directory,
     /// The channels of the bank with that number.
     Channels(u16),
     /// The balances and limits of a chunk of accounts, and its terms until it is full.
     Chunk(u32),
+    /// A page of the lineage, from format 3 on.
+    Page(List, u32),
 }
 
 impl Part {
@@ -40,16 +44,22 @@ impl Part {
             Self::Directory => 1,
             Self::Channels(bank) => 2 + u64::from(bank),
             Self::Chunk(index) => Self::FIRST_CHUNK + u64::from(index),
+            Self::Page(list, page) => (Self::FIRST_LIST + list as u64) << 32 | u64::from(page),
         }
     }
 
     const FIRST_CHUNK: u64 = 2 + 1024;
+    const FIRST_LIST: u64 = 2;
 
     pub fn from_number(number: u64) -> Option<Self> {
         Some(match number {
             0 => Self::Links,
             1 => Self::Directory,
             2..Self::FIRST_CHUNK => Self::Channels((number - 2) as u16),
+            _ if number >> 32 >= Self::FIRST_LIST => {
+                let list = List::ALL.get(((number >> 32) - Self::FIRST_LIST) as usize)?;
+                Self::Page(*list, number as u32)
+            }
             _ => Self::Chunk((number - Self::FIRST_CHUNK).try_into().ok()?),
         })
     }
@@ -58,13 +68,14 @@ impl Part {
 const _: () = assert!(crate::limits::MAX_BANKS as u64 + 2 <= Part::FIRST_CHUNK);
 
 impl State {
-    /// Every part, in order. A later state has at least the same.
+    /// Every part, in order. A later state of its format has at least the same.
     pub fn parts(&self) -> impl Iterator<Item = Part> {
         let banks = self.channels.buckets.keys();
-        [Part::Links, Part::Directory]
-            .into_iter()
+        let links = Some(Part::Links).filter(|_| self.format < Format::V3);
+        (links.into_iter().chain([Part::Directory]))
             .chain(banks.map(|bank| Part::Channels(bank.0)))
             .chain((0..self.accounts.chunks.len() as u32).map(Part::Chunk))
+            .chain(self.pages().map(|(list, page)| Part::Page(list, page)))
     }
 
     /// How many chunks of accounts are full. They are the first ones.
@@ -77,7 +88,8 @@ impl State {
         slice.put_varint(part.number());
         slice.put_long(&match part {
             Part::Links => links::encode(&self.links),
-            Part::Directory => self.directory.encode(),
+            Part::Directory => self.directory.encode(self.format),
+            Part::Page(list, page) => self.page(list, page).expect("it is one of the parts"),
             Part::Channels(bank) => self.channels.buckets[&BankNumber(bank)].encode(),
             Part::Chunk(index) => encode_chunk(&self.accounts.chunks[index as usize]),
         });
@@ -89,8 +101,13 @@ impl State {
         for index in chunks {
             let mut terms = self.accounts.chunks[*index as usize].terms.clone();
             out.extend_from_slice(&index.to_le_bytes());
-            out.put_long(terms.bytes());
-            hasher.update(&index.to_le_bytes()).update(&terms.hash().0);
+            out.put_long(&match self.format >= Format::V3 {
+                true => packed::pack(&terms),
+                false => terms.since(0),
+            });
+            hasher
+                .update(&index.to_le_bytes())
+                .update(&terms.summary().1.0);
         }
         (out, Hash(hasher.finalize().into()))
     }
@@ -98,9 +115,9 @@ impl State {
 
 fn encode_chunk(chunk: &Chunk) -> Vec<u8> {
     let mut out = Vec::with_capacity(5 * chunk.len());
-    out.put_long(match chunk.len() {
-        CHUNK => &[],
-        _ => chunk.terms.bytes(),
+    out.put_long(&match chunk.len() {
+        CHUNK => Vec::new(),
+        _ => chunk.terms.since(0),
     });
     out.put_long(&chunk.limits.encode());
     for slot in 0..chunk.len() {
@@ -134,6 +151,7 @@ pub struct Slice {
     directory: Option<Arc<Directory>>,
     channels: Vec<(BankNumber, Bucket)>,
     chunks: Vec<(u32, Chunk)>,
+    pages: Vec<Run>,
 }
 
 impl Slice {
@@ -145,6 +163,7 @@ impl Slice {
             directory: None,
             channels: Vec::new(),
             chunks: Vec::new(),
+            pages: Vec::new(),
         };
         let mut reader = Reader::new(bytes);
         while !reader.is_empty() {
@@ -157,19 +176,21 @@ impl Slice {
                 Part::Channels(bank) => {
                     (slice.channels).push((BankNumber(bank), Bucket::from_piece(body)?));
                 }
+                Part::Page(list, page) => slice.pages.push(Run::of_page(list, page, body)?),
                 Part::Chunk(index) => slice.chunks.push((index, decode_chunk(body)?)),
             }
         }
         Ok(slice)
     }
 
-    /// The links at its cut, if it holds them. Nothing vouches for them.
-    pub fn links(&self) -> Option<&[Link]> {
-        self.links.as_deref().map(Vec::as_slice)
+    /// The links that it holds. Nothing vouches for them.
+    pub fn links(&self) -> impl Iterator<Item = &Link> {
+        let whole = self.links.iter().flat_map(|links| links.iter());
+        whole.chain(self.pages.iter().flat_map(Run::links))
     }
 }
 
-/// The terms of some full chunks, parsed and hashed. They share the bytes that were read.
+/// The terms of some full chunks, parsed and hashed.
 #[derive(Clone, Debug)]
 pub struct FullTerms {
     chunks: Vec<(u32, TermsColumn)>,
@@ -177,14 +198,20 @@ pub struct FullTerms {
 }
 
 impl FullTerms {
-    pub fn decode(bytes: &Bytes) -> Result<Self, Malformed> {
+    /// Reads what a state in `format` gave as its [`State::full_terms`].
+    pub fn decode(format: Format, bytes: &[u8]) -> Result<Self, Malformed> {
         let (mut chunks, mut hasher) = (Vec::new(), blake3::Hasher::new());
         let mut reader = Reader::new(bytes);
         while !reader.is_empty() {
-            let (index, piece) = (reader.u32()?, bytes.slice_ref(reader.long()?));
-            let hash = wire::blake3(&piece);
-            hasher.update(&index.to_le_bytes()).update(&hash.0);
-            chunks.push((index, TermsColumn::from_piece(piece, hash)?));
+            let (index, stored) = (reader.u32()?, reader.long()?);
+            let mut terms = match format >= Format::V3 {
+                true => packed::unpack(stored)?,
+                false => TermsColumn::from_piece(stored, wire::blake3(stored))?,
+            };
+            hasher
+                .update(&index.to_le_bytes())
+                .update(&terms.summary().1.0);
+            chunks.push((index, terms));
         }
         let hash = Hash(hasher.finalize().into());
         Ok(Self { chunks, hash })
@@ -215,7 +242,7 @@ impl Unverified {
         for (index, mut terms) in chunks.clone() {
             hasher
                 .update(&u32::to_le_bytes(index))
-                .update(&terms.hash().0);
+                .update(&terms.summary().1.0);
         }
         let hash = Hash(hasher.finalize().into());
         FullTerms { chunks, hash }
@@ -242,9 +269,11 @@ impl Unverified {
         }
         slices.retain(|slice| slice.cut > state.seqno());
         slices.sort_by_key(|slice| slice.cut);
+        let mut pages = Vec::new();
         for slice in slices {
+            pages.extend(slice.pages);
             state.links = slice.links.unwrap_or(state.links);
-            state.directory = slice.directory.unwrap_or(state.directory);
+            (slice.directory.into_iter()).for_each(|stored| state.take_directory(stored));
             state.channels.buckets.extend(slice.channels);
             let dated = |(index, chunk)| (index, (slice.cut, chunk));
             chunks.extend(slice.chunks.into_iter().map(dated));
@@ -260,7 +289,7 @@ impl Unverified {
             ages.push(age);
             state.accounts.chunks.push(chunk);
         }
-        delta::apply_all(&mut state, deltas, &ages)?;
+        delta::apply_all(&mut state, deltas, &ages, pages)?;
         state.frontier = end;
         Ok(state.into())
     }

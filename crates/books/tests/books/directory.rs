@@ -2,6 +2,8 @@
 
 use kedge_books::*;
 
+use kedge_trust::Format;
+
 use crate::harness::*;
 
 fn member(name: &str, number: u8) -> Member {
@@ -92,12 +94,14 @@ fn removing_a_node_ends_its_key_and_no_other() {
 
 #[test]
 fn changes_are_made_all_or_none() {
-    let mut leader = Leader::small();
-    let before = leader.executor.digest();
-    let reply = leader.ask(Request::Changes(vec![
-        add_bank("east", 3),
-        add_bank("west", 3),
-    ]));
-    assert!(matches!(reply, Reply::Changes(Err(_))));
-    assert_eq!(leader.executor.digest(), before);
+    for format in Format::ALL {
+        let mut leader = Leader::small_in(format);
+        let before = leader.executor.digest();
+        let reply = leader.ask(Request::Changes(vec![
+            add_bank("east", 3),
+            add_bank("west", 3),
+        ]));
+        assert!(matches!(reply, Reply::Changes(Err(_))));
+        assert_eq!(leader.executor.digest(), before);
+    }
 }

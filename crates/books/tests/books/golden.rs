@@ -168,6 +168,7 @@ fn split(mut bytes: Bytes) -> impl Iterator<Item = Bytes> {
 #[test]
 fn the_same_requests_still_give_the_golden_bytes() {
     check_bytes(sample(), "");
+    check_bytes(upgraded(), "v3/");
     // No program upgrades to format 2 any more, so its own blocks stand in for the requests.
     let mut leader = Leader::empty();
     for block in split(read("v2/blocks.bin")) {
@@ -185,15 +186,6 @@ fn the_same_requests_still_give_the_golden_bytes() {
         .map(Vec::from)
         .collect::<Vec<_>>();
     expect("v2/leaves.bin", &join(leaves.into_iter()));
-}
-
-#[test]
-fn a_ledger_upgraded_from_format_1_to_the_newest_replays_alike() {
-    let (mut leader, mut follower) = (upgraded(), Executor::new(State::empty()));
-    for block in &leader.blocks {
-        follower.replay(block).unwrap();
-    }
-    assert_eq!(follower.digest(), leader.shadow.outline().digest());
 }
 
 fn expect(name: &str, bytes: &[u8]) {
@@ -240,7 +232,7 @@ fn check_bytes(mut leader: Leader, folder: &str) {
 
 #[test]
 fn the_golden_files_open_and_agree_with_each_other() {
-    ["", "v2/"].into_iter().for_each(open_files);
+    ["", "v2/", "v3/"].into_iter().for_each(open_files);
 }
 
 fn open_files(folder: &str) {

@@ -120,7 +120,9 @@ impl Run {
         };
         let mut run = Self {
             seed,
-            leader: Leader::empty_in([Format::V1, Format::V1, Format::V2][seed as usize % 3]),
+            leader: Leader::empty_in(
+                [Format::V1, Format::V1, Format::V2, Format::V3][seed as usize % 4],
+            ),
             follower: Executor::new(State::empty()),
             references: [Reference::default()].into(),
             segments: Vec::new(),
@@ -148,7 +150,8 @@ impl Run {
         reference.time =
             (format >= Format::V2).then(|| Time::from_millis(self.leader.time.millis() + 1000));
         // A third of the histories stay in format 1, a third begin in format 2, and the rest upgrade.
-        let upgrades = format == Format::V1 && self.seed % 3 == 1 && script.rng.random_bool(0.05);
+        let upgrades =
+            format < Format::NEWEST && !self.seed.is_multiple_of(4) && script.rng.random_bool(0.05);
         if upgrades {
             requests.push(Request::Upgrade(Vec::new()));
             expected.push(Reply::Recorded);

@@ -40,10 +40,10 @@ enum Content {
 
 #[derive(Clone)]
 struct HeldPiece {
-    /// At first, the form in which the piece came.
-    form: Form,
-    /// Its plain bytes, if the state holds them anyway.
-    shared: Option<Bytes>,
+    /// `None` once it is shed.
+    form: Option<Form>,
+    /// A piece of terms, which takes no memory beside the state's own.
+    shared: Option<Piece>,
 }
 
 #[derive(Clone)]
@@ -177,7 +177,10 @@ impl HeldSnapshot {
 
     fn form(&self, number: PieceNumber) -> Option<Form> {
         match &self.content {
-            Content::Fetched(pieces) => Some(pieces.read().get(number)?.as_ref()?.form.clone()),
+            Content::Fetched(pieces) => {
+                let HeldPiece { form, shared } = pieces.read().get(number)?.clone()?;
+                form.or_else(|| shared?.terms().map(Form::Plain))
+            }
             Content::State(state) => state.piece(self.entry(number)?.id).map(Form::Plain),
         }
     }
@@ -221,10 +224,11 @@ impl HeldSnapshot {
         let Checked {
             number,
             form,
-            bytes,
             piece,
+            ..
         } = checked;
-        let shared = matches!(piece.entry().id, PieceId::Accounts(_)).then_some(bytes);
+        let shared = matches!(piece.entry().id, PieceId::Accounts(_)).then(|| piece.clone());
+        let form = Some(form);
         if let Content::Fetched(pieces) = &self.content
             && pieces.write()[number]
                 .replace(HeldPiece { form, shared })
@@ -239,9 +243,9 @@ impl HeldSnapshot {
     pub fn shed(&self, number: PieceNumber) {
         if let Content::Fetched(pieces) = &self.content
             && let Some(kept) = &mut pieces.write()[number]
-            && let Some(bytes) = kept.shared.take()
+            && kept.shared.is_some()
         {
-            kept.form = Form::Plain(bytes);
+            kept.form = None;
         }
     }
 }

@@ -105,8 +105,8 @@ pub struct Manifest {
     pub recent: Vec<Place>,
     /// Earlier manifests, whose `recent` lists the rest of the rotation.
     pub pages: Vec<Place>,
-    /// The slice and the delta of the segment that holds the links.
-    pub links_at: Option<Place>,
+    /// The slice and the delta of the segment that holds the links. In format 3, of each page of them.
+    pub links_at: Vec<Place>,
     /// The terms of each full chunk that has been sliced, with the numbers of the chunks there.
     pub terms: Vec<(Place, Vec<u32>)>,
     /// Where this manifest's own frame begins.

@@ -244,6 +244,7 @@ impl SegmentBuilder {
         let sealing = Sealing {
             head: &self.head,
             name: self.sealed_name(),
+            range: self.range(),
             entry_bytes: end - start,
             state,
             delta,

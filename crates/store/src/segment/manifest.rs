@@ -7,16 +7,18 @@
 use std::collections::{HashSet, VecDeque};
 
 use bytes::Bytes;
-use kedge_books::{Part, State};
-use kedge_trust::{Evidence, Hash, Seqno};
+use kedge_books::{List, Part, State};
+use kedge_trust::merkle::{CompactRange, Frontier};
+use kedge_trust::{Evidence, Format, Hash, Seqno};
 
 use super::{Head, SegmentName};
 use crate::{
     format::v2::{self, Name, Place, Slot},
+    format::v3,
     frame::{self, FrameError, Kind},
 };
 
-// These four are part of the format. See journal/state-slices.md.
+// These five are part of the format. See journal/state-slices.md.
 
 /// A slice is allowed one byte for this many of its segment's entries.
 const SHARE: u64 = 50;
@@ -26,24 +28,33 @@ const LONGEST_ROTATION: u64 = 256;
 const PAGE: u64 = 64;
 /// What a chunk is taken to need before its first slice.
 const UNKNOWN_CHUNK: u32 = 64 << 10;
+/// A manifest repeats the ranges of this many segments before its own.
+const RANGES_REPEATED: usize = 3;
 
 /// Where the parts of the state at one cut lie. Believe it only if it [`Self::is_in`] the evidence.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Manifest {
     pub(crate) stored: v2::Manifest,
+    /// From the cut at which the state is in format 3.
+    more: Option<v3::Manifest>,
     bytes: Bytes,
     hash: Hash,
 }
 
 impl Manifest {
     pub fn decode(bytes: Bytes) -> Result<Self, FrameError> {
-        let stored: v2::Manifest = frame::deserialize(&bytes)?;
+        let (stored, rest) =
+            postcard::take_from_bytes::<v2::Manifest>(&bytes).map_err(FrameError::malformed)?;
+        let more = (!rest.is_empty())
+            .then(|| frame::deserialize(rest))
+            .transpose()?;
         if stored.recent.is_empty() {
             return Err(FrameError::malformed("a manifest names no segment"));
         }
         Ok(Self {
             hash: hash(&[&bytes]),
             stored,
+            more,
             bytes,
         })
     }
@@ -76,6 +87,19 @@ impl Manifest {
         Seqno(self.stored.began)
     }
 
+    /// Where each of the last few segments starts, with its range. They are hints, by which a reader
+    /// steps over a segment that is lost.
+    pub fn ranges(&self) -> Vec<(Frontier, CompactRange)> {
+        let Some(v3::Manifest { start, ranges, .. }) = &self.more else {
+            return Vec::new();
+        };
+        let follow = |tree: &mut Frontier, range: &CompactRange| {
+            let start = tree.clone();
+            tree.append(range).ok().map(|()| (start, range.clone()))
+        };
+        ranges.iter().scan(start.clone(), follow).collect()
+    }
+
     fn own(&self) -> &Place {
         self.stored.recent.last().expect("checked on the way in")
     }
@@ -87,12 +111,13 @@ impl Manifest {
 }
 
 /// A manifest that lacks only the length of its segment.
-pub(super) struct Draft(v2::Manifest);
+pub(super) struct Draft(v2::Manifest, Option<v3::Manifest>);
 
 /// The segment that is being sealed.
 pub(super) struct Sealing<'a> {
     pub head: &'a Head,
     pub name: SegmentName,
+    pub range: CompactRange,
     pub entry_bytes: u64,
     pub state: &'a State,
     pub delta: &'a [u8],
@@ -108,7 +133,9 @@ impl Draft {
     ) -> (Self, [u64; 2]) {
         let mut next = previous.map_or_else(|| first(segment), follow);
         let (slice, parts) = rotate(&mut next, segment);
-        let filled = unstored_terms(&next, &parts, segment.state);
+        let more = (segment.state.format() >= Format::V3).then(|| more(previous, segment));
+        let packed_from = more.as_ref().map_or(0, |more| more.packed_from);
+        let filled = take_unstored_terms(&mut next, &parts, segment.state, packed_from);
         let (terms, terms_hash) = segment.state.full_terms(&filled);
 
         let mut put = |kind, body: &[u8]| {
@@ -116,7 +143,8 @@ impl Draft {
             frame::put(out, kind, |out| out.extend_from_slice(body));
             start
         };
-        let at_terms = put(Kind::Terms, &terms);
+        let kind = more.as_ref().map_or(Kind::Terms, |_| Kind::Terms3);
+        let at_terms = put(kind, &terms);
         let (at_slice, at_delta) = (put(Kind::Slice, &slice), put(Kind::Delta, segment.delta));
         let place = |start: usize, end: usize, hash: Hash| Place {
             segment: Name::of(segment.name).expect("the segment is sealed"),
@@ -129,30 +157,40 @@ impl Draft {
         }
         let own = place(at_slice, out.len(), hash(&[&out[at_slice..]]));
         next.recent.push(own);
-        if parts.contains(&Part::Links) {
-            next.links_at = Some(own);
+        for page in parts.iter().filter_map(|part| page_of_links(*part)) {
+            next.links_at.resize(next.links_at.len().max(page + 1), own);
+            next.links_at[page] = own;
         }
         next.content = hash(&[&segment.head.encode(), &out[at_terms..at_delta]]);
         next.offset = base + out.len() as u64;
         forget_old_segments(&mut next);
-        (Self(next), [at_slice, at_delta].map(|at| base + at as u64))
+        (
+            Self(next, more),
+            [at_slice, at_delta].map(|at| base + at as u64),
+        )
     }
 
     /// The length of the manifest's frame.
     pub fn length(&self) -> u64 {
-        frame::of_value(Kind::Manifest, &self.0).len() as u64
+        (frame::HEADER + self.encode().len()) as u64
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        frame::serialize(&mut bytes, &self.0);
+        (self.1.iter()).for_each(|more| frame::serialize(&mut bytes, more));
+        bytes
     }
 
     /// The manifest of a segment that is `length` bytes long.
-    pub fn finish(self, length: u64) -> Manifest {
-        let Self(mut stored) = self;
-        let before = u64::from_be_bytes(stored.ledger_bytes);
-        stored.ledger_bytes = before.saturating_add(length).to_be_bytes();
-        let mut bytes = Vec::new();
-        frame::serialize(&mut bytes, &stored);
+    pub fn finish(mut self, length: u64) -> Manifest {
+        let before = u64::from_be_bytes(self.0.ledger_bytes);
+        self.0.ledger_bytes = before.saturating_add(length).to_be_bytes();
+        let (bytes, Self(stored, more)) = (self.encode(), self);
         Manifest {
             hash: hash(&[&bytes]),
             bytes: bytes.into(),
+            more,
             stored,
         }
     }
@@ -193,16 +231,45 @@ fn follow(previous: &Manifest) -> v2::Manifest {
     next
 }
 
+/// What a manifest in format 3 adds.
+fn more(previous: Option<&Manifest>, segment: &Sealing<'_>) -> v3::Manifest {
+    let before = previous.and_then(|previous| previous.more.clone());
+    let mut more = before.unwrap_or_else(|| v3::Manifest {
+        packed_from: segment.state.seqno().0,
+        start: segment.head.start.clone(),
+        ranges: Vec::new(),
+    });
+    if more.ranges.len() > RANGES_REPEATED {
+        (more.start.append(&more.ranges.remove(0))).expect("the manifest is in the evidence");
+    }
+    more.ranges.push(segment.range.clone());
+    more
+}
+
+/// Which page of the links `part` is, if any. In format 2 they are all one.
+fn page_of_links(part: Part) -> Option<usize> {
+    match part {
+        Part::Links => Some(0),
+        Part::Page(List::Links, page) => Some(page as usize),
+        _ => None,
+    }
+}
+
 /// Takes the parts whose turn has come, and gives them with their slice.
 ///
 /// A new part is taken at once, so that every part lies somewhere. So are links that have changed,
-/// so that one read gives them all. Neither counts against the allowance.
+/// so that the manifest leads to them all. Neither counts against the allowance.
 fn rotate(next: &mut v2::Manifest, segment: &Sealing<'_>) -> (Vec<u8>, Vec<Part>) {
     let (state, cut) = (segment.state, segment.state.seqno().0);
     let mut queue = VecDeque::from(std::mem::take(&mut next.rotation));
     let links = state.links().len() as u64;
-    if std::mem::replace(&mut next.links, links) != links {
+    let before = std::mem::replace(&mut next.links, links);
+    if before != links || state.format() >= Format::V3 {
         queue.retain(|slot| slot.part != Part::Links.number());
+    }
+    if before != links {
+        let grown = Part::Page(List::Links, State::page_of_link(before));
+        queue.retain(|slot| slot.part != grown.number());
     }
     let known: HashSet<_> = queue.iter().map(|slot| slot.part).collect();
     let total: u64 = queue.iter().map(|slot| u64::from(slot.size)).sum();
@@ -233,14 +300,26 @@ fn rotate(next: &mut v2::Manifest, segment: &Sealing<'_>) -> (Vec<u8>, Vec<Part>
     (slice, parts)
 }
 
-/// The chunks among `parts` that are sliced for the first time since they filled.
-fn unstored_terms(next: &v2::Manifest, parts: &[Part], state: &State) -> Vec<u32> {
+/// The chunks among `parts` that are sliced for the first time since they filled, or since terms are
+/// packed. Their earlier copies are forgotten.
+fn take_unstored_terms(
+    next: &mut v2::Manifest,
+    parts: &[Part],
+    state: &State,
+    packed_from: u64,
+) -> Vec<u32> {
     let full = parts.iter().filter_map(|part| match part {
         Part::Chunk(index) if *index < state.full_chunks() => Some(*index),
         _ => None,
     });
-    let stored: HashSet<_> = next.terms.iter().flat_map(|(_, chunks)| chunks).collect();
-    full.filter(|index| !stored.contains(index)).collect()
+    let current = (next.terms.iter()).filter(|(place, _)| place.segment.last().0 >= packed_from);
+    let stored: HashSet<_> = current.flat_map(|(_, chunks)| chunks).collect();
+    let filled = Vec::from_iter(full.filter(|index| !stored.contains(index)));
+    next.terms.retain_mut(|(_, chunks)| {
+        chunks.retain(|chunk| !filled.contains(chunk));
+        !chunks.is_empty()
+    });
+    filled
 }
 
 fn forget_old_segments(next: &mut v2::Manifest) {

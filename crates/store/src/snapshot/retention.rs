@@ -13,11 +13,14 @@ use crate::{
 
 /// This many of the newest snapshots are always kept.
 const RECENT: usize = 8;
+/// So is the first of this many of the newest epochs. Each has a sidecar with a link for every later
+/// epoch, so keeping all would cost space with the square of their number.
+const RECENT_EPOCHS: u64 = 32;
 
 /// Which snapshots to keep.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Retention {
-    /// The recent ones, each epoch's first, and about one for each doubling of age.
+    /// The recent ones, each recent epoch's first, and about one for each doubling of age.
     #[default]
     Thin,
     /// Every one.
@@ -31,7 +34,10 @@ pub(super) fn thin(
     newest: Seqno,
     in_use: impl Iterator<Item = PieceFile>,
 ) -> Result<Vec<String>> {
-    let mut selection = Selection::new(newest);
+    let epoch = SnapshotFile::read(disk, &super::name(newest))?
+        .receipt
+        .epoch();
+    let mut selection = Selection::new(newest, epoch);
     let mut kept = Vec::new();
     let listed = list(disk)?;
     let older = listed.partition_point(|snapshot| snapshot.seqno <= newest);
@@ -55,14 +61,16 @@ pub(super) fn thin(
 /// Picks the snapshots to keep for good, when shown all of them from the oldest on.
 struct Selection {
     newest: Seqno,
+    epoch: Epoch,
     epochs: BTreeSet<Epoch>,
     last_kept: Option<Seqno>,
 }
 
 impl Selection {
-    fn new(newest: Seqno) -> Self {
+    fn new(newest: Seqno, epoch: Epoch) -> Self {
         Self {
             newest,
+            epoch,
             epochs: BTreeSet::new(),
             last_kept: None,
         }
@@ -82,7 +90,8 @@ impl Selection {
         let age = self.newest.0.saturating_sub(snapshot.seqno.0);
         let span = |seqno: Seqno| seqno.0 >> age.max(1).ilog2();
         let opens_span = self.last_kept.map(span) != Some(span(snapshot.seqno));
-        let keeps = self.epochs.insert(epoch) || opens_span;
+        let is_recent = self.epoch.0.saturating_sub(epoch.0) < RECENT_EPOCHS;
+        let keeps = (is_recent && self.epochs.insert(epoch)) || opens_span;
         if keeps {
             self.last_kept = Some(snapshot.seqno);
         }

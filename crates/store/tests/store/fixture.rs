@@ -32,8 +32,8 @@ pub fn identity() -> Fingerprint {
     signer().key.public().fingerprint()
 }
 
-pub fn genesis_head() -> Head {
-    Head::genesis(Format::NEWEST, signer().ledger, signer().key.public())
+pub fn genesis_head(format: Format) -> Head {
+    Head::genesis(format, signer().ledger, signer().key.public())
 }
 
 pub fn members(count: u8) -> Membership {
@@ -69,10 +69,6 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(seed: u64, accounts: usize, snapshot_every: u64) -> Self {
-        Self::in_format(Format::NEWEST, seed, accounts, snapshot_every)
-    }
-
     pub fn in_format(format: Format, seed: u64, accounts: usize, snapshot_every: u64) -> Self {
         let mut ledger = Self {
             steps: Vec::new(),
@@ -91,10 +87,7 @@ impl Ledger {
 
     /// The head of its first segment.
     pub fn head(&self) -> Head {
-        Head {
-            format: self.steps[1].0.block().unwrap().begins_format().unwrap(),
-            ..genesis_head()
-        }
+        genesis_head(self.steps[1].0.block().unwrap().begins_format().unwrap())
     }
 
     /// Opens that many more accounts.

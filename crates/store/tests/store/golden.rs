@@ -23,13 +23,8 @@ fn replay(executor: &mut Executor, entries: &[Entry]) {
 }
 
 #[test]
-fn a_version_1_directory_opens_whole() {
-    opens_whole(Format::V1);
-}
-
-#[test]
-fn a_version_2_directory_opens_whole() {
-    opens_whole(Format::V2);
+fn a_directory_of_each_version_opens_whole() {
+    Format::ALL.into_iter().for_each(opens_whole);
 }
 
 fn opens_whole(format: Format) {
@@ -67,13 +62,8 @@ fn opens_whole(format: Format) {
 }
 
 #[test]
-fn version_1_segments_and_snapshots_are_written_to_the_same_bytes_as_ever() {
-    is_written_alike(Format::V1);
-}
-
-#[test]
-fn version_2_segments_and_snapshots_are_written_to_the_same_bytes_as_ever() {
-    is_written_alike(Format::V2);
+fn segments_and_snapshots_are_written_to_the_same_bytes_as_ever() {
+    Format::ALL.into_iter().for_each(is_written_alike);
 }
 
 fn is_written_alike(format: Format) {
@@ -101,13 +91,8 @@ fn is_written_alike(format: Format) {
 }
 
 #[test]
-fn a_version_1_log_can_be_continued() {
-    can_be_continued(Format::V1);
-}
-
-#[test]
-fn a_version_2_log_can_be_continued() {
-    can_be_continued(Format::V2);
+fn a_log_of_each_version_can_be_continued() {
+    Format::ALL.into_iter().for_each(can_be_continued);
 }
 
 fn can_be_continued(format: Format) {
@@ -120,13 +105,13 @@ fn can_be_continued(format: Format) {
     );
 }
 
-fn manifest_path() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/v2.manifest")
+fn manifest_path(format: Format) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/golden/v{format}.manifest"))
 }
 
 /// The last manifest of a ledger with full terms, and a rotation too long for one manifest to name.
-fn long_rotation() -> Vec<u8> {
-    let ledger = Ledger::in_format(Format::V2, 0, 2 * 16_384 + 2, 2);
+fn long_rotation(format: Format) -> Vec<u8> {
+    let ledger = Ledger::in_format(format, 0, 2 * 16_384 + 2, 2);
     let mut node = Node::new(MemoryDisk::new(0), ledger);
     (0..400).for_each(|_| node.ledger.open(2));
     node.follow()
@@ -140,7 +125,9 @@ fn long_rotation() -> Vec<u8> {
 
 #[test]
 fn a_long_rotation_takes_the_same_turns_as_ever() {
-    assert!(long_rotation() == std::fs::read(manifest_path()).unwrap());
+    for format in [Format::V2, Format::V3] {
+        assert!(long_rotation(format) == std::fs::read(manifest_path(format)).unwrap());
+    }
 }
 
 #[test]
@@ -156,6 +143,7 @@ fn write_golden_files() {
     let (identity, seqno) = (identity(), tail(&disk).last_seqno());
     HighWaterMark { identity, seqno }.write(&disk).unwrap();
     copy_directory(&disk, &golden(format));
+    std::fs::write(manifest_path(format), long_rotation(format)).unwrap();
 }
 
 fn copy_directory(from: &dyn FileSource, to: &dyn kedge_store::Disk) {

@@ -7,11 +7,13 @@ use kedge_store::{
     Tail,
 };
 
+use kedge_trust::Format;
+
 use crate::fixture::{Ledger, entries_on, genesis_head, identity, members, tail};
 
 /// Three open segments, with a change of leader and of members in the second.
-fn ledger() -> Ledger {
-    let mut ledger = Ledger::new(1, 4, 12);
+fn ledger(format: Format) -> Ledger {
+    let mut ledger = Ledger::in_format(format, 1, 4, 12);
     ledger.fill_segment(2);
     ledger.elect();
     ledger.push(Payload::Members(members(2)), None);
@@ -21,17 +23,17 @@ fn ledger() -> Ledger {
     ledger
 }
 
-fn create(disk: &MemoryDisk) -> Log {
-    Log::create(Arc::new(disk.clone()), genesis_head()).unwrap()
+fn create(format: Format, disk: &MemoryDisk) -> Log {
+    Log::create(Arc::new(disk.clone()), genesis_head(format)).unwrap()
 }
 
 fn reopen(disk: &MemoryDisk) -> Log {
     Log::open(Arc::new(disk.clone()), &tail(disk)).unwrap()
 }
 
-fn written(seed: u64, entries: &[Entry]) -> MemoryDisk {
+fn written(format: Format, seed: u64, entries: &[Entry]) -> MemoryDisk {
     let disk = MemoryDisk::new(seed);
-    let mut log = create(&disk);
+    let mut log = create(format, &disk);
     log.append(entries).unwrap();
     log.sync().unwrap();
     disk
@@ -46,148 +48,164 @@ fn files(disk: &MemoryDisk) -> Vec<(String, bytes::Bytes)> {
 
 #[test]
 fn a_tail_tells_where_the_log_stands() {
-    let entries = ledger().entries();
-    let mut tail = tail(&written(0, &entries));
-    assert_eq!((tail.segments.len(), &tail.damage), (3, &None));
-    assert_eq!(tail.last_id(), entries.last().map(|entry| entry.id));
-    assert_eq!(
-        tail.last_seqno(),
-        entries.last().unwrap().block().unwrap().last()
-    );
-    assert_eq!(tail.membership().unwrap().1, members(2));
-    assert!(tail.has_opened());
-    tail.truncate_after(entries[1].id);
-    assert_eq!(tail, Tail::new(genesis_head(), entries[..2].to_vec()));
-    assert_eq!(tail.membership().unwrap().1, members(3));
-    assert!(!tail.has_opened());
+    for format in Format::ALL {
+        let entries = ledger(format).entries();
+        let mut tail = tail(&written(format, 0, &entries));
+        assert_eq!((tail.segments.len(), &tail.damage), (3, &None));
+        assert_eq!(tail.last_id(), entries.last().map(|entry| entry.id));
+        assert_eq!(
+            tail.last_seqno(),
+            entries.last().unwrap().block().unwrap().last()
+        );
+        assert_eq!(tail.membership().unwrap().1, members(2));
+        assert!(tail.has_opened());
+        tail.truncate_after(entries[1].id);
+        assert_eq!(tail, Tail::new(genesis_head(format), entries[..2].to_vec()));
+        assert_eq!(tail.membership().unwrap().1, members(3));
+        assert!(!tail.has_opened());
+    }
 }
 
 #[test]
 fn synced_entries_survive_a_power_loss_at_any_write() {
-    let entries = ledger().entries();
-    let whole = written(0, &entries);
-    for (seed, writes) in (0..30).flat_map(|seed| (0..40).map(move |writes| (seed, writes))) {
-        let disk = MemoryDisk::new(seed * 100 + writes);
-        let mut log = create(&disk);
-        disk.fail_after(writes);
-        let mut store = |run: &[Entry]| log.append(run).and_then(|()| log.sync());
-        let runs = entries.chunks(1 + seed as usize % 4);
-        let synced = runs.take_while(|run| store(run).is_ok()).flatten().count();
+    for format in Format::ALL {
+        let entries = ledger(format).entries();
+        let whole = written(format, 0, &entries);
+        for (seed, writes) in (0..30).flat_map(|seed| (0..40).map(move |writes| (seed, writes))) {
+            let disk = MemoryDisk::new(seed * 100 + writes);
+            let mut log = create(format, &disk);
+            disk.fail_after(writes);
+            let mut store = |run: &[Entry]| log.append(run).and_then(|()| log.sync());
+            let runs = entries.chunks(1 + seed as usize % 4);
+            let synced = runs.take_while(|run| store(run).is_ok()).flatten().count();
 
-        let (disk, story) = (disk.power_loss(), format!("seed {seed}, {writes} writes"));
-        let found = entries_on(&disk);
-        assert_eq!(tail(&disk).damage, None, "{story}");
-        assert!(
-            found.len() >= synced && entries.starts_with(&found),
-            "{story}"
-        );
-        reopen(&disk).append(&entries[found.len()..]).unwrap();
-        assert_eq!(files(&disk), files(&whole), "{story}");
+            let (disk, story) = (disk.power_loss(), format!("seed {seed}, {writes} writes"));
+            let found = entries_on(&disk);
+            assert_eq!(tail(&disk).damage, None, "{story}");
+            assert!(
+                found.len() >= synced && entries.starts_with(&found),
+                "{story}"
+            );
+            reopen(&disk).append(&entries[found.len()..]).unwrap();
+            assert_eq!(files(&disk), files(&whole), "{story}");
+        }
     }
 }
 
 #[test]
 fn opening_makes_durable_what_a_killed_process_left_unsynced() {
-    let entries = ledger().entries();
-    for seed in 0..20 {
-        let disk = MemoryDisk::new(seed);
-        create(&disk).append(&entries).unwrap();
-        reopen(&disk.restart());
-        assert_eq!(entries_on(&disk.power_loss()), entries, "seed {seed}");
+    for format in Format::ALL {
+        let entries = ledger(format).entries();
+        for seed in 0..20 {
+            let disk = MemoryDisk::new(seed);
+            create(format, &disk).append(&entries).unwrap();
+            reopen(&disk.restart());
+            assert_eq!(entries_on(&disk.power_loss()), entries, "seed {seed}");
+        }
     }
 }
 
 #[test]
 fn a_restart_after_a_failed_sync_counts_nothing_that_is_only_in_memory() {
-    let entries = ledger().entries();
-    for (seed, synced) in (0..5).flat_map(|seed| (0..entries.len()).map(move |n| (seed, n))) {
-        let disk = written(seed, &entries[..synced]);
-        let mut log = reopen(&disk);
-        disk.fail_once_after(1);
-        let stored = log.append(&entries[synced..=synced]);
-        assert!(stored.and_then(|()| log.sync()).is_err());
+    for format in Format::ALL {
+        let entries = ledger(format).entries();
+        for (seed, synced) in (0..5).flat_map(|seed| (0..entries.len()).map(move |n| (seed, n))) {
+            let disk = written(format, seed, &entries[..synced]);
+            let mut log = reopen(&disk);
+            disk.fail_once_after(1);
+            let stored = log.append(&entries[synced..=synced]);
+            assert!(stored.and_then(|()| log.sync()).is_err());
 
-        let disk = disk.restart();
-        assert_eq!(reopen(&disk).last_id(), Some(entries[synced].id));
-        let found = entries_on(&disk.power_loss());
-        assert_eq!(found, entries[..=synced], "seed {seed}, entry {synced}");
+            let disk = disk.restart();
+            assert_eq!(reopen(&disk).last_id(), Some(entries[synced].id));
+            let found = entries_on(&disk.power_loss());
+            assert_eq!(found, entries[..=synced], "seed {seed}, entry {synced}");
+        }
     }
 }
 
 #[test]
 fn a_log_is_cut_where_its_entries_lie_however_they_were_encoded() {
-    let entries = ledger().entries();
-    let disk = written(0, &entries[..3]);
-    // The same head, with its epoch as a varint of two bytes.
-    let padded = |file: &mut Vec<u8>| {
-        let length = genesis_head().encode().len() + 1;
-        file.splice(32..33, [0x80, 0]);
-        file[4..8].copy_from_slice(&(length as u32 - 16).to_be_bytes());
-        for (place, covered) in [(8, 16..length), (12, 0..12)] {
-            let checksum = crc32fast::hash(&file[covered]);
-            file[place..place + 4].copy_from_slice(&checksum.to_be_bytes());
-        }
-    };
-    let name = genesis_head().open_name().to_string();
-    disk.tamper(&name, padded).unwrap();
-    let mut log = reopen(&disk);
-    assert_eq!(entries_on(&disk), entries[..3]);
-    log.truncate_after(Some(Index(1))).unwrap();
-    assert_eq!(entries_on(&disk), entries[..2]);
+    for format in Format::ALL {
+        let entries = ledger(format).entries();
+        let disk = written(format, 0, &entries[..3]);
+        // The same head, with its epoch as a varint of two bytes.
+        let padded = |file: &mut Vec<u8>| {
+            let length = genesis_head(format).encode().len() + 1;
+            file.splice(32..33, [0x80, 0]);
+            file[4..8].copy_from_slice(&(length as u32 - 16).to_be_bytes());
+            for (place, covered) in [(8, 16..length), (12, 0..12)] {
+                let checksum = crc32fast::hash(&file[covered]);
+                file[place..place + 4].copy_from_slice(&checksum.to_be_bytes());
+            }
+        };
+        let name = genesis_head(format).open_name().to_string();
+        disk.tamper(&name, padded).unwrap();
+        let mut log = reopen(&disk);
+        assert_eq!(entries_on(&disk), entries[..3]);
+        log.truncate_after(Some(Index(1))).unwrap();
+        assert_eq!(entries_on(&disk), entries[..2]);
+    }
 }
 
 #[test]
 fn a_truncated_log_is_the_log_that_never_went_further() {
-    let entries = ledger().entries();
-    for kept in 0..=entries.len() {
-        let disk = written(0, &entries);
-        let mut log = reopen(&disk);
-        log.truncate_after(entries[..kept].last().map(|entry| entry.id.index))
-            .unwrap();
-        assert_eq!(files(&disk), files(&written(0, &entries[..kept])));
-        log.append(&entries[kept..]).unwrap();
-        assert_eq!(files(&disk), files(&written(0, &entries)));
+    for format in Format::ALL {
+        let entries = ledger(format).entries();
+        for kept in 0..=entries.len() {
+            let disk = written(format, 0, &entries);
+            let mut log = reopen(&disk);
+            log.truncate_after(entries[..kept].last().map(|entry| entry.id.index))
+                .unwrap();
+            assert_eq!(files(&disk), files(&written(format, 0, &entries[..kept])));
+            log.append(&entries[kept..]).unwrap();
+            assert_eq!(files(&disk), files(&written(format, 0, &entries)));
+        }
     }
 }
 
 #[test]
 fn a_crash_while_truncating_leaves_a_clean_prefix() {
-    let entries = ledger().entries();
-    for (seed, writes) in (0..20).flat_map(|seed| (0..8).map(move |writes| (seed, writes))) {
-        let disk = written(seed, &entries);
-        let mut log = reopen(&disk);
-        disk.fail_after(writes);
-        let done = log.truncate_after(Some(Index(2))).is_ok();
-        let (disk, story) = (disk.power_loss(), format!("seed {seed}, {writes} writes"));
-        let found = entries_on(&disk);
-        assert_eq!(tail(&disk).damage, None, "{story}");
-        assert!(entries.starts_with(&found) && found.len() >= 3, "{story}");
-        assert!(!done || found.len() == 3, "{story}");
+    for format in Format::ALL {
+        let entries = ledger(format).entries();
+        for (seed, writes) in (0..20).flat_map(|seed| (0..8).map(move |writes| (seed, writes))) {
+            let disk = written(format, seed, &entries);
+            let mut log = reopen(&disk);
+            disk.fail_after(writes);
+            let done = log.truncate_after(Some(Index(2))).is_ok();
+            let (disk, story) = (disk.power_loss(), format!("seed {seed}, {writes} writes"));
+            let found = entries_on(&disk);
+            assert_eq!(tail(&disk).damage, None, "{story}");
+            assert!(entries.starts_with(&found) && found.len() >= 3, "{story}");
+            assert!(!done || found.len() == 3, "{story}");
+        }
     }
 }
 
 #[test]
 fn no_flipped_bit_passes_for_the_end_of_the_log() {
-    let entries = ledger().entries();
-    let whole = written(0, &entries);
-    for (name, length) in whole.list(LEDGER).unwrap() {
-        for byte in 0..length {
-            let disk = whole.backup();
-            disk.flip_bit(&name, byte * 8 + byte % 8).unwrap();
-            match Tail::read(&disk, &identity()) {
-                Ok(Some(tail)) => {
-                    assert_eq!(
-                        tail.damage.as_ref().map(|at| &at.file),
-                        Some(&name),
-                        "{byte}"
-                    );
-                    assert!(
-                        tail.entries()
-                            .zip(&entries)
-                            .all(|(found, due)| found == due)
-                    );
+    for format in Format::ALL {
+        let entries = ledger(format).entries();
+        let whole = written(format, 0, &entries);
+        for (name, length) in whole.list(LEDGER).unwrap() {
+            for byte in 0..length {
+                let disk = whole.backup();
+                disk.flip_bit(&name, byte * 8 + byte % 8).unwrap();
+                match Tail::read(&disk, &identity()) {
+                    Ok(Some(tail)) => {
+                        assert_eq!(
+                            tail.damage.as_ref().map(|at| &at.file),
+                            Some(&name),
+                            "{byte}"
+                        );
+                        assert!(
+                            tail.entries()
+                                .zip(&entries)
+                                .all(|(found, due)| found == due)
+                        );
+                    }
+                    other => assert!(matches!(other, Err(Error::Damaged { .. })), "{name} {byte}"),
                 }
-                other => assert!(matches!(other, Err(Error::Damaged { .. })), "{name} {byte}"),
             }
         }
     }
@@ -195,125 +213,139 @@ fn no_flipped_bit_passes_for_the_end_of_the_log() {
 
 #[test]
 fn a_hole_or_a_missing_file_in_mid_log_is_damage() {
-    let whole = written(0, &ledger().entries());
-    let listed = whole.list(LEDGER).unwrap();
-    let has_damage = |spoil: &dyn Fn(&MemoryDisk) -> std::io::Result<()>| {
-        let disk = whole.backup();
-        spoil(&disk).unwrap();
-        tail(&disk).damage.is_some()
-    };
-    let (middle, last) = (&listed[1].0, &listed[2].0);
-    let body = tail(&whole).segments[2].head.encode().len();
-    assert!(has_damage(&|disk| disk.remove(middle)));
-    assert!(has_damage(
-        &|disk| disk.tamper(middle, |file| file.truncate(file.len() - 9))
-    ));
-    assert!(has_damage(
-        &|disk| disk.tamper(last, |file| file[body..body + 99].fill(0))
-    ));
+    for format in Format::ALL {
+        let whole = written(format, 0, &ledger(format).entries());
+        let listed = whole.list(LEDGER).unwrap();
+        let has_damage = |spoil: &dyn Fn(&MemoryDisk) -> std::io::Result<()>| {
+            let disk = whole.backup();
+            spoil(&disk).unwrap();
+            tail(&disk).damage.is_some()
+        };
+        let (middle, last) = (&listed[1].0, &listed[2].0);
+        let body = tail(&whole).segments[2].head.encode().len();
+        assert!(has_damage(&|disk| disk.remove(middle)));
+        assert!(has_damage(
+            &|disk| disk.tamper(middle, |file| file.truncate(file.len() - 9))
+        ));
+        assert!(has_damage(
+            &|disk| disk.tamper(last, |file| file[body..body + 99].fill(0))
+        ));
+    }
 }
 
 #[test]
 fn junk_after_the_last_entry_is_dropped() {
-    let entries = ledger().entries();
-    for junk in [vec![0; 5000], vec![0xFF; 3], b"junk".repeat(999)] {
-        let disk = written(0, &entries);
-        let (last, _) = disk.list(LEDGER).unwrap().pop().unwrap();
-        disk.tamper(&last, |file| file.extend(junk)).unwrap();
-        assert_eq!(
-            (entries_on(&disk), tail(&disk).damage),
-            (entries.clone(), None)
-        );
+    for format in Format::ALL {
+        let entries = ledger(format).entries();
+        for junk in [vec![0; 5000], vec![0xFF; 3], b"junk".repeat(999)] {
+            let disk = written(format, 0, &entries);
+            let (last, _) = disk.list(LEDGER).unwrap().pop().unwrap();
+            disk.tamper(&last, |file| file.extend(junk)).unwrap();
+            assert_eq!(
+                (entries_on(&disk), tail(&disk).damage),
+                (entries.clone(), None)
+            );
+        }
     }
 }
 
 #[test]
 fn a_damaged_log_is_set_aside_before_it_is_cut() {
-    let entries = ledger().entries();
-    let disk = written(0, &entries);
-    let (middle, length) = disk.list(LEDGER).unwrap().remove(1);
-    disk.flip_bit(&middle, length * 8 - 1).unwrap();
-    let valid = entries_on(&disk).len();
-    reopen(&disk).append(&entries[valid..]).unwrap();
-    assert_eq!(files(&disk), files(&written(0, &entries)));
-    assert_eq!(disk.list(SET_ASIDE).unwrap().len(), 2);
+    for format in Format::ALL {
+        let entries = ledger(format).entries();
+        let disk = written(format, 0, &entries);
+        let (middle, length) = disk.list(LEDGER).unwrap().remove(1);
+        disk.flip_bit(&middle, length * 8 - 1).unwrap();
+        let valid = entries_on(&disk).len();
+        reopen(&disk).append(&entries[valid..]).unwrap();
+        assert_eq!(files(&disk), files(&written(format, 0, &entries)));
+        assert_eq!(disk.list(SET_ASIDE).unwrap().len(), 2);
+    }
 }
 
 #[test]
 fn a_crash_while_replacing_leaves_the_old_log_or_the_new() {
-    let mut ledger = ledger();
-    let old = ledger.entries();
-    (0..3).for_each(|_| ledger.fill_segment(6));
-    let mut new = tail(&written(0, &ledger.entries()));
-    new.segments.drain(..4);
-    for (seed, writes) in (0..10).flat_map(|seed| (0..35).map(move |writes| (seed, writes))) {
-        let disk = written(seed, &old);
-        disk.fail_after(writes);
-        let done = Log::replace(Arc::new(disk.clone()), &new).is_ok();
-        assert!(done || writes < 34);
-        let (disk, story) = (disk.power_loss(), format!("seed {seed}, {writes} writes"));
-        let found = tail(&disk);
-        assert_eq!(found.damage, None, "{story}");
-        reopen(&disk);
-        assert_eq!(tail(&disk).segments[0], found.segments[0], "{story}");
-        if done || entries_on(&disk) != old {
-            assert_eq!(found.segments[0], new.segments[0], "{story}");
-            assert_eq!(disk.list(SET_ASIDE).unwrap().len(), 3, "{story}");
+    for format in Format::ALL {
+        let mut ledger = ledger(format);
+        let old = ledger.entries();
+        (0..3).for_each(|_| ledger.fill_segment(6));
+        let mut new = tail(&written(format, 0, &ledger.entries()));
+        new.segments.drain(..4);
+        for (seed, writes) in (0..10).flat_map(|seed| (0..35).map(move |writes| (seed, writes))) {
+            let disk = written(format, seed, &old);
+            disk.fail_after(writes);
+            let done = Log::replace(Arc::new(disk.clone()), &new).is_ok();
+            assert!(done || writes < 34);
+            let (disk, story) = (disk.power_loss(), format!("seed {seed}, {writes} writes"));
+            let found = tail(&disk);
+            assert_eq!(found.damage, None, "{story}");
+            reopen(&disk);
+            assert_eq!(tail(&disk).segments[0], found.segments[0], "{story}");
+            if done || entries_on(&disk) != old {
+                assert_eq!(found.segments[0], new.segments[0], "{story}");
+                assert_eq!(disk.list(SET_ASIDE).unwrap().len(), 3, "{story}");
+            }
         }
     }
 }
 
 #[test]
 fn entries_that_do_not_follow_are_refused_whole() {
-    let entries = ledger().entries();
-    let disk = written(0, &entries[..3]);
-    let mut log = reopen(&disk);
-    let misplaced = Entry {
-        id: entries[3].id,
-        ..entries[1].clone()
-    };
-    for run in [
-        vec![entries[3].clone(), entries[3].clone()],
-        vec![misplaced],
-    ] {
-        assert!(matches!(log.append(&run), Err(Error::OutOfOrder(_))));
-        assert_eq!(entries_on(&disk), entries[..3]);
+    for format in Format::ALL {
+        let entries = ledger(format).entries();
+        let disk = written(format, 0, &entries[..3]);
+        let mut log = reopen(&disk);
+        let misplaced = Entry {
+            id: entries[3].id,
+            ..entries[1].clone()
+        };
+        for run in [
+            vec![entries[3].clone(), entries[3].clone()],
+            vec![misplaced],
+        ] {
+            assert!(matches!(log.append(&run), Err(Error::OutOfOrder(_))));
+            assert_eq!(entries_on(&disk), entries[..3]);
+        }
+        log.append(&entries[3..]).unwrap();
     }
-    log.append(&entries[3..]).unwrap();
 }
 
 #[test]
 fn a_failed_sync_is_never_retried() {
-    let entries = ledger().entries();
-    let disk = MemoryDisk::new(0);
-    let mut log = create(&disk);
-    log.append(&entries[..2]).unwrap();
-    disk.fail_once_after(0);
-    assert!(matches!(log.sync(), Err(Error::Io { .. })));
-    assert!(matches!(log.sync(), Err(Error::Poisoned)));
-    assert!(matches!(log.append(&entries[2..]), Err(Error::Poisoned)));
+    for format in Format::ALL {
+        let entries = ledger(format).entries();
+        let disk = MemoryDisk::new(0);
+        let mut log = create(format, &disk);
+        log.append(&entries[..2]).unwrap();
+        disk.fail_once_after(0);
+        assert!(matches!(log.sync(), Err(Error::Io { .. })));
+        assert!(matches!(log.sync(), Err(Error::Poisoned)));
+        assert!(matches!(log.append(&entries[2..]), Err(Error::Poisoned)));
+    }
 }
 
 #[test]
 fn a_full_disk_loses_no_synced_entry() {
-    let entries = ledger().entries();
-    for room in (0..written(0, &entries).used()).step_by(37) {
-        let disk = MemoryDisk::new(room);
-        let mut log = create(&disk);
-        disk.set_capacity(room);
-        let mut store = |run| -> Result<()> { log.append(run).and_then(|()| log.sync()) };
-        let synced = entries
-            .chunks(1)
-            .take_while(|run| store(run).is_ok())
-            .count();
-        let disk = disk.restart();
-        disk.set_capacity(u64::MAX);
-        let found = entries_on(&disk).len();
-        assert!(
-            found >= synced && tail(&disk).damage.is_none(),
-            "{room} bytes"
-        );
-        reopen(&disk).append(&entries[found..]).unwrap();
-        assert_eq!(entries_on(&disk), entries);
+    for format in Format::ALL {
+        let entries = ledger(format).entries();
+        for room in (0..written(format, 0, &entries).used()).step_by(37) {
+            let disk = MemoryDisk::new(room);
+            let mut log = create(format, &disk);
+            disk.set_capacity(room);
+            let mut store = |run| -> Result<()> { log.append(run).and_then(|()| log.sync()) };
+            let synced = entries
+                .chunks(1)
+                .take_while(|run| store(run).is_ok())
+                .count();
+            let disk = disk.restart();
+            disk.set_capacity(u64::MAX);
+            let found = entries_on(&disk).len();
+            assert!(
+                found >= synced && tail(&disk).damage.is_none(),
+                "{room} bytes"
+            );
+            reopen(&disk).append(&entries[found..]).unwrap();
+            assert_eq!(entries_on(&disk), entries);
+        }
     }
 }

@@ -8,15 +8,15 @@ use kedge_store::{
     snapshot::{self, PieceFile, SnapshotFile},
     write_atomic,
 };
-use kedge_trust::{Epoch, Evidence, Seqno};
+use kedge_trust::{Epoch, Evidence, Format, Seqno};
 
 use crate::fixture::{Ledger, Node, anchor, digest_of};
 
 /// Enough accounts for several chunks, so that deltas are stacked between bases.
 const MANY: usize = 50_000;
 
-fn node(disk: &MemoryDisk, accounts: usize) -> Node {
-    Node::new(disk.clone(), Ledger::new(1, accounts, 20))
+fn node(format: Format, disk: &MemoryDisk, accounts: usize) -> Node {
+    Node::new(disk.clone(), Ledger::in_format(format, 1, accounts, 20))
 }
 
 fn seqnos(disk: &MemoryDisk) -> Vec<Seqno> {
@@ -54,7 +54,7 @@ fn assert_all_verify(disk: &MemoryDisk, story: &str) {
 #[test]
 fn a_snapshot_costs_what_changed_and_its_deltas_stay_few() {
     let disk = MemoryDisk::new(0);
-    let mut node = node(&disk, MANY);
+    let mut node = node(Format::NEWEST, &disk, MANY);
     node.sealer.set_retention(Retention::KeepAll);
     node.snapshot().unwrap();
     let whole = piece_bytes(&disk);
@@ -71,7 +71,7 @@ fn a_snapshot_costs_what_changed_and_its_deltas_stay_few() {
 #[test]
 fn pieces_come_and_go_a_few_at_a_time_and_a_cut_adds_only_its_delta() {
     let disk = MemoryDisk::new(0);
-    let mut node = Node::new(disk.clone(), Ledger::new(1, MANY, 80));
+    let mut node = Node::new(disk.clone(), Ledger::in_format(Format::NEWEST, 1, MANY, 80));
     let mut newest = node.snapshot().unwrap();
     let mut pieces = BTreeSet::from_iter(disk.list(PIECES).unwrap());
     let mut changes = || {
@@ -97,7 +97,7 @@ fn pieces_come_and_go_a_few_at_a_time_and_a_cut_adds_only_its_delta() {
 #[test]
 fn thinning_keeps_the_recent_ones_and_each_epochs_first() {
     let disk = MemoryDisk::new(0);
-    let mut node = node(&disk, 10);
+    let mut node = node(Format::NEWEST, &disk, 10);
     let mut all = Vec::new();
     for n in 0..300 {
         node.ledger.epoch = Epoch(n / 70);
@@ -127,7 +127,7 @@ fn thinning_keeps_the_recent_ones_and_each_epochs_first() {
 #[test]
 fn removing_one_snapshot_harms_no_other() {
     let disk = MemoryDisk::new(0);
-    let mut node = node(&disk, MANY);
+    let mut node = node(Format::NEWEST, &disk, MANY);
     let base = node.snapshot().unwrap();
     node.snapshot().unwrap();
     disk.remove(&snapshot::name(base.seqno)).unwrap();
@@ -137,121 +137,131 @@ fn removing_one_snapshot_harms_no_other() {
 
 #[test]
 fn a_crash_at_any_write_leaves_only_snapshots_that_verify() {
-    for writes in 0.. {
-        let disk = MemoryDisk::new(writes);
-        let mut node = node(&disk, 10);
-        let mut newest = (0..14).map(|_| node.snapshot().unwrap()).last().unwrap();
-        disk.fail_after(writes);
-        let published = (0..8).map_while(|_| node.snapshot().ok());
-        newest = published.last().unwrap_or(newest);
-        if !disk.has_failed() {
-            return assert!(writes > 100);
+    for format in Format::ALL {
+        for writes in 0.. {
+            let disk = MemoryDisk::new(writes);
+            let mut node = node(format, &disk, 10);
+            let mut newest = (0..14).map(|_| node.snapshot().unwrap()).last().unwrap();
+            disk.fail_after(writes);
+            let published = (0..8).map_while(|_| node.snapshot().ok());
+            newest = published.last().unwrap_or(newest);
+            if !disk.has_failed() {
+                return assert!(writes > 100);
+            }
+            let disk = disk.power_loss();
+            assert_verifies(&disk, newest);
+            assert_all_verify(&disk, &format!("{writes} writes"));
         }
-        let disk = disk.power_loss();
-        assert_verifies(&disk, newest);
-        assert_all_verify(&disk, &format!("{writes} writes"));
     }
 }
 
 #[test]
 fn a_failed_write_costs_one_snapshot_and_no_more() {
-    let disk = MemoryDisk::new(0);
-    let mut node = node(&disk, MANY);
-    for writes in (0..40).chain(0..12) {
-        let cut = node.cut().unwrap();
-        disk.fail_once_after(writes);
-        let staged = node.sealer.stage(&disk, &cut);
-        let _ = staged.and_then(|staged| node.publish(staged));
-        disk.fail_once_after(1 << 40);
-        assert_verifies(&disk, node.snapshot().unwrap());
+    for format in Format::ALL {
+        let disk = MemoryDisk::new(0);
+        let mut node = node(format, &disk, MANY);
+        for writes in (0..40).chain(0..12) {
+            let cut = node.cut().unwrap();
+            disk.fail_once_after(writes);
+            let staged = node.sealer.stage(&disk, &cut);
+            let _ = staged.and_then(|staged| node.publish(staged));
+            disk.fail_once_after(1 << 40);
+            assert_verifies(&disk, node.snapshot().unwrap());
+        }
+        assert_all_verify(&disk.power_loss(), "after failed writes");
     }
-    assert_all_verify(&disk.power_loss(), "after failed writes");
 }
 
 #[test]
 fn a_full_disk_spoils_no_snapshot_and_keeps_no_scraps() {
-    let disk = MemoryDisk::new(0);
-    let mut node = node(&disk, MANY);
-    let before = node.snapshot().unwrap();
-    node.cut().unwrap();
-    let cut = node.cut().unwrap();
-    let used = disk.used();
-    disk.set_capacity(used + 200_000);
-    assert!(matches!(
-        node.sealer.stage(&disk, &cut),
-        Err(Error::Io { .. })
-    ));
-    assert_eq!(disk.used(), used);
-    assert_verifies(&disk, before);
-    disk.set_capacity(u64::MAX);
-    assert_verifies(&disk, node.snapshot().unwrap());
+    for format in Format::ALL {
+        let disk = MemoryDisk::new(0);
+        let mut node = node(format, &disk, MANY);
+        let before = node.snapshot().unwrap();
+        node.cut().unwrap();
+        let cut = node.cut().unwrap();
+        let used = disk.used();
+        disk.set_capacity(used + 200_000);
+        assert!(matches!(
+            node.sealer.stage(&disk, &cut),
+            Err(Error::Io { .. })
+        ));
+        assert_eq!(disk.used(), used);
+        assert_verifies(&disk, before);
+        disk.set_capacity(u64::MAX);
+        assert_verifies(&disk, node.snapshot().unwrap());
+    }
 }
 
 #[test]
 fn a_damaged_or_missing_file_is_never_built_on() {
-    for (victim, bit) in
-        (0..14).flat_map(|victim| [None, Some(13), Some(77)].map(|bit| (victim, bit)))
-    {
-        let disk = MemoryDisk::new(0);
-        let mut node = node(&disk, MANY);
-        node.snapshot().unwrap();
-        let newest = node.snapshot().unwrap().seqno;
-        let files = files_of(&disk, newest);
-        let name = files[victim % files.len()].name();
-        let bits = disk.length(&name).unwrap() * 8;
-        match bit {
-            None => disk.remove(&name).unwrap(),
-            Some(bit) => disk.flip_bit(&name, bit % bits).unwrap(),
+    for format in Format::ALL {
+        for (victim, bit) in
+            (0..14).flat_map(|victim| [None, Some(13), Some(77)].map(|bit| (victim, bit)))
+        {
+            let disk = MemoryDisk::new(0);
+            let mut node = node(format, &disk, MANY);
+            node.snapshot().unwrap();
+            let newest = node.snapshot().unwrap().seqno;
+            let files = files_of(&disk, newest);
+            let name = files[victim % files.len()].name();
+            let bits = disk.length(&name).unwrap() * 8;
+            match bit {
+                None => disk.remove(&name).unwrap(),
+                Some(bit) => disk.flip_bit(&name, bit % bits).unwrap(),
+            }
+            assert!(matches!(
+                digest_of(&[&disk], newest),
+                Err(Error::Damaged { .. })
+            ));
+            assert_verifies(&disk, node.snapshot().unwrap());
         }
-        assert!(matches!(
-            digest_of(&[&disk], newest),
-            Err(Error::Damaged { .. })
-        ));
-        assert_verifies(&disk, node.snapshot().unwrap());
     }
 }
 
 #[test]
 fn a_restarted_node_builds_on_its_snapshot_only_if_this_disk_has_it() {
-    let source = MemoryDisk::new(0);
-    let mut node = node(&source, MANY);
-    let first = node.snapshot().unwrap();
-    let (file, head) = (
-        read(&source, first.seqno),
-        node.sealer.open_part().head().clone(),
-    );
-    let proven = file
-        .receipt
-        .verify(&anchor(), None)
-        .unwrap()
-        .evidence()
-        .unwrap();
-    let state: State = snapshot::load(&[&source], &file.packing, &proven).unwrap();
-    let skipped = node.ledger.steps.len() - 1;
-    node.ledger.fill_segment(10);
-    for (disk, deltas) in [(source.backup(), 1), (MemoryDisk::new(1), 0)] {
-        let manifest = file.packing.manifest_in(&proven);
-        let mut sealer = Sealer::new(
-            state.clone(),
-            head.clone(),
-            manifest,
-            Some(file.packing.clone()),
+    for format in Format::ALL {
+        let source = MemoryDisk::new(0);
+        let mut node = node(format, &source, MANY);
+        let first = node.snapshot().unwrap();
+        let (file, head) = (
+            read(&source, first.seqno),
+            node.sealer.open_part().head().clone(),
         );
-        let mut steps = node.ledger.steps[skipped..].iter();
-        let cut = steps.find_map(|(entry, done)| sealer.feed(entry, done.as_ref()));
-        let staged = sealer.stage(&disk, &cut.unwrap()).unwrap();
-        let evidence = *staged.evidence();
-        let receipt = node.ledger.clone().record(evidence);
-        sealer.publish(&disk, staged, &receipt).unwrap();
-        assert_verifies(&disk, evidence);
-        assert_eq!(read(&disk, evidence.seqno).packing.deltas.len(), deltas);
+        let proven = file
+            .receipt
+            .verify(&anchor(), None)
+            .unwrap()
+            .evidence()
+            .unwrap();
+        let state: State = snapshot::load(&[&source], &file.packing, &proven).unwrap();
+        let skipped = node.ledger.steps.len() - 1;
+        node.ledger.fill_segment(10);
+        for (disk, deltas) in [(source.backup(), 1), (MemoryDisk::new(1), 0)] {
+            let manifest = file.packing.manifest_in(&proven);
+            let mut sealer = Sealer::new(
+                state.clone(),
+                head.clone(),
+                manifest,
+                Some(file.packing.clone()),
+            );
+            let mut steps = node.ledger.steps[skipped..].iter();
+            let cut = steps.find_map(|(entry, done)| sealer.feed(entry, done.as_ref()));
+            let staged = sealer.stage(&disk, &cut.unwrap()).unwrap();
+            let evidence = *staged.evidence();
+            let receipt = node.ledger.clone().record(evidence);
+            sealer.publish(&disk, staged, &receipt).unwrap();
+            assert_verifies(&disk, evidence);
+            assert_eq!(read(&disk, evidence.seqno).packing.deltas.len(), deltas);
+        }
     }
 }
 
 #[test]
 fn staged_pieces_outlive_a_collection() {
     let disk = MemoryDisk::new(0);
-    let mut node = node(&disk, 10);
+    let mut node = node(Format::NEWEST, &disk, 10);
     let stage = |node: &mut Node| {
         let cut = node.cut().unwrap();
         node.sealer.stage(&disk, &cut).unwrap()
@@ -265,7 +275,7 @@ fn staged_pieces_outlive_a_collection() {
 #[test]
 fn a_state_that_differs_from_the_recorded_evidence_is_never_published() {
     let disk = MemoryDisk::new(0);
-    let mut node = node(&disk, 10);
+    let mut node = node(Format::NEWEST, &disk, 10);
     let cut = node.cut().unwrap();
     let staged = node.sealer.stage(&disk, &cut).unwrap();
     let mut recorded = cut.evidence;
@@ -278,7 +288,7 @@ fn a_state_that_differs_from_the_recorded_evidence_is_never_published() {
 #[test]
 fn a_packing_of_another_state_is_refused() {
     let disk = MemoryDisk::new(0);
-    let mut node = node(&disk, MANY);
+    let mut node = node(Format::NEWEST, &disk, MANY);
     let [old, new] = [(); 2].map(|()| read(&disk, node.snapshot().unwrap().seqno));
     let mut stale = new.clone();
     stale.packing.deltas.clear();
@@ -293,24 +303,26 @@ fn a_packing_of_another_state_is_refused() {
 
 #[test]
 fn a_snapshot_that_is_called_off_begins_no_further_file_and_harms_no_later_one() {
-    let disk = MemoryDisk::new(0);
-    let mut node = node(&disk, MANY);
-    let cut = node.cut().unwrap();
-    let before = disk.writes();
-    let called_off = kedge_store::InterruptibleDisk {
-        disk: &disk,
-        is_interrupted: || disk.writes() > before + 2,
-    };
-    assert!(node.sealer.stage(&called_off, &cut).is_err());
-    assert_eq!(disk.list(PIECES).unwrap(), []);
-    cut.seal_in_place(&disk).unwrap();
-    assert_verifies(&disk, node.snapshot().unwrap());
+    for format in Format::ALL {
+        let disk = MemoryDisk::new(0);
+        let mut node = node(format, &disk, MANY);
+        let cut = node.cut().unwrap();
+        let before = disk.writes();
+        let called_off = kedge_store::InterruptibleDisk {
+            disk: &disk,
+            is_interrupted: || disk.writes() > before + 2,
+        };
+        assert!(node.sealer.stage(&called_off, &cut).is_err());
+        assert_eq!(disk.list(PIECES).unwrap(), []);
+        cut.seal_in_place(&disk).unwrap();
+        assert_verifies(&disk, node.snapshot().unwrap());
+    }
 }
 
 #[test]
 fn each_piece_comes_from_whichever_source_has_it_whole() {
     let one = MemoryDisk::new(0);
-    let mut node = node(&one, MANY);
+    let mut node = node(Format::NEWEST, &one, MANY);
     node.snapshot().unwrap();
     let evidence = node.snapshot().unwrap();
     let other = one.backup();

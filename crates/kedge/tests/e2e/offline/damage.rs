@@ -108,3 +108,38 @@ fn the_audit_refuses_any_damage_to_the_ledger() {
         });
     }
 }
+
+#[test]
+fn lost_segments_hide_only_their_own_transactions() {
+    let history = History::small();
+    let (segments, tail) = (history.segments(), history.tail());
+    let tree = kedge_ledger::Tree::committed(tail.head());
+    for (count, first) in
+        (1..=3).flat_map(|count| (0..segments.len() - count).map(move |at| (count, at)))
+    {
+        let lost = &segments[first..first + count];
+        let aside = |segment| history.file_of(segment).with_extension("aside");
+        lost.iter()
+            .for_each(|it| std::fs::rename(history.file_of(it), aside(it)).unwrap());
+        let gap = lost[0].first()..=lost[count - 1].last();
+        let reader = kedge_ledger::Reader::new(vec![std::sync::Arc::new(history.disk())]);
+        for seqno in segments.iter().flat_map(|it| [it.first(), it.last()]) {
+            match reader.leaf(&tree, seqno) {
+                Ok((leaf, mut nodes)) => {
+                    let (size, hash) = (tree.seqno().0, kedge_trust::merkle::leaf_hash(&leaf));
+                    let path = nodes.inclusion_proof(seqno.index(), size).unwrap();
+                    let root =
+                        kedge_trust::merkle::root_from_inclusion(&hash, seqno.index(), size, &path);
+                    assert_eq!(root, Some(tree.frontier().root()));
+                }
+                Err(error) => assert!(gap.contains(&seqno), "{seqno} without {gap:?}: {error}"),
+            }
+        }
+        let walked = reader
+            .walk(&tree, kedge_trust::Seqno(0))
+            .filter(Result::is_ok);
+        assert_eq!(walked.count(), segments.len() - count, "without {gap:?}");
+        lost.iter()
+            .for_each(|it| std::fs::rename(aside(it), history.file_of(it)).unwrap());
+    }
+}

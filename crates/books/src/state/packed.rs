@@ -1,0 +1,175 @@
+//! A full chunk's terms as format 3 stores them in a segment: by columns, in the bits that they need.
+//!
+//! Ids tend to share a shape, as IBANs do. So the bytes at one position of every id make a column
+//! with a small alphabet. Every replica must seal the same bytes in every release, which no general
+//! compressor promises. The state's digest is still that of the plain piece.
+
+use std::collections::HashMap;
+
+use super::CHUNK;
+use super::terms::{PLACE, Rows, TermsColumn, take_product};
+use crate::wire::{Malformed, Put, Reader};
+
+const UNREADABLE: Malformed = Malformed("packed terms are unreadable");
+
+pub(super) fn pack(column: &TermsColumn) -> Vec<u8> {
+    let rows = Vec::from_iter((0..CHUNK).map(|slot| column.rows.row(slot)));
+    let (mut products, mut known) = (Vec::new(), HashMap::new());
+    let mut number_of = |(_, place): &(_, usize)| {
+        let (product, next) = (column.rows.product(*place), known.len() as u16);
+        *known.entry(product).or_insert_with(|| {
+            products.extend_from_slice(product);
+            next
+        })
+    };
+    let numbers = Vec::from_iter(rows.iter().map(|row| number_of(row).to_le_bytes()));
+    let mut out = Vec::new();
+    out.put_long(&products);
+    put_column(&mut out, numbers.iter().map(|number| number[0]));
+    put_column(&mut out, numbers.iter().map(|number| number[1]));
+    put_column(&mut out, rows.iter().map(|(id, _)| id.len() as u8));
+    let longest = rows.iter().map(|(id, _)| id.len()).max();
+    for position in 0..longest.unwrap_or(0) {
+        let bytes = rows.iter().filter_map(|(id, _)| id.get(position));
+        put_column(&mut out, bytes.copied());
+    }
+    out
+}
+
+pub(super) fn unpack(packed: &[u8]) -> Result<TermsColumn, Malformed> {
+    let (mut reader, mut rows) = (Reader::new(packed), Rows::default());
+    let (mut products, mut places) = (Reader::new(reader.long()?), Vec::new());
+    while !products.is_empty() && places.len() < CHUNK {
+        places.push(rows.add_product(take_product(&mut products)?));
+    }
+    products.finish()?;
+    let mut column = |count| take_column(&mut reader, count);
+    let (low, high, lengths) = (column(CHUNK)?, column(CHUNK)?, column(CHUNK)?);
+
+    let mut starts = vec![0u32];
+    starts.extend(lengths.iter().scan(0, |end, length| {
+        *end += u32::from(*length) + PLACE as u32;
+        Some(*end)
+    }));
+    // Ids differ, so a chunk of them takes a byte or more for each. A few bytes cannot ask for megabytes.
+    if packed.len() < CHUNK {
+        return Err(UNREADABLE);
+    }
+    rows.bytes = vec![0; starts[CHUNK] as usize];
+    for ((low, high), end) in low.iter().zip(&high).zip(&starts[1..]) {
+        let place = places.get(usize::from(u16::from_le_bytes([*low, *high])));
+        rows.bytes[*end as usize - PLACE..][..PLACE].copy_from_slice(place.ok_or(UNREADABLE)?);
+    }
+    let (shortest, longest) = (lengths.iter().min(), lengths.iter().max());
+    let (shortest, longest) = (*shortest.ok_or(UNREADABLE)?, *longest.ok_or(UNREADABLE)?);
+    // The rows whose ids reach the position.
+    let mut reaching = Vec::from_iter(starts.iter().copied().zip(lengths));
+    for position in 0..longest {
+        if position >= shortest {
+            reaching.retain(|(_, length)| *length > position);
+        }
+        let (bytes, at) = (column(reaching.len())?, &mut rows.bytes[position.into()..]);
+        for ((start, _), byte) in reaching.iter().zip(bytes) {
+            at[*start as usize] = byte;
+        }
+    }
+    reader.finish()?;
+    (rows.len, rows.width) = (CHUNK, usize::from(longest) + PLACE);
+    if shortest != longest {
+        rows.starts = starts;
+    }
+    Ok(TermsColumn::from_rows(rows))
+}
+
+fn bits_for(letters: usize) -> usize {
+    letters.next_power_of_two().ilog2() as usize
+}
+
+/// Appends the alphabet of `bytes`, and then each one's place in it, eight to a group.
+fn put_column(out: &mut Vec<u8>, bytes: impl Iterator<Item = u8>) {
+    let (bytes, mut is_used) = (Vec::from_iter(bytes), [false; 256]);
+    (bytes.iter()).for_each(|byte| is_used[usize::from(*byte)] = true);
+    let alphabet = Vec::from_iter((0..=u8::MAX).filter(|byte| is_used[usize::from(*byte)]));
+    let (mut places, bits) = ([0; 256], bits_for(alphabet.len()));
+    (0..)
+        .zip(&alphabet)
+        .for_each(|(place, byte)| places[usize::from(*byte)] = place);
+    out.put_medium(&alphabet);
+    for group in bytes.chunks(8) {
+        let letters = group.iter().rev().map(|byte| places[usize::from(*byte)]);
+        let word = letters.fold(0u64, |word, letter| word << bits | letter);
+        out.extend_from_slice(&word.to_le_bytes()[..bits]);
+    }
+}
+
+fn take_column(reader: &mut Reader<'_>, count: usize) -> Result<Vec<u8>, Malformed> {
+    let (letters, mut alphabet) = (reader.medium()?, [0; 256]);
+    (alphabet.get_mut(..letters.len()).ok_or(UNREADABLE)?).copy_from_slice(letters);
+    let (bits, groups) = (bits_for(letters.len()), count.div_ceil(8));
+    // With room after the last group, each is read as one whole word.
+    let words = [reader.take(groups * bits)?, &[0; 8]].concat();
+    let (mut bytes, mask) = (vec![0; groups * 8], (1u64 << bits) - 1);
+    for (number, group) in bytes.as_chunks_mut::<8>().0.iter_mut().enumerate() {
+        let word = u64::from_le_bytes(*words[number * bits..].first_chunk().ok_or(UNREADABLE)?);
+        *group =
+            std::array::from_fn(|at| alphabet[usize::from((word >> (at * bits) & mask) as u8)]);
+    }
+    bytes.truncate(count);
+    Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::directory::BankNumber;
+    use crate::state::terms::Terms;
+
+    /// A chunk whose ids have these lengths and letters, with so many credit limits.
+    fn chunk(rng: &mut StdRng, lengths: &[usize], letters: u8, limits: u64) -> TermsColumn {
+        let mut piece = Vec::new();
+        for _ in 0..CHUNK {
+            let length = *lengths.choose(rng).unwrap();
+            let id = Vec::from_iter((0..length).map(|_| rng.random_range(0..=letters)));
+            let terms = Terms {
+                id: &id,
+                currency: b"EUR",
+                bank: BankNumber(rng.random_range(0..14)),
+                credit_limit: rng.random_range(0..limits),
+            };
+            terms.put(&mut piece);
+        }
+        let column = TermsColumn::from_piece(&piece, crate::wire::blake3(&piece)).unwrap();
+        assert_eq!(column.since(0), piece);
+        column
+    }
+
+    #[test]
+    fn terms_of_any_shape_come_back_as_they_were() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        for lengths in [&[22][..], &[8], &[1, 2, 9, 64], &[0, 255]] {
+            for (letters, limits) in [(0, 99), (1, 9), (9, 30), (35, 1 << 40), (255, 1)] {
+                let column = chunk(rng, lengths, letters, limits);
+                let back = unpack(&pack(&column)).unwrap();
+                assert!(
+                    back.since(0) == column.since(0),
+                    "{lengths:?}, {letters}, {limits}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn numeric_ids_take_half_a_byte_a_digit_and_damage_never_panics() {
+        let rng = &mut StdRng::seed_from_u64(2);
+        let packed = pack(&chunk(rng, &[20], 9, 2));
+        assert!(packed.len() < 11 * CHUNK, "{}", packed.len());
+        for _ in 0..300 {
+            let mut damaged = packed.clone();
+            damaged[rng.random_range(0..12_000)] = rng.random();
+            damaged.truncate(rng.random_range(0..2 * packed.len()));
+            _ = unpack(&damaged).map(|mut column| column.summary());
+        }
+    }
+}
