@@ -179,4 +179,28 @@ mod tests {
         }
         assert!(!elsewhere.displaced.is_cancelled() && !beside.displaced.is_cancelled());
     }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_callers_are_bounded_shut_nobody_out_and_leave_nothing_behind() {
+        let (strangers, address) = (Arc::new(Strangers::default()), Ipv4Addr::LOCALHOST.into());
+        let mut silent = Vec::new();
+        for _ in 0..5 {
+            let place = strangers.join(3, address).await;
+            silent.push(tokio::spawn(
+                async move { place.hold(pending::<()>()).await },
+            ));
+        }
+        // Only the first of these needs room made, since each leaves as it finishes.
+        for _ in 0..5 {
+            strangers.join(3, address).await.said_hello();
+        }
+        let ended = silent.iter().map(|silent| silent.is_finished());
+        assert_eq!(Vec::from_iter(ended), [true, true, true, false, false]);
+        for caller in silent {
+            caller.abort();
+            let _ = caller.await;
+        }
+        let line = strangers.line.lock();
+        assert_eq!((line.places, line.leaving, line.groups.len()), (0, 0, 0));
+    }
 }

@@ -13,7 +13,6 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use kedge_trust::{Anchor, Checkpoint, Fingerprint, certificate_fingerprint};
 use kedge_wire::{CHECKPOINT_HEADER, Gathered, Problem, ProblemBody, checkpoint_from_header};
 use rustls::pki_types::{CertificateDer, ServerName};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
@@ -68,7 +67,7 @@ impl Connection {
     ) -> Result<Self, Box<dyn Error + Send + Sync>> {
         let name = address.host().trim_matches(['[', ']']);
         let host = ServerName::try_from(name.to_owned())?;
-        let socket = TcpStream::connect((name, address.port_u16().unwrap_or(443)));
+        let socket = kedge_wire::tcp::connect(name, address.port_u16().unwrap_or(443));
         let socket = timeout(CONNECT_TIMEOUT, socket).await??;
         socket.set_nodelay(true)?;
         let stream = tls.connect(host.clone(), Gathered::new(socket)).await?;

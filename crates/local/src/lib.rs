@@ -27,7 +27,7 @@ pub use end::{EntrySource, Goal};
 pub use ledger::{LocalLedger, Summary};
 pub use open::{Applied, Loaded, OpenLedger};
 pub use own_segment::OwnSegment;
-pub use sealer_task::{Inclusion, SealProgress};
+pub use sealer_task::SealProgress;
 pub use supply::Supply;
 pub use window::Window;
 pub use writer::{Write, Writer};

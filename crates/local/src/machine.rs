@@ -132,10 +132,6 @@ impl Machine {
         let (block, replies) = self
             .executor
             .execute_stamped(requests, signer, id.term, stamp);
-        // Responders beyond the requests wait only for the entry itself.
-        let replies = replies
-            .into_iter()
-            .chain(std::iter::repeat_with(|| Reply::Recorded));
         let entry = Entry {
             id,
             payload: Payload::Block(block),

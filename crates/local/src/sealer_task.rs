@@ -8,14 +8,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use kedge_books::{Committed, State};
 use kedge_history::Vetted;
-use kedge_protocol::{Checkpoint, Refusal};
+use kedge_protocol::{Checkpoint, Inclusion, Refusal};
 use kedge_store::snapshot::Staged;
 use kedge_store::{
     Cut, Disk, Entry, HighWaterMark, Index, InterruptibleDisk, OpenPart, Payload, Sealer,
     SegmentFile, retire_logs,
 };
 use kedge_tasks::pool::Pool;
-use kedge_trust::{Chain, Evidence, Fingerprint, Hash, Receipt, Seqno, leaf};
+use kedge_trust::{Chain, Evidence, Fingerprint, Receipt, Seqno, leaf};
 use parking_lot::RwLock;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
@@ -49,14 +49,6 @@ pub struct SealProgress {
     pub vetted: Vetted,
     /// The furthest that any reader has waited for.
     wanted: watch::Sender<Seqno>,
-}
-
-/// A leaf's place in the committed tree: a receipt, but for its signature.
-#[derive(Clone)]
-pub struct Inclusion {
-    pub tree: Checkpoint,
-    pub leaf: Bytes,
-    pub path: Vec<Hash>,
 }
 
 impl SealProgress {
@@ -269,7 +261,7 @@ impl SealerTask {
             }
             for leaf in committed.iter().flat_map(Committed::evidence) {
                 let segment = cut.as_ref().map_or(self.sealer.open_part(), Cut::segment);
-                self.compare(Inclusion::of(leaf, segment))?;
+                self.compare(inclusion(leaf, segment))?;
             }
             if let Some(cut) = cut {
                 self.seal(entry, &cut)?;
@@ -310,7 +302,8 @@ impl SealerTask {
             length: disk.length(&cut.name().to_string())?,
         };
         let segment = OwnSegment::new(file, cut.segment().entries_from(Index(0)));
-        (self.seal_progress.borrow().vetted).add_own(cut.name(), cut.segment().stripes());
+        let vetted = self.seal_progress.borrow().vetted.clone();
+        vetted.add_own(cut.name(), cut.segment().stripes());
         self.report();
         // Last, since the window must hold all that follows the open part's head.
         (self.around.window.write()).seal(closing.id, seqno, segment);
@@ -378,17 +371,15 @@ impl SealerTask {
     }
 }
 
-impl Inclusion {
-    /// Of a `leaf` that `segment` holds, under the tree at that segment's end.
-    fn of(leaf: Bytes, segment: &OpenPart) -> Self {
-        let seqno = leaf::seqno(&leaf).expect("an executed leaf has a seqno");
-        let (mut nodes, tree) = (segment.nodes_for(seqno), segment.frontier());
-        let path = nodes.inclusion_proof(seqno.index(), tree.size());
-        Self {
-            tree: Checkpoint::of(&tree),
-            path: path.expect("the segment holds the leaf"),
-            leaf,
-        }
+/// Of a `leaf` that `segment` holds, under the tree at that segment's end.
+fn inclusion(leaf: Bytes, segment: &OpenPart) -> Inclusion {
+    let seqno = leaf::seqno(&leaf).expect("an executed leaf has a seqno");
+    let (mut nodes, tree) = (segment.nodes_for(seqno), segment.frontier());
+    let path = nodes.inclusion_proof(seqno.index(), tree.size());
+    Inclusion {
+        tree: Checkpoint::of(&tree),
+        path: path.expect("the segment holds the leaf"),
+        leaf,
     }
 }
 

@@ -22,6 +22,8 @@ pub struct Window {
     bytes: usize,
     /// Every membership since `base`, oldest first.
     memberships: Vec<(EntryId, Membership)>,
+    /// The first entry of each term since `base`.
+    terms: Vec<EntryId>,
     /// The segments sealed since `base`, each with its last entry.
     sealed: Vec<(Index, OwnSegment)>,
     /// Where the newest sealed segment ends.
@@ -40,6 +42,7 @@ impl Window {
             entries: VecDeque::new(),
             bytes: 0,
             memberships: head.membership.iter().cloned().collect(),
+            terms: Vec::new(),
             sealed: Vec::new(),
             sealed_end: head.previous.map(|previous| (previous, start)),
             start,
@@ -138,6 +141,12 @@ impl Window {
         self.entries.get(usize::try_from(offset).ok()?)
     }
 
+    /// The id of an entry after `base`, even if it has left memory.
+    pub fn id_at(&self, index: Index) -> Option<EntryId> {
+        let term = self.terms.iter().rfind(|first| first.index <= index)?.term;
+        Some(EntryId { term, index })
+    }
+
     /// The entries of `range` that are in memory, from its start.
     pub fn range(&self, range: Range<u64>) -> impl Iterator<Item = &Entry> {
         range.map_while(|index| self.get(Index(index)))
@@ -154,6 +163,13 @@ impl Window {
     pub fn push(&mut self, entry: Entry) {
         if let Payload::Members(members) = &entry.payload {
             self.memberships.push((entry.id, members.clone()));
+        }
+        if self
+            .terms
+            .last()
+            .is_none_or(|last| last.term != entry.id.term)
+        {
+            self.terms.push(entry.id);
         }
         self.bytes += entry.encoded_len();
         self.entries.push_back(entry);
@@ -176,6 +192,7 @@ impl Window {
         {
             self.bytes -= entry.encoded_len();
         }
+        self.terms.retain(|first| Some(first.index) <= last);
         self.memberships.retain(|(id, _)| Some(id.index) <= last);
     }
 

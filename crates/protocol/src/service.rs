@@ -31,6 +31,10 @@ requests! {
         Dismiss(Dismiss) -> (),
         SignPolicy(SignPolicy) -> Signature,
         SignOpened(SignOpened) -> Signature,
+        Certify(Certify) -> Vec<u8>,
+        SignEvidence(Inclusion) -> Vec<u8>,
+        Ping(Ping) -> (),
+        CommitTime(CommitTime) -> std::time::Duration,
     }
 }
 
@@ -126,3 +130,36 @@ pub struct SignOpened(pub kedge_trust::Opened);
 /// Asks what the replica itself computed for the cut at this seqno.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct OwnEvidence(pub Seqno);
+
+/// A spare asks for an HTTPS certificate for its own key, which has this SubjectPublicKeyInfo.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Certify(pub Vec<u8>);
+
+/// A leaf's place in the committed tree: a receipt, but for its signature. A spare asks for that.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Inclusion {
+    pub tree: Checkpoint,
+    pub leaf: bytes::Bytes,
+    pub path: Vec<kedge_trust::Hash>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ping;
+
+/// Asks how long a majority and enough sites take to answer the replica.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CommitTime;
+
+impl ServiceCall {
+    /// Whether a spare may make this call. It can neither lead, vote nor speak for a bank.
+    pub fn suits_a_spare(&self) -> bool {
+        matches!(
+            self,
+            Self::Vouch(_)
+                | Self::Compare(_)
+                | Self::Confirm(_)
+                | Self::Certify(_)
+                | Self::SignEvidence(_)
+        )
+    }
+}

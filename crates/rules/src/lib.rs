@@ -15,4 +15,5 @@ pub mod planned_stop;
 pub mod quorum;
 pub mod rights;
 pub mod roll_call;
+pub mod sites;
 pub mod succession;

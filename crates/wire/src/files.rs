@@ -41,6 +41,14 @@ pub fn create(path: &Path, contents: &[u8], readers: Readers) -> io::Result<()> 
     })
 }
 
+/// Overwrites a secret where it lies. Removing or replacing its file would leave it on the device.
+pub fn overwrite(path: &Path) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    let length = file.metadata()?.len();
+    io::copy(&mut io::repeat(0).take(length), &mut file)?;
+    file.sync_all()
+}
+
 /// Fails unless a small file could be written beside `path`. Leaves nothing behind.
 pub fn check_writable(path: &Path) -> io::Result<()> {
     let mut folder = std::path::absolute(path)?;

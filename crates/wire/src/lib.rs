@@ -11,6 +11,7 @@ mod payments;
 mod replies;
 mod requests;
 mod status;
+pub mod tcp;
 
 pub use checkpoint::*;
 pub use gathered::Gathered;

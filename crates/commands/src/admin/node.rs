@@ -4,6 +4,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -22,8 +23,9 @@ use kedge_tasks::cores;
 use kedge_trust::Code;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde_json::json;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
 use tracing::info;
 
 use super::folder;
@@ -85,10 +87,11 @@ impl Arguments {
         let key = NodeKey::load(&config.certificate, &config.key)?;
         // Held until the process ends, since threads may still be writing after `serve` returns.
         std::mem::forget(patiently(|| lock_data(&config.data)).await?);
-        let listener = patiently(|| listen(config)).await?;
+        let address = listening_address(config).await;
+        let listener = patiently(|| listen(address)).await?;
         let node = Node::start(self, config, &key)?;
         let presence = self.detach.as_deref().map(Presence::announce).transpose()?;
-        info!("{} is listening on {}", config.name, config.listen);
+        info!("{} is listening on {address}", config.name);
 
         let failure = tokio::select! {
             _ = api::serve(listener, key, node.service()) => None,
@@ -281,14 +284,29 @@ fn lock_data(data: &Path) -> Result<File, Refusal> {
     }
 }
 
-fn listen(config: &NodeConfig) -> Result<TcpListener, Refusal> {
-    let address = config.listen;
+/// Every interface includes those of IPv6, if the node's name has such an address and they exist.
+async fn listening_address(config: &NodeConfig) -> SocketAddr {
+    let has_ipv6 = async {
+        let mut found = lookup_host(host_and_port(&config.url).ok()?).await.ok()?;
+        Some(found.any(|address| address.is_ipv6()) && TcpSocket::new_v6().is_ok())
+    };
+    let is_everywhere = config.listen.ip() == Ipv4Addr::UNSPECIFIED;
+    match is_everywhere && timeout(HANDOVER, has_ipv6).await == Ok(Some(true)) {
+        true => (Ipv6Addr::UNSPECIFIED, config.listen.port()).into(),
+        false => config.listen,
+    }
+}
+
+fn listen(address: SocketAddr) -> Result<TcpListener, Refusal> {
     let bind = || {
         let socket = if address.is_ipv4() {
             TcpSocket::new_v4()
         } else {
             TcpSocket::new_v6()
         }?;
+        if address.is_ipv6() {
+            rustix::net::sockopt::set_ipv6_v6only(&socket, false)?;
+        }
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         socket.listen(BACKLOG)

@@ -22,6 +22,7 @@ pub fn erase_keys(key: &Path) -> anyhow::Result<()> {
     let erase = || {
         let folder = key.parent().context("the key's path has no folder")?;
         KeyFolder(folder.into()).keep_only(&NO_IDENTITY)?;
+        kedge_wire::files::overwrite(key)?;
         folder::replace(&fs::canonicalize(key)?, ERASED)
     };
     erase().with_context(|| format!("this replica was removed; erase {} by hand", key.display()))

@@ -81,6 +81,23 @@ impl Connection {
         Ok(OperatorConfig::load(&Folder::new(dir)?.config())?)
     }
 
+    /// Moves those nodes to the spares of the operator's file, or to its replicas.
+    pub fn refile(&self, names: &[String], as_spares: bool) -> anyhow::Result<()> {
+        let (before, Some(dir)) = (self.prepared()?, &self.dir) else {
+            return Ok(());
+        };
+        let mut after = before.clone();
+        let (from, to) = match as_spares {
+            true => (&mut after.replicas, &mut after.spares),
+            false => (&mut after.spares, &mut after.replicas),
+        };
+        to.extend(from.extract_if(.., |node| names.contains(&node.name)));
+        match after == before {
+            true => Ok(()),
+            false => crate::admin::init::write_operator_config(&Folder::new(dir)?.config(), after),
+        }
+    }
+
     /// Checks that a node could connect with its certificate, if its folder is still here.
     pub fn check_prepared(&self, node: &Member) -> anyhow::Result<()> {
         let folder = self.dir.as_deref().map(Folder::new).transpose()?;

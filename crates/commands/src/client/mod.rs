@@ -7,8 +7,10 @@ mod follow;
 mod keys;
 mod nodes;
 mod pay;
+mod placement;
 mod recoveries;
 mod rows;
+mod site_losses;
 mod statement;
 mod status;
 pub mod table;
@@ -56,6 +58,11 @@ pub enum Command {
     /// Add, remove and replace replicas (operator)
     #[command(subcommand)]
     Replica(nodes::Replica),
+    /// List prepared machines as spares, or take them off (operator)
+    #[command(subcommand)]
+    Spare(placement::Spare),
+    /// Show or change the sites, and which recoveries banks follow (operator)
+    Policy(placement::Policy),
     /// Admit and revoke mirrors (operator)
     #[command(subcommand)]
     Mirror(nodes::Mirror),
@@ -84,6 +91,8 @@ impl Command {
                 Self::Bank(command) => command.run(out).await,
                 Self::Key(command) => command.run(out).await,
                 Self::Replica(command) => command.run(out).await,
+                Self::Spare(command) => command.run(out).await,
+                Self::Policy(command) => command.run(out).await,
                 Self::Mirror(command) => command.run(out).await,
                 Self::Openapi => {
                     let description = kedge_api::openapi();

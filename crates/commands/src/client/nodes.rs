@@ -79,22 +79,27 @@ impl Replica {
         let connection = &changer.connection;
         anyhow::ensure!(old != new, "a replica cannot replace itself");
         let client = connection.client()?;
-        let listed = client.directory().await?.replicas;
+        let listing = client.directory().await?;
+        let listed = listing.replicas;
         if let Some(old) = &old
             && find(&listed, old).is_err()
         {
             // Removed already, unless the name is mistyped.
             find(&connection.prepared()?.replicas, old)?;
         }
-        let mut adding = None;
+        let mut adding = Vec::new();
         if let Some(name) = &new {
-            let member = find(
-                &Vec::from_iter(connection.prepared()?.may_vote().cloned()),
-                name,
-            )?;
+            let prepared = connection.prepared()?;
+            let member = find(prepared.may_vote(), name)?;
             if !listed.contains(&member) {
                 connection.check_prepared(&member)?;
-                adding = Some(Change::AddReplica(member));
+                adding.push(Change::AddReplica(member));
+                // A listed spare keeps the site that it has.
+                adding.extend(
+                    prepared
+                        .site_change(name)
+                        .filter(|_| !listing.sites.contains_key(name)),
+                );
             }
         }
         let removing = old.clone().filter(|name| find(&listed, name).is_ok());
@@ -114,6 +119,7 @@ impl Replica {
                 "Waiting for {name} to catch up; it must be running."
             ));
             voters = wait_for_voters(&client, |voters| voters.contains(name)).await?;
+            connection.refile(std::slice::from_ref(name), false)?;
         }
         if let Some(name) = &old {
             if let Some(removal) = removing {
@@ -165,13 +171,16 @@ impl Mirror {
                         chosen
                     }
                 };
-                let changes: Vec<_> = mirrors.into_iter().map(Change::AddMirror).collect();
+                let (count, prepared) = (mirrors.len(), connection.prepared().ok());
+                let admit = |mirror: Member| {
+                    let site = prepared
+                        .as_ref()
+                        .and_then(|all| all.site_change(&mirror.name));
+                    [Change::AddMirror(mirror)].into_iter().chain(site)
+                };
+                let changes = Vec::from_iter(mirrors.into_iter().flat_map(admit));
                 changer
-                    .apply(
-                        &changes,
-                        &format!("Mirrors admitted: {}.", changes.len()),
-                        out,
-                    )
+                    .apply(&changes, &format!("Mirrors admitted: {count}."), out)
                     .await
             }
             Self::Revoke {
@@ -204,9 +213,12 @@ fn choose(nodes: Vec<Member>, names: &[String], all: bool) -> anyhow::Result<Vec
     names.iter().map(|name| Ok(find(&nodes, name)?)).collect()
 }
 
-fn find(nodes: &[Member], name: &str) -> Result<Member, Refusal> {
+pub fn find<'a>(
+    nodes: impl IntoIterator<Item = &'a Member>,
+    name: &str,
+) -> Result<Member, Refusal> {
     nodes
-        .iter()
+        .into_iter()
         .find(|node| node.name == name)
         .cloned()
         .ok_or_else(|| {

@@ -36,8 +36,9 @@ struct Report<'a> {
 #[derive(Serialize)]
 struct Node {
     url: String,
+    /// A replica that is silent is taken for a follower.
     #[serde(skip)]
-    is_mirror: bool,
+    role: Role,
     #[serde(flatten)]
     answer: Answer,
 }
@@ -56,6 +57,7 @@ enum Answer {
 #[derive(Default)]
 struct Members {
     replicas: Vec<Member>,
+    spares: Vec<Member>,
     mirrors: Vec<Member>,
 }
 
@@ -65,15 +67,18 @@ impl Status {
         let client = Client::new(settings.clone())?;
         let prepared = self.connection.prepared().map(|prepared| Members {
             replicas: prepared.replicas,
+            spares: prepared.spares,
             mirrors: prepared.mirrors,
         });
         let mut members = prepared.unwrap_or_default();
         let mut nodes = ask(&client, &settings.urls, &members).await;
-        let mut recoveries = None;
+        let (mut recoveries, mut directory) = (None, None);
         if let Some(working) = working(&nodes, &settings)? {
             let (listing, listed) = tokio::join!(working.directory(), working.recoveries());
             if let Ok(listing) = listing {
+                directory = Some(listing.clone());
                 (members.replicas, members.mirrors) = (listing.replicas, listing.mirrors);
+                members.spares = listing.spares;
             }
             recoveries = listed.ok();
         }
@@ -83,9 +88,10 @@ impl Status {
         let verdict = Verdict::of(
             &Vec::from_iter(nodes.iter().map(Node::witness)),
             recoveries.as_deref(),
+            directory.as_ref(),
         );
         let header = [
-            "node", "url", "role", "state", "epoch", "commit", "history", "notes",
+            "node", "url", "site", "role", "state", "epoch", "commit", "history", "notes",
         ];
         let table = layout(header, nodes.iter().map(Node::row));
         let text = format!("{}\n\n{table}", printable(&verdict.words));
@@ -107,23 +113,19 @@ impl Status {
 
 async fn ask(client: &Client, urls: &[String], members: &Members) -> Vec<Node> {
     let ask = async |url: &String| {
-        let at_url = |member: &&Member| member.url == *url;
-        let mirror = members.mirrors.iter().find(at_url);
-        let member = mirror.or(members.replicas.iter().find(at_url));
-        let (is_mirror, answer) = match client.status(url).await {
-            Ok(status) => (
-                status.role == Role::Mirror,
-                Answer::Status(Box::new(status)),
-            ),
+        let member = members.all().find(|(_, member)| member.url == *url);
+        let listed_as = member.map_or(Role::Follower, |(role, _)| role);
+        let (role, answer) = match client.status(url).await {
+            Ok(status) => (status.role, Answer::Status(Box::new(status))),
             Err(error) => {
-                let name = member.map(|member| member.name.clone());
+                let name = member.map(|(_, member)| member.name.clone());
                 let error = Refusal::new(error.code(), why_silent(&error));
-                (mirror.is_some(), Answer::Failed { name, error })
+                (listed_as, Answer::Failed { name, error })
             }
         };
         Node {
             url: url.clone(),
-            is_mirror,
+            role,
             answer,
         }
     };
@@ -133,7 +135,10 @@ async fn ask(client: &Client, urls: &[String], members: &Members) -> Vec<Node> {
 
 /// A client of one node that has confirmed a commit.
 fn working(nodes: &[Node], settings: &Settings) -> Result<Option<Client>, kedge_client::Error> {
-    let works = |node: &&Node| node.status().is_some_and(|status| status.can_commit);
+    let works = |node: &&Node| {
+        node.status()
+            .is_some_and(|status| status.can_commit && status.role != Role::Spare)
+    };
     let client = nodes.iter().find(works).map(|node| {
         Client::new(Settings {
             urls: vec![node.url.clone()],
@@ -145,13 +150,22 @@ fn working(nodes: &[Node], settings: &Settings) -> Result<Option<Client>, kedge_
 }
 
 impl Members {
+    fn all(&self) -> impl Iterator<Item = (Role, &Member)> {
+        let lists = [
+            (Role::Follower, &self.replicas),
+            (Role::Spare, &self.spares),
+            (Role::Mirror, &self.mirrors),
+        ];
+        (lists.into_iter()).flat_map(|(role, list)| list.iter().map(move |member| (role, member)))
+    }
+
     /// The URLs of those that have not been asked yet.
     fn apart_from(&self, asked: &[Node]) -> Vec<String> {
         let known = asked
             .iter()
             .flat_map(|node| [&node.url, node.witness().name]);
         let known = HashSet::<&str>::from_iter(known);
-        let members = self.replicas.iter().chain(&self.mirrors);
+        let members = self.all().map(|(_, member)| member);
         let others =
             members.filter(|node| !known.contains(&*node.url) && !known.contains(&*node.name));
         others.map(|node| node.url.clone()).collect()
@@ -172,17 +186,18 @@ impl Node {
                 Answer::Status(status) => &status.name,
                 Answer::Failed { name, .. } => name.as_ref().unwrap_or(&self.url),
             },
-            is_mirror: self.is_mirror,
+            role: self.role,
             status: self.status(),
         }
     }
 
-    fn row(&self) -> [String; 8] {
+    fn row(&self) -> [String; 9] {
         let url = self.url.as_str();
         match &self.answer {
             Answer::Failed { name, error } => [
                 name.as_deref().unwrap_or("?"),
                 url,
+                "",
                 "",
                 "silent",
                 "",
@@ -194,6 +209,11 @@ impl Node {
             Answer::Status(status) => [
                 status.name.clone(),
                 url.into(),
+                status
+                    .site
+                    .clone()
+                    .filter(|site| *site != status.name)
+                    .unwrap_or_default(),
                 word(status.role),
                 word(status.state),
                 word(status.epoch),
@@ -278,7 +298,11 @@ impl Directory {
                 rows.push(["bank", name, "(no key)", ""].map(String::from));
             }
         }
-        for (role, nodes) in [("replica", &listing.replicas), ("mirror", &listing.mirrors)] {
+        for (role, nodes) in [
+            ("replica", &listing.replicas),
+            ("spare", &listing.spares),
+            ("mirror", &listing.mirrors),
+        ] {
             rows.extend(
                 nodes
                     .iter()

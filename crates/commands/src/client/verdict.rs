@@ -1,13 +1,15 @@
 //! What `kedge status` concludes about the whole service, from what its nodes confirmed just now.
 
-use kedge_client::wire::{Recovery, Role, Status};
+use kedge_client::wire::{Listing, Recovery, Role, Status};
 use kedge_trust::Completeness;
 use serde::Serialize;
+
+use super::site_losses::{self, SiteLoss};
 
 /// A node that was asked.
 pub struct Witness<'a> {
     pub name: &'a str,
-    pub is_mirror: bool,
+    pub role: Role,
     pub status: Option<&'a Status>,
 }
 
@@ -18,11 +20,26 @@ pub struct Verdict {
     pub can_commit: bool,
     /// How many more voters may fail. `None` unless all of them were asked.
     pub failures_survived: Option<usize>,
+    /// What the loss of each named site, and of each pair, would do now.
+    pub site_losses: Vec<SiteLoss>,
 }
 
 impl Verdict {
-    pub fn of(nodes: &[Witness], recoveries: Option<&[Recovery]>) -> Self {
-        let (mirrors, replicas): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| node.is_mirror);
+    pub fn of(
+        nodes: &[Witness],
+        recoveries: Option<&[Recovery]>,
+        listing: Option<&Listing>,
+    ) -> Self {
+        let with =
+            |roles: &[Role]| Vec::from_iter(nodes.iter().filter(|node| roles.contains(&node.role)));
+        let replicas = with(&[Role::Leader, Role::Follower]);
+        let works = |name: &str| {
+            nodes
+                .iter()
+                .any(|node| node.name == name && node.confirming().is_some())
+        };
+        let foresee = |listing| site_losses::foresee(listing, voters(&replicas), works);
+        let site_losses = listing.map(foresee).unwrap_or_default();
         let can_commit = nodes.iter().any(|node| node.confirming().is_some());
         let (words, failures_survived) = match can_commit {
             true => margin(&replicas),
@@ -30,7 +47,9 @@ impl Verdict {
         };
         let sentences = [
             Some(words),
-            of_mirrors(&mirrors),
+            site_losses::in_words(&site_losses),
+            of_others(&with(&[Role::Spare]), "spares are warm"),
+            of_others(&with(&[Role::Mirror]), "mirrors are current"),
             of_faults(nodes),
             of_departures(nodes),
         ];
@@ -41,6 +60,7 @@ impl Verdict {
             words: Vec::from_iter(sentences.flatten()).join(" "),
             can_commit,
             failures_survived,
+            site_losses,
         }
     }
 }
@@ -51,11 +71,16 @@ impl Witness<'_> {
     }
 }
 
+fn voters<'a>(replicas: &[&'a Witness]) -> &'a [String] {
+    let confirming = replicas.iter().filter_map(|node| node.confirming());
+    let newest =
+        confirming.max_by_key(|status| (status.epoch, status.term, status.role == Role::Leader));
+    newest.map_or(&[][..], |status| &status.voters)
+}
+
 fn margin(replicas: &[&Witness]) -> (String, Option<usize>) {
     let confirming = || replicas.iter().filter_map(|node| node.confirming());
-    let newest =
-        confirming().max_by_key(|status| (status.epoch, status.term, status.role == Role::Leader));
-    let voters = newest.map_or(&[][..], |status| &status.voters);
+    let voters = voters(replicas);
     let works = |voter: &&String| confirming().any(|status| status.name == **voter);
     let (working, failed): (Vec<_>, Vec<_>) = voters.iter().partition(works);
     let spare = working
@@ -88,20 +113,22 @@ fn margin(replicas: &[&Witness]) -> (String, Option<usize>) {
 
 fn stopped(replicas: &[&Witness]) -> String {
     let answered = replicas.iter().filter_map(|node| node.status);
-    let advice = answered.clone().find_map(|status| status.message.as_ref());
+    let advice = answered.clone().filter(|status| status.message.is_some());
+    let advice = advice.min_by_key(|status| status.role != Role::Leader);
+    let advice = advice.and_then(|status| status.message.as_ref());
     let words = match (answered.count(), replicas.len()) {
         (0, _) => "No payment can commit from here: no replica answered.".into(),
         (answered, asked) => format!(
-            "No payment can commit: {answered} of {asked} replicas answered, and no majority confirmed a commit."
+            "No payment can commit: {answered} of {asked} replicas answered, and none could confirm a commit."
         ),
     };
     words + &advice.map_or_else(String::new, |advice| format!(" One says: {advice}."))
 }
 
-fn of_mirrors(mirrors: &[&Witness]) -> Option<String> {
-    let failed = mirrors.iter().filter(|node| node.confirming().is_none());
-    let (all, failures) = (mirrors.len(), failed.clone().count());
-    let count = format!("{} of {all} mirrors are current", all - failures);
+fn of_others(nodes: &[&Witness], what: &str) -> Option<String> {
+    let failed = nodes.iter().filter(|node| node.confirming().is_none());
+    let (all, failures) = (nodes.len(), failed.clone().count());
+    let count = format!("{} of {all} {what}", all - failures);
     match failures {
         0 => (all > 0).then(|| count + "."),
         _ => Some(format!(

@@ -59,7 +59,7 @@ impl Cluster {
             )),
         };
         let takes_part =
-            |node: &&Node| node.role == NodeRole::Mirror || leader.voters.contains(&node.name);
+            |node: &&Node| node.role != NodeRole::Replica || leader.voters.contains(&node.name);
         let is_open = |status: &Status| status.serves();
         let others = listing
             .nodes

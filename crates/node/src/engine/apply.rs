@@ -1,4 +1,4 @@
-//! Takes committed entries from Raft, in order, to the ledger.
+//! Takes committed entries from Raft, in order, to the ledger, once they are released.
 //!
 //! Raft never installs a snapshot here. The one that it knows of stands for the sealed ledger up
 //! to some cut, and holds nothing: a follower that needs it restores.
@@ -45,6 +45,11 @@ impl Applier {
     }
 
     async fn commit(&mut self, entry: Entry) -> io::Result<()> {
+        tokio::select! {
+            biased;
+            () = self.core.log.release.until_released(entry.id.index) => {}
+            _ = self.core.ended() => return Err(io::Error::other("the engine has ended")),
+        }
         if let Err(refusal) = self.core.ledger.commit(&entry).await {
             if !refusal.is(Code::CatchingUp) {
                 self.core.end(Ending::Diverged(refusal.message.clone()));

@@ -5,6 +5,7 @@ use kedge_store::Membership;
 use openraft::ChangeMembers;
 
 use super::Engine;
+use super::sequencer::POLL_INTERVAL;
 
 /// One change, and the membership that it was worked out from.
 pub struct Edit {
@@ -13,12 +14,17 @@ pub struct Edit {
 }
 
 impl Edit {
-    /// Returns once the change is committed, or this replica no longer leads.
+    /// Returns once the change is committed, this replica no longer leads, or too few sites answer.
     pub async fn apply(self, engine: &Engine) {
         if engine.core.log.window.read().membership() != self.from {
             return;
         }
         let deposed = engine.until_leader(|leader| leader != Some(engine.core.host.id));
+        let short_of_sites = async {
+            while engine.shortfall().is_none() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
         tokio::select! {
             biased;
             changed = engine.raft.change_membership(self.change, false) => match changed {
@@ -26,6 +32,7 @@ impl Edit {
                 Err(error) => tracing::debug!("the membership is not changed yet: {error}"),
             },
             () = deposed => {}
+            () = short_of_sites => {}
         }
     }
 }

@@ -53,6 +53,7 @@ impl Engine {
                 return ready(Ok(Appended::Disputed(disputed))).boxed();
             }
         }
+        self.core.log.release.note_released(append.commit);
         let request = AppendEntriesRequest::<Types> {
             vote: types::raft_vote(append.leader),
             prev_log_id: append.previous.map(types::log_id),
@@ -164,7 +165,7 @@ impl Engine {
 
     /// Stands at once if this replica is the successor, and otherwise frees its vote for that one.
     pub async fn take_over(&self, asked: TakeOver) -> Result<(), Refusal> {
-        if self.core.clearance() != Clearance::Cleared {
+        if self.core.clearance() != Clearance::Cleared || self.core.signer().is_none() {
             return Err(suspect());
         }
         let (leader, last) = (
@@ -230,7 +231,7 @@ impl Core {
                 return Ok(());
             }
         }
-        let key = self.signer.key.public();
+        let key = self.ledger.head.key;
         for (entry, index) in earlier.iter().chain(entries).zip(
             earlier
                 .first()

@@ -69,11 +69,16 @@ pub async fn dismiss(engine: Arc<Engine>) {
         if engine.core.clearance() != Clearance::Cleared {
             continue;
         }
-        let mut due = engine.dismissible();
-        due.retain(|member| told.insert(member.key));
-        if due.is_empty() {
+        let is_news = engine
+            .dismissible()
+            .iter()
+            .any(|one| !told.contains(&one.key));
+        // This replica may be cut off, and not know that the other has been taken back.
+        if !is_news || engine.catch_up().await.is_err() {
             continue;
         }
+        let mut due = engine.dismissible();
+        due.retain(|member| told.insert(member.key));
         let rosters = engine.core.directory.load().lineage().rosters().to_vec();
         let call = &Dismiss(rosters).under(engine.core.identity);
         let tell = async |member: Member| {
@@ -117,7 +122,7 @@ impl Engine {
     fn departed(&self) -> Vec<Member> {
         let directory = self.core.directory.load();
         let rosters = directory.lineage().rosters_of(&self.core.identity);
-        let listed = Vec::from_iter(directory.replicas().map(RosterEntry::from));
+        let listed = Vec::from_iter(directory.log_holders().map(RosterEntry::from));
         let departed = succession::departed(&rosters, &listed).into_iter().cloned();
         (departed.map(|RosterEntry { name, url, key }| Member { name, url, key })).collect()
     }
@@ -135,9 +140,13 @@ impl Engine {
 
     /// Whether `rosters` lead on from this replica's own to one without it. On a peer's word alone,
     /// a thief of one key could have every other key erased.
+    ///
+    /// A replica is removed and taken back, and no roster names it yet. It is shown the one that
+    /// dropped it, and erases its keys as it becomes a voter. So the rosters must be news to it.
     pub fn is_dropped_by(&self, rosters: &[Signed<Roster>]) -> bool {
         let (identity, own) = (self.core.identity, self.core.host.setup.key);
-        let mut records = self.core.directory.load().lineage().clone();
+        let directory = self.core.directory.load_full();
+        let mut records = directory.lineage().clone();
         // An identity's first roster is unsigned, so it must be this replica's own.
         if self.roster().is_none() {
             return false;
@@ -148,7 +157,10 @@ impl Engine {
         {
             let _unfit = records.add_roster(roster);
         }
-        let departed = succession::departed(&records.rosters_of(&identity), &[]);
+        let is_news = records.rosters().len() > directory.lineage().rosters().len();
+        let listed = directory.log_holders().filter(|_| !is_news);
+        let listed = Vec::from_iter(listed.map(RosterEntry::from));
+        let departed = succession::departed(&records.rosters_of(&identity), &listed);
         departed.iter().any(|entry| entry.key == own)
     }
 

@@ -31,11 +31,14 @@ impl Engine {
     /// Returns what must be stored, if the replicas have changed.
     pub fn follow_directory(&self) -> Option<StoredPeers> {
         let (own, members) = self.committed_replicas();
-        self.core
-            .host
-            .peers
-            .lock()
-            .follow(&own, members, &self.core.signer.key)
+        self.core.host.peers.lock().follow(
+            &own,
+            members,
+            (
+                self.core.ledger.head.key,
+                self.core.signer().map(|signer| &*signer.key),
+            ),
+        )
     }
 }
 

@@ -16,6 +16,7 @@ use openraft::{LogState, RaftLogReader};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
+use super::release::Release;
 use super::types::{self, LogId, RaftEntry, RaftVote, Types};
 use crate::host::Host;
 
@@ -28,6 +29,7 @@ pub struct RaftLog {
     pub writer: Writer,
     /// The last entry that Raft has appended in this run of the engine.
     pub appended: watch::Sender<Option<EntryId>>,
+    pub release: Arc<Release>,
     vote: Arc<Mutex<Vote>>,
     /// A sealed segment that a follower needs and that cannot be read, until Raft has given it up.
     pub unreadable: watch::Sender<Option<OwnSegment>>,
@@ -54,6 +56,7 @@ impl RaftLog {
             window: ledger.window.clone(),
             writer: ledger.writer.clone(),
             appended: watch::Sender::new(None),
+            release: Arc::new(Release::new(host.id)),
             vote: Arc::new(Mutex::new(vote)),
             unreadable: watch::Sender::new(None),
             host,
@@ -67,10 +70,14 @@ impl RaftLog {
         *self.vote.lock()
     }
 
-    /// Whether the entry after `previous` is being given up.
-    pub fn is_unreadable_after(&self, previous: Option<EntryId>) -> bool {
-        let unreadable = self.unreadable.borrow();
-        unreadable.is_some_and(|segment| Index::after(previous) <= segment.last)
+    /// Notes how far `node` has synced this log, if this replica is still the one to lead `term`.
+    pub fn note_synced(&self, term: Term, node: ReplicaId, last: Option<EntryId>) {
+        // In this order, the voters are never those of a later leader's log.
+        let quorum = self.window.read().quorum();
+        let replica = self.host.id;
+        if self.vote().candidacy == (Candidacy { term, replica }) {
+            self.release.note_synced(term, node, last, &quorum);
+        }
     }
 
     /// Reads from `start` until `end` or `limit` bytes, or to the end of a sealed segment.
@@ -135,16 +142,18 @@ impl RaftLogReader<Types> for RaftLog {
         Ok(entries)
     }
 
-    /// Raft reads through this for followers, and would stop at an error. With no entries it sends
-    /// an empty message instead, and [`super::sealed::skip_unreadable`] takes over.
+    /// Raft reads through this for followers. It would stop at an error, and allows no empty answer.
+    /// So it is given a stand-in that is never sent, and [`super::sealed::skip_unreadable`] takes over.
     async fn limited_get_log_entries(
         &mut self,
         start: u64,
         end: u64,
     ) -> io::Result<Vec<RaftEntry>> {
-        let read = self.read(start, end, MESSAGE_BYTES).await;
-        let read = read.inspect_err(|error| tracing::warn!("a follower has to restore: {error}"));
-        Ok(read.unwrap_or_default())
+        self.read(start, end, MESSAGE_BYTES).await.or_else(|error| {
+            tracing::warn!("a follower has to restore: {error}");
+            let id = self.window.read().id_at(Index(start));
+            Ok(vec![types::stand_in(id.ok_or(error)?)])
+        })
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<RaftVote>> {
@@ -186,8 +195,15 @@ impl RaftLogStorage<Types> for RaftLog {
         let entries: Vec<_> = entries.into_iter().map(types::entry).collect();
         let mut window = self.window.write();
         entries.iter().for_each(|entry| window.push(entry.clone()));
-        self.appended.send_replace(window.last());
-        (self.writer).queue(Write::Append(entries), || durable.io_completed(Ok(())))
+        let (log, last) = (self.clone(), window.last());
+        drop(window);
+        self.appended.send_replace(last);
+        self.writer.queue(Write::Append(entries), move || {
+            if let Some(EntryId { term, .. }) = last {
+                log.note_synced(term, log.host.id, last);
+            }
+            durable.io_completed(Ok(()));
+        })
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {

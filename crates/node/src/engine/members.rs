@@ -1,7 +1,8 @@
-//! Makes Raft's membership follow the replicas that the operator has put in the directory.
+//! Makes Raft's membership follow the replicas and spares that the operator has put in the directory.
 //!
 //! Any leader can pick this up at any point, since each step is worked out afresh from the two. A
 //! new replica first only listens, and votes once it is cleared, so its disk counts from the start.
+//! A spare only ever listens.
 //! The voters change only once a majority of the roster has signed the next, and that is committed.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,22 +45,22 @@ async fn next_change(engine: &Engine, now: &Membership) -> Option<ChangeMembers<
     if now.voters.len() > 1 {
         return Some(ChangeMembers::ReplaceAllVoters(raw(voters)));
     }
+    // Spares are taken in before anything is released, since that may need their site.
+    let term = engine.leads()?.term;
+    let placement = engine.core.log.release.placement(term)?;
+    let spares = by_id(placement.spares());
     let (own, listed) = engine.committed_replicas();
-    if !own.may_set_members(engine.leads()?.term) {
-        return None;
-    }
-    let wanted: BTreeMap<_, _> = listed
-        .iter()
-        .map(|member| (ReplicaId::of(&member.key), member))
-        .collect();
-    let added = wanted
-        .iter()
-        .filter(|(id, member)| now.members.get(id) != Some(member));
-    let added: BTreeMap<_, _> = added
-        .map(|(id, member)| (id.0, (*member).clone()))
-        .collect();
+    let wanted = by_id(listed.iter().filter(|_| own.may_set_members(term)));
+    // The two directories differ only while a change is on its way, and the later one prevails.
+    let is_listed = |member: &Member| placement.node(&member.name) == Some(member);
+    let added = (wanted.iter().chain(&spares))
+        .filter(|(id, member)| now.members.get(id) != Some(member) && is_listed(member));
+    let added = BTreeMap::from_iter(added.map(|(id, member)| (id.0, (*member).clone())));
     if !added.is_empty() {
         return Some(ChangeMembers::SetNodes(added));
+    }
+    if !own.may_set_members(term) || !placement.replicas().eq(&listed) {
+        return None;
     }
     let mut next: BTreeSet<_> = voters
         .iter()
@@ -70,6 +71,9 @@ async fn next_change(engine: &Engine, now: &Membership) -> Option<ChangeMembers<
         if is_cleared(engine, member).await {
             next.insert(*id);
         }
+    }
+    if next.len() < wanted.len() && any_leaver_works(engine, now, &next).await {
+        return None;
     }
     if next != *voters && !would_work(engine, &next, &wanted).await {
         return None;
@@ -82,9 +86,15 @@ async fn next_change(engine: &Engine, now: &Membership) -> Option<ChangeMembers<
         .members
         .keys()
         .copied()
-        .filter(|id| !wanted.contains_key(id))
+        .filter(|id| !wanted.contains_key(id) && !spares.contains_key(id))
         .collect();
     (!unwanted.is_empty()).then(|| ChangeMembers::RemoveNodes(raw(&unwanted)))
+}
+
+fn by_id<'a>(members: impl Iterator<Item = &'a Member>) -> BTreeMap<ReplicaId, &'a Member> {
+    members
+        .map(|member| (ReplicaId::of(&member.key), member))
+        .collect()
 }
 
 /// Makes `next` the roster. Says whether the voters may now change to it.
@@ -103,6 +113,14 @@ async fn record_roster<'a>(
     let next = Roster::after(Some(&current), current.ledger, current.identity, entries);
     let are_in_step = *voters == current.keys().iter().map(ReplicaId::of).collect();
     next.replicas == current.replicas || engine.change_roster(&current, next).await || !are_in_step
+}
+
+/// A replica that works leaves only with, or after, the one that is to take its place. It erases its
+/// keys as it goes, and the newcomer may never manage to join.
+async fn any_leaver_works(engine: &Engine, now: &Membership, next: &BTreeSet<ReplicaId>) -> bool {
+    let leavers = now.voters.iter().flatten().filter(|id| !next.contains(id));
+    let work = leavers.map(|id| is_cleared(engine, &now.members[id]));
+    futures::future::join_all(work).await.contains(&true)
 }
 
 /// A change to voters of whom no majority is at work would stop the service, so it waits.

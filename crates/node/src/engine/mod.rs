@@ -18,34 +18,39 @@ mod lineage;
 mod listing;
 mod log;
 mod members;
+mod nearest;
 mod opened;
 mod outbound;
 mod pace;
 mod policy;
 mod receipts;
+mod release;
 mod requests;
 mod sealed;
 mod send_order;
 mod sequencer;
+mod spare;
 mod stamps;
 mod start;
 mod types;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use kedge_api::feed::Subscriber;
 use kedge_books::{Directory, Member, Signer, View};
 use kedge_local::{Applied, OpenLedger, SealProgress, Write, machine};
+use kedge_protocol::Refusal;
 use kedge_rules::clearance::{Candidacy, Clearance};
 use kedge_rules::discard;
 use kedge_rules::disks::LogSummary;
 use kedge_rules::planned_stop::Deposit;
-use kedge_store::{EntryId, Membership, ReplicaId};
+use kedge_rules::sites::Sites;
+use kedge_store::{EntryId, Head, Membership, ReplicaId};
 use kedge_tasks::Batched;
-use kedge_trust::{Chain, Fingerprint, Seqno, Term};
+use kedge_trust::{Chain, Code, Fingerprint, Seqno, ServiceKey, Term};
 use openraft::ServerState;
 use openraft::async_runtime::watch::WatchReceiver;
 use parking_lot::Mutex;
@@ -81,7 +86,8 @@ pub enum Ending {
 pub struct Core {
     pub host: Arc<Host>,
     pub identity: Fingerprint,
-    pub signer: Signer,
+    /// A spare has none.
+    signer: OnceLock<Signer>,
     /// Borrowed until the engine stops. The chain, directory, commit point and machine are its own.
     pub ledger: Arc<OpenLedger>,
     pub chain: Arc<Chain>,
@@ -109,6 +115,16 @@ struct Dispute {
 impl Core {
     pub fn clearance(&self) -> Clearance {
         self.host.clearance(&self.identity)
+    }
+
+    pub fn signer(&self) -> Option<&Signer> {
+        self.signer.get()
+    }
+
+    async fn ended(&self) -> Ending {
+        let mut ending = self.ending.subscribe();
+        let ending = ending.wait_for(Option::is_some).await;
+        (ending.expect("the core holds the sender").clone()).expect("it was waited for")
     }
 
     pub fn end(&self, ending: Ending) {
@@ -202,12 +218,7 @@ impl Engine {
     }
 
     pub async fn ended(&self) -> Ending {
-        let mut ending = self.core.ending.subscribe();
-        let ending = ending
-            .wait_for(Option::is_some)
-            .await
-            .expect("the core holds the sender");
-        ending.clone().expect("it was waited for")
+        self.core.ended().await
     }
 
     pub fn is_leading(&self) -> bool {
@@ -331,7 +342,34 @@ impl Engine {
 
     /// Says whether the replica stands for election whenever it misses a leader.
     pub fn allow_elections(&self, allowed: bool) {
-        self.raft.runtime_config().elect(allowed);
+        self.raft
+            .runtime_config()
+            .elect(allowed && self.core.signer().is_some());
+    }
+
+    /// From now on the replica can lead, and answer banks.
+    pub fn take_key(&self, key: Arc<ServiceKey>) {
+        let Head { ledger, epoch, .. } = self.core.ledger.head;
+        self.core
+            .signer
+            .get_or_init(|| Signer { key, ledger, epoch });
+        self.allow_elections(self.core.clearance() == Clearance::Cleared);
+    }
+
+    /// Why this replica, as the leader, can release nothing.
+    pub fn shortfall(&self) -> Option<Refusal> {
+        let why = self
+            .core
+            .log
+            .release
+            .shortfall()
+            .filter(|_| self.is_leading())?;
+        Some(Refusal::new(Code::NoLeader, why))
+    }
+
+    /// The sites as the last block that this replica has executed left them.
+    pub async fn sites(&self) -> Sites {
+        Sites::of(self.core.machine.read().await.executor.state().directory())
     }
 
     /// Stands for the next term, once.

@@ -27,8 +27,8 @@ use tokio::time::timeout;
 use super::Core;
 use super::types::{self, RaftVote, Types};
 
-/// Messages in flight to one follower.
-const PIPELINE: usize = 8;
+/// Messages in flight to one follower: enough that none for a far site waits for an answer.
+const PIPELINE: usize = 32;
 /// Long enough for a follower to execute and sync a full pipeline on a slow disk.
 const ENTRIES_TIMEOUT: Duration = Duration::from_secs(5);
 /// News of a commit waits this long for an entry to travel with.
@@ -118,24 +118,35 @@ impl Peer {
             entries: request.entries.into_iter().map(types::entry).collect(),
             commit: request.leader_commit.map(types::entry_id),
         };
-        let is_stuck = !carries_entries && self.core.log.is_unreadable_after(append.previous);
-        let reply = self
-            .own
-            .send(&append.under(self.core.identity), idle_timeout)
-            .await;
+        let (log, term) = (&self.core.log, append.leader.candidacy.term);
+        let turn = log.release.next_turn();
+        // Raft purges no entry that it still plans to send, and only a failure ends a plan.
+        let reply = match append.entries.iter().any(types::is_stand_in) {
+            true => None,
+            false => Some(
+                self.own
+                    .send(&append.under(self.core.identity), idle_timeout)
+                    .await,
+            ),
+        };
         async move {
-            let (answer, reading) = reply.await.map_err(unreachable)?;
-            self.core.stamps.note(self.own.id(), reading);
-            // Raft purges no entry that it still plans to send, and only a failure ends a plan.
-            if is_stuck && matches!(answer, Appended::Matched(_)) {
-                Err(unreachable(Refusal::catching_up(
-                    "its next entries are unreadable",
-                )))?;
-            }
-            if let Appended::Matched(last) = answer
-                && carries_entries
-            {
-                self.note_progress(last);
+            let unreadable =
+                || unreachable(Refusal::catching_up("its next entries are unreadable"));
+            let (answer, reading) = reply.ok_or_else(unreadable)?.await.map_err(unreachable)?;
+            let follower = self.own.id();
+            self.core.stamps.note(follower, reading);
+            match answer {
+                Appended::Matched(last) => {
+                    log.release.note_answer(term, follower, turn);
+                    if last.is_some() {
+                        log.note_synced(term, follower, last);
+                    }
+                    if carries_entries {
+                        self.note_progress(last);
+                    }
+                }
+                Appended::Conflict { .. } => log.note_synced(term, follower, None),
+                Appended::HigherVote(_) | Appended::Disputed(_) => {}
             }
             Ok(match answer {
                 Appended::Matched(last) => Ok(last.map(types::log_id)),
@@ -163,14 +174,15 @@ impl Peer {
             send_order,
             ..
         } = &*self.core;
-        let window = log.window.read();
+        let (quorum, directory) = (log.window.read().quorum(), self.core.directory.load());
         send_order.send_if_modified(|send_order| {
-            send_order.note(&window.quorum(), host.id, self.own.id(), last)
+            send_order.place(&directory);
+            send_order.note(&quorum, host.id, self.own.id(), last)
         });
     }
 
     /// Holds back the message after the entry `sent`: first in the hope that it will carry more,
-    /// then to let the followers that make a majority with the leader go first.
+    /// then to let the followers that a release waits for go first.
     async fn wait_for_turn(&self, sent: EntryId) {
         let mut appended = self.core.log.appended.subscribe();
         let more = appended.wait_for(|last| *last > Some(sent));

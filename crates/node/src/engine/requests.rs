@@ -8,7 +8,8 @@ use kedge_protocol::{self as protocol, Acknowledgement, Confirm, Connection, Ser
 
 use crate::host::Host;
 use kedge_books::{Member, Request};
-use kedge_store::EntryId;
+use kedge_rules::sites::Sites;
+use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Code, Fingerprint};
 use openraft::ReadPolicy;
 use openraft::raft::linearizable_read::LinearizerOption;
@@ -100,9 +101,14 @@ impl Engine {
         Ok(self.enqueue(proposal).await?.0)
     }
 
-    /// Commits an entry that is made after this call.
+    /// Has a majority commit an entry that is made after this call. It need not be released: the
+    /// site that is missing may be the one whose nodes are asking.
     pub async fn barrier(&self) -> Result<EntryId, Refusal> {
-        Ok(self.enqueue(Proposal::Barrier).await?.1)
+        let (_, entry) = self.enqueue(Proposal::Barrier).await?;
+        match timeout(COMMIT_TIMEOUT, self.core.log.release.until_committed(entry)).await {
+            Ok(true) => Ok(entry),
+            _ => Err(Refusal::no_leader()),
+        }
     }
 
     async fn enqueue(
@@ -142,15 +148,34 @@ impl Engine {
         }
     }
 
-    /// A commit point from this replica as the leader, which a majority has confirmed since the
-    /// call. No lease is used, so no clock is trusted.
+    /// A commit point from this replica as the leader, which a majority and enough sites have
+    /// confirmed since the call. No lease is used, so no clock is trusted.
     pub async fn confirm(&self) -> Result<EntryId, Refusal> {
         // By default the library waits only as long as its lease, which may be less than a round trip.
         let fresh = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(READ_TIMEOUT);
-        match timeout(READ_TIMEOUT, self.raft.get_read_log_id(fresh)).await {
-            Ok(Ok((point, _))) => Ok(types::entry_id(*point.log_id())),
+        let by_sites = async {
+            if !self.core.log.release.is_met_by_majority(self.term()) {
+                self.until_answered(|sites, answered| sites.suffice(answered))
+                    .await;
+            }
+        };
+        self.shortfall().map_or(Ok(()), Err)?;
+        let confirmed = futures::future::join(self.raft.get_read_log_id(fresh), by_sites);
+        match timeout(READ_TIMEOUT, confirmed).await {
+            Ok((Ok((point, _)), ())) => Ok(types::entry_id(*point.log_id())),
             _ => Err(Refusal::no_leader()),
         }
+    }
+
+    /// Waits until the nodes that have taken this replica for their leader since the call are `enough`.
+    pub async fn until_answered(
+        &self,
+        enough: impl Fn(&Sites, &dyn Fn(&ReplicaId) -> bool) -> bool,
+    ) {
+        let (release, term) = (&self.core.log.release, self.term());
+        let turn = release.next_turn();
+        let _ = self.raft.trigger().heartbeat().await;
+        release.until_answered(term, turn, enough).await;
     }
 
     pub(super) async fn commit_point(self: Arc<Self>) -> Result<EntryId, Refusal> {

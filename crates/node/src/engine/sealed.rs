@@ -13,11 +13,8 @@ pub async fn skip_unreadable(engine: Arc<Engine>) -> Option<()> {
             .wait_for(Option::is_some)
             .await
             .ok()?)?;
-        engine
-            .seal_progress
-            .borrow()
-            .vetted
-            .doubt(segment.file.name);
+        let vetted = engine.seal_progress.borrow().vetted.clone();
+        vetted.doubt(segment.file.name);
         let (last, wait) = (Some(segment.last.0), raft.wait(None));
         raft.trigger().snapshot().await.ok()?;
         wait.metrics(|now| now.snapshot.map(|id| id.index) >= last, "snapshot")

@@ -3,23 +3,41 @@
 //! A commit needs only a majority, and every copy that is sent competes with the others for the
 //! leader's network. So the voters that are furthest ahead get an entry first, and the rest a
 //! little later, with whatever else has come by then. If one of the first falters, another
-//! overtakes it and takes its place. Only speed depends on this: every follower gets every entry.
+//! overtakes it and takes its place. So does the furthest node of every other site: a site that is
+//! lost has then already sent all that it acknowledged, for as long as the links held.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use kedge_books::Directory;
 use kedge_rules::quorum::Quorum;
+use kedge_rules::sites::Sites;
 use kedge_store::{EntryId, ReplicaId};
 
 #[derive(Default)]
 pub struct SendOrder {
-    /// The followers that vote, by how far their logs reach: the furthest first, and equals in the
-    /// order of arrival.
+    /// The followers, by how far their logs reach: the furthest first, and equals in the order of
+    /// arrival.
     order: Vec<(ReplicaId, Option<EntryId>)>,
-    /// How many of them make a majority with the leader, once enough have answered.
-    needed: Option<usize>,
+    /// Those that a release waits for, once enough have answered.
+    first: Option<BTreeSet<ReplicaId>>,
+    directory: Arc<Directory>,
+    sites: Sites,
+    /// The nodes that were given a site. Where none was, a majority is spread widely enough.
+    placed: BTreeSet<ReplicaId>,
 }
 
 impl SendOrder {
+    pub fn place(&mut self, directory: &Arc<Directory>) {
+        if !Arc::ptr_eq(&self.directory, directory) {
+            let placed =
+                (directory.log_holders()).filter(|node| directory.named_site(&node.name).is_some());
+            self.placed = placed.map(|node| ReplicaId::of(&node.key)).collect();
+            (self.directory, self.sites) = (directory.clone(), Sites::of(directory));
+        }
+    }
+
     /// Notes that `follower` holds the log up to `last`, and says whether it has just come to go
     /// first.
     pub fn note(
@@ -35,21 +53,37 @@ impl SendOrder {
             self.order.push((follower, last));
             self.order.sort_by_key(|(_, last)| Reverse(*last));
         }
-        self.order.retain(|(id, _)| quorum.contains(id));
-        self.needed = (0..=self.order.len()).find(|&count| {
-            quorum.may_commit(|id| *id == leader || self.is_among_first(count, *id))
-        });
+        self.first = self.choose(quorum, leader);
         !was_first && self.goes_first(follower)
     }
 
-    /// Whether a commit waits for `follower`, or too few have answered to tell.
+    /// Whether a release waits for `follower`, or too few have answered to tell.
     pub fn goes_first(&self, follower: ReplicaId) -> bool {
-        self.needed
-            .is_none_or(|count| self.is_among_first(count, follower))
+        (self.first.as_ref()).is_none_or(|first| first.contains(&follower))
     }
 
-    fn is_among_first(&self, count: usize, follower: ReplicaId) -> bool {
-        self.order[..count].iter().any(|(id, _)| *id == follower)
+    fn choose(&self, quorum: &Quorum, leader: ReplicaId) -> Option<BTreeSet<ReplicaId>> {
+        let (mut first, order) = (
+            BTreeSet::from([leader]),
+            self.order.iter().map(|(id, _)| *id),
+        );
+        let mut voters = order.clone().filter(|id| quorum.contains(id));
+        while !quorum.may_commit(|id| first.contains(id)) {
+            first.insert(voters.next()?);
+        }
+        for id in order {
+            let is_wanted =
+                self.placed.contains(&id) || !self.sites.suffice(|id| first.contains(id));
+            if is_wanted
+                && self
+                    .sites
+                    .mates(id)
+                    .is_some_and(|mates| mates.is_disjoint(&first))
+            {
+                first.insert(id);
+            }
+        }
+        Some(first)
     }
 }
 
@@ -89,6 +123,24 @@ mod tests {
         assert_eq!(first_two_after(&level), [2, 3]);
         let overtaken = [&level[..], &[(2, 2), (4, 2)]].concat();
         assert_eq!(first_two_after(&overtaken), [2, 4]);
+    }
+
+    #[test]
+    fn the_furthest_node_of_every_site_goes_with_the_majority() {
+        let quorum = Quorum::new([(0..5).map(ReplicaId).collect()]);
+        let sites = (0..)
+            .map(ReplicaId)
+            .zip(["a", "a", "a", "b", "b", "c", "c"]);
+        let mut send_order = SendOrder {
+            sites: Sites::new(sites, 1),
+            placed: (0..7).map(ReplicaId).collect(),
+            ..SendOrder::default()
+        };
+        for follower in [1, 2, 4, 3, 6, 5] {
+            send_order.note(&quorum, ReplicaId(0), ReplicaId(follower), None);
+        }
+        let first = (1..7).filter(|follower| send_order.goes_first(ReplicaId(*follower)));
+        assert_eq!(Vec::from_iter(first), [1, 2, 4, 6]);
     }
 
     #[test]

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kedge_books::{Directory, Request};
+use kedge_books::{Change, Directory, Reply, Request};
 use kedge_local::machine::{self, Machine, Responder, next_index};
-use kedge_protocol::Refusal;
+use kedge_protocol::{Acknowledgement, Refusal};
 use kedge_store::{Entry, EntryId};
 use kedge_trust::{Code, Fingerprint, Format, Seqno};
 use openraft::errors::{ClientWriteError, ForwardReason};
@@ -22,9 +22,9 @@ use openraft::raft::WriteOption;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::Engine;
 use super::edit::Edit;
 use super::types::{self, RaftBlock};
+use super::{Core, Ending, Engine};
 
 /// A small block waits until those before it are committed, or the last is this old. Each costs
 /// every replica a signature, a message and a sync, however little it holds.
@@ -37,13 +37,13 @@ const BLOCK_BYTES: usize = 1 << 20;
 /// A leader that is idle this long signs an empty block, to carry the commit point.
 const IDLE: Duration = Duration::from_millis(5);
 /// How often a wait for Raft looks up to see whether this replica still leads.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub enum Proposal {
     /// From the holder of a key, or else from the service itself.
     Request(Option<Fingerprint>, Request, Responder),
-    /// Waits for an entry that is made after it was proposed.
+    /// Asks for an entry that is made after it was proposed, and is answered once that is in the log.
     Barrier(Responder),
     Members(Edit),
 }
@@ -76,6 +76,7 @@ impl Batch {
         mut first: Option<Proposal>,
         proposals: &mut mpsc::Receiver<Proposal>,
         directory: &Directory,
+        shortfall: Option<&Refusal>,
     ) {
         while self.bytes < BLOCK_BYTES
             && let Some(proposal) = first.take().or_else(|| proposals.try_recv().ok())
@@ -90,6 +91,10 @@ impl Batch {
                     let _ = responder.send(Err(refusal));
                 }
                 Proposal::Request(_, request, responder) => {
+                    if let Some(shortfall) = shortfall.filter(|_| !may_end_shortfall(&request)) {
+                        let _ = responder.send(Err(shortfall.clone()));
+                        continue;
+                    }
                     self.bytes += request.weight();
                     self.requests.push(request);
                     self.responders.push(responder);
@@ -100,10 +105,36 @@ impl Batch {
         }
     }
 
+    fn is_empty(&self) -> bool {
+        self.requests.is_empty() && self.barriers.is_empty() && self.edit.is_none()
+    }
+
     fn refuse(self) {
         for responder in self.responders.into_iter().chain(self.barriers) {
             Proposal::Barrier(responder).refuse();
         }
+    }
+}
+
+fn may_end_shortfall(request: &Request) -> bool {
+    matches!(request, Request::Changes(changes) if changes.iter().any(Change::moves_sites))
+}
+
+/// The end of the leader's log, which the machine has executed.
+struct Tip {
+    entry: EntryId,
+    format: Format,
+    directory: Arc<Directory>,
+}
+
+impl Tip {
+    fn of(machine: &Machine) -> Option<Self> {
+        let state = machine.executor.state();
+        Some(Self {
+            entry: machine.tip()?,
+            format: state.format(),
+            directory: state.directory().clone(),
+        })
     }
 }
 
@@ -129,61 +160,83 @@ pub async fn run(engine: Arc<Engine>, mut proposals: mpsc::Receiver<Proposal>) {
     }
 }
 
-/// Waits until this replica leads a log that is all committed, and returns its last entry. Whatever
+/// Waits until this replica leads a log that is all committed, and executes it to its end. Whatever
 /// the machine executed beyond that never reached the log.
-async fn settle(engine: &Engine) -> Option<EntryId> {
-    let mut applied = engine.core.applied.subscribe();
+async fn settle(engine: &Engine) -> Option<Tip> {
     while engine.is_leading() {
         let last = engine
             .raft
             .with_raft_state(|state| state.log_ids.last().copied())
             .await
             .ok()??;
-        let last = Some(types::entry_id(last));
-        if timeout(
-            POLL_INTERVAL,
-            applied.wait_for(|applied| applied.entry == last),
-        )
-        .await
-        .is_err()
-        {
-            continue;
+        let (core, last) = (engine.core.clone(), types::entry_id(last));
+        let committed = timeout(POLL_INTERVAL, core.log.release.until_committed(last)).await;
+        if committed == Ok(true) {
+            let bytes = |machine: &Machine| {
+                if machine.has_passed(Some(last)) {
+                    0
+                } else {
+                    usize::MAX
+                }
+            };
+            let execute = move |machine: &mut Machine| execute_to(&core, machine, last);
+            if let Some(tip) = machine::with(&engine.core.machine, bytes, execute).await {
+                return Some(tip);
+            }
         }
-        let is_own = last?.term == engine.core.log.vote().candidacy.term;
-        let mut machine = engine.core.machine.write().await;
-        if is_own && machine.committed() == last && engine.is_leading() {
-            machine.roll_back_to(0);
-            return last;
+        if committed.is_ok() {
+            sleep(Duration::from_millis(1)).await;
         }
-        drop(machine);
-        sleep(Duration::from_millis(1)).await;
     }
     None
+}
+
+/// Gives up if the log no longer ends at `last`, in this replica's own term.
+fn execute_to(core: &Core, machine: &mut Machine, last: EntryId) -> Option<Tip> {
+    let entries = {
+        let window = core.log.window.read();
+        let range = next_index(machine.committed()).0..u64::MAX;
+        (window.last() == Some(last)).then(|| Vec::from_iter(window.range(range).cloned()))?
+    };
+    if last.term != core.log.vote().candidacy.term {
+        return None;
+    }
+    if let Err(why) = entries.iter().try_for_each(|entry| machine.follow(entry)) {
+        let what = format!("a committed block does not match this replica's state: {why}");
+        core.end(Ending::Diverged(what));
+        return None;
+    }
+    machine.roll_back_to(entries.len());
+    Tip::of(machine)
 }
 
 /// Proposes blocks after `tip` until Raft refuses one, or the membership is to be edited.
 async fn lead(
     engine: &Engine,
-    mut tip: EntryId,
+    mut tip: Tip,
     proposals: &mut mpsc::Receiver<Proposal>,
 ) -> Option<Edit> {
-    let mut format = engine.core.applied.borrow().format;
-    engine.core.hear_voters(format).await;
+    let release = &engine.core.log.release;
+    engine.core.hear_voters(tip.format).await;
     let mut in_flight = FuturesUnordered::new();
     let mut signed_commit = Seqno(0);
     let mut last_made = Instant::now();
     loop {
-        let is_unsigned =
-            in_flight.is_empty() && engine.core.applied.borrow().seqno > signed_commit;
-        let upgrades = engine.core.may_upgrade(format);
+        let applied = engine.core.applied.borrow().seqno;
+        let is_unsigned = in_flight.is_empty() && applied > signed_commit;
+        let upgrades = engine.core.may_upgrade(tip.format);
+        // Nothing is released before the term's first block, so that one waits for no request.
+        let is_due = upgrades || !release.has_signed_in(tip.entry.term);
+        // Blocks that wait for a site must not keep out the one that lets them do without it.
+        let has_room = in_flight.len() < PIPELINE || release.shortfall().is_some();
         let first = tokio::select! {
             biased;
-            () = std::future::ready(()), if upgrades => None,
+            () = std::future::ready(()), if is_due => None,
             Some(result) = in_flight.next() => match result {
                 true => continue,
                 false => return None,
             },
-            proposal = proposals.recv(), if in_flight.len() < PIPELINE => proposal,
+            proposal = proposals.recv(), if has_room => proposal,
             () = sleep(if is_unsigned { IDLE } else { POLL_INTERVAL }) => match is_unsigned {
                 true => None,
                 false if engine.is_leading() => continue,
@@ -195,12 +248,16 @@ async fn lead(
             // An upgrade has a block to itself.
             let links = engine.core.chain.links().to_vec();
             batch.requests.push(Request::Upgrade(links));
-            format = Format::NEWEST;
+            let format = Format::NEWEST;
             tracing::info!("every voter can write format {format}, so the ledger goes on in it");
         } else {
+            let (is_asked, shortfall) = (first.is_some(), engine.shortfall());
             let bulk_proposed = engine.bulk_proposed.notified();
             tokio::pin!(bulk_proposed);
-            batch.gather(first, proposals, &engine.core.directory.load());
+            batch.gather(first, proposals, &tip.directory, shortfall.as_ref());
+            if is_asked && batch.is_empty() {
+                continue;
+            }
             while batch.bytes < SMALL_BYTES && !in_flight.is_empty() {
                 tokio::select! {
                     biased;
@@ -212,37 +269,40 @@ async fn lead(
                     () = &mut bulk_proposed => break,
                 }
             }
-            batch.gather(None, proposals, &engine.core.directory.load());
+            batch.gather(None, proposals, &tip.directory, shortfall.as_ref());
         }
         last_made = Instant::now();
         let (edit, batch_bytes) = (batch.edit.take(), batch.bytes);
+        let barriers = std::mem::take(&mut batch.barriers);
+        let (core, previous) = (engine.core.clone(), tip.entry);
         let id = EntryId {
-            term: tip.term,
-            index: next_index(Some(tip)),
+            term: previous.term,
+            index: next_index(Some(previous)),
         };
-        let core = engine.core.clone();
         let execute = move |machine: &mut Machine| {
             // A new leader's entries may have arrived meanwhile.
-            if machine.tip() != Some(tip) {
+            let Some(signer) = core.signer().filter(|_| machine.tip() == Some(previous)) else {
                 batch.refuse();
                 return None;
-            }
-            let Batch {
-                requests,
-                mut responders,
-                barriers,
-                ..
-            } = batch;
-            responders.extend(barriers);
+            };
             let stamp = core.stamp(machine.executor.state().time());
-            Some((
-                machine.lead(id, &requests, responders, &core.signer, stamp),
-                machine.committed_seqno(),
-            ))
+            let entry = machine.lead(id, &batch.requests, batch.responders, signer, stamp);
+            Some((entry, Tip::of(machine)?, machine.committed_seqno()))
         };
-        let (entry, commit) = machine::with(&engine.core.machine, |_| batch_bytes, execute).await?;
-        in_flight.push(append(engine, tip, &entry).await?);
-        (tip, signed_commit) = (id, commit);
+        let entry;
+        (entry, tip, signed_commit) =
+            machine::with(&engine.core.machine, |_| batch_bytes, execute).await?;
+        release.note_block(id, &tip.directory);
+        let Some(outcome) = append(engine, previous, &entry).await else {
+            release.withdraw(id);
+            sleep(IDLE).await;
+            return None;
+        };
+        in_flight.push(outcome);
+        for barrier in barriers {
+            let (reply, checkpoint) = (Reply::Recorded, None);
+            let _ = barrier.send(Ok((Acknowledgement { reply, checkpoint }, id)));
+        }
         if edit.is_some() {
             return edit;
         }

@@ -3,7 +3,6 @@
 use std::sync::{Arc, Weak};
 
 use futures::FutureExt;
-use kedge_books::Signer;
 use kedge_local::OpenLedger;
 use kedge_protocol::Refusal;
 use kedge_tasks::Batched;
@@ -36,6 +35,8 @@ fn config() -> Config {
         enable_leader_restore: Some(false),
         // A follower may come back with less than it acknowledged. It is suspect until it is whole.
         allow_log_reversion: Some(true),
+        // Followers then apply only what the leader has, which is how they learn what is released.
+        enable_relaxed_read: Some(true),
         snapshot_policy: SnapshotPolicy::Never,
         max_payload_entries: 4096,
         broadcast_submitted_on_append: Some(true),
@@ -48,15 +49,10 @@ impl Engine {
     pub async fn start(
         host: Arc<Host>,
         ledger: Arc<OpenLedger>,
-        key: Arc<ServiceKey>,
+        key: Option<Arc<ServiceKey>>,
     ) -> Result<Arc<Self>, Refusal> {
-        let head = &ledger.head;
         let core = Arc::new(Core {
-            signer: Signer {
-                key,
-                ledger: head.ledger,
-                epoch: head.epoch,
-            },
+            signer: Default::default(),
             identity: ledger.identity,
             chain: ledger.chain.clone(),
             directory: ledger.directory.clone(),
@@ -119,6 +115,9 @@ impl Engine {
                 writing: Default::default(),
             }
         });
+        key.into_iter().for_each(|key| engine.take_key(key));
+        engine.allow_elections(false);
+        tasks.spawn(super::nearest::run(engine.clone()));
         tasks.spawn(forward::run(engine.clone(), waiting));
         tasks.spawn(sequencer::run(engine.clone(), proposed));
         tasks.spawn(listing::run(engine.clone()));

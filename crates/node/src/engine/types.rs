@@ -121,6 +121,26 @@ pub fn raft_entry(entry: &Entry) -> RaftEntry {
     }
 }
 
+/// Stands in for an entry that cannot be read. It is unsigned, so no follower would take it either.
+pub fn stand_in(id: EntryId) -> RaftEntry {
+    let block = Block {
+        signature: Default::default(),
+        first: Default::default(),
+        count: 0,
+        stamp: None,
+        records: Default::default(),
+        closes: None,
+    };
+    let payload = Payload::Block(block);
+    raft_entry(&Entry { id, payload })
+}
+
+pub fn is_stand_in(entry: &Entry) -> bool {
+    entry
+        .block()
+        .is_some_and(|block| block.signature.is_empty())
+}
+
 pub fn entry(entry: RaftEntry) -> Entry {
     let payload = match entry.payload {
         EntryPayload::Blank => Payload::Blank,

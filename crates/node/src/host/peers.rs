@@ -90,14 +90,15 @@ impl Peers {
         }
     }
 
-    /// Takes up the replica's own directory. Returns what to store, if that has changed.
+    /// Takes up the replica's own directory. Returns what to store, if that has changed and there is
+    /// a key to sign it with.
     pub fn follow(
         &mut self,
         own: &Committed,
         members: Vec<Member>,
-        key: &ServiceKey,
+        (identity, key): (PublicKey, Option<&ServiceKey>),
     ) -> Option<StoredPeers> {
-        if key.public() != self.anchor || !self.listing.follow(own) {
+        if identity != self.anchor || !self.listing.follow(own) {
             return None;
         }
         self.note_addresses(&members);
@@ -109,7 +110,7 @@ impl Peers {
             return None;
         }
         self.stored = Some(StoredPeers {
-            grant: self.sign(own.seqno, own.replicas.clone(), key),
+            grant: self.sign(own.seqno, own.replicas.clone(), key?),
             removed: self.listing.removed().clone(),
             members,
         });

@@ -66,6 +66,10 @@ impl Vault for KeyFolder {
     }
 
     fn put(&self, key: &ServiceKey) -> io::Result<()> {
+        // A second copy would leave the first on the device, where nothing could overwrite it.
+        if self.get(&key.public().fingerprint()).is_some() {
+            return File::open(&self.0)?.sync_all();
+        }
         let path = self.path(&key.public().fingerprint());
         files::replace(&path, key.to_pem().as_bytes(), Readers::Owner)
     }
@@ -80,6 +84,7 @@ impl Vault for KeyFolder {
             let is_ours = hex.is_some_and(|hex| hex.parse::<Fingerprint>().is_ok())
                 && (name.ends_with(".key") || name.ends_with(DRAFT));
             if is_ours && file.path() != kept {
+                files::overwrite(&file.path())?;
                 fs::remove_file(file.path())?;
             }
         }
@@ -149,7 +154,11 @@ mod tests {
         let draft = format!("{}.AbC123{DRAFT}", vault.path(&retired).display());
         fs::write(draft, old.to_pem()).unwrap();
 
+        let mut on_the_device = File::open(vault.path(&retired)).unwrap();
+        vault.put(&old).unwrap();
         vault.keep_only(&kept).unwrap();
+        let left = io::read_to_string(&mut on_the_device).unwrap();
+        assert!(!left.is_empty() && left.bytes().all(|byte| byte == 0));
         assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
         assert_eq!(vault.get(&kept).unwrap().public(), new.public());
         let mode = fs::metadata(vault.path(&kept))

@@ -5,6 +5,7 @@ use kedge_rules::rights::{self, FileReader, KeyHolder, Peer};
 use kedge_trust::{Code, Fingerprint};
 
 use super::Replica;
+use crate::engine::Engine;
 
 impl Replica {
     pub(super) fn peer(&self, key: Fingerprint) -> Option<Peer> {
@@ -13,6 +14,11 @@ impl Replica {
             None => (self.lasting.lock().restoring.iter()).any(|log| log.members.contains(&key)),
         };
         self.host.peers.lock().listing().peer(key, is_in_own_log)
+    }
+
+    /// A grant may tell of a spare's promotion before this replica's own log does.
+    pub(super) fn is_only_a_spare(&self, engine: &Engine, key: &Fingerprint) -> bool {
+        engine.is_spare(key) && !self.host.peers.lock().listing().replicas().contains(key)
     }
 
     /// A machine that a recovery left behind may hold the only copy of early history, so it goes on

@@ -6,13 +6,12 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use kedge_protocol::Refusal;
 use kedge_protocol::{
-    Append, AskHoldings, AskOperators, AskReplay, Call, CallRoll, Compare, Confirm, Dismiss,
-    FetchEntries, FetchKey, FileCall, LeaveToken, LogStart, OwnEvidence, Permit, PreVote, Promise,
-    Redeem, ReplicaCall, Reply, ReportLoss, Request, Roll, ServiceCall, SignOpened, SignPolicy,
-    SignRoster, Submit, TakeOver, VoteAsked, Vouch,
+    Append, AskHoldings, AskOperators, AskReplay, Call, CallRoll, Certify, CommitTime, Compare,
+    Confirm, Dismiss, FetchEntries, FetchKey, FileCall, Inclusion, LeaveToken, LogStart,
+    OwnEvidence, Permit, Ping, PreVote, Promise, Redeem, ReplicaCall, Reply, ReportLoss, Request,
+    Roll, ServiceCall, SignOpened, SignPolicy, SignRoster, Submit, TakeOver, VoteAsked, Vouch,
 };
 use kedge_rules::clearance::Clearance;
-use kedge_rules::planned_stop::Deposit;
 use kedge_rules::rights::{FileReader, KeyHolder, Peer};
 use kedge_store::ReplicaId;
 use kedge_tasks::offload;
@@ -151,6 +150,9 @@ impl Replica {
         else {
             return done(Err(self.not_serving()));
         };
+        if !call.suits_a_spare() && self.is_only_a_spare(&running.engine, &peer.key()) {
+            return done(Err(self.stranger(&peer.key())));
+        }
         let replica = self.clone();
         match call {
             ServiceCall::Append(append) => running
@@ -204,20 +206,14 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
         }
         ServiceCall::Vouch(_) => {
             let barrier = engine.barrier().await?;
+            planned_stop::check_site(replica, engine, caller).await?;
             engine.deposits.lock().remove(&caller);
             Vouch::reply(Ok(barrier))
         }
         ServiceCall::Compare(asked) => Compare::reply(loss::judge(running, asked).await),
         ServiceCall::TakeOver(asked) => TakeOver::reply(engine.take_over(asked).await),
         ServiceCall::LeaveToken(LeaveToken(token)) => {
-            let deposit = engine
-                .leads()
-                .and_then(|leader| Deposit::new(token, leader));
-            engine
-                .deposits
-                .lock()
-                .insert(caller, deposit.ok_or_else(Refusal::no_leader)?);
-            LeaveToken::reply(Ok(()))
+            LeaveToken::reply(planned_stop::keep(engine, caller, token).await)
         }
         ServiceCall::Redeem(asked) => {
             Redeem::reply(planned_stop::honour(replica, engine, caller, asked).await)
@@ -237,11 +233,21 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
             SignOpened::reply(engine.sign_opened(&word).await)
         }
         ServiceCall::Dismiss(Dismiss(rosters)) => {
-            if engine.is_dropped_by(&rosters) {
+            if engine.is_dropped_by(&rosters) && replica.is_still_out(engine.core.identity).await {
                 replica.dismissed.cancel();
             }
             Dismiss::reply(Ok(()))
         }
+        ServiceCall::Certify(Certify(spki)) => {
+            Certify::reply(engine.certify_spare(&spki, &peer.key()))
+        }
+        ServiceCall::SignEvidence(inclusion) => Inclusion::reply(
+            engine
+                .sign_evidence(inclusion)
+                .map(|receipt| receipt.to_bytes()),
+        ),
+        ServiceCall::Ping(_) => Ping::reply(Ok(())),
+        ServiceCall::CommitTime(_) => CommitTime::reply(engine.commit_time().await),
         ServiceCall::Confirm(_) => Confirm::reply(engine.confirm().await),
         ServiceCall::Evidence(OwnEvidence(seqno)) => OwnEvidence::reply(Ok(engine
             .seal_progress

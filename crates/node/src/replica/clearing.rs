@@ -92,6 +92,8 @@ impl Clearing<'_> {
                 if let Some(running) = self.replica.running() {
                     self.replica.enter(Phase::of(running));
                 }
+                let now = (self.replica.host.setup.clock)().millis() as f64 / 1000.0;
+                self.replica.lasting.lock().open_since.get_or_insert(now);
                 tracing::info!("open under identity {}", self.identity);
             }
             tokio::select! {

@@ -36,7 +36,7 @@ impl Running {
                 let ledger = query::Ledger {
                     history: self.maintenance.history_to(committed.seqno).await?,
                     index: self.maintenance.index(),
-                    signer: core.signer.clone(),
+                    signer: core.signer().ok_or_else(Refusal::no_leader)?.clone(),
                     chain: core.chain.clone(),
                     committed,
                 };
@@ -60,7 +60,7 @@ impl Running {
         } else {
             Role::Follower
         };
-        status.epoch = Some(engine.core.signer.epoch);
+        status.epoch = Some(engine.core.ledger.head.epoch);
         status.commit = engine.core.applied.borrow().seqno;
         status.set_format(engine.core.applied.borrow().format);
         status.site = Some(engine.core.directory.load().site_of(&status.name).into());
@@ -68,7 +68,8 @@ impl Running {
         status.leader = engine.leader().map(|leader| leader.name);
         status.snapshot_bytes_served += served.snapshot_bytes;
         status.bytes_served += served.bytes;
-        if let Some((evidence, bytes)) = engine.seal_progress.borrow().snapshot {
+        let snapshot = engine.seal_progress.borrow().snapshot;
+        if let Some((evidence, bytes)) = snapshot {
             (status.snapshot_seqno, status.snapshot_digest) =
                 (Some(evidence.seqno), Some(evidence.state));
             status.snapshot_bytes = bytes;
@@ -122,8 +123,22 @@ impl Service for Replica {
             Some(running) => running.describe(&mut status),
             None => status.progress = self.restore_progress(),
         }
-        (status.state, status.message) = match self.open() {
-            Ok(_) => (Readiness::Open, None),
+        let is_spare = self.is_spare();
+        if is_spare {
+            status.role = Role::Spare;
+        }
+        (status.state, status.message) = match if is_spare {
+            self.open()
+        } else {
+            self.serving()
+        } {
+            Ok(running) => {
+                status.open_since = self.lasting.lock().open_since;
+                (
+                    Readiness::Open,
+                    running.engine.shortfall().map(|why| why.message),
+                )
+            }
             Err(reason) if reason.is(Code::Recovering) => {
                 (Readiness::Recovering, Some(reason.message))
             }
@@ -168,11 +183,11 @@ impl Service for Replica {
     }
 
     async fn submit(&self, key: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {
-        self.open()?.engine.submit(key, request).await
+        self.serving()?.engine.submit(key, request).await
     }
 
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
-        self.open()?.answer(caller, query).await
+        self.serving()?.answer(caller, query).await
     }
 
     async fn refresh(&self) -> Result<(), Refusal> {
@@ -222,7 +237,10 @@ impl Service for Replica {
             return;
         };
         if let Ok(Some(Principal::Mirror(_))) = self.principal(&key) {
-            if let Some(running) = self.running() {
+            if let Some(running) = self
+                .running()
+                .filter(|it| it.engine.core.signer().is_some())
+            {
                 running
                     .engine
                     .core

@@ -52,7 +52,7 @@ pub async fn fetch(
     let key = key.ok_or_else(|| {
         Refusal::catching_up(format!(
             "no replica has handed over the key of identity {identity}; check that this is the \
-                 newest certificate, and that the operator has added this replica"
+                 newest certificate, and that the operator has added this node as a replica or a spare"
         ))
     })?;
     offload(move || Ok(vault.put(&key).map(|()| key)?)).await

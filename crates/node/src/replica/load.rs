@@ -6,9 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kedge_books::Member;
 use kedge_ledger::Error::Storage;
 use kedge_local::{Loaded, Supply};
-use kedge_protocol::Refusal;
+use kedge_protocol::{Refusal, Roll};
 use kedge_restore::{Error, Options, Restored, own_log};
 use kedge_rules::clearance::Clearance;
 use kedge_rules::discard::{self, Trouble};
@@ -50,15 +51,28 @@ impl<'a> Loader<'a> {
         }
     }
 
-    /// The anchor's private key. A replica without it still calls the roll, to learn who its peers are.
-    pub async fn key(&self) -> Result<ServiceKey, Refusal> {
+    /// The anchor's private key, or none for a node that belongs to the service all the same, as a
+    /// spare does: its disk counts, or the replicas answer its roll.
+    pub async fn key(&self) -> Result<Option<ServiceKey>, Refusal> {
         let (replica, identity) = (self.replica, self.anchor.fingerprint());
-        let key = key::fetch(&replica.host, &identity, &replica.contacts(), self.job).await;
-        if key.is_err() {
-            let asking = RollWatch::new(replica, identity).once(|rolls| !rolls.is_empty());
-            self.job.cancelled.run_until_cancelled(asking).await;
+        if (replica.host.durable_state.get().counts_for).contains(&identity) {
+            return Ok(replica.host.setup.vault.get(&identity));
         }
-        key
+        let key = key::fetch(&replica.host, &identity, &replica.contacts(), self.job).await;
+        let Err(refusal) = key else {
+            return key.map(Some);
+        };
+        let asking = RollWatch::new(replica, identity).once(|rolls| !rolls.is_empty());
+        let rolls = self.job.cancelled.run_until_cancelled(asking).await;
+        let is_member = |roll: &Roll| {
+            let own = |member: &Member| member.key == replica.host.setup.key;
+            roll.is_cleared() && roll.members.iter().any(own)
+        };
+        let mut rolls = rolls.iter().flat_map(|rolls| rolls.values());
+        rolls
+            .any(|(_, roll)| is_member(roll))
+            .then_some(None)
+            .ok_or(refusal)
     }
 
     pub async fn load(&mut self) -> Result<Loaded, Refusal> {

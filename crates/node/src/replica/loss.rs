@@ -29,7 +29,7 @@ async fn checkpoint_at(running: &Running, seqno: Seqno) -> Option<Checkpoint> {
     }
     let (history, key) = (
         running.maintenance.history(),
-        running.engine.core.signer.key.public(),
+        running.engine.core.ledger.head.key,
     );
     let reading = offload(move || {
         let block = history.blocks_from(seqno, 1).ok()?.into_iter().next()?;

@@ -186,7 +186,8 @@ impl MaintenanceHandle {
 
 impl Shared {
     fn history(&self) -> History {
-        self.history.at(self.seal_progress.borrow().open.clone())
+        let open = self.seal_progress.borrow().open.clone();
+        self.history.at(open)
     }
 }
 
@@ -264,7 +265,8 @@ impl MaintenanceTask {
                 .leader()
                 .map(|leader| ReplicaId::of(&leader.key));
             maintenance.hear(history, heard, leader, began.elapsed());
-            if let Some((evidence, _)) = seal_progress.borrow().snapshot {
+            let snapshot = seal_progress.borrow().snapshot;
+            if let Some((evidence, _)) = snapshot {
                 maintenance.note_snapshot(evidence);
             }
             self.publish();
@@ -280,7 +282,8 @@ impl MaintenanceTask {
             began,
             ..
         } = &*self.shared;
-        let now = maintenance.status(seal_progress.borrow().seqno, began.elapsed());
+        let sealed = seal_progress.borrow().seqno;
+        let now = maintenance.status(sealed, began.elapsed());
         if now
             .arrival
             .is_some_and(|arrival| may_say_open(arrival, now.coverage))
@@ -311,7 +314,7 @@ impl MaintenanceTask {
 
     /// Lets the snapshots of earlier identities verify on their own under this one.
     async fn refresh_sidecars(&self) {
-        if self.engine.core.signer.epoch.0 == 0 {
+        if self.engine.core.ledger.head.epoch.0 == 0 {
             return;
         }
         while self.replica.open().is_err() {

@@ -16,6 +16,7 @@ mod follow;
 mod front;
 mod job;
 mod key;
+mod keyless;
 mod lineage;
 mod load;
 mod loss;
@@ -67,6 +68,8 @@ struct Lasting {
     served: Served,
     /// When it began to serve under the anchor.
     serving_since: Option<Instant>,
+    /// When it was first cleared under the anchor, in Unix seconds.
+    open_since: Option<f64>,
     restoring: Option<Restoring>,
     /// Why it has not followed a recovery that it has heard of.
     not_following: Option<String>,

@@ -226,7 +226,8 @@ impl Replica {
     }
 
     fn view_of(&self, engine: &Engine) -> OperatorsView {
-        let (applied, log) = (*engine.core.applied.borrow(), engine.log_summary());
+        let applied = *engine.core.applied.borrow();
+        let log = engine.log_summary();
         let listed = operators_at(applied.seqno, &engine.core.directory.load());
         let noted = self.noted_under(&engine.core.identity);
         // With no note, the configured key stands until the replica has been open.

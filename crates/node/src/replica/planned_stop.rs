@@ -15,10 +15,12 @@ use kedge_tasks::offload;
 use tokio::time::timeout;
 
 use super::Replica;
-use super::roll::{self, ROLL_TIMEOUT, RollWatch, Rolls, SYNC_TIMEOUT};
+use super::roll::{self, RollWatch, Rolls, SYNC_TIMEOUT};
 use crate::engine::Engine;
 use crate::host::Host;
 
+/// The replicas that are at work answer a heartbeat within this time.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(300);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// If this replica leads, has another take over, since a leader's tokens end with its process.
@@ -58,13 +60,14 @@ pub async fn leave(engine: &Engine) -> Option<()> {
     let leader = engine.membership().members.remove(&token.vote.replica)?;
     if engine.core.clearance() != Clearance::Cleared
         || host.has_failed()
+        || !engine.log_summary().quorum.contains(&host.id)
         || token.vote.replica == host.id
     {
         return None;
     }
     let call = LeaveToken(token).under(identity);
     host.connection(&leader)
-        .ask(&call, ROLL_TIMEOUT)
+        .ask(&call, SYNC_TIMEOUT)
         .await
         .ok()?;
     tracing::info!(
@@ -78,6 +81,47 @@ pub async fn leave(engine: &Engine) -> Option<()> {
             .ok()
     })
     .await
+}
+
+/// A leader's answer to a replica that is leaving its token.
+pub async fn keep(engine: &Engine, stopping: ReplicaId, token: Token) -> Result<(), Refusal> {
+    let quorum = engine.log_summary().quorum;
+    let others_commit =
+        engine.until_answered(|_, has| !planned_stop::is_needed(&quorum, stopping, has));
+    if timeout(ANSWER_TIMEOUT, others_commit).await.is_ok() {
+        return Err(Refusal::catching_up(
+            "the others can commit without that replica",
+        ));
+    }
+    let deposit = engine
+        .leads()
+        .and_then(|leader| planned_stop::Deposit::new(token, leader));
+    let deposit = deposit.ok_or_else(Refusal::no_leader)?;
+    engine.deposits.lock().insert(stopping, deposit);
+    Ok(())
+}
+
+/// Refuses to vouch for a node whose fence, had it forgotten one, could be all that shuts a site.
+pub async fn check_site(
+    replica: &Replica,
+    engine: &Engine,
+    returning: ReplicaId,
+) -> Result<(), Refusal> {
+    let sites = engine.sites().await;
+    let may_vouch = |rolls: &Rolls| {
+        let is_unfenced =
+            |id: &ReplicaId| rolls.get(id).is_some_and(|(_, roll)| !roll.presence.fenced);
+        sites.may_vouch(returning, |id| *id == replica.host.id || is_unfenced(id))
+    };
+    let asking = RollWatch::new(replica, engine.core.identity);
+    (may_vouch(&Rolls::new()) || may_vouch(&asking.once(may_vouch).await))
+        .then_some(())
+        .ok_or_else(|| {
+            Refusal::catching_up(
+                "too few sites are at work without this node, and no other node of its site says \
+                 that no recovery has fenced it",
+            )
+        })
 }
 
 /// Makes any token useless, outside the data directory, before a fence is raised. Blocks.
@@ -136,6 +180,7 @@ pub async fn honour(
     {
         return Err(void());
     }
+    check_site(replica, engine, returning).await?;
     let mut deposits = engine.deposits.lock();
     let deposit = redeemed(deposits.get(&returning)).ok_or_else(void)?;
     deposits.insert(returning, deposit);

@@ -13,9 +13,10 @@ use futures::{FutureExt, StreamExt};
 use kedge_books::Member;
 use kedge_protocol::Refusal;
 use kedge_protocol::{CallRoll, Request, Roll};
+use kedge_rules::disks::LogSummary;
 use kedge_rules::roll_call::Presence;
 use kedge_store::ReplicaId;
-use kedge_trust::{Fingerprint, Term};
+use kedge_trust::{Code, Fingerprint, Term};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Replica;
@@ -129,6 +130,23 @@ pub fn presences(rolls: &Rolls, own: (ReplicaId, Presence)) -> BTreeMap<ReplicaI
 }
 
 impl Replica {
+    /// Whether the others turn this replica away now, and no leader knows it.
+    ///
+    /// A replica is paused and removed, and the word to erase its keys waits in its socket. It is
+    /// taken back, wakes, and reads that word.
+    pub(super) async fn is_still_out(&self, identity: Fingerprint) -> bool {
+        let asked = self
+            .contacts()
+            .into_iter()
+            .map(|member| ask(self, identity, member, None));
+        let answers = futures::future::join_all(asked).await;
+        let mut answers = answers.iter().map(|(_, answer)| answer);
+        answers
+            .clone()
+            .any(|answer| answer.as_ref().is_err_and(|why| why.is(Code::NotAdmitted)))
+            && !answers.any(|answer| answer.as_ref().is_ok_and(|roll| roll.leading))
+    }
+
     fn believes(&self, sender: &Member, roll: &Roll) -> bool {
         if let Some(grant) = &roll.grant {
             self.host
@@ -145,20 +163,21 @@ impl Replica {
     pub(super) fn answer_roll(&self, identity: &Fingerprint) -> Roll {
         let (engine, durable_state) = (self.engine(identity), self.host.durable_state.get());
         let engine = engine.as_deref();
-        let log_summary = engine.map(Engine::log_summary);
+        let signer = engine.and_then(|engine| engine.core.signer());
+        // Without the key it could not lead, so it is neither made a voter nor a candidate.
+        let log_summary = engine.map(Engine::log_summary).map(|log| LogSummary {
+            counts: log.counts && signer.is_some(),
+            cleared: log.cleared && signer.is_some(),
+            ..log
+        });
         let members = engine.map(|engine| engine.membership().members.into_values());
         let mut members: Vec<_> = members.into_iter().flatten().collect();
-        let grant = match engine {
-            Some(engine) => {
-                let is_cleared = log_summary.as_ref().is_some_and(|log| log.cleared);
-                let leaving = members
-                    .iter()
-                    .filter(|_| is_cleared)
-                    .map(|member| member.key);
-                self.host
-                    .peers
-                    .lock()
-                    .grant(leaving, &engine.core.signer.key)
+        let grant = match signer.zip(log_summary.as_ref()) {
+            Some((signer, log)) => {
+                let keys = members.iter().map(|member| member.key);
+                let leaving =
+                    keys.filter(|key| log.cleared && log.quorum.contains(&ReplicaId::of(key)));
+                self.host.peers.lock().grant(leaving, &signer.key)
             }
             None => {
                 members.extend(self.host.peers.lock().contacts());

@@ -21,7 +21,7 @@ impl Running {
     /// A snapshot from this disk, with a receipt that needs no sidecar.
     fn verified_snapshot(&self, name: &str) -> Option<Snapshot> {
         let core = &self.engine.core;
-        let (disk, signer) = (&*core.host.setup.disk, &core.signer);
+        let (disk, signer) = (&*core.host.setup.disk, core.signer()?);
         let (file, anchor) = (
             SnapshotFile::read(disk, name).ok()?,
             signer.key.anchor(signer.ledger, signer.epoch),
@@ -47,7 +47,7 @@ impl Source for Running {
     fn replica_status(&self) -> Option<ReplicaStatus> {
         let core = &self.engine.core;
         Some(ReplicaStatus {
-            signer: core.signer.clone(),
+            signer: core.signer()?.clone(),
             directory: core.directory.load_full(),
             recovered_at: core.chain.links().last().map(|link| link.claims().last),
             leading: self.engine.is_leading(),

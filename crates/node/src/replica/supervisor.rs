@@ -99,13 +99,14 @@ impl Replica {
         let key = self.host.setup.vault.get(&anchor.fingerprint());
         self.certify(key.as_ref());
         self.lasting.lock().restoring = None;
+        self.lasting.lock().open_since = None;
         self.lasting.lock().not_following = None;
         self.host.set_anchor(&anchor);
         self.anchor.store(Arc::new(anchor));
     }
 
     /// Shows callers a certificate from the anchor's key, or none.
-    fn certify(&self, key: Option<&ServiceKey>) {
+    pub(super) fn certify(&self, key: Option<&ServiceKey>) {
         let setup = &self.host.setup;
         let issue = |key: &ServiceKey| key.issue(&setup.spki, &setup.hosts);
         let issued = key
@@ -199,14 +200,14 @@ impl Replica {
         self.ledger.unload();
         let key = loader.key().await?;
         if self.lasting.lock().certificate.is_none() {
-            self.certify(Some(&key));
+            self.certify(key.as_ref());
         }
         let loaded = match handover.loaded {
             Some(loaded) => loaded,
             None => loader.load().await?,
         };
         let ledger = self.ledger.open(loaded).await?;
-        let started = Engine::start(self.host.clone(), ledger.clone(), Arc::new(key)).await;
+        let started = Engine::start(self.host.clone(), ledger.clone(), key.map(Arc::new)).await;
         if started.is_err() {
             ledger.take_back(None).await;
             self.ledger.unload();
@@ -224,6 +225,7 @@ impl Replica {
             _ = self.failed() => None,
             ending = engine.ended() => Some(ending),
             () = clearing::run(self, &running, handover.first) => None,
+            never = self.await_key(&engine, job) => match never {},
             () = self.follow_operators(&engine) => None,
         };
         self.note_operators(&engine).await;

@@ -16,6 +16,7 @@ mod planned_stop;
 mod recovery;
 mod rotation;
 mod safeguard;
+mod sites;
 mod succession;
 mod waves;
 mod world;

@@ -10,7 +10,6 @@ use kedge_books::Member;
 use rustls::ClientConfig;
 use rustls::client::Resumption;
 use rustls::pki_types::ServerName;
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
@@ -44,7 +43,7 @@ impl TlsNetwork {
 
     async fn shake_hands(&self, member: &Member) -> io::Result<TlsStream<Socket>> {
         let (host, port) = host_and_port(&member.url)?;
-        let socket = TcpStream::connect((host.as_str(), port)).await?;
+        let socket = kedge_wire::tcp::connect(&host, port).await?;
         let name = ServerName::from(socket.peer_addr()?.ip());
         let stream = self.connector.connect(name, Socket::new(socket)?).await;
         let mut stream = stream.map_err(|error| explain(error, member))?;

@@ -19,6 +19,7 @@ mod restarts;
 mod retired_key;
 mod rights;
 mod s3;
+mod sites;
 mod snapshots;
 mod succession;
 

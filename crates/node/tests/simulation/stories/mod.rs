@@ -11,8 +11,10 @@ mod outsiders;
 mod pauses;
 mod planned_stops;
 mod power;
+mod replacements;
 mod rivals;
 mod rotation;
+mod sites;
 mod waves;
 
 use kedge_api::service::{Role, Status};

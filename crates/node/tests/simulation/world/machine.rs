@@ -146,7 +146,7 @@ impl Machine {
             name: self.member.name.clone(),
             key: self.member.key,
             own_key: kedge_trust::OwnKey::from_seed(self.own_seed),
-            spki: kedge_trust::ServiceKey::from_seed(self.member.key.0)
+            spki: kedge_trust::ServiceKey::from_seed(self.own_seed)
                 .public()
                 .spki()
                 .to_vec(),

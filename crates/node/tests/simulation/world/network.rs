@@ -41,6 +41,8 @@ struct Wires {
     random: StdRng,
     /// The longest that bytes are usually under way.
     latency: Duration,
+    /// What some routes take beyond that.
+    distances: BTreeMap<Route, Duration>,
     blocked: BTreeSet<Route>,
     loses_calls: bool,
     listeners: BTreeMap<Fingerprint, Listener>,
@@ -70,6 +72,7 @@ impl Net {
             now,
             random: StdRng::seed_from_u64(seed),
             latency,
+            distances: BTreeMap::new(),
             blocked,
             loses_calls: false,
             listeners,
@@ -98,6 +101,18 @@ impl Net {
         if let Some(listener) = self.0.lock().listeners.get_mut(&key) {
             listener.replica = replica;
         }
+    }
+
+    /// Adds `distance` to each way between the two sides.
+    pub fn set_apart(&self, side: &[Fingerprint], others: &[Fingerprint], distance: Duration) {
+        let pairs = side
+            .iter()
+            .flat_map(|one| others.iter().map(|other| (*one, *other)));
+        let routes = pairs.flat_map(|(one, other)| [(one, other), (other, one)]);
+        self.0
+            .lock()
+            .distances
+            .extend(routes.map(|route| (route, distance)));
     }
 
     pub fn block(&self, routes: impl IntoIterator<Item = Route>) {
@@ -177,7 +192,8 @@ impl Wires {
         if let Some(pipe) = self.pipes.get_mut(&number) {
             let is_lost_and_resent = pipe.random.random_ratio(1, 1000);
             let longest = self.latency * if is_lost_and_resent { 50 } else { 1 };
-            let due = self.now + pipe.random.random_range(Duration::ZERO..=longest);
+            let distance = self.distances.get(&pipe.route).copied().unwrap_or_default();
+            let due = self.now + distance + pipe.random.random_range(Duration::ZERO..=longest);
             pipe.flying.push_back((due, bytes));
             self.busy.insert(number);
         }

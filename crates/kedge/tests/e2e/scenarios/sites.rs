@@ -1,0 +1,87 @@
+//! Sites, warm spares and `sites_needed`, through the operator's commands.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, Kedge, Witness, eventually, kedge};
+
+fn operate(cluster: &Cluster, words: &str) -> Kedge {
+    kedge(words).with("--dir", cluster.dir())
+}
+
+fn holds_a_service_key(cluster: &Cluster, name: &str) -> bool {
+    let files = std::fs::read_dir(cluster.dir().join("nodes").join(name)).unwrap();
+    (files.flatten()).any(|file| file.file_name().to_string_lossy().starts_with("service-"))
+}
+
+fn outcome_of(status: &Value, lost: &[&str]) -> Value {
+    let mut losses = status["site_losses"].as_array().unwrap().iter();
+    losses.find(|loss| loss["lost"] == json!(lost)).unwrap()["outcome"].clone()
+}
+
+#[test]
+fn four_sites_need_three_and_the_operator_can_lower_that_after_a_loss() {
+    let cluster = Cluster::up("--replicas 5 --spares 1 --banks 1 --sites a,a,b,b,c,s");
+    let witness = Witness::of(&cluster);
+    witness.pay(5);
+    assert_eq!(operate(&cluster, "policy").ok()["sites_needed"], 3);
+    let status = operate(&cluster, "status").ok();
+    assert!(
+        status["verdict"]
+            .as_str()
+            .unwrap()
+            .contains("1 of 1 spares are warm")
+    );
+    assert_eq!(outcome_of(&status, &["a"]), "ridden_out");
+    assert_eq!(outcome_of(&status, &["a", "b"]), "recovered");
+    let refusal = operate(&cluster, "policy --sites-needed 5").refused();
+    assert!(refusal.message.contains("only 4 sites"), "{refusal:?}");
+
+    cluster.node("replica5").kill();
+    witness.pay(5);
+    cluster.node("spare1").kill();
+    eventually("the status says what is missing", || {
+        let refusal = operate(&cluster, "status").result().err()?;
+        refusal.message.contains("needs 3 sites").then_some(())
+    });
+    operate(&cluster, "policy --sites-needed 2").ok();
+    witness.pay(5);
+    assert_eq!(
+        outcome_of(&operate(&cluster, "status").ok(), &["a", "b"]),
+        "may_lose"
+    );
+    witness.move_to(vec![cluster.node("replica1").url]);
+    witness.check();
+}
+
+#[test]
+fn a_spare_is_added_warms_up_without_the_key_and_replaces_a_replica() {
+    let cluster = Cluster::up("--replicas 3 --spares 1 --banks 1 --snapshot-every 50");
+    let witness = Witness::of(&cluster);
+    witness.pay(120);
+    cluster.command("add --spare --site south").ok();
+    operate(&cluster, "spare add spare2").ok();
+    let last = witness.pay(60);
+    for name in ["spare1", "spare2"] {
+        let status = eventually("the spare is warm", || {
+            let status = cluster.wait_open(&cluster.node(name));
+            let is_warm =
+                status["commit"].as_u64() >= Some(last) && status["history_complete"] == true;
+            (is_warm && status["snapshot_seqno"].as_u64() > Some(120)).then_some(status)
+        });
+        assert_eq!(status["role"], "spare");
+        assert!(!holds_a_service_key(&cluster, name));
+    }
+    assert_eq!(cluster.wait_open(&cluster.node("spare2"))["site"], "south");
+
+    cluster.node("replica3").kill();
+    let voters = operate(&cluster, "replica replace replica3 spare2").ok()["voters"].take();
+    assert_eq!(voters, json!(["replica1", "replica2", "spare2"]));
+    assert!(holds_a_service_key(&cluster, "spare2"));
+    cluster.command("add").ok();
+    assert_eq!(cluster.node("spare2").role, "replica");
+    operate(&cluster, "spare remove spare1").ok();
+    assert_eq!(operate(&cluster, "directory").ok()["spares"], json!([]));
+    witness.move_to(vec![cluster.node("spare2").url]);
+    witness.pay(5);
+    witness.check();
+}

@@ -1,0 +1,226 @@
+//! Holds committed entries back until enough sites have them. [`kedge_rules::sites`] has the rule.
+//!
+//! Raft applies nothing here that is not released, and a leader tells its followers to apply only
+//! what it has applied itself. So replies, reads, feeds, seals and signed commit points all wait at
+//! this one place.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::Directory;
+use kedge_rules::quorum::Quorum;
+use kedge_rules::sites::{Copies, Sites};
+use kedge_store::{EntryId, Index, ReplicaId};
+use kedge_trust::Term;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+
+/// A leader that too few sites have answered for this long stops taking payments.
+const SITE_SILENCE: Duration = Duration::from_secs(1);
+
+/// A moment in the order of this leader's messages. No clock can tell that order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Turn(u64);
+
+pub struct Release {
+    own: ReplicaId,
+    led: Mutex<Led>,
+    committed: watch::Sender<Option<EntryId>>,
+    released: watch::Sender<Option<Index>>,
+    answered: Notify,
+}
+
+/// The newest term in which this replica has led.
+struct Led {
+    copies: Copies,
+    /// As the newest block left it, with its sites.
+    directory: Option<(Arc<Directory>, Sites)>,
+    began: Instant,
+    turns: u64,
+    /// Each follower's newest answer: to the message of which turn, and when it came.
+    answers: BTreeMap<ReplicaId, (Turn, Instant)>,
+}
+
+impl Led {
+    fn new(term: Term, turns: u64) -> Self {
+        Self {
+            copies: Copies::new(term),
+            directory: None,
+            began: Instant::now(),
+            turns,
+            answers: BTreeMap::new(),
+        }
+    }
+
+    /// Moves on to `term`, unless that is past.
+    fn enter(&mut self, term: Term) -> bool {
+        if term > self.copies.term() {
+            *self = Self::new(term, self.turns);
+        }
+        term == self.copies.term()
+    }
+
+    fn is_answering(&self, id: &ReplicaId) -> bool {
+        (self.answers.get(id)).is_some_and(|(_, when)| when.elapsed() < SITE_SILENCE)
+    }
+}
+
+impl Release {
+    pub fn new(own: ReplicaId) -> Self {
+        Self {
+            own,
+            led: Mutex::new(Led::new(Term(0), 0)),
+            committed: watch::Sender::new(None),
+            released: watch::Sender::new(None),
+            answered: Notify::new(),
+        }
+    }
+
+    /// Notes that a leader, this one or another, has released all up to `entry`.
+    pub fn note_released(&self, entry: Option<EntryId>) {
+        raise(&self.released, entry.map(|entry| entry.index));
+    }
+
+    /// Notes the leader's own next block, before Raft has it, and the directory that it leaves.
+    pub fn note_block(&self, block: EntryId, directory: &Arc<Directory>) {
+        let led = &mut *self.led.lock();
+        if led.enter(block.term) {
+            (led.directory).take_if(|(known, _)| !Arc::ptr_eq(known, directory));
+            let read = || (directory.clone(), Sites::of(directory));
+            let (_, sites) = led.directory.get_or_insert_with(read);
+            led.copies.note_block(block, sites);
+        }
+    }
+
+    /// Forgets a block that Raft did not take.
+    pub fn withdraw(&self, block: EntryId) {
+        let led = &mut *self.led.lock();
+        led.copies.withdraw(block);
+        led.directory = None;
+    }
+
+    /// Notes how far `node` has synced the log that this replica leads in `term`.
+    pub fn note_synced(&self, term: Term, node: ReplicaId, last: Option<EntryId>, quorum: &Quorum) {
+        let mut led = self.led.lock();
+        if !led.enter(term) || !led.copies.note_synced(node, last) {
+            return;
+        }
+        let (committed, released) = (led.copies.committed(quorum), led.copies.released(quorum));
+        drop(led);
+        self.note_released(released);
+        raise(&self.committed, committed);
+    }
+
+    /// Notes that `node` has taken this replica for the leader of `term`, in answer to `turn`.
+    pub fn note_answer(&self, term: Term, node: ReplicaId, turn: Turn) {
+        let mut led = self.led.lock();
+        if led.enter(term) {
+            let newest = led
+                .answers
+                .get(&node)
+                .map_or(turn, |(known, _)| turn.max(*known));
+            led.answers.insert(node, (newest, Instant::now()));
+        }
+        drop(led);
+        self.answered.notify_waiters();
+    }
+
+    pub fn next_turn(&self) -> Turn {
+        let mut led = self.led.lock();
+        led.turns += 1;
+        Turn(led.turns)
+    }
+
+    pub async fn until_released(&self, entry: Index) {
+        let mut released = self.released.subscribe();
+        let _ = released.wait_for(|last| *last >= Some(entry)).await;
+    }
+
+    /// Waits until a majority has the leader's own `entry`. Says no if a later term got there first.
+    pub async fn until_committed(&self, entry: EntryId) -> bool {
+        let mut committed = self.committed.subscribe();
+        let reached = committed.wait_for(|last| *last >= Some(entry)).await;
+        reached.is_ok_and(|last| last.is_some_and(|last| last.term == entry.term))
+    }
+
+    /// Waits until this leader and those who have answered a message after `turn` are `enough`.
+    pub async fn until_answered(
+        &self,
+        term: Term,
+        turn: Turn,
+        enough: impl Fn(&Sites, &dyn Fn(&ReplicaId) -> bool) -> bool,
+    ) {
+        let is_enough = || {
+            let led = self.led.lock();
+            let has_answered = |id: &ReplicaId| {
+                *id == self.own || led.answers.get(id).is_some_and(|(to, _)| *to > turn)
+            };
+            led.copies
+                .sites()
+                .is_some_and(|(_, sites)| led.copies.term() == term && enough(sites, &has_answered))
+        };
+        loop {
+            let news = self.answered.notified();
+            if is_enough() {
+                return;
+            }
+            news.await;
+        }
+    }
+
+    /// Whether `term` is known to need no more sites than a majority stands in.
+    pub fn is_met_by_majority(&self, term: Term) -> bool {
+        let led = self.led.lock();
+        led.copies.term() == term
+            && led
+                .copies
+                .sites()
+                .is_some_and(|(_, sites)| sites.needed() <= 1)
+    }
+
+    pub fn has_signed_in(&self, term: Term) -> bool {
+        let led = self.led.lock();
+        led.copies.term() == term && led.directory.is_some()
+    }
+
+    pub fn synced(&self, node: ReplicaId) -> Option<EntryId> {
+        self.led.lock().copies.synced(&node)
+    }
+
+    /// The directory as the last block of `term` left it, if a majority has its sites.
+    pub fn placement(&self, term: Term) -> Option<Arc<Directory>> {
+        let committed = *self.committed.borrow();
+        let led = self.led.lock();
+        let (since, _) = led.copies.sites().filter(|_| led.copies.term() == term)?;
+        let (directory, _) = led.directory.as_ref()?;
+        (committed >= Some(*since)).then(|| directory.clone())
+    }
+
+    /// Why this leader can release nothing, if too few sites have answered lately. It only saves
+    /// callers a wait: no answer depends on it.
+    pub fn shortfall(&self) -> Option<String> {
+        let led = self.led.lock();
+        let (_, sites) = led.copies.sites()?;
+        let answers = |id: &ReplicaId| *id == self.own || led.is_answering(id);
+        (!sites.suffice(answers) && led.began.elapsed() > SITE_SILENCE).then(|| {
+            format!(
+                "a payment needs {} sites, and the leader hears only from: {}. Bring another back, \
+                 or lower the number with `kedge policy --sites-needed`",
+                sites.needed(),
+                Vec::from_iter(sites.with(answers)).join(", ")
+            )
+        })
+    }
+}
+
+fn raise<T: Ord>(mark: &watch::Sender<T>, to: T) {
+    mark.send_if_modified(|known| {
+        let is_higher = to > *known;
+        if is_higher {
+            *known = to;
+        }
+        is_higher
+    });
+}

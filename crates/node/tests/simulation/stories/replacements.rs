@@ -1,0 +1,73 @@
+//! A removed replica erases its keys, which cannot be undone.
+
+use std::sync::Arc;
+
+use kedge_books::Change;
+use kedge_node::replica::Replica;
+
+use super::SEEDS;
+use crate::runner::for_seeds;
+use crate::world::{SECOND, Shape, Task, World};
+
+impl World {
+    fn dismissal_of(&self, place: usize) -> Task<()> {
+        let removed = async |replica: Arc<Replica>| replica.removed().await;
+        self.machines[place].request(removed).unwrap()
+    }
+
+    fn votes(&self, place: usize) -> bool {
+        let name = &self.machines[place].member.name;
+        self.leader()
+            .is_some_and(|leader| self.status(leader).voters.contains(name))
+    }
+}
+
+#[test]
+fn a_replica_that_was_removed_and_taken_back_keeps_its_keys() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = super::busy(seed, 4);
+        let ranks = world.by_rank();
+        let (others, absent) = (&ranks[..3], ranks[3]);
+        let (member, dismissal) = (
+            world.machines[absent].member.clone(),
+            world.dismissal_of(absent),
+        );
+        world.machines[absent].pause();
+        let name = member.name.clone();
+        world.change(others, vec![Change::RemoveReplica { name }]);
+        world.expect("it is out", |world| !world.votes(absent));
+        world.run_for(SECOND / 2);
+        world.change(others, vec![Change::AddReplica(member)]);
+        world.run_for(SECOND / 4);
+        world.start([absent]);
+        world.expect("it is back", |world| world.votes(absent));
+        world.run_for(2 * SECOND);
+        assert!(!dismissal.is_finished());
+        world.finish();
+    });
+}
+
+#[test]
+fn a_replica_that_works_stays_until_its_replacement_has_joined() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = World::new(
+            seed,
+            Shape {
+                spares: 1,
+                ..Shape::of(3)
+            },
+        );
+        world.machines[3].kill();
+        let (name, dismissal) = (world.machines[2].member.name.clone(), world.dismissal_of(2));
+        let newcomer = Change::AddReplica(world.machines[3].member.clone());
+        world.change(&[0, 1], vec![newcomer, Change::RemoveReplica { name }]);
+        world.run_for(5 * SECOND);
+        assert!(world.votes(2) && !dismissal.is_finished());
+
+        world.start([3]);
+        world.expect("it is replaced", |world| {
+            world.votes(3) && !world.votes(2) && dismissal.is_finished()
+        });
+        world.finish();
+    });
+}

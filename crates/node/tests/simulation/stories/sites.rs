@@ -1,0 +1,244 @@
+//! Sites of three, two and two replicas, and two spares in a fourth. A payment needs three sites.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use kedge_api::query::{Query, StateQuery};
+use kedge_api::service::{Role, Service};
+use kedge_books::{Change, Principal, Reply, Request};
+use kedge_node::host::Vault;
+use kedge_node::replica::Replica;
+use kedge_protocol::{Connection, FetchKey, Request as _, Submit};
+use kedge_recovery::Milestone;
+use kedge_restore::own_log;
+use kedge_trust::{Code, Seqno};
+use rand::Rng;
+
+use crate::runner::for_seeds;
+use crate::world::{OPERATOR, Outcome, SECOND, Shape, TICK, World};
+
+const SEEDS: Range<u64> = 0..4;
+const SITES: [(&str, Range<usize>); 4] = [("a", 0..3), ("b", 3..5), ("c", 5..7), ("s", 7..9)];
+/// The first two sites, which are a majority.
+const NEAR: [usize; 5] = [0, 1, 2, 3, 4];
+const THIRD: Range<usize> = 5..7;
+const SPARES: Range<usize> = 7..9;
+
+fn four_sites(seed: u64) -> World {
+    let shape = Shape {
+        spares: SPARES.len(),
+        ..Shape::of(7)
+    };
+    let mut world = World::new(seed, shape);
+    let member = |place: usize| world.machines[place].member.clone();
+    let mut changes = Vec::from_iter(SPARES.map(member).map(Change::AddSpare));
+    for (site, places) in SITES {
+        changes.extend(places.map(|place| Change::Site {
+            name: member(place).name,
+            site: site.into(),
+        }));
+    }
+    changes.push(Change::SitesNeeded(3));
+    world.change(&NEAR, changes);
+    world.until_open(0..9);
+    world.until_acknowledged(30);
+    world
+}
+
+impl World {
+    #[track_caller]
+    pub(super) fn change(&mut self, places: &[usize], changes: Vec<Change>) {
+        let done = self.insist(places.iter().copied(), |replica| {
+            let request = Request::Changes(changes.clone());
+            async move { replica.submit(OPERATOR, request).await }
+        });
+        assert_eq!(done.reply, Reply::Changes(Ok(())));
+    }
+
+    fn kill(&mut self, places: impl IntoIterator<Item = usize>) {
+        (places.into_iter()).for_each(|place| self.machines[place].lose_power());
+    }
+
+    fn synced(&self, place: usize) -> Seqno {
+        let log = own_log(&self.machines[place].disk, &self.anchor());
+        log.unwrap().last_seqno()
+    }
+
+    fn answers_a_read(&mut self, place: usize) -> bool {
+        let read = async |replica: Arc<Replica>| {
+            let query = Query::State(StateQuery::Directory);
+            replica.query(Principal::Operator, query).await.is_ok()
+        };
+        let mut task = self.machines[place].request(read).unwrap();
+        self.expect("the read ends", |_| task.is_finished());
+        matches!(task.outcome(), Outcome::Done(true))
+    }
+}
+
+#[test]
+fn two_sites_that_are_cut_off_answer_nothing_that_the_others_lack() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = four_sites(seed);
+        let moment = world.random.random_range(0..200);
+        world.run_for(TICK * moment);
+        world.isolate(&NEAR);
+        world.expect("they have a leader", |world| {
+            world.leader().is_some_and(|it| it < 5)
+        });
+        world.assert_closed();
+        assert!(!NEAR.into_iter().any(|place| world.answers_a_read(place)));
+        let said = world.status(world.leader().unwrap()).message.unwrap();
+        assert!(said.contains("needs 3 sites"), "{said}");
+
+        world.kill(5..9);
+        let applied = NEAR.map(|place| world.status(place).commit);
+        let kept = (5..9).map(|place| world.synced(place)).max();
+        assert!(applied.into_iter().max() <= kept, "{applied:?} {kept:?}");
+        world.finish();
+    });
+}
+
+#[test]
+fn the_loss_of_any_one_site_is_ridden_out() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = four_sites(seed);
+        for (_, places) in SITES {
+            world.kill(places.clone());
+            world.run_for(SECOND / 2);
+            world.until_acknowledged(10);
+            world.start(places);
+            world.until_open(0..9);
+        }
+        world.finish();
+    });
+}
+
+#[test]
+fn the_number_can_be_lowered_while_payments_wait_even_under_a_new_leader() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = four_sites(seed);
+        world.kill(5..9);
+        world.assert_closed();
+        if seed % 2 == 0 {
+            let leader = world.by_rank()[0];
+            world.kill([leader]);
+            world.assert_closed();
+        }
+        world.change(&NEAR, vec![Change::SitesNeeded(2)]);
+        world.until_acknowledged(10);
+        world.finish();
+    });
+}
+
+#[test]
+fn spares_that_restart_while_a_site_is_dark_count_again() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = four_sites(seed);
+        world.kill(THIRD.chain(SPARES));
+        world.assert_closed();
+        world.start(SPARES);
+        world.until_acknowledged(10);
+
+        world.kill(0..9);
+        world.start(NEAR);
+        world.assert_closed();
+        world.start(SPARES);
+        world.until_acknowledged(10);
+        world.finish();
+    });
+}
+
+#[test]
+fn a_spare_that_forgets_its_fence_does_not_give_the_old_service_a_third_site() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = four_sites(seed);
+        let unfenced = world.machines[7].disk.backup();
+        world.isolate(&NEAR);
+        world.run_for(2 * SECOND);
+        let mut plan = world.operator.plan();
+        plan.replicas = Some(
+            (5..9)
+                .map(|place| world.machines[place].member.clone())
+                .collect(),
+        );
+        plan.attestation.accept_loss_after = (5..9).map(|place| world.synced(place)).max();
+        world.operator.begin(plan, Some(Milestone::Fence));
+        world.expect("the command dies", |world| !world.operator.is_busy());
+        let said = world.status(8).message.unwrap();
+        assert!(said.contains("recovery"), "{said}");
+
+        world.machines[7].swap_disk(unfenced);
+        world.net.heal();
+        world.start([7]);
+        world.assert_closed();
+    });
+}
+
+#[test]
+fn a_spare_is_warm_without_the_key_and_gets_it_only_as_a_replica() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = four_sites(seed);
+        let (spare, identity) = (
+            world.machines[7].member.clone(),
+            world.anchor().fingerprint(),
+        );
+        let before = world.status(0).commit;
+        world.expect("it has state, history and a snapshot", |world| {
+            let status = world.status(7);
+            status.role == Role::Spare
+                && status.history_complete
+                && status.snapshot_seqno > Some(before)
+        });
+        assert!(world.machines[7].vault.get(&identity).is_none());
+        assert!(!world.answers_a_read(7));
+        let leader = world.by_rank()[0];
+        let (network, leader) = (
+            world.net.port(spare.key),
+            world.machines[leader].member.clone(),
+        );
+        let refusals = world.insist([7], |_| {
+            let leader = Connection::new(network.clone(), leader.clone());
+            let change = Submit(
+                OPERATOR,
+                vec![Request::Changes(vec![Change::SitesNeeded(1)])],
+            );
+            async move {
+                let key = leader.ask(&FetchKey.under(identity), SECOND).await.err();
+                let change = leader.ask(&change.under(identity), SECOND).await.err();
+                Ok([key, change].map(|refusal| refusal.map(|refusal| refusal.code)))
+            }
+        });
+        assert_eq!(refusals, [Some(Code::NotAdmitted); 2]);
+
+        world.change(&NEAR, vec![Change::AddReplica(spare.clone())]);
+        world.expect("it votes", |world| {
+            world.status(0).voters.contains(&spare.name)
+        });
+        assert!(world.machines[7].vault.get(&identity).is_some());
+        world.finish();
+    });
+}
+
+#[test]
+fn the_lead_moves_to_the_site_that_commits_fastest_and_stays() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = four_sites(seed);
+        let leader = world.by_rank()[0];
+        let (_, far) = SITES
+            .into_iter()
+            .find(|(_, site)| site.contains(&leader))
+            .unwrap();
+        let (far, rest): (Vec<_>, Vec<_>) = (0..9).partition(|place| far.contains(place));
+        world
+            .net
+            .set_apart(&world.keys(&far), &world.keys(&rest), 10 * TICK);
+        world.expect("a near site leads", |world| {
+            world.leader().is_some_and(|leader| rest.contains(&leader))
+        });
+        world.until_acknowledged(10);
+        let term = world.status(rest[0]).term;
+        world.run_for(10 * SECOND);
+        assert_eq!(world.status(rest[0]).term, term);
+        world.finish();
+    });
+}

@@ -1,0 +1,61 @@
+//! Reaching a host by its name, whichever of its addresses is alive.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::timeout;
+
+/// How long an address has before the next is tried beside it: the least that RFC 8305 advises.
+const HEAD_START: Duration = Duration::from_millis(100);
+
+/// Connects to the first address of `host` that answers. A dark one says nothing for minutes, so
+/// trying them strictly in turn would never reach the next.
+pub async fn connect(host: &str, port: u16) -> io::Result<TcpStream> {
+    connect_to_any(lookup_host((host, port)).await?).await
+}
+
+async fn connect_to_any(mut addresses: impl Iterator<Item = SocketAddr>) -> io::Result<TcpStream> {
+    let mut attempts = FuturesUnordered::new();
+    let mut failure = io::Error::new(io::ErrorKind::NotFound, "the name has no address");
+    loop {
+        attempts.extend(addresses.next().map(TcpStream::connect));
+        match timeout(HEAD_START, attempts.next()).await {
+            Ok(Some(Ok(stream))) => return Ok(stream),
+            Ok(Some(Err(error))) => failure = error,
+            Ok(None) => return Err(failure),
+            Err(_still_trying) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpSocket};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_dark_or_closed_address_hides_no_live_one() {
+        // Once its queue is full, a listener that accepts nothing ignores every caller.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let stuck = socket.listen(1).unwrap();
+        let (dark, mut queued) = (stuck.local_addr().unwrap(), Vec::new());
+        while let Ok(stream) = timeout(Duration::from_millis(300), TcpStream::connect(dark)).await {
+            queued.push(stream.unwrap());
+        }
+        let unused = TcpSocket::new_v4().unwrap();
+        unused.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (closed, live) = (unused.local_addr().unwrap(), listener.local_addr().unwrap());
+
+        let connecting = connect_to_any([dark, closed, live].into_iter());
+        let stream = timeout(Duration::from_secs(30), connecting).await;
+        assert_eq!(stream.unwrap().unwrap().peer_addr().unwrap(), live);
+        assert!(connect_to_any([closed].into_iter()).await.is_err());
+    }
+}
