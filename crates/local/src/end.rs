@@ -240,7 +240,8 @@ fn whole_log(supply: &Supply, goal: &Goal) -> Result<(Tail, bool), Refusal> {
             (end.is_end_of(&log) && verify_blocks(anchor, &log).is_ok()).then_some(log)
         }
         LogEnd::Signed(..) => {
-            let sources = supply.near().into_iter().chain(peer.cloned()).collect();
+            // Where two histories have forked, the first source's wins.
+            let sources = peer.cloned().into_iter().chain(supply.near()).collect();
             let found = furthest(&Sources { sources }, anchor).ok()?;
             (LogEnd::Signed(found.signed.term, found.signed.end.seqno) == *end)
                 .then_some(found.tail)

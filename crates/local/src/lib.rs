@@ -11,6 +11,7 @@
 
 mod end;
 mod ledger;
+pub mod lost;
 pub mod machine;
 mod open;
 mod own_segment;

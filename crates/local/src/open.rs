@@ -9,9 +9,11 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use kedge_books::{Committed, Directory, Executor, State};
+use kedge_history::History;
 use kedge_protocol::{Checkpoint, Refusal};
 use kedge_restore::{Installed, Report};
 use kedge_store::{Cut, Disk, Entry, EntryId, Head, HighWaterMark, Index, Log, Sealer, Tail};
+use kedge_tasks::in_background;
 use kedge_trust::{Chain, Evidence, Fingerprint, Format, Receipt, Seqno};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock, watch};
@@ -20,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::machine::{self, Machine};
 use crate::sealer_task::{Feed, SealProgress, SealerTask, Surroundings};
-use crate::{Owner, Window, Write, Writer};
+use crate::{Owner, Window, Write, Writer, lost};
 
 /// A verified state, and the node's own log from there on.
 pub struct Loaded {
@@ -73,6 +75,7 @@ pub struct OpenLedger {
     pub seal_progress: watch::Receiver<SealProgress>,
     /// Says how the state differs from the one that the ledger records, once it does.
     pub diverged: watch::Receiver<Option<String>>,
+    disk: Arc<dyn Disk>,
     feed: Feed,
     resting: CancellationToken,
     sealer_task: Mutex<Option<JoinHandle<Option<SealerTask>>>>,
@@ -119,10 +122,9 @@ impl OpenLedger {
         let writer = Writer::spawn(disk.clone(), owner.clone(), identity, log);
         let (resting, (divergence, diverged)) = (CancellationToken::new(), watch::channel(None));
         let around = Surroundings {
-            disk,
+            disk: disk.clone(),
             owner,
             identity,
-            chain: chain.clone(),
             window: window.clone(),
             writer: writer.clone(),
             resting: resting.clone(),
@@ -148,6 +150,7 @@ impl OpenLedger {
             writer,
             seal_progress,
             diverged,
+            disk,
             feed,
             resting,
         }
@@ -189,7 +192,22 @@ impl OpenLedger {
     /// Publishes the snapshot that waits for this verified receipt: see
     /// [`SealProgress::unpublished`]. Gives its state, if there are mirrors to seed.
     pub async fn publish(&self, receipt: Receipt) -> Option<State> {
-        self.feed.publish(receipt).await
+        self.feed.ask(move |task| task.publish(&receipt)).await?
+    }
+
+    /// Compares what the disk holds of earlier identities with `history`, this ledger's own, and sets
+    /// aside what that lacks. Says whether all could be compared. Until then no such log is removed.
+    pub async fn compare_ended(&self, history: History) -> bool {
+        let (disk, chain) = (self.disk.clone(), self.chain.clone());
+        let holds = move |earlier| history.has_passed(earlier).ok();
+        let compared = in_background(move || lost::compare(&*disk, chain.links(), &holds)).await;
+        let note = |error: &_| tracing::warn!("cannot read an earlier identity's log: {error}");
+        let Ok(logs) = compared.inspect_err(note) else {
+            return false;
+        };
+        let is_exact = logs.iter().all(|log| log.branch.is_exact);
+        self.feed.ask(|task| task.set_aside(logs)).await;
+        is_exact
     }
 
     /// Has the sealer give up what it is writing, ahead of [`Self::take_back`].

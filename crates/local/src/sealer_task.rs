@@ -11,16 +11,16 @@ use kedge_history::Vetted;
 use kedge_protocol::{Checkpoint, Inclusion, Refusal};
 use kedge_store::snapshot::Staged;
 use kedge_store::{
-    Cut, Disk, Entry, HighWaterMark, Index, InterruptibleDisk, OpenPart, Payload, Sealer,
-    SegmentFile, retire_logs,
+    Cut, Disk, Entry, HighWaterMark, Index, InterruptibleDisk, OpenPart, Sealer, SegmentFile,
 };
 use kedge_tasks::pool::Pool;
-use kedge_trust::{Chain, Evidence, Fingerprint, Receipt, Seqno, leaf};
+use kedge_trust::{Evidence, Fingerprint, Receipt, Seqno, leaf};
 use parking_lot::RwLock;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+use crate::lost::EndedLog;
 use crate::{OwnSegment, Owner, Window, Write, Writer};
 
 /// Applying waits once the sealer task is this many bytes behind: enough to ride out a few seconds of a
@@ -67,13 +67,13 @@ struct QueuedEntry {
     _room: OwnedSemaphorePermit,
 }
 
-/// A receipt, and where the state of its snapshot goes.
-type Publication = (Receipt, oneshot::Sender<Option<State>>);
+/// Other work on the disk, done between rounds so that it too ends when the task rests.
+type Errand = Box<dyn FnOnce(&mut SealerTask) + Send>;
 
 pub struct Feed {
     entries: mpsc::UnboundedSender<QueuedEntry>,
     room: Arc<Semaphore>,
-    receipts: mpsc::Sender<Publication>,
+    errands: mpsc::Sender<Errand>,
 }
 
 impl Feed {
@@ -93,10 +93,15 @@ impl Feed {
         });
     }
 
-    pub async fn publish(&self, receipt: Receipt) -> Option<State> {
-        let (done, state) = oneshot::channel();
-        self.receipts.send((receipt, done)).await.ok()?;
-        state.await.ok()?
+    /// Has the task do `errand`; `None` if it has failed.
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        errand: impl FnOnce(&mut SealerTask) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (done, result) = oneshot::channel();
+        let errand = move |task: &mut SealerTask| drop(done.send(errand(task)));
+        self.errands.send(Box::new(errand)).await.ok()?;
+        result.await.ok()
     }
 
     pub fn close(&self) {
@@ -124,7 +129,6 @@ pub struct Surroundings {
     pub disk: Arc<dyn Disk>,
     pub owner: Arc<dyn Owner>,
     pub identity: Fingerprint,
-    pub chain: Arc<Chain>,
     pub window: Arc<RwLock<Window>>,
     pub writer: Writer,
     pub resting: CancellationToken,
@@ -135,7 +139,9 @@ pub struct SealerTask {
     around: Surroundings,
     sealer: Sealer,
     entries: mpsc::UnboundedReceiver<QueuedEntry>,
-    receipts: mpsc::Receiver<Publication>,
+    errands: mpsc::Receiver<Errand>,
+    /// The logs of earlier identities that have been compared, and are still on the disk.
+    ended: Vec<EndedLog>,
     /// What had been taken from `entries`, and not fed, when it was told to rest.
     unfed: Vec<QueuedEntry>,
     waiting: VecDeque<Waiting>,
@@ -149,7 +155,7 @@ impl SealerTask {
         snapshot: Option<(Evidence, u64)>,
     ) -> (Self, Feed, watch::Receiver<SealProgress>) {
         let (entry_sender, entries) = mpsc::unbounded_channel();
-        let (receipt_sender, receipts) = mpsc::channel(1);
+        let (errand_sender, errands) = mpsc::channel(1);
         let open = sealer.open_part().clone();
         let (seal_progress, watched) = watch::channel(SealProgress {
             seqno: open.seqno(),
@@ -163,13 +169,14 @@ impl SealerTask {
         let feed = Feed {
             entries: entry_sender,
             room: Arc::new(Semaphore::new(BACKLOG_BYTES as usize)),
-            receipts: receipt_sender,
+            errands: errand_sender,
         };
         let task = Self {
             around,
             sealer,
             entries,
-            receipts,
+            errands,
+            ended: Vec::new(),
             unfed: Vec::new(),
             waiting: VecDeque::new(),
             seal_progress,
@@ -190,8 +197,8 @@ impl SealerTask {
             tokio::select! {
                 biased;
                 () = resting.cancelled() => break,
-                Some((receipt, done)) = self.receipts.recv() => {
-                    (self, _) = self.blocking(move |task| done.send(task.publish(&receipt))).await;
+                Some(errand) = self.errands.recv() => {
+                    (self, ()) = self.blocking(errand).await;
                     continue;
                 }
                 taken = self.entries.recv_many(&mut batch, ENTRIES_PER_ROUND) => if taken == 0 { break },
@@ -266,12 +273,7 @@ impl SealerTask {
             if let Some(cut) = cut {
                 self.seal(entry, &cut)?;
                 self.stage(&cut);
-                self.retire_logs(0);
-            }
-            // A leader's entry has committed, so this identity is final. A rerun of the command that
-            // made it may still ask for its parent's log, which therefore stays until the next seal.
-            if entry.payload == Payload::Blank {
-                self.retire_logs(1);
+                self.retire_logs();
             }
         }
         self.unfed.extend(batch);
@@ -280,12 +282,33 @@ impl SealerTask {
         Ok(())
     }
 
-    /// Clears away the logs of earlier epochs, but for the newest `kept`.
-    fn retire_logs(&self, kept: usize) {
-        let (Surroundings { disk, owner, .. }, links) = (&self.around, self.around.chain.links());
-        let ended = &links[..links.len().saturating_sub(kept)];
-        if let Err(error) = retire_logs(&**disk, ended) {
-            owner.alarm(format!("cannot remove an earlier identity's log: {error}"));
+    /// Keeps what the ledger lacks of these logs, and takes on clearing them away.
+    pub fn set_aside(&mut self, logs: Vec<EndedLog>) {
+        let Surroundings { disk, owner, .. } = &self.around;
+        self.ended.clear();
+        for log in logs {
+            match log.set_aside(&**disk) {
+                Ok(alarm) => {
+                    alarm.into_iter().for_each(|alarm| owner.alarm(alarm));
+                    self.ended.extend(Some(log).filter(|it| it.branch.is_exact));
+                }
+                Err(error) => owner.alarm(format!("cannot set an earlier log aside: {error}")),
+            }
+        }
+        self.retire_logs();
+    }
+
+    /// A rerun of the command that made this identity may still ask for its parent's log, which
+    /// therefore stays until the epoch's first seal.
+    fn retire_logs(&mut self) {
+        let (Surroundings { disk, owner, .. }, head) =
+            (&self.around, self.sealer.open_part().head());
+        let is_due =
+            |log: &mut EndedLog| head.previous.is_some() || log.branch.epoch.next() < head.epoch;
+        for log in self.ended.extract_if(.., is_due) {
+            if let Err(error) = log.retire(&**disk) {
+                owner.alarm(format!("cannot remove an earlier identity's log: {error}"));
+            }
         }
     }
 
@@ -342,7 +365,7 @@ impl SealerTask {
         Ok(())
     }
 
-    fn publish(&mut self, receipt: &Receipt) -> Option<State> {
+    pub fn publish(&mut self, receipt: &Receipt) -> Option<State> {
         let is_for = |cut: &Waiting| {
             (cut.recorded.as_ref()).is_some_and(|recorded| recorded.leaf == receipt.leaf())
         };

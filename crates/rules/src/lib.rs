@@ -8,6 +8,7 @@ pub mod choice;
 pub mod clearance;
 pub mod discard;
 pub mod disks;
+pub mod ended;
 pub mod fence;
 pub mod histories;
 pub mod history;

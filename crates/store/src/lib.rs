@@ -23,9 +23,9 @@ mod frame;
 mod image;
 mod log;
 mod note;
-mod retire;
 mod sealer;
 mod segment;
+mod set_aside;
 pub mod snapshot;
 mod source;
 mod tail;
@@ -44,16 +44,16 @@ pub use entry::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
 pub use error::{Error, InFile, Result};
 pub use frame::FrameError;
 pub use image::{Extent, Fetched, Image};
-pub use log::{Log, move_aside};
+pub use log::Log;
 pub use note::{
     HighWaterMark, check_note, read_doubled_note, read_note, write_doubled_note, write_note,
 };
-pub use retire::retire_logs;
 pub use sealer::Sealer;
 pub use segment::{
     EvidenceLeaf, Head, Manifest, Offsets, OpenPart, Parts, Prefix, Sealed, SegmentBuilder,
     SegmentFile, SegmentIndex, SegmentName, Stripe, Stripes, Summary, TILE,
 };
+pub use set_aside::{LostBranch, LostLogs, move_aside, remove_log};
 pub use snapshot::{Packing, Retention, Staged};
 pub use source::{COMMIT, FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS};
 pub use tail::{Damage, OpenSegment, Tail};

@@ -17,7 +17,8 @@ use crate::{
     entry::{Entry, EntryId, Index, Membership, Payload},
     error::{Error, InFile, Result},
     segment::{Head, Position, SegmentName},
-    source::{self, LEDGER, SET_ASIDE},
+    set_aside::{move_aside, name_aside},
+    source::LEDGER,
     tail::{self, OpenSegment, REPLACEMENT, Tail},
 };
 
@@ -360,26 +361,7 @@ fn set_aside(
     Ok(())
 }
 
-/// Moves a file of `ledger/` to `set-aside/`, durably.
-pub fn move_aside(disk: &dyn Disk, name: &str) -> Result<()> {
-    disk.rename(name, &name_aside(disk, name)?).in_file(name)?;
-    disk::sync_folder(disk, SET_ASIDE)?;
-    disk::sync_folder(disk, LEDGER)
-}
-
 fn keep_copy(disk: &dyn Disk, name: &str) -> Result<()> {
     let bytes = disk.read(name, 0..u64::MAX).in_file(name)?;
     disk::write_atomic(disk, &name_aside(disk, name)?, &bytes)
-}
-
-/// A name in `set-aside/` that replaces nothing there.
-fn name_aside(disk: &dyn Disk, name: &str) -> Result<String> {
-    let mut copy = 0;
-    loop {
-        copy += 1;
-        let aside = format!("{SET_ASIDE}/{}.{copy}", source::split(name).1);
-        if !disk::exists(disk, &aside)? {
-            return Ok(aside);
-        }
-    }
 }

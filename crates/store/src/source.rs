@@ -12,7 +12,7 @@ pub const LEDGER: &str = "ledger";
 pub const SNAPSHOTS: &str = "snapshots";
 /// The folder of the pieces that snapshots share.
 pub const PIECES: &str = "snapshots/pieces";
-/// The folder of open segments that a node has given up. Nothing reads it.
+/// The folder of open segments that a node has given up, and of [`crate::LostBranch`] notes.
 pub const SET_ASIDE: &str = "set-aside";
 
 /// A file that only a mirror has: the newest checkpoint of its log, as the service signed it.

@@ -9,7 +9,7 @@ mod nodes;
 mod pay;
 mod placement;
 mod recoveries;
-mod rows;
+pub mod rows;
 mod site_losses;
 mod statement;
 mod status;

@@ -132,6 +132,13 @@ pub fn csv_writer<W: Write>(mut to: W) -> io::Result<csv::Writer<W>> {
     Ok(csv::Writer::from_writer(to))
 }
 
+/// Another bank writes the reference, and a spreadsheet would run one that looks like a formula.
+pub fn make_inert(text: &mut String) {
+    if text.trim_start().starts_with(['=', '+', '-', '@']) {
+        text.insert(0, '\'');
+    }
+}
+
 /// An amount as a person typed it: decimal digits, and nothing that a locale reads another way.
 pub fn minor_units(text: &str) -> Result<u64, String> {
     text.parse().map_err(|_| {

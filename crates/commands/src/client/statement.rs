@@ -10,7 +10,7 @@ use serde_json::json;
 use tempfile::NamedTempFile;
 
 use super::connection::Connection;
-use super::rows::csv_writer;
+use super::rows::{csv_writer, make_inert};
 use super::table::{layout, word};
 use crate::output::Output;
 
@@ -115,12 +115,8 @@ fn movement_row(movement: &Movement) -> [String; 7] {
     ]
 }
 
-/// Another bank writes the reference, and a spreadsheet would run one that looks like a formula.
 fn inert(mut movement: Movement) -> Movement {
-    for text in [&mut movement.reference, &mut movement.counterparty] {
-        if text.trim_start().starts_with(['=', '+', '-', '@']) {
-            text.insert(0, '\'');
-        }
-    }
+    make_inert(&mut movement.reference);
+    make_inert(&mut movement.counterparty);
     movement
 }

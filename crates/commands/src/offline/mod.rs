@@ -3,6 +3,7 @@
 mod audit;
 mod backup;
 pub mod gauge;
+mod lost;
 mod rehearse;
 mod verify;
 
@@ -36,6 +37,8 @@ pub enum Command {
     Audit(audit::Arguments),
     /// Make or refresh a backup of a data directory, beside its running node
     Backup(backup::Arguments),
+    /// List the transactions that a node held, and that a recovery went on without
+    Lost(lost::Arguments),
 }
 
 /// Where a ledger lies, and whose it must be.
@@ -78,6 +81,7 @@ impl Command {
             Self::Verify(arguments) => arguments.run(out),
             Self::Audit(arguments) => arguments.run(out),
             Self::Backup(arguments) => arguments.run(out),
+            Self::Lost(arguments) => arguments.run(out),
         }
     }
 }

@@ -25,6 +25,21 @@ impl History {
         Checkpoint::of(&self.open.frontier())
     }
 
+    /// Whether the ledger had that very root at that size.
+    pub fn has_passed(&self, earlier: Checkpoint) -> Result<bool, Error> {
+        let Some(last) = self.inclusion(earlier.seqno)? else {
+            return Ok(earlier.seqno == Seqno(0));
+        };
+        let (leaf_hash, from) = (merkle::leaf_hash(&last.leaf), earlier.seqno.0);
+        let proof = merkle::consistency_proof(leaf_hash, from, last.size.0, &last.path);
+        let now = (last.size.0, last.root);
+        Ok(merkle::verify_consistency(
+            (from, earlier.root),
+            now,
+            &proof,
+        ))
+    }
+
     /// What joins the tree of `from` transactions to [`History::checkpoint`].
     pub fn consistency(&self, from: Seqno) -> Result<Consistency, Error> {
         if from > self.seqno() {

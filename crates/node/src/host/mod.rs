@@ -79,6 +79,9 @@ impl Host {
         if let Some(damage) = &host.durable_state.damage {
             host.alarm(damage.clone());
         }
+        for lost in kedge_local::lost::alarms(&*host.setup.disk) {
+            host.alarm(lost);
+        }
         Ok(host)
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use kedge_books::Member;
 use kedge_protocol::Refusal;
 use kedge_protocol::{Checkpoint, Compare, ReportLoss, Request};
+use kedge_rules::clearance::Clearance;
 use kedge_rules::discard::{self, Finding, Loss};
 use kedge_store::ReplicaId;
 use kedge_tasks::offload;
@@ -20,6 +21,7 @@ use super::{Replica, Running};
 /// How long a checkpoint is looked for in sealed history, which may lie in a slow archive.
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(50);
+const LONGEST_RETRY: Duration = Duration::from_secs(60);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The end of the block that holds `seqno`, in this replica's own ledger.
@@ -136,6 +138,23 @@ pub async fn settle_doubts(replica: &Replica, running: &Running) {
         }
         sleep(RETRY).await;
     }
+}
+
+/// Has the ledger compare what the disk holds of earlier identities with its own history, once the
+/// replica is open and until that history can be read. Never returns.
+pub async fn compare_ended(replica: &Replica, running: &Running) {
+    let (ledger, mut changes) = (&running.engine.core.ledger, replica.host.watch_clearance());
+    if !ledger.chain.links().is_empty() {
+        while running.engine.core.clearance() != Clearance::Cleared {
+            let _ = changes.changed().await;
+        }
+        let mut wait = RETRY;
+        while !ledger.compare_ended(running.maintenance.history()).await {
+            sleep(wait).await;
+            wait = LONGEST_RETRY.min(wait * 2);
+        }
+    }
+    std::future::pending().await
 }
 
 /// Tells every other replica, again and again, since some may be down. Never returns.

@@ -226,6 +226,7 @@ impl Replica {
             ending = engine.ended() => Some(ending),
             () = clearing::run(self, &running, handover.first) => None,
             never = self.await_key(&engine, job) => match never {},
+            () = loss::compare_ended(self, &running) => None,
             () = self.follow_operators(&engine) => None,
         };
         self.note_operators(&engine).await;

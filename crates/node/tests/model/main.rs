@@ -6,6 +6,7 @@
 
 mod consensus;
 mod deeper;
+mod ended;
 mod faults;
 mod goals;
 mod healing;

@@ -11,6 +11,7 @@ mod fences;
 mod history;
 mod identity;
 mod lagging;
+mod lost;
 mod membership;
 mod one_bad_replica;
 mod operators;

@@ -3,8 +3,12 @@
 //! The banks rest, since they would rightly find their promises broken. The operator's changes stand
 //! in for their payments.
 
+use std::sync::Arc;
+
 use kedge_api::service::{Readiness, Service};
 use kedge_books::{Change, Request};
+use kedge_local::lost;
+use kedge_store::LostBranch;
 use kedge_trust::{Code, Seqno};
 
 use super::busy;
@@ -90,5 +94,58 @@ fn good_disks_that_return_keep_what_was_committed_and_stop_the_service() {
             .unwrap();
         world.until_open(0..7);
         world.commit_changes(&everyone, 2, 4);
+    });
+}
+
+/// The five recover before the two return, so the link says that nothing was lost. By the seed, their
+/// history is shorter or longer than the old one, which may reach into sealed segments.
+#[test]
+fn good_disks_that_return_after_a_recovery_raise_an_alarm_and_keep_what_it_lost() {
+    for_seeds(0..6, |seed| {
+        let (added, lost) = ([0, 5, 90][seed as usize % 3], [8, 50][seed as usize / 3]);
+        let mut world = busy(seed, 7);
+        world.come_to_rest();
+        let (everyone, fork) = (world.by_rank(), world.status(0).commit);
+        let backups: Vec<_> = world.machines.iter().map(|one| one.disk.backup()).collect();
+        let committed = world.commit_changes(&everyone, lost, 0);
+        let (forgetful, good) = everyone.split_at(5);
+        good.iter().for_each(|place| world.machines[*place].kill());
+        for &place in forgetful {
+            world.machines[place].swap_disk(backups[place].backup());
+        }
+        world.start(forgetful.to_vec());
+        world.until_open(forgetful.to_vec());
+        world.commit_changes(forgetful, added, 2);
+        world.recover(|_| {}).unwrap();
+
+        let says_so = |world: &World| {
+            let both = format!("seqno {committed}, and the service went on from seqno {fork} ");
+            let names_it = |place: &usize| {
+                let status = world.status(*place);
+                status.alarms.iter().any(|alarm| alarm.contains(&both))
+            };
+            good.iter().all(names_it)
+        };
+        world.mend();
+        world.expect("the good disks name both seqnos", says_so);
+        // The old log is cleared away at the new epoch's first seal.
+        world.commit_changes(&everyone, 50, 4);
+        world.cut_all_power();
+        world.mend();
+        world.until_open(0..7);
+        assert!(says_so(&world), "{}", world.describe());
+        for &place in &everyone {
+            let disk = Arc::new(world.machines[place].disk.backup());
+            let mut seqnos = Vec::new();
+            for branch in LostBranch::list(&*disk).unwrap() {
+                let read = lost::read(disk.clone(), &branch, |block| {
+                    seqnos.extend(block.first.0..=block.last().0);
+                    Ok::<_, kedge_store::Error>(())
+                });
+                read.unwrap();
+            }
+            let held = (fork.0 + 1..=committed.0).filter(|_| good.contains(&place));
+            assert_eq!(seqnos, Vec::from_iter(held));
+        }
     });
 }

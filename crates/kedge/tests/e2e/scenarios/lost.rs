@@ -1,0 +1,118 @@
+//! A replica returns with payments that a recovery went on without.
+
+use std::{fs, slice};
+
+use serde_json::{Value, json};
+
+use super::{SNAPSHOT_EVERY, busy_cluster};
+use crate::harness::{Backup, Cluster, Node, Witness, eventually, kedge};
+
+const LOST: u64 = 2 * SNAPSHOT_EVERY + 9;
+
+/// Four of five disks go back to before `LOST` payments, or are emptied but for the first `kept`.
+/// Gives the fifth, which is left stopped, and the last seqno that all share.
+fn roll_back_four(kept: usize) -> (Cluster, Witness, Node, u64) {
+    let (cluster, witness) = busy_cluster(5);
+    let fork = cluster.wait_open(&cluster.leader())["commit"].clone();
+    cluster.command("down").ok();
+    let backups = Vec::from_iter(cluster.replicas().iter().map(|it| Backup::of(&it.data)));
+    cluster.start(&cluster.replicas());
+    witness.pay(SNAPSHOT_EVERY);
+    witness.pay(SNAPSHOT_EVERY);
+    let mut request = witness.request(8);
+    request["payments"][0]["reference"] = "=SUM(A1), \"quoted\"".into();
+    witness.send(&request);
+    // The block of the next payment signs the commit point of these.
+    witness.pay(1);
+    cluster.settle();
+    cluster.command("down").ok();
+    let mut nodes = cluster.replicas();
+    let good = nodes.pop().unwrap();
+    for (node, backup) in nodes.iter().zip(backups) {
+        backup.restore(&node.data);
+    }
+    nodes[kept..].iter().for_each(Node::empty_disk);
+    cluster.start(&nodes);
+    (cluster, witness, good, fork.as_u64().unwrap())
+}
+
+fn recover(cluster: &Cluster, words: &str) {
+    let settings = cluster.dir().join("operator.toml");
+    kedge("recover")
+        .words(words)
+        .with("--config", settings)
+        .ok();
+}
+
+fn return_with_the_new_certificate(cluster: &Cluster, node: &Node) -> String {
+    fs::copy(cluster.identity(), node.data.with_file_name("service.pem")).unwrap();
+    cluster.start(slice::from_ref(node));
+    eventually("an alarm", || {
+        let status = cluster.status(node)?;
+        let mut alarms = status["alarms"]
+            .as_array()?
+            .iter()
+            .filter_map(Value::as_str);
+        Some(alarms.find(|alarm| alarm.contains("kedge lost"))?.into())
+    })
+}
+
+fn lost(node: &Node, words: &str) -> Value {
+    kedge("lost").words(words).with("--data", &node.data).ok()
+}
+
+#[test]
+fn a_loss_that_no_link_admits_raises_an_alarm_and_is_listed() {
+    let (cluster, witness, good, fork) = roll_back_four(4);
+    recover(&cluster, "");
+    witness.forget_after(fork);
+    witness.pay(3 * SNAPSHOT_EVERY);
+    let alarm = return_with_the_new_certificate(&cluster, &good);
+    assert!(
+        alarm.starts_with("committed transactions are lost"),
+        "{alarm}"
+    );
+    assert!(alarm.contains(&format!("from seqno {fork} ")), "{alarm}");
+
+    witness.pay(SNAPSHOT_EVERY);
+    cluster.settle();
+    witness.check();
+    good.kill();
+    assert_eq!(return_with_the_new_certificate(&cluster, &good), alarm);
+    let listed = lost(&good, "--bank bank01");
+    assert_eq!(listed["count"], LOST, "{listed}");
+    assert_eq!(listed["branches"][0]["accepted"], false);
+    let transactions = listed["transactions"].as_array().unwrap();
+    assert!(
+        transactions
+            .iter()
+            .rev()
+            .skip(1)
+            .all(|it| it["committed"] == true)
+    );
+    assert_eq!(lost(&good, "--bank bank02")["count"], 0);
+    assert_eq!(lost(&cluster.replicas()[0], "")["branches"], json!([]));
+}
+
+#[test]
+fn what_lies_beyond_an_accepted_loss_is_kept_and_saved_as_text() {
+    let (cluster, witness, good, fork) = roll_back_four(2);
+    recover(&cluster, &format!("--accept-loss-after {fork}"));
+    let alarm = return_with_the_new_certificate(&cluster, &good);
+    assert!(alarm.contains("as the operators accepted"), "{alarm}");
+    witness.pay(SNAPSHOT_EVERY);
+    cluster.settle();
+    cluster.command("recover").ok();
+
+    let file = cluster.dir().join("lost.csv");
+    let save = kedge("lost --bank bank01").with("--data", &good.data);
+    assert_eq!(save.with("--csv", &file).ok()["branches"][0]["after"], fork);
+    let text = fs::read_to_string(&file).unwrap();
+    assert_eq!(text.lines().count() as u64, 1 + LOST);
+    assert!(text.contains(r#","'=SUM(A1), ""quoted""",true,"#), "{text}");
+    let elsewhere = kedge("lost").with("--data", cluster.dir()).refused();
+    assert!(
+        elsewhere.message.contains("holds no ledger"),
+        "{elsewhere:?}"
+    );
+}
