@@ -3,7 +3,7 @@
 //! Invariant: once more than one operator is needed, every guarded change is made together with an
 //! approval, and each approval moves the version on. So none is valid twice, or after any other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_trust::{
     Approval, BanksFollow, Fingerprint, Hash, RecoveryPlan, Signature, Signed, Statement,
@@ -99,6 +99,9 @@ pub struct Proposal {
     pub version: u64,
     pub plan: Plan,
     pub signatures: Vec<Signature>,
+    /// Whose some keys are, as the plan's author found them. It is not signed, and decides nothing.
+    #[serde(default)]
+    pub holders: BTreeMap<Fingerprint, Principal>,
 }
 
 impl Proposal {
@@ -108,6 +111,7 @@ impl Proposal {
             version,
             plan,
             signatures: Vec::new(),
+ holders: BTreeMap::new(),
         }
     }
 

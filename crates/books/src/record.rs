@@ -4,7 +4,7 @@
 //! receipt or a bank's page of history needs no state beside it.
 
 use kedge_trust::leaf::{self, Kind};
-use kedge_trust::{Format, Hash, LedgerId, PublicKey, Time};
+use kedge_trust::{Fingerprint, Format, Hash, LedgerId, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -194,20 +194,34 @@ pub(crate) struct ChangeRecord {
     pub change: Change,
     /// In format 2, the bank whose key it revokes.
     pub revoked_from: Option<String>,
+    /// In format 3, the key that asked for it, unless the service made it itself.
+    pub by: Option<Fingerprint>,
 }
 
 impl ChangeRecord {
+    /// Comes before the key that asked. No change begins with it.
+    const BY: u8 = 0xff;
+
     pub fn read(body: &[u8]) -> Result<Self, Malformed> {
+        let (by, body) = match body {
+            [Self::BY, rest @ ..] => {
+                let (key, body) = wire::unpack_first(rest, "a change's key is cut short")?;
+                (Some(key), body)
+            }
+            _ => (None, body),
+        };
         let (change, rest) = wire::unpack_first(body, "a change is unreadable")?;
         let revoked_from = (!rest.is_empty()).then(|| wire::text(rest)).transpose()?;
         Ok(Self {
             change,
             revoked_from: revoked_from.map(String::from),
+ by,
         })
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut body = wire::pack(&self.change);
+        let mut body = self.by.map_or_else(Vec::new, |key| wire::pack(&(Self::BY, key)));
+        body.extend(wire::pack(&self.change));
         body.extend(self.revoked_from.iter().flat_map(|bank| bank.bytes()));
         body
     }

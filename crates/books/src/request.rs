@@ -1,6 +1,6 @@
 //! What can be asked of the ledger, and what it answers.
 
-use kedge_trust::{Evidence, LedgerId, Link, PublicKey, Seqno, Time};
+use kedge_trust::{Evidence, Fingerprint, LedgerId, Link, PublicKey, Seqno, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::account::{AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount};
@@ -26,6 +26,8 @@ pub enum Request {
     /// or if it shares its block with another request. It brings the links of the earlier epochs into
     /// the state, oldest first, since format 1 kept none there.
     Upgrade(Vec<Link>),
+    /// [`Self::Changes`], once the leader has added the key that asked for them.
+    ChangesBy(Fingerprint, Vec<Change>),
 }
 
 impl Request {
@@ -39,13 +41,24 @@ impl Request {
         accounts.try_into().map(Self::Accounts)
     }
 
+    /// This request, so that the ledger says who made a change. The service's own need no name.
+    #[must_use]
+    pub fn asked_by(self, key: Option<Fingerprint>) -> Self {
+        match (self, key) {
+            (Self::Changes(changes), Some(key)) if !changes.iter().all(Change::is_lineage) => {
+                Self::ChangesBy(key, changes)
+            }
+            (request, _) => request,
+        }
+    }
+
     /// How many things it asks for.
     pub fn items(&self) -> usize {
         match self {
             Self::Payments(batch) => batch.count(),
             Self::Accounts(accounts) => accounts.0.len(),
             Self::AccountChanges(changes) => changes.0.len(),
-            Self::Changes(changes) => changes.len(),
+            Self::Changes(changes) | Self::ChangesBy(_, changes) => changes.len(),
             Self::Evidence(_) | Self::Genesis { .. } | Self::Endorsement(_) | Self::Upgrade(_) => 1,
         }
     }

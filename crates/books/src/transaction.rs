@@ -49,6 +49,11 @@ pub enum Detail {
     },
     Change {
         change: Change,
+        /// The fingerprint of the key that asked for it. Absent before format 3, and where the
+        /// service made the change itself, as in a recovery.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Option<String>)]
+        by: Option<Fingerprint>,
     },
     /// The ledger goes on in that format.
     Upgrade {
@@ -189,9 +194,10 @@ impl Transaction {
                     fingerprint: key.fingerprint(),
                 }
             }
-            Kind::Change => Detail::Change {
-                change: ChangeRecord::read(body)?.change,
-            },
+            Kind::Change => {
+                let ChangeRecord { change, by, .. } = ChangeRecord::read(body)?;
+                Detail::Change { change, by }
+            }
             Kind::Upgrade => Detail::Upgrade {
                 format: body
                     .first()

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use kedge_books::{Member, Plan, Policy, Proposal, outdated};
 use kedge_trust::{Completeness, Fingerprint, RecoveryPlan};
+use serde::{Deserialize, Serialize};
 
 /// How the identity that is being recovered stands to the one that an approval names.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -75,18 +76,31 @@ pub fn subject(
     }
 }
 
+/// The identity that a machine has chosen for one approval.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Choice<I> {
+    pub identity: I,
+    /// The machine has said that it opened.
+    pub has_opened: bool,
+}
+
 /// Whether a machine that has `chosen` so for a plan may go on with `identity` under the same plan.
 /// A rerun descends from the identities that it left unopened.
-pub fn may_choose<I: PartialEq>(chosen: Option<I>, identity: I, ancestors: &[I]) -> bool {
-    chosen.is_none_or(|chosen| chosen == identity || ancestors.contains(&chosen))
+///
+/// An identity opens and pays, and the disks are emptied while a backup holds only its opening. It
+/// then looks unopened, and one operator would drop its payments with the approvals that made it.
+pub fn may_choose<I: PartialEq>(chosen: Option<Choice<I>>, identity: I, ancestors: &[I]) -> bool {
+    chosen.is_none_or(|chosen| {
+        chosen.identity == identity || !chosen.has_opened && ancestors.contains(&chosen.identity)
+    })
 }
 
 /// Whether a replica says that `identity` has opened, under the plan for which it has `chosen`.
 ///
 /// Five machines store an identity, and the command dies. Its rerun opens another. If storing were
 /// enough, a bank could be led to the first, which never takes a payment.
-pub fn may_say_opened<I: PartialEq>(chosen: Option<I>, identity: I, is_cleared: bool) -> bool {
-    is_cleared && chosen == Some(identity)
+pub fn may_say_opened<I: PartialEq>(chosen: Option<Choice<I>>, identity: I, is_cleared: bool) -> bool {
+    is_cleared && chosen.is_some_and(|chosen| chosen.identity == identity)
 }
 
 /// Whether a successor on `replicas` is the one that `plan` allows.

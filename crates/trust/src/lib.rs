@@ -72,7 +72,7 @@ pub use ids::{Epoch, Fingerprint, Hash, LedgerId, Seqno, Term};
 pub use keys::{PublicKey, ServiceKey};
 pub use lineage::Lineage;
 pub use link::{Completeness, Endorsement, Link};
-pub use plan::{ApprovedPlan, Opened, RecoveryPlan};
+pub use plan::{ApprovedPlan, Opened, RecoveryPlan, supersedes_more};
 pub use policy::Policy;
 pub use proven::{ProvenEvidence, ProvenLeaf, TrustedRoot, TrustedSpan};
 pub use receipt::Receipt;

@@ -8,7 +8,7 @@ use ciborium::Value;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Anchor, Approval, Checkpoint, Completeness, Fingerprint, Hash, RosterEntry, Seqno, Signed,
+    Anchor, Approval, BanksFollow, Checkpoint, Completeness, Fingerprint, Hash, RosterEntry, Seqno, Signed,
     Statement, envelope, spare_majority,
 };
 
@@ -30,6 +30,8 @@ pub struct RecoveryPlan {
     pub without_archive: bool,
     /// The earlier successors of this identity, or the hashes of their plans, that are abandoned.
     pub supersedes: BTreeSet<Fingerprint>,
+    /// Whether banks may follow it by its approvals. An operator signs no rival of such a plan.
+    pub banks_follow: BanksFollow,
 }
 
 impl Statement for RecoveryPlan {
@@ -50,6 +52,7 @@ impl Statement for RecoveryPlan {
             envelope::optional(self.accept_loss_after, |after| after.0.into()),
             self.without_archive.into(),
             envelope::array(&self.supersedes, |named| envelope::bytes(&named.0)),
+ self.banks_follow.to_string().into(),
         ]
     }
 }
@@ -71,14 +74,14 @@ impl RecoveryPlan {
     pub fn is_onto(&self, replicas: &[RosterEntry]) -> bool {
         BTreeSet::from_iter(&self.onto) == BTreeSet::from_iter(replicas)
     }
+}
 
-    /// Whether this plan abandons all that an earlier one `superseded`, and something more.
-    ///
-    /// No key signs a second plan for an identity unless this holds, and any two approvals share a
-    /// key. So approved plans are in one order, and callers only ever cross to a later one.
-    pub fn comes_after(&self, superseded: &BTreeSet<Fingerprint>) -> bool {
-        self.supersedes.is_superset(superseded) && self.supersedes.len() > superseded.len()
-    }
+/// Whether a plan that `supersedes` those abandons all that an `earlier` one did, and something more.
+///
+/// No key signs a second plan for an identity unless this holds, and any two approvals share a key.
+/// So approved plans are in one order, and callers only ever cross to a later one.
+pub fn supersedes_more(supersedes: &BTreeSet<Fingerprint>, earlier: &BTreeSet<Fingerprint>) -> bool {
+    supersedes.is_superset(earlier) && supersedes.len() > earlier.len()
 }
 
 /// A plan with the operators' signatures, which nobody has checked yet.
@@ -119,6 +122,9 @@ impl ApprovedPlan {
         let approval = &self.approval.statement;
         if approval.plan != self.plan.hash() || opened.statement.approval != approval.hash() {
             return Err("its plan is not the one that was approved".into());
+        }
+        if self.plan.banks_follow != BanksFollow::Approved {
+            return Err("its plan was not approved for banks to follow".into());
         }
         let keys = BTreeSet::from_iter(self.plan.onto.iter().map(|replica| replica.key));
         let signed = opened.signers().intersection(&keys).count();

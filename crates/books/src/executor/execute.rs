@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use kedge_trust::leaf::Kind;
-use kedge_trust::{Format, Link, PublicKey, Seqno};
+use kedge_trust::{Fingerprint, Format, Link, PublicKey, Seqno};
 
 use super::format;
 use super::rules::{IndexedState, Plan, Sent, Turn};
@@ -64,7 +64,10 @@ pub(super) fn execute(
             }
             Request::AccountChanges(changes) => replies.push(draft.change_accounts(&changes.0)),
             Request::Changes(changes) => {
-                replies.push(Reply::Changes(draft.change(changes, asked_under)))
+                replies.push(Reply::Changes(draft.change(changes, None, asked_under)))
+            }
+            Request::ChangesBy(key, changes) => {
+                replies.push(Reply::Changes(draft.change(changes, Some(*key), asked_under)))
             }
             Request::Evidence(evidence) => {
                 replies.push(draft.record(Kind::Evidence, &evidence.encode()))
@@ -223,6 +226,7 @@ impl Draft<'_> {
     fn change(
         &mut self,
         changes: &[Change],
+        by: Option<Fingerprint>,
         asked_under: Option<&PublicKey>,
     ) -> Result<(), String> {
         let directory = &self.books.state.directory;
@@ -234,7 +238,7 @@ impl Draft<'_> {
             (changes.iter()).try_for_each(|change| after.apply(change).map(drop))?;
             after.check_settings()?;
         }
-        for change in self.books.change(changes, self.effects)? {
+        for change in self.books.change(changes.iter().map(|change| (change, by)), self.effects)? {
             self.record(Kind::Change, &change.encode());
         }
         Ok(())

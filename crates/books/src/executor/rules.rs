@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use kedge_trust::Format;
+use kedge_trust::{Fingerprint, Format};
 use rayon::prelude::*;
 
 use super::index::Index;
@@ -296,12 +296,12 @@ impl IndexedState {
     /// Makes all of the changes or none, and returns the records of those that made a difference.
     pub fn change<'a>(
         &mut self,
-        changes: impl IntoIterator<Item = &'a Change>,
+        changes: impl IntoIterator<Item = (&'a Change, Option<Fingerprint>)>,
         effects: &mut Effects,
     ) -> Result<Vec<ChangeRecord>, String> {
         let mut directory = (*self.state.directory).clone();
         let mut made = Vec::new();
-        for change in changes {
+        for (change, by) in changes {
             self.require(change.format())?;
             let revoked = match change {
                 Change::RevokeKey { key } if self.state.format >= Format::V2 => {
@@ -312,6 +312,7 @@ impl IndexedState {
             if directory.apply(change)? {
                 made.push(ChangeRecord {
                     change: change.clone(),
+ by: by.filter(|_| self.state.format >= Format::V3),
                     revoked_from: match revoked {
                         Some(Principal::Bank(name)) => Some(name),
                         _ => None,

@@ -1,13 +1,18 @@
 //! `kedge approve`, and the file in which a plan passes from one operator to the next.
 
+mod memory;
+mod words;
+
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use kedge_books::{Change, Member, Plan, Proposal};
-use kedge_trust::{Code, OwnKey, without_byte_order_mark};
+use kedge_books::{Principal, Proposal};
+use kedge_rules::consent::Consent;
+use kedge_trust::{Code, Fingerprint, OwnKey, without_byte_order_mark};
 use serde_json::json;
 
+pub use self::words::in_words;
 use super::folder;
 use crate::output::{Output, Refusal};
 
@@ -15,39 +20,75 @@ use crate::output::{Output, Refusal};
 pub struct Arguments {
     /// A plan, as `--plan FILE` saved it
     file: PathBuf,
+    /// Print the plan in words, and sign nothing
+    #[arg(long)]
+    show: bool,
     /// Your certificate as an operator
-    #[arg(long, value_name = "PEM")]
-    cert: PathBuf,
+    #[arg(long, value_name = "PEM", required_unless_present = "show")]
+    cert: Option<PathBuf>,
     /// Your private key
-    #[arg(long, value_name = "PEM")]
-    key: PathBuf,
+    #[arg(long, value_name = "PEM", required_unless_present = "show")]
+    key: Option<PathBuf>,
+    /// The list of what your key has signed [default: beside the key, as KEY.signed]
+    #[arg(long, value_name = "FILE")]
+    signed: Option<PathBuf>,
+    /// Abandon this plan, which you approved: a change of sites for a recovery, or the reverse
+    #[arg(long, value_name = "FINGERPRINT")]
+    supersede: Vec<Fingerprint>,
 }
 
 impl Arguments {
     pub fn run(self, out: Output) -> anyhow::Result<()> {
         let mut proposal = read(&self.file)?;
-        let key = OwnKey::from_pem(&folder::read(&self.key)?);
-        let key = key.with_context(|| format!("cannot use {}", self.key.display()))?;
-        let (cert, file) = (self.cert.display(), self.file.display());
-        let mismatch = format!("{} is not the key of {cert}", self.key.display());
-        let is_own = folder::key_in_certificate(&self.cert)? == key.fingerprint();
+        let said = match (&self.cert, &self.key) {
+            (Some(cert), Some(key)) if !self.show => {
+                self.sign(&mut proposal, cert, key)?;
+                "Your signature is now in"
+            }
+            _ => "Nothing was signed in",
+        };
+        let (words, signers) = (in_words(&proposal), proposal.approval().signers());
+        let (file, count) = (self.file.display(), signers.len());
+        out.print(
+            &json!({"plan": proposal.plan, "hash": proposal.plan.hash(), "words": words, "signers": signers}),
+            format_args!("{words}\n{said} {file}, which has {count} signature(s)."),
+        )
+    }
+
+    fn sign(&self, proposal: &mut Proposal, cert: &Path, key_file: &Path) -> anyhow::Result<()> {
+        let key = OwnKey::from_pem(&folder::read(key_file)?);
+        let key = key.with_context(|| format!("cannot use {}", key_file.display()))?;
+        let mismatch = format!("{} is not the key of {}", key_file.display(), cert.display());
+        let is_own = folder::key_in_certificate(cert)? == key.fingerprint();
         ensure!(is_own, Refusal::new(Code::BadSettings, mismatch));
+        check_is_operator(proposal, &key.fingerprint(), cert)?;
+        let beside_the_key = key_file.canonicalize()?.with_added_extension("signed");
+        let signed = self.signed.as_ref().unwrap_or(&beside_the_key);
+        let abandoned = BTreeSet::from_iter(self.supersede.iter().copied());
+        memory::remember(signed, Consent::to(proposal), &abandoned)?;
 
         // Signatures on the file as it was before an edit are worth nothing, and are dropped.
         let (statement, mut signers) = (proposal.approval().statement, BTreeSet::new());
         proposal.signatures.push(key.sign(&statement));
-        (proposal.signatures).retain(|one| {
-            one.signer(&statement)
-                .is_some_and(|key| signers.insert(key))
-        });
-        write(&self.file, &proposal)?;
-        let (words, count) = (in_words(&proposal), signers.len());
-        let text = format_args!("{words}\nYour signature is now in {file}, which has {count}.");
-        out.print(
-            &json!({"plan": proposal.plan, "words": words, "signers": signers}),
-            text,
-        )
+        (proposal.signatures).retain(|one| one.signer(&statement).is_some_and(|key| signers.insert(key)));
+        write(&self.file, proposal)
     }
+}
+
+/// Only saves a wasted signature: the replicas count the operators for themselves.
+fn check_is_operator(proposal: &Proposal, key: &Fingerprint, cert: &Path) -> Result<(), Refusal> {
+    let knows_operators = (proposal.holders.values()).any(|holder| *holder == Principal::Operator);
+    let whose = match proposal.holders.get(key) {
+        Some(Principal::Operator) => return Ok(()),
+        Some(holder) => format!("belongs to {holder}"),
+        None if knows_operators => "is none of those that the plan lists as operators'".into(),
+        None => return Ok(()),
+    };
+    let message = format!(
+        "the key of {} {whose}, so its signature would not count; approve with an operator's key",
+        cert.display()
+    );
+    Err(Refusal::new(Code::NotApproved, message))
 }
 
 pub fn read(path: &Path) -> anyhow::Result<Proposal> {
@@ -74,58 +115,3 @@ pub fn differs(path: &Path, approved: &Proposal) -> Refusal {
     Refusal::new(Code::NotApproved, message)
 }
 
-/// All that a signature would allow. Names are quoted, since whoever wrote the file chose them.
-pub fn in_words(proposal: &Proposal) -> String {
-    let mut lines = vec![format!(
-        "Under identity {}, at version {} of the directory:",
-        proposal.identity, proposal.version
-    )];
-    match &proposal.plan {
-        Plan::Changes(changes) => lines.extend(changes.iter().map(describe)),
-        Plan::Recovery(plan) => {
-            lines.push("end that identity, and give the next one's key to these replicas".into());
-            lines.extend(
-                plan.onto
-                    .iter()
-                    .map(|one| format!("  {}", node(&one.into()))),
-            );
-            let intact = "go ahead on a bare majority of disks, none of them restored or damaged";
-            lines.extend(plan.disks_intact.then(|| intact.into()));
-            lines.extend(
-                (plan.accept_loss_after)
-                    .map(|after| format!("ACCEPT THE LOSS of everything after seqno {after}")),
-            );
-        }
-    }
-    lines.join("\n  ")
-}
-
-fn node(Member { name, url, key }: &Member) -> String {
-    format!("{name:?} at {url:?}, with the key {key}")
-}
-
-fn describe(change: &Change) -> String {
-    match change {
-        Change::AddBank { name, key } => format!("let the key {key} pay as the bank {name:?}"),
-        Change::RevokeKey { key } => format!("revoke the key {key}"),
-        Change::AddOperator { key } => format!("make the key {key} an operator's"),
-        Change::AddAuditor { key } => format!("let the key {key} read everything"),
-        Change::AddReplica(member) => {
-            format!("give the service's key to the replica {}", node(member))
-        }
-        Change::RemoveReplica { name } => format!("remove the replica {name:?}"),
-        Change::AddMirror(member) => format!("admit the mirror {}", node(member)),
-        Change::RemoveMirror { name } => format!("revoke the mirror {name:?}"),
-        Change::AddSpare(member) => format!("give the whole ledger to the spare {}", node(member)),
-        Change::RemoveSpare { name } => format!("remove the spare {name:?}"),
-        Change::Site { name, site } => format!("count {name:?} as standing in the site {site:?}"),
-        Change::SitesNeeded(needed) => {
-            format!("acknowledge a payment once {needed} site(s) have it")
-        }
-        Change::BanksFollow(which) => format!("have banks follow {which} recoveries by themselves"),
-        Change::OperatorsNeeded(needed) => {
-            format!("from then on, need {needed} operators' approval")
-        }
-        other => format!("make the change {other:?}"),
-    }
-}

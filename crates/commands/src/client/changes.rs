@@ -1,10 +1,12 @@
 //! How the commands that change the directory save a plan, or carry one out.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use kedge_books::{Change, Plan, Proposal, outdated};
-use kedge_trust::Code;
+use kedge_client::wire::Listing;
+use kedge_books::{Change, Principal, Plan, Proposal, outdated};
+use kedge_trust::{Code, Fingerprint};
 use serde_json::json;
 
 use super::connection::Connection;
@@ -42,9 +44,9 @@ impl Changer {
             self.make(changes).await?;
             return out.print(&json!({ "applied": changes }), done);
         }
-        let version = self.connection.client()?.directory().await?.version;
+        let listing = self.connection.client()?.directory().await?;
         let identity = folder::anchor_in(&self.connection.settings()?.anchor)?.fingerprint();
-        let proposal = Proposal::new(identity, version, Plan::Changes(changes.to_vec()));
+        let proposal = Proposal { holders: holders(&listing), ..Proposal::new(identity, listing.version, Plan::Changes(changes.to_vec())) };
         if let Some(path) = &self.plan {
             approve::write(path, &proposal)?;
         }
@@ -65,4 +67,12 @@ impl Changer {
         let approval = [Change::Approved(proposal.approval().into())];
         Ok(client.change(&[&approval, changes].concat()).await?)
     }
+}
+
+/// The keys of the operators, the auditors and the banks.
+pub fn holders(listing: &Listing) -> BTreeMap<Fingerprint, Principal> {
+    let banks = (listing.banks.iter()).map(|(name, keys)| (Principal::Bank(name.clone()), keys));
+    let others = [(Principal::Auditor, &listing.auditors), (Principal::Operator, &listing.operator)];
+    let each = |(holder, keys): (Principal, &Vec<_>)| Vec::from_iter(keys.iter().map(|key| (*key, holder.clone())));
+    banks.chain(others).flat_map(each).collect()
 }

@@ -3,11 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use kedge_books::Principal;
 use kedge_client::Change;
 use kedge_trust::{Code, Fingerprint};
 use serde_json::json;
 
-use super::changes::Changer;
+use super::changes::{Changer, holders};
 use super::connection::Connection;
 use crate::admin::folder::{KeyFiles, key_in_certificate, usable_key_in};
 use crate::output::{Output, Refusal};
@@ -115,9 +116,9 @@ impl Key {
                     return Err(Refusal::new(Code::UnknownBank, message).into());
                 }
                 let holder = match bank {
-                    Some(name) => Holder::Bank(name),
-                    None if auditor => Holder::Auditor,
-                    None => Holder::Operator,
+                    Some(name) => Principal::Bank(name),
+                    None if auditor => Principal::Auditor,
+                    None => Principal::Operator,
                 };
                 changer
                     .apply(&[grant(holder, key)], &format!("Added the key {key}."), out)
@@ -156,34 +157,19 @@ impl Key {
     }
 }
 
-enum Holder {
-    Bank(String),
-    Auditor,
-    Operator,
-}
-
-fn grant(holder: Holder, key: Fingerprint) -> Change {
+fn grant(holder: Principal, key: Fingerprint) -> Change {
     match holder {
-        Holder::Bank(name) => Change::AddBank { name, key },
-        Holder::Auditor => Change::AddAuditor { key },
-        Holder::Operator => Change::AddOperator { key },
+        Principal::Bank(name) => Change::AddBank { name, key },
+        Principal::Operator => Change::AddOperator { key },
+        _ => Change::AddAuditor { key },
     }
 }
 
-async fn holder(connection: &Connection, key: Fingerprint) -> anyhow::Result<Holder> {
-    let listing = connection.client()?.directory().await?;
-    let banks = listing
-        .banks
-        .into_iter()
-        .map(|(name, keys)| (Holder::Bank(name), keys));
-    let others = [
-        (Holder::Auditor, listing.auditors),
-        (Holder::Operator, listing.operator),
-    ];
-    let found = banks.chain(others).find(|(_, keys)| keys.contains(&key));
+async fn holder(connection: &Connection, key: Fingerprint) -> anyhow::Result<Principal> {
+    let found = holders(&connection.client()?.directory().await?).remove(&key);
     let message =
         format!("no bank, auditor or operator holds the key {key}; see `kedge directory`");
-    Ok(found.ok_or(Refusal::new(Code::NotFound, message))?.0)
+    Ok(found.ok_or(Refusal::new(Code::NotFound, message))?)
 }
 
 /// The key that an argument names, by its fingerprint or by a certificate file.

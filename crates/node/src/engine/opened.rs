@@ -87,7 +87,7 @@ impl Engine {
             approval: noted.plans.last()?.approval.statement.hash(),
             certificate: noted.certificate.clone(),
         };
-        (host.chosen.get(&opened.approval) == Some(identity)).then_some((opened, noted))
+        (host.chosen.get(&opened.approval)?.identity == identity).then_some((opened, noted))
     }
 
     pub async fn sign_opened(&self, opened: &Opened) -> Result<Signature, Refusal> {
@@ -103,9 +103,10 @@ impl Engine {
                 let _the_host_keeps_the_sender = clearance.changed().await;
             }
         };
-        match timeout(CLEARING_TIMEOUT, clearing).await {
-            Ok(()) => Ok(core.host.setup.own_key.sign(opened)),
-            Err(_) => Err(Refusal::catching_up("this replica has not opened")),
-        }
+        let closed = |_| Refusal::catching_up("this replica has not opened");
+        timeout(CLEARING_TIMEOUT, clearing).await.map_err(closed)?;
+        let (host, approval) = (core.host.clone(), opened.approval);
+        offload(move || host.chosen.note_opened(&approval)).await?;
+        Ok(core.host.setup.own_key.sign(opened))
     }
 }

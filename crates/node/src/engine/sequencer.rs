@@ -90,13 +90,13 @@ impl Batch {
                         Refusal::new(Code::UnknownKey, format!("key {key} has been revoked"));
                     let _ = responder.send(Err(refusal));
                 }
-                Proposal::Request(_, request, responder) => {
+                Proposal::Request(key, request, responder) => {
                     if let Some(shortfall) = shortfall.filter(|_| !may_end_shortfall(&request)) {
                         let _ = responder.send(Err(shortfall.clone()));
                         continue;
                     }
                     self.bytes += request.weight();
-                    self.requests.push(request);
+                    self.requests.push(request.asked_by(key));
                     self.responders.push(responder);
                 }
                 Proposal::Barrier(responder) => self.barriers.push(responder),

@@ -7,7 +7,7 @@ use kedge_protocol::{Minted, RecoveryStep, Successor};
 use kedge_restore::Finished;
 use kedge_rules::approvals::{self, Subject};
 use kedge_trust::{
-    Anchor, ApprovedPlan, Code, Fingerprint, Format, Lineage, Link, Statement, Term,
+    Anchor, ApprovedPlan, BanksFollow, Code, Fingerprint, Format, Lineage, Link, Statement, Term,
 };
 use tokio::time::timeout;
 
@@ -158,7 +158,7 @@ impl Replica {
         };
         let approval =
             (state.format() >= Format::V2).then(|| Change::Approved(proposal.approval().into()));
-        let is_followed = state.directory().follows_approved();
+        let is_followed = state.directory().follows_approved() && plan.banks_follow == BanksFollow::Approved;
         Ok(Vec::from_iter(
             approval
                 .into_iter()

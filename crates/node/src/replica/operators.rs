@@ -53,7 +53,7 @@ pub fn changes_in<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<(Seqn
         .flat_map(|block| block.leaves())
         .filter(|leaf| is_change(leaf));
     let change = |found: Transaction| match found.detail {
-        Detail::Change { change } => Some((found.seqno, change)),
+        Detail::Change { change, .. } => Some((found.seqno, change)),
         _ => None,
     };
     (leaves.filter_map(|leaf| change(Transaction::decode(&leaf).ok()?))).collect()

@@ -93,6 +93,7 @@ impl Story {
                     root: Hash([self.0.links.len() as u8; 32]),
                 }),
                 accept_loss_after: Some(Seqno(last)),
+                banks_follow: BanksFollow::Approved,
                 ..RecoveryPlan::default()
             },
             version: (self.0.policies.last()).map_or(0, |last| last.statement.version),
@@ -229,6 +230,7 @@ fn recoveries() -> Vec<Case> {
             "strangers-approve",
             new().disaster(|how| how.approved_by = vec![51, 61, 62]),
         ),
+        stops("not-for-banks", new().disaster(|how| how.plan.banks_follow = BanksFollow::Lossless)),
         stops("a-future-version", new().disaster(|how| how.version = 1)),
         stops("dangling", new().disaster(|how| how.opened_by.clear())),
         stops(

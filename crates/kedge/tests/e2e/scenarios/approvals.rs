@@ -20,6 +20,40 @@ fn json_in(path: &Path) -> Value {
     serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
 }
 
+/// Gets past the command's own check, by leaving out whose the keys are.
+fn approve_as_a_bank(cluster: &Cluster, plan: &Path) -> Value {
+    let mut edited = json_in(plan);
+    edited["holders"] = json!({});
+    fs::write(plan, edited.to_string()).unwrap();
+    approval(plan, &cluster.dir().join("banks/bank01")).ok()
+}
+
+#[test]
+fn showing_a_plan_says_whose_key_it_revokes_and_signs_nothing() {
+    let (cluster, _) = two_of_three(3);
+    let revoke = cluster.change("key revoke").arg(cluster.dir().join("banks/bank01.pem"));
+    let plan = cluster.planned(revoke, "plan.json", &[]);
+    let before = fs::read(&plan).unwrap();
+    for command in [kedge("approve").arg(&plan), cluster.approval(&plan, 1)] {
+        let words = command.arg("--show").text();
+        assert!(words.contains("belongs to the bank \"bank01\""), "{words}");
+    }
+    assert_eq!(fs::read(&plan).unwrap(), before);
+}
+
+#[test]
+fn the_ledger_says_which_key_made_each_change() {
+    let (cluster, witness) = two_of_three(3);
+    let (key, operator) = ("ab".repeat(32), witness.read("/v1/directory").json()["operator"].take());
+    cluster.carry_out(|| cluster.change(&format!("key add --auditor {key}")));
+    cluster.change(&format!("key revoke {key}")).ok();
+    let ledger = witness.check();
+    let made = ledger.iter().filter(|found| found["change"].to_string().contains(&key));
+    let by = Vec::from_iter(made.map(|found| &found["by"]));
+    assert_eq!(by.len(), 2);
+    assert!(by[0] == by[1] && operator.as_array().unwrap().contains(by[0]), "{by:?}");
+}
+
 #[test]
 fn one_operator_changes_no_key_replica_or_number() {
     let (cluster, _) = two_of_three(3);
@@ -48,7 +82,9 @@ fn one_operator_changes_no_key_replica_or_number() {
 
     let add = || cluster.change(&format!("bank add late {key}"));
     let plan = cluster.planned(add(), "plan.json", &[1, 1]);
-    let said = approval(&plan, &cluster.dir().join("banks/bank01")).ok();
+    let refusal = approval(&plan, &cluster.dir().join("banks/bank01")).refused();
+    assert!(refusal.message.contains("the bank \"bank01\""), "{refusal:?}");
+    let said = approve_as_a_bank(&cluster, &plan);
     assert!(said["words"].to_string().contains(&key), "{said}");
     let refusal = add().with("--approved", &plan).refused();
     assert!(
@@ -166,7 +202,7 @@ fn one_operator_stops_nothing_and_an_approval_serves_one_recovery() {
     let approved = || cluster.recover().with("--approved", &plan);
     assert_refused(approved());
     // Two signatures get past the command, so here it is the replicas that refuse.
-    approval(&plan, &cluster.dir().join("banks/bank01")).ok();
+    approve_as_a_bank(&cluster, &plan);
     assert_refused(approved());
     cluster.approve(&plan, &[3]);
     assert_refused(approved().words("--accept-loss-after 3"));

@@ -4,6 +4,7 @@
 use std::fs;
 
 use kedge_trust::{Anchor, Lineage, Pins, Provisional, Route};
+use serde_json::json;
 
 use super::succession::{anchor_in, lineage};
 use crate::harness::{Backup, Cluster, Node, Witness, eventually};
@@ -160,4 +161,31 @@ fn a_plans_machines_open_no_second_successor_whatever_else_they_forget() {
         refusal.message.contains("this approval has been used"),
         "{refusal:?}"
     );
+}
+
+#[test]
+fn a_key_approves_no_rival_of_a_recovery_unless_the_first_is_named_as_abandoned() {
+    let (cluster, _, _) = approving(3);
+    let first = cluster.planned(cluster.recover(), "first.json", &[1, 2, 1]);
+    let hash = cluster.approval(&first, 1).arg("--show").ok()["hash"].take();
+    let edit = |name: &str, change: &dyn Fn(&mut serde_json::Value)| {
+        let mut plan = serde_json::from_slice(&fs::read(&first).unwrap()).unwrap();
+        change(&mut plan);
+        fs::write(cluster.dir().join(name), plan.to_string()).unwrap();
+        cluster.dir().join(name)
+    };
+    let rival = edit("rival.json", &|plan| plan["plan"]["recovery"]["disks_intact"] = true.into());
+    let unfollowed = edit("quiet.json", &|plan| plan["plan"]["recovery"]["banks_follow"] = "lossless".into());
+    let lowering = edit("sites.json", &|plan| plan["plan"] = json!({"changes": [{"sites_needed": 1}]}));
+    for plan in [&rival, &unfollowed, &lowering] {
+        let before = fs::read(plan).unwrap();
+        let refusal = cluster.approval(plan, 2).refused();
+        assert!(refusal.message.contains(hash.as_str().unwrap()), "{refusal:?}");
+        assert_eq!(fs::read(plan).unwrap(), before);
+    }
+    cluster.approve(&rival, &[3]);
+    cluster.approval(&lowering, 1).with("--supersede", hash.as_str().unwrap()).ok();
+    let second = edit("second.json", &|plan| plan["plan"]["recovery"]["supersedes"] = json!([hash]));
+    cluster.approve(&second, &[2]);
+    assert_eq!(cluster.approval(&first, 2).refused().code, "not_approved");
 }

@@ -1,0 +1,90 @@
+//! A plan in words. Names are quoted, since whoever wrote the file chose them.
+
+use kedge_books::{Change, Member, Plan, Proposal};
+use kedge_trust::{BanksFollow, RecoveryPlan};
+
+/// All that a signature would allow.
+pub fn in_words(proposal: &Proposal) -> String {
+    let mut lines = vec![format!(
+        "Plan {}. Under identity {}, at version {} of the directory:",
+        proposal.plan.hash(),
+        proposal.identity,
+        proposal.version
+    )];
+    match &proposal.plan {
+        Plan::Changes(changes) => lines.extend(changes.iter().map(|one| change(one, proposal))),
+        Plan::Recovery(plan) => lines.extend(recovery(plan)),
+    }
+    lines.join("\n  ")
+}
+
+fn recovery(plan: &RecoveryPlan) -> Vec<String> {
+    let RecoveryPlan {
+        onto,
+        sites,
+        sites_needed,
+        floor,
+        disks_intact,
+        accept_loss_after,
+        without_archive,
+        supersedes,
+        banks_follow,
+    } = plan;
+    let mut lines = vec!["end that identity, and give the next one's key to these replicas".into()];
+    lines.extend(onto.iter().map(|one| format!("  {}", node(&one.into()))));
+    lines.extend(sites.iter().map(|(name, site)| in_site(name, site)));
+    lines.extend(sites_needed.map(needs_sites));
+    lines.extend(floor.map(|floor| {
+        format!("keep all up to seqno {}, whose root is {}", floor.seqno, floor.root)
+    }));
+    let intact = "go ahead on a bare majority of disks, none of them restored or damaged";
+    lines.extend(disks_intact.then(|| intact.into()));
+    let loss = |after| format!("ACCEPT THE LOSS of everything after seqno {after} that is not found");
+    lines.extend(accept_loss_after.map(loss));
+    let unread = "GO ON WITHOUT THE ARCHIVE, which may hold later payments";
+    lines.extend(without_archive.then(|| unread.into()));
+    let abandon = |one| format!("ABANDON the earlier successor or plan {one}, with all its payments");
+    lines.extend(supersedes.iter().map(abandon));
+    let followed = "have banks follow by themselves: you attest that the other replicas are dead";
+    lines.extend((*banks_follow == BanksFollow::Approved).then(|| followed.into()));
+    lines
+}
+
+fn node(Member { name, url, key }: &Member) -> String {
+    format!("{name:?} at {url:?}, with the key {key}")
+}
+
+fn in_site(name: &str, site: &str) -> String {
+    format!("count {name:?} as standing in the site {site:?}")
+}
+
+fn needs_sites(needed: u32) -> String {
+    format!("acknowledge a payment once {needed} site(s) have it")
+}
+
+fn change(change: &Change, proposal: &Proposal) -> String {
+    match change {
+        Change::AddBank { name, key } => format!("let the key {key} pay as the bank {name:?}"),
+        Change::RevokeKey { key } => match proposal.holders.get(key) {
+            Some(holder) => format!("revoke the key {key}, which the file says belongs to {holder}"),
+            None => format!("revoke the key {key}; the file does not say whose it is"),
+        },
+        Change::AddOperator { key } => format!("make the key {key} an operator's"),
+        Change::AddAuditor { key } => format!("let the key {key} read everything"),
+        Change::AddReplica(member) => {
+            format!("give the service's key to the replica {}", node(member))
+        }
+        Change::RemoveReplica { name } => format!("remove the replica {name:?}"),
+        Change::AddMirror(member) => format!("give the whole ledger to the mirror {}", node(member)),
+        Change::RemoveMirror { name } => format!("revoke the mirror {name:?}"),
+        Change::AddSpare(member) => format!("give the whole ledger to the spare {}", node(member)),
+        Change::RemoveSpare { name } => format!("remove the spare {name:?}"),
+        Change::Site { name, site } => in_site(name, site),
+        Change::SitesNeeded(needed) => needs_sites(*needed),
+        Change::BanksFollow(which) => format!("have banks follow {which} recoveries by themselves"),
+        Change::OperatorsNeeded(needed) => {
+            format!("from then on, need {needed} operators' approval")
+        }
+        other => format!("make the change {other:?}"),
+    }
+}
