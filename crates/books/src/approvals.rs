@@ -111,7 +111,7 @@ impl Proposal {
             version,
             plan,
             signatures: Vec::new(),
- holders: BTreeMap::new(),
+            holders: BTreeMap::new(),
         }
     }
 

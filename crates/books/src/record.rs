@@ -215,12 +215,14 @@ impl ChangeRecord {
         Ok(Self {
             change,
             revoked_from: revoked_from.map(String::from),
- by,
+            by,
         })
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut body = self.by.map_or_else(Vec::new, |key| wire::pack(&(Self::BY, key)));
+        let mut body = self
+            .by
+            .map_or_else(Vec::new, |key| wire::pack(&(Self::BY, key)));
         body.extend(wire::pack(&self.change));
         body.extend(self.revoked_from.iter().flat_map(|bank| bank.bytes()));
         body

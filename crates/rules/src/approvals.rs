@@ -99,7 +99,11 @@ pub fn may_choose<I: PartialEq>(chosen: Option<Choice<I>>, identity: I, ancestor
 ///
 /// Five machines store an identity, and the command dies. Its rerun opens another. If storing were
 /// enough, a bank could be led to the first, which never takes a payment.
-pub fn may_say_opened<I: PartialEq>(chosen: Option<Choice<I>>, identity: I, is_cleared: bool) -> bool {
+pub fn may_say_opened<I: PartialEq>(
+    chosen: Option<Choice<I>>,
+    identity: I,
+    is_cleared: bool,
+) -> bool {
     is_cleared && chosen.is_some_and(|chosen| chosen.identity == identity)
 }
 

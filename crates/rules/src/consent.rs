@@ -64,7 +64,9 @@ impl Consent {
                 (Kind::Recovery(before, _), Kind::Recovery(now, _)) => {
                     !supersedes_more(now, before) && !self.outlives(earlier, &signed[place..])
                 }
-                (Kind::MovesSites, Kind::Recovery(now, _)) => is_open && !now.contains(&earlier.plan),
+                (Kind::MovesSites, Kind::Recovery(now, _)) => {
+                    is_open && !now.contains(&earlier.plan)
+                }
                 (Kind::Recovery(..), Kind::MovesSites) => is_open,
                 _ => false,
             }

@@ -335,7 +335,8 @@ impl<'a> Walk<'a> {
     ) -> Result<(), String> {
         let step = self.approved_step()?;
         let ApprovedPlan { plan, approval } = step.approved;
-        let is_later = (parent.superseded.as_ref()).is_some_and(|before| crate::supersedes_more(&plan.supersedes, before));
+        let is_later = (parent.superseded.as_ref())
+            .is_some_and(|before| crate::supersedes_more(&plan.supersedes, before));
         if !is_later && !plan.supersedes.contains(&held) {
             return Err(format!("its plan does not supersede identity {held}"));
         }

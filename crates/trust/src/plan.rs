@@ -8,8 +8,8 @@ use ciborium::Value;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Anchor, Approval, BanksFollow, Checkpoint, Completeness, Fingerprint, Hash, RosterEntry, Seqno, Signed,
-    Statement, envelope, spare_majority,
+    Anchor, Approval, BanksFollow, Checkpoint, Completeness, Fingerprint, Hash, RosterEntry, Seqno,
+    Signed, Statement, envelope, spare_majority,
 };
 
 /// All that an [`Approval`] of a recovery allows. That names it by its hash.
@@ -52,7 +52,7 @@ impl Statement for RecoveryPlan {
             envelope::optional(self.accept_loss_after, |after| after.0.into()),
             self.without_archive.into(),
             envelope::array(&self.supersedes, |named| envelope::bytes(&named.0)),
- self.banks_follow.to_string().into(),
+            self.banks_follow.to_string().into(),
         ]
     }
 }
@@ -80,7 +80,10 @@ impl RecoveryPlan {
 ///
 /// No key signs a second plan for an identity unless this holds, and any two approvals share a key.
 /// So approved plans are in one order, and callers only ever cross to a later one.
-pub fn supersedes_more(supersedes: &BTreeSet<Fingerprint>, earlier: &BTreeSet<Fingerprint>) -> bool {
+pub fn supersedes_more(
+    supersedes: &BTreeSet<Fingerprint>,
+    earlier: &BTreeSet<Fingerprint>,
+) -> bool {
     supersedes.is_superset(earlier) && supersedes.len() > earlier.len()
 }
 

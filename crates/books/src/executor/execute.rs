@@ -66,9 +66,11 @@ pub(super) fn execute(
             Request::Changes(changes) => {
                 replies.push(Reply::Changes(draft.change(changes, None, asked_under)))
             }
-            Request::ChangesBy(key, changes) => {
-                replies.push(Reply::Changes(draft.change(changes, Some(*key), asked_under)))
-            }
+            Request::ChangesBy(key, changes) => replies.push(Reply::Changes(draft.change(
+                changes,
+                Some(*key),
+                asked_under,
+            ))),
             Request::Evidence(evidence) => {
                 replies.push(draft.record(Kind::Evidence, &evidence.encode()))
             }
@@ -238,7 +240,10 @@ impl Draft<'_> {
             (changes.iter()).try_for_each(|change| after.apply(change).map(drop))?;
             after.check_settings()?;
         }
-        for change in self.books.change(changes.iter().map(|change| (change, by)), self.effects)? {
+        for change in self
+            .books
+            .change(changes.iter().map(|change| (change, by)), self.effects)?
+        {
             self.record(Kind::Change, &change.encode());
         }
         Ok(())

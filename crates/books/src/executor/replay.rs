@@ -264,7 +264,10 @@ impl<'a> Prepared<'a> {
                     1
                 }
                 ReplayStep::Changes(records) => {
-                    match books.change(records.iter().map(|record| (&record.change, record.by)), effects) {
+                    match books.change(
+                        records.iter().map(|record| (&record.change, record.by)),
+                        effects,
+                    ) {
                         Ok(made) if made == *records => made.len() as u64,
                         Ok(_) => {
                             return Err(Divergence::at(

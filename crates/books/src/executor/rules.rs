@@ -312,7 +312,7 @@ impl IndexedState {
             if directory.apply(change)? {
                 made.push(ChangeRecord {
                     change: change.clone(),
- by: by.filter(|_| self.state.format >= Format::V3),
+                    by: by.filter(|_| self.state.format >= Format::V3),
                     revoked_from: match revoked {
                         Some(Principal::Bank(name)) => Some(name),
                         _ => None,

@@ -58,7 +58,11 @@ impl Arguments {
     fn sign(&self, proposal: &mut Proposal, cert: &Path, key_file: &Path) -> anyhow::Result<()> {
         let key = OwnKey::from_pem(&folder::read(key_file)?);
         let key = key.with_context(|| format!("cannot use {}", key_file.display()))?;
-        let mismatch = format!("{} is not the key of {}", key_file.display(), cert.display());
+        let mismatch = format!(
+            "{} is not the key of {}",
+            key_file.display(),
+            cert.display()
+        );
         let is_own = folder::key_in_certificate(cert)? == key.fingerprint();
         ensure!(is_own, Refusal::new(Code::BadSettings, mismatch));
         check_is_operator(proposal, &key.fingerprint(), cert)?;
@@ -70,7 +74,10 @@ impl Arguments {
         // Signatures on the file as it was before an edit are worth nothing, and are dropped.
         let (statement, mut signers) = (proposal.approval().statement, BTreeSet::new());
         proposal.signatures.push(key.sign(&statement));
-        (proposal.signatures).retain(|one| one.signer(&statement).is_some_and(|key| signers.insert(key)));
+        (proposal.signatures).retain(|one| {
+            one.signer(&statement)
+                .is_some_and(|key| signers.insert(key))
+        });
         write(&self.file, proposal)
     }
 }
@@ -114,4 +121,3 @@ pub fn differs(path: &Path, approved: &Proposal) -> Refusal {
     );
     Refusal::new(Code::NotApproved, message)
 }
-

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::ensure;
+use kedge_books::{Change, Plan, Principal, Proposal, outdated};
 use kedge_client::wire::Listing;
-use kedge_books::{Change, Principal, Plan, Proposal, outdated};
 use kedge_trust::{Code, Fingerprint};
 use serde_json::json;
 
@@ -46,7 +46,10 @@ impl Changer {
         }
         let listing = self.connection.client()?.directory().await?;
         let identity = folder::anchor_in(&self.connection.settings()?.anchor)?.fingerprint();
-        let proposal = Proposal { holders: holders(&listing), ..Proposal::new(identity, listing.version, Plan::Changes(changes.to_vec())) };
+        let proposal = Proposal {
+            holders: holders(&listing),
+            ..Proposal::new(identity, listing.version, Plan::Changes(changes.to_vec()))
+        };
         if let Some(path) = &self.plan {
             approve::write(path, &proposal)?;
         }
@@ -72,7 +75,12 @@ impl Changer {
 /// The keys of the operators, the auditors and the banks.
 pub fn holders(listing: &Listing) -> BTreeMap<Fingerprint, Principal> {
     let banks = (listing.banks.iter()).map(|(name, keys)| (Principal::Bank(name.clone()), keys));
-    let others = [(Principal::Auditor, &listing.auditors), (Principal::Operator, &listing.operator)];
-    let each = |(holder, keys): (Principal, &Vec<_>)| Vec::from_iter(keys.iter().map(|key| (*key, holder.clone())));
+    let others = [
+        (Principal::Auditor, &listing.auditors),
+        (Principal::Operator, &listing.operator),
+    ];
+    let each = |(holder, keys): (Principal, &Vec<_>)| {
+        Vec::from_iter(keys.iter().map(|key| (*key, holder.clone())))
+    };
     banks.chain(others).flat_map(each).collect()
 }

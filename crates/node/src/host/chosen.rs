@@ -68,12 +68,21 @@ impl Chosen {
     ) -> Result<(), Refusal> {
         let _one_at_a_time = self.writing.lock();
         self.check(&approval, identity, ancestors)?;
-        if self.get(&approval).is_some_and(|known| known.identity == identity) {
+        if self
+            .get(&approval)
+            .is_some_and(|known| known.identity == identity)
+        {
             return Ok(());
         }
         let (mut note, has_opened) = (self.note.lock().clone(), false);
         note.retain(|(known, _)| *known != approval);
-        note.push((approval, Choice { identity, has_opened }));
+        note.push((
+            approval,
+            Choice {
+                identity,
+                has_opened,
+            },
+        ));
         note.drain(..note.len().saturating_sub(MOST_PLANS));
         self.vault.put_chosen(&note)?;
         *self.note.lock() = note;
@@ -84,7 +93,8 @@ impl Chosen {
     pub fn note_opened(&self, approval: &Hash) -> Result<(), Refusal> {
         let _one_at_a_time = self.writing.lock();
         let mut note = self.note.lock().clone();
-        let unopened = |(known, choice): &&mut (Hash, Choice<_>)| known == approval && !choice.has_opened;
+        let unopened =
+            |(known, choice): &&mut (Hash, Choice<_>)| known == approval && !choice.has_opened;
         if let Some((_, choice)) = note.iter_mut().find(unopened) {
             choice.has_opened = true;
             self.vault.put_chosen(&note)?;

@@ -68,7 +68,11 @@ impl Replica {
             check_signers(subject(false))?;
             // Neither question is put in an ordinary recovery, which so waits for no peer.
             if named != identity {
-                check_signers(subject(self.has_any_peer_served(identity).await))?;
+                let has_served = self.anchor.load().fingerprint() == identity
+                    && view.end.0.is_some_and(|last| last.term > Term(0));
+                check_signers(subject(
+                    has_served || self.has_any_peer_served(identity).await,
+                ))?;
             } else if proposal.version > view.policy.version
                 && let Some(confirmed) = self.confirmed_policy(&identity).await
             {
@@ -158,7 +162,8 @@ impl Replica {
         };
         let approval =
             (state.format() >= Format::V2).then(|| Change::Approved(proposal.approval().into()));
-        let is_followed = state.directory().follows_approved() && plan.banks_follow == BanksFollow::Approved;
+        let is_followed =
+            state.directory().follows_approved() && plan.banks_follow == BanksFollow::Approved;
         Ok(Vec::from_iter(
             approval
                 .into_iter()

@@ -4,6 +4,7 @@
 //! It then leaves safeguards out one at a time, and must find a promise broken in the same search.
 //! `docs/internals/model.md` says what the model covers.
 
+mod approved;
 mod consensus;
 mod deeper;
 mod ended;

@@ -230,7 +230,10 @@ fn recoveries() -> Vec<Case> {
             "strangers-approve",
             new().disaster(|how| how.approved_by = vec![51, 61, 62]),
         ),
-        stops("not-for-banks", new().disaster(|how| how.plan.banks_follow = BanksFollow::Lossless)),
+        stops(
+            "not-for-banks",
+            new().disaster(|how| how.plan.banks_follow = BanksFollow::Lossless),
+        ),
         stops("a-future-version", new().disaster(|how| how.version = 1)),
         stops("dangling", new().disaster(|how| how.opened_by.clear())),
         stops(

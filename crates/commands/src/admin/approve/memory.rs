@@ -18,7 +18,11 @@ const MOST_PLANS: usize = 2000;
 const MOST_BYTES: usize = 16 << 20;
 
 /// Notes `next` durably in the file at `path`, unless a plan in it is a rival.
-pub fn remember(path: &Path, next: Consent, abandoned: &BTreeSet<Fingerprint>) -> anyhow::Result<()> {
+pub fn remember(
+    path: &Path,
+    next: Consent,
+    abandoned: &BTreeSet<Fingerprint>,
+) -> anyhow::Result<()> {
     let unusable = || {
         format!(
             "cannot use {}, which lists what this key has signed; --signed FILE names another place",
@@ -55,7 +59,10 @@ fn explain(rival: &Consent, next: &Consent) -> String {
             ("another recovery", remedy)
         }
         (Kind::Recovery(..), _) => ("a recovery", format!("approve with --supersede {plan}")),
-        _ => ("a change of sites", format!("approve with --supersede {plan}")),
+        _ => (
+            "a change of sites",
+            format!("approve with --supersede {plan}"),
+        ),
     };
     format!(
         "this key has approved {what} of identity {identity} (plan {plan}, at version {version}). \

@@ -35,15 +35,20 @@ fn recovery(plan: &RecoveryPlan) -> Vec<String> {
     lines.extend(sites.iter().map(|(name, site)| in_site(name, site)));
     lines.extend(sites_needed.map(needs_sites));
     lines.extend(floor.map(|floor| {
-        format!("keep all up to seqno {}, whose root is {}", floor.seqno, floor.root)
+        format!(
+            "keep all up to seqno {}, whose root is {}",
+            floor.seqno, floor.root
+        )
     }));
     let intact = "go ahead on a bare majority of disks, none of them restored or damaged";
     lines.extend(disks_intact.then(|| intact.into()));
-    let loss = |after| format!("ACCEPT THE LOSS of everything after seqno {after} that is not found");
+    let loss =
+        |after| format!("ACCEPT THE LOSS of everything after seqno {after} that is not found");
     lines.extend(accept_loss_after.map(loss));
     let unread = "GO ON WITHOUT THE ARCHIVE, which may hold later payments";
     lines.extend(without_archive.then(|| unread.into()));
-    let abandon = |one| format!("ABANDON the earlier successor or plan {one}, with all its payments");
+    let abandon =
+        |one| format!("ABANDON the earlier successor or plan {one}, with all its payments");
     lines.extend(supersedes.iter().map(abandon));
     let followed = "have banks follow by themselves: you attest that the other replicas are dead";
     lines.extend((*banks_follow == BanksFollow::Approved).then(|| followed.into()));
@@ -66,7 +71,9 @@ fn change(change: &Change, proposal: &Proposal) -> String {
     match change {
         Change::AddBank { name, key } => format!("let the key {key} pay as the bank {name:?}"),
         Change::RevokeKey { key } => match proposal.holders.get(key) {
-            Some(holder) => format!("revoke the key {key}, which the file says belongs to {holder}"),
+            Some(holder) => {
+                format!("revoke the key {key}, which the file says belongs to {holder}")
+            }
             None => format!("revoke the key {key}; the file does not say whose it is"),
         },
         Change::AddOperator { key } => format!("make the key {key} an operator's"),
@@ -75,7 +82,9 @@ fn change(change: &Change, proposal: &Proposal) -> String {
             format!("give the service's key to the replica {}", node(member))
         }
         Change::RemoveReplica { name } => format!("remove the replica {name:?}"),
-        Change::AddMirror(member) => format!("give the whole ledger to the mirror {}", node(member)),
+        Change::AddMirror(member) => {
+            format!("give the whole ledger to the mirror {}", node(member))
+        }
         Change::RemoveMirror { name } => format!("revoke the mirror {name:?}"),
         Change::AddSpare(member) => format!("give the whole ledger to the spare {}", node(member)),
         Change::RemoveSpare { name } => format!("remove the spare {name:?}"),

@@ -31,7 +31,9 @@ fn approve_as_a_bank(cluster: &Cluster, plan: &Path) -> Value {
 #[test]
 fn showing_a_plan_says_whose_key_it_revokes_and_signs_nothing() {
     let (cluster, _) = two_of_three(3);
-    let revoke = cluster.change("key revoke").arg(cluster.dir().join("banks/bank01.pem"));
+    let revoke = cluster
+        .change("key revoke")
+        .arg(cluster.dir().join("banks/bank01.pem"));
     let plan = cluster.planned(revoke, "plan.json", &[]);
     let before = fs::read(&plan).unwrap();
     for command in [kedge("approve").arg(&plan), cluster.approval(&plan, 1)] {
@@ -44,14 +46,22 @@ fn showing_a_plan_says_whose_key_it_revokes_and_signs_nothing() {
 #[test]
 fn the_ledger_says_which_key_made_each_change() {
     let (cluster, witness) = two_of_three(3);
-    let (key, operator) = ("ab".repeat(32), witness.read("/v1/directory").json()["operator"].take());
+    let (key, operator) = (
+        "ab".repeat(32),
+        witness.read("/v1/directory").json()["operator"].take(),
+    );
     cluster.carry_out(|| cluster.change(&format!("key add --auditor {key}")));
     cluster.change(&format!("key revoke {key}")).ok();
     let ledger = witness.check();
-    let made = ledger.iter().filter(|found| found["change"].to_string().contains(&key));
+    let made = ledger
+        .iter()
+        .filter(|found| found["change"].to_string().contains(&key));
     let by = Vec::from_iter(made.map(|found| &found["by"]));
     assert_eq!(by.len(), 2);
-    assert!(by[0] == by[1] && operator.as_array().unwrap().contains(by[0]), "{by:?}");
+    assert!(
+        by[0] == by[1] && operator.as_array().unwrap().contains(by[0]),
+        "{by:?}"
+    );
 }
 
 #[test]
@@ -83,7 +93,10 @@ fn one_operator_changes_no_key_replica_or_number() {
     let add = || cluster.change(&format!("bank add late {key}"));
     let plan = cluster.planned(add(), "plan.json", &[1, 1]);
     let refusal = approval(&plan, &cluster.dir().join("banks/bank01")).refused();
-    assert!(refusal.message.contains("the bank \"bank01\""), "{refusal:?}");
+    assert!(
+        refusal.message.contains("the bank \"bank01\""),
+        "{refusal:?}"
+    );
     let said = approve_as_a_bank(&cluster, &plan);
     assert!(said["words"].to_string().contains(&key), "{said}");
     let refusal = add().with("--approved", &plan).refused();

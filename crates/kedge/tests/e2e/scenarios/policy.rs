@@ -174,18 +174,32 @@ fn a_key_approves_no_rival_of_a_recovery_unless_the_first_is_named_as_abandoned(
         fs::write(cluster.dir().join(name), plan.to_string()).unwrap();
         cluster.dir().join(name)
     };
-    let rival = edit("rival.json", &|plan| plan["plan"]["recovery"]["disks_intact"] = true.into());
-    let unfollowed = edit("quiet.json", &|plan| plan["plan"]["recovery"]["banks_follow"] = "lossless".into());
-    let lowering = edit("sites.json", &|plan| plan["plan"] = json!({"changes": [{"sites_needed": 1}]}));
+    let rival = edit("rival.json", &|plan| {
+        plan["plan"]["recovery"]["disks_intact"] = true.into()
+    });
+    let unfollowed = edit("quiet.json", &|plan| {
+        plan["plan"]["recovery"]["banks_follow"] = "lossless".into()
+    });
+    let lowering = edit("sites.json", &|plan| {
+        plan["plan"] = json!({"changes": [{"sites_needed": 1}]})
+    });
     for plan in [&rival, &unfollowed, &lowering] {
         let before = fs::read(plan).unwrap();
         let refusal = cluster.approval(plan, 2).refused();
-        assert!(refusal.message.contains(hash.as_str().unwrap()), "{refusal:?}");
+        assert!(
+            refusal.message.contains(hash.as_str().unwrap()),
+            "{refusal:?}"
+        );
         assert_eq!(fs::read(plan).unwrap(), before);
     }
     cluster.approve(&rival, &[3]);
-    cluster.approval(&lowering, 1).with("--supersede", hash.as_str().unwrap()).ok();
-    let second = edit("second.json", &|plan| plan["plan"]["recovery"]["supersedes"] = json!([hash]));
+    cluster
+        .approval(&lowering, 1)
+        .with("--supersede", hash.as_str().unwrap())
+        .ok();
+    let second = edit("second.json", &|plan| {
+        plan["plan"]["recovery"]["supersedes"] = json!([hash])
+    });
     cluster.approve(&second, &[2]);
     assert_eq!(cluster.approval(&first, 2).refused().code, "not_approved");
 }
