@@ -361,8 +361,10 @@ impl<'a> Walk<'a> {
             .find(|one| one.approval.statement.identity == identity))
         .ok_or("the operators approved no plan")?;
         // A plan is approved and never used. Weeks later one operator carries it out on a backup.
+        // A later version only means that its policy was lost, or never signed: the plan's machines
+        // take none but the recovered directory's.
         let version = approved.approval.statement.version;
-        if version != policy.version {
+        if version < policy.version {
             return Err(format!(
                 "its plan is for version {version} of the directory, whose policy is at {}",
                 policy.version

@@ -264,6 +264,10 @@ impl Recovery {
                 onto: preview.onto.iter().map(Into::into).collect(),
                 disks_intact: self.plan.attestation.disks_intact,
                 accept_loss_after: self.plan.attestation.accept_loss_after,
+                banks_follow: match self.plan.anchor.policy() {
+                    Some(_) => kedge_trust::BanksFollow::Approved,
+                    None => kedge_trust::BanksFollow::Lossless,
+                },
                 ..Default::default()
             });
             approve::write(

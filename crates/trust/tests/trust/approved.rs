@@ -234,7 +234,7 @@ fn recoveries() -> Vec<Case> {
             "not-for-banks",
             new().disaster(|how| how.plan.banks_follow = BanksFollow::Lossless),
         ),
-        stops("a-future-version", new().disaster(|how| how.version = 1)),
+        approved("its-policy-was-lost", new().disaster(|how| how.version = 1)),
         stops("dangling", new().disaster(|how| how.opened_by.clear())),
         stops(
             "opened-by-a-bare-majority",

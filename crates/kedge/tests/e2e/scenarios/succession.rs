@@ -433,3 +433,19 @@ fn a_replica_that_missed_the_signatures_does_not_say_that_there_are_none() {
     cluster.command("recover").ok();
     follows(&cluster, node, &held);
 }
+
+#[test]
+fn a_recovery_just_after_the_leader_was_replaced_is_signed() {
+    let cluster = Cluster::up("--replicas 3 --banks 1");
+    let held = anchor_in(&cluster.identity());
+    for spare in ["replica4", "replica5", "replica6"] {
+        cluster.command("add").ok();
+        let leader = cluster.leader().name;
+        cluster
+            .change(&format!("replica replace {leader} {spare}"))
+            .ok();
+        let report = cluster.recover().ok();
+        assert_eq!(report["followed"], true, "{report}");
+    }
+    follows(&cluster, &cluster.leader(), &held);
+}
