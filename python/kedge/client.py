@@ -5,7 +5,9 @@
 - A channel has one request in flight, and takes no other until that one's outcome is known.
 """
 
-import random
+import mmap
+import os
+import secrets
 import time
 import weakref
 from collections.abc import Iterator, Sequence
@@ -13,9 +15,10 @@ from dataclasses import asdict, fields
 from datetime import datetime
 from os import PathLike
 from pathlib import Path
-from typing import Self, Unpack
+from typing import Literal, Self, Unpack
 from urllib.parse import urlencode
 
+from kedge.check import Caller, Disqualified
 from kedge.errors import (
     Halted,
     HistoryLost,
@@ -37,21 +40,36 @@ from kedge.model import (
     Payment,
     Statement,
 )
-from kedge.route import Failures, Route
-from kedge.transport import Broken, Credentials, NotSent, Response, segment
+from kedge.route import Route
+from kedge.transport import Answered, Broken, Credentials, NotSent, Response, encode, segment
 from kedge.trust import Trust
+from kedge.trust.files import Files
+from kedge.trust.folder import Folder
 
-FIRST_PAUSE = 0.02
-LONGEST_PAUSE = 0.2
 PAGE = 10_000
 FEED_WAIT = 10
+MOST_PLACES = 512
+
+_routes: weakref.WeakSet[Route] = weakref.WeakSet()
+
+
+def _after_fork() -> None:
+    for route in _routes:
+        route.after_fork()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_after_fork)
 
 
 class Client:
     """Talks to whichever of `urls` answers. Use one client in each thread.
 
-    It follows a recovery that lost nothing, keeps the file `identity` current, and writes
-    `identity.state` beside it. Otherwise it raises `Halted`.
+    It follows a recovery that lost nothing of what it was told, keeps the file `identity` current,
+    and writes `identity.state` beside it. Otherwise it raises `Halted`. With a `state` path of its
+    own, `identity` is only read. `follow="lossless"` stops at every recovery that may have lost
+    anything. `sync_checkpoints` costs a sync for each reply, and lets it follow after a crash of
+    its own machine too.
 
     `timeout` bounds the wait for one node, and `patience` the retries of one call, in seconds.
     """
@@ -65,16 +83,25 @@ class Client:
         key: str | PathLike[str],
         timeout: float = 10.0,
         patience: float = 60.0,
+        state: str | PathLike[str] | None = None,
+        follow: Literal["lossless", "approved"] | None = None,
+        sync_checkpoints: bool = False,
     ) -> None:
         if not urls:
             raise ValueError("give the URL of at least one node")
         credentials = Credentials(Path(identity), Path(certificate), Path(key))
-        self._trust = Trust(credentials.identity)
+        if follow not in (None, "lossless", "approved"):
+            raise ValueError(f"follow is {follow!r}, but must be 'lossless' or 'approved'")
+        files = Files(credentials.identity, Path(state) if state else None)
+        self._trust = Trust(Folder(files, follow, sync_checkpoints))
         # A missing or unreadable file is an error now, not a retry later.
         credentials.trusting(self._trust.newest().pem)
-        self._route = Route(urls, credentials, timeout, self._trust)
-        weakref.finalize(self, self._trust.save)
+        self._route = Route(urls, Caller(credentials, timeout, self._trust))
+        _routes.add(self._route)
+        weakref.finalize(self, self._trust.folder.close)
         self._patience = patience
+        # The cursors of the seqnos that this client's own pages have led to.
+        self._places: dict[str, str] = {}
 
     def __enter__(self) -> Self:
         return self
@@ -84,7 +111,7 @@ class Client:
 
     def close(self) -> None:
         self._route.close()
-        self._trust.save()
+        self._trust.folder.close()
 
     def channel(self, name: str, sequence: int | None = None) -> "Channel":
         """The channel `name`, going on after `sequence`, or after the last request applied."""
@@ -161,8 +188,24 @@ class Client:
 
         It raises `HistoryLost` if what was read before has been lost in a recovery.
         """
-        place = {"from": start, "cursor": cursor, "limit": PAGE, "wait": wait or None}
-        page = self.call(_path("/v1/transactions", **place, **only), hold=wait).json()
+
+        def read(start: int | None, cursor: str | None) -> Json:
+            place = {"from": start, "cursor": cursor, "limit": PAGE, "wait": wait or None}
+            return self.call(_path("/v1/transactions", **place, **only), hold=wait).json()
+
+        try:
+            page = read(start, cursor)
+        except HistoryLost as lost:
+            # A seqno cannot say which history it means, but the page that led to it can.
+            known = self._places.get(_path(str(start), **only))
+            if not known or not self._trust.has_crossed(lost.epoch):
+                raise
+            page = read(None, known)
+        if cursor is None:
+            for place in page["next"], *(last["seqno"] + 1 for last in page["transactions"][-1:]):
+                if place:
+                    self._places[_path(str(place), **only)] = page["cursor"]
+            self._places = dict(list(self._places.items())[-MOST_PLACES:])
         return Page(page["transactions"], page["cursor"], page["next"] is None)
 
     def transactions(self, start: int = 1, **only: Unpack[Filter]) -> Iterator[Json]:
@@ -208,42 +251,32 @@ class Client:
 
         `hold` is how long a node has been asked to keep it before answering.
         """
-        deadline = time.monotonic() + self._patience + hold
-        pause = FIRST_PAUSE
-        in_doubt = False
-        while True:
-            failures: Failures = {}
-            has_passed = False
-            while node := self._route.connect(failures, deadline):
-                has_passed = True
-                try:
-                    response = self._route.send(node, path, body, hold)
-                except (NotSent, Broken) as error:
-                    in_doubt |= isinstance(error, Broken)
-                    failures[node.url] = error
-                else:
-                    if response.status == 200:
-                        return response
-                    if _is_definite(response):
-                        raise _refusal(response)
-                    in_doubt |= response.status >= 500 and response.status != 503
-                    failures[node.url] = response
-                self._route.leave(node.url)
-            answers = [each for each in failures.values() if isinstance(each, Response)]
-            in_doubt &= body is not None
-            for refusal in map(_refusal, filter(_is_definite, answers)):
-                raise OutcomeUnknown(str(refusal)) if in_doubt else refusal
-            wait = max(map(_pause_asked, answers), default=0) + random.uniform(0, pause)
-            is_over = time.monotonic() + wait >= deadline
-            gravest = None if has_passed else self._route.gravest(failures)
-            if gravest and (gravest.is_credible or is_over):
-                gravest.halted.in_doubt = in_doubt
-                raise gravest.halted
-            if is_over:
-                last = str(_refusal(answers[-1]) if answers else failures.popitem()[1])
-                raise OutcomeUnknown(last) if in_doubt else Unavailable(last)
-            time.sleep(wait)
-            pause = min(2 * pause, LONGEST_PAUSE)
+        return self.send(path, encode(body), hold)
+
+    def send(self, path: str, data: bytes | None, hold: float = 0) -> Response:
+        """The same for a body that is encoded already."""
+        began, route = time.monotonic(), self._route
+        deadline = began + self._patience + hold
+        in_doubt = is_repeated = False
+        while node := route.connect(began, deadline):
+            try:
+                response = route.send(node, path, data, hold, is_repeated)
+            except (NotSent, Broken) as error:
+                in_doubt |= isinstance(error, Broken)
+                route.leave(node.url, error)
+            else:
+                if response.status == 200:
+                    return response
+                if response.is_definite:
+                    is_about_caller = response.status in (401, 403, 405, 408)
+                    if in_doubt and data is not None and is_about_caller:
+                        raise OutcomeUnknown(str(_refusal(response)))
+                    raise _refusal(response)
+                in_doubt |= response.status >= 500 and response.status != 503
+                route.leave(node.url, Answered(response))
+                time.sleep(max(0, min(_pause_asked(response), deadline - time.monotonic())))
+            is_repeated = True
+        raise _given_up(route.failures(began)[0], in_doubt and data is not None)
 
 
 class Channel:
@@ -254,6 +287,8 @@ class Channel:
         self.sequence = sequence
         self._client = client
         self._in_doubt: tuple[Payment, ...] | None = None
+        # Memory that forked processes share, with a mark of the channel's last use by any of them.
+        self._last_use, self._own_use = mmap.mmap(-1, 8), bytes(8)
 
     def pay(self, payments: Sequence[Payment]) -> list[Outcome]:
         """Applies `payments` exactly once, and returns their outcomes in order.
@@ -269,9 +304,12 @@ class Channel:
             "sequence": self.sequence + 1,
             "payments": [payment.to_json() for payment in request],
         }
+        data = encode(body)
+        self._check_not_shared(KedgeError)
+        self._last_use[:] = self._own_use = secrets.token_bytes(8)
         self._in_doubt = request  # Stays set if the call is interrupted.
         try:
-            results = self._client.call("/v1/payments", body).json()["results"]
+            answer = self._client.send("/v1/payments", data).json()
         except Unavailable as error:
             if earlier is not None:
                 raise OutcomeUnknown(str(error)) from error
@@ -284,12 +322,26 @@ class Channel:
             halted.in_doubt |= earlier is not None
             self._in_doubt = request if halted.in_doubt else None
             raise
+        self._check_not_shared(OutcomeUnknown)
+        results = answer["results"]
+        is_its_own = all(
+            answer.get(name, body[name]) == body[name] for name in ("channel", "sequence")
+        )
+        if not is_its_own or len(results) != len(request):
+            raise OutcomeUnknown("the answer is to another request; send this one again")
         self._in_doubt = None
         self.sequence += 1
         return [
             Outcome(each["seqno"], each["status"], each.get("reason"), each.get("time"))
             for each in results
         ]
+
+    def _check_not_shared(self, kind: type[KedgeError]) -> None:
+        """Two processes give equal payments one number. Both hear `settled`, and one is paid."""
+        if self._last_use[:] != self._own_use:
+            raise kind(
+                f"another process has used {self.name!r} since a fork; give each its own channel"
+            )
 
 
 def _account(found: Json) -> Account:
@@ -317,11 +369,19 @@ def _refusal(response: Response) -> Refused:
         return Refused(response.status, f"http_{response.status}", repr(response.body[:200]))
 
 
-def _is_definite(response: Response) -> bool:
-    return response.status < 500 and _refusal(response).code != "read_only"
+def _given_up(gravest: Exception, in_doubt: bool) -> KedgeError:
+    if isinstance(gravest, Disqualified):
+        gravest.halted.in_doubt = in_doubt
+        return gravest.halted
+    if isinstance(gravest, Answered):
+        refusal = _refusal(gravest.response)
+        if gravest.response.is_definite and not in_doubt:
+            return refusal
+        gravest = refusal
+    return OutcomeUnknown(str(gravest)) if in_doubt else Unavailable(str(gravest))
 
 
 def _pause_asked(response: Response) -> float:
     """Only overload is waited out in full: a closed service may open at any moment."""
     asked = response.retry_after or ""
-    return float(asked) if asked.isdecimal() and _refusal(response).code == "overloaded" else 0.0
+    return float(asked) if asked.isdecimal() and response.code == "overloaded" else 0.0

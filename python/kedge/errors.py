@@ -50,5 +50,6 @@ class Halted(KedgeError):
     def __init__(self, code: str, message: str, claimed: str | None) -> None:
         super().__init__(f"{code}: {message}")
         self.code = code
+        self.message = message
         self.claimed = claimed
         self.in_doubt = False

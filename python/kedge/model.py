@@ -5,6 +5,8 @@ from datetime import datetime
 from typing import Any, Literal, TypedDict
 
 Json = dict[str, Any]
+Checkpoint = tuple[int, str]
+"""A committed size, and the root in hex."""
 
 
 @dataclass(frozen=True)
@@ -89,6 +91,7 @@ class Filter(TypedDict, total=False):
     account: str
     since: datetime | None
     until: datetime | None
+    reference: str
     kinds: Literal["payments", "all"]
 
 

@@ -1,149 +1,267 @@
-"""Which node to call. Nodes are tried side by side, so that a dark address delays nothing.
+"""Which node to call. Nodes are checked side by side, so that a dark address delays nothing.
 
-The replicas in the roster are tried only once none of the given nodes will do.
+The roster's replicas and the spares are tried only once none of the given nodes will do.
 """
 
 import queue
+import random
 import threading
 import time
 from collections.abc import Sequence
-from contextlib import closing, suppress
+from contextlib import suppress
+from dataclasses import dataclass, replace
 
-from kedge.follow import Answered, Check, Disqualified
+from kedge.check import Caller, Check, Disqualified
 from kedge.model import Json
-from kedge.transport import Broken, Credentials, Link, NotSent, Response, address
-from kedge.trust import Trust
+from kedge.transport import Answered, Broken, Link, NotSent, Response, address
+from kedge.trust import Held
+from kedge.trust.folder import Withheld
 
+POLL = 0.01
 HEAD_START = 0.05
 SILENT = 0.25
 """A node that has taken this long is not waited for, though its answer is still welcome."""
 DARK = 2.0
 """After this long it no longer holds up the verdict that no node passes."""
+FIRST_PAUSE, LONGEST_PAUSE = 0.02, 0.1
+PIN_GAP = 1.0
+GRAVEST_FIRST = ["loss_accepted", "disks_attested", "succession_invalid", "history_diverged"]
 
-Failures = dict[str, Exception | Response]
-"""Why each node has failed in this round."""
+
+@dataclass
+class Node:
+    check: Check
+    is_checking: bool = False
+    asked_at: float = 0
+    silent_since: float | None = None
+    """When the first of the checks began that it has not answered."""
+    failure: Exception | None = None
+    failed_at: float = 0
+    """When the question was asked that failed."""
+    pause: float = FIRST_PAUSE
+    due_at: float = 0
+    ready: Link | None = None
+
+    def silence(self, now: float) -> float:
+        return 0 if self.silent_since is None else now - self.silent_since
+
+    def fail(self, failure: Exception, asked_at: float) -> None:
+        self.failure, self.failed_at = failure, asked_at
+        self.due_at = time.monotonic() + random.uniform(self.pause / 2, self.pause)
+        self.pause = min(2 * self.pause, LONGEST_PAUSE)
 
 
 class Route:
-    def __init__(
-        self, urls: Sequence[str], credentials: Credentials, timeout: float, trust: Trust
-    ) -> None:
+    def __init__(self, urls: Sequence[str], caller: Caller) -> None:
         for url in urls:
             address(url)
-        self._given, self._credentials = list(urls), credentials
-        self._timeout, self._trust = timeout, trust
+        self._given, self._caller, self._trust = list(urls), caller, caller.trust
+        self._pinned_at = -PIN_GAP
+        self.after_fork()
+
+    def after_fork(self) -> None:
+        """Forgets every connection. One that two processes read gives each the other's replies."""
         self._open: Link | None = None
-        self._checking: dict[str, float] = {}
-        self._checked: queue.SimpleQueue[tuple[str, Link | Exception, float]]
-        self._checked = queue.SimpleQueue()
-        self._scouted = 0
+        self._nodes: dict[str, Node] = {}
+        self._checked: queue.SimpleQueue[tuple[Node, Link | Exception]] = queue.SimpleQueue()
+        self._trust.folder.after_fork()
 
-    def connect(self, failures: Failures, deadline: float) -> Link | None:
-        """A checked connection to a node that has not failed, or None when the round is over."""
-        if self._open and self._open.is_open and self._open.era == self._trust.era:
+    def connect(self, began: float, deadline: float) -> Link | None:
+        """A checked connection for a call that `began` then. None once no node has passed since,
+        and either `deadline` has come or waiting is no use."""
+        if self._open and self._open.is_open and self._open.era == self._trust.folder.era:
             return self._open
-        self.close()
-        began = time.monotonic()
-        while untried := [url for url in self._urls() if url not in failures]:
-            now = time.monotonic()
-            hopeful = [url for url in untried if now - self._checking.get(url, now) < SILENT]
-            if not hopeful and failures and now < deadline:
-                break
-            hopeful = [url for url in hopeful if url in self._given] or hopeful
-            for url in hopeful if now - began >= HEAD_START else hopeful[:1]:
-                self._check(url)
-            with suppress(queue.Empty):
-                url, outcome, at = self._checked.get(timeout=HEAD_START)
-                del self._checking[url]
-                if not isinstance(outcome, Link):
-                    failures[url] = outcome.response if isinstance(outcome, Answered) else outcome
-                elif url in failures or at < began - SILENT:
-                    outcome.close()
-                else:
-                    self._open = outcome
-                    return outcome
-        return None
+        self._drop_open()
+        self._collect(0)
+        while True:
+            now, nodes = time.monotonic(), self._known()
+            if link := self._take_ready(began, deadline):
+                self._open = link
+                return link
+            unheard = [node for node in nodes if node.failed_at < began]
+            if self._is_settled(began, unheard, now >= deadline):
+                return None
+            given = [self._nodes[url] for url in self._given]
+            hopeful = [
+                node for node in given if node.failed_at < began and node.silence(now) < SILENT
+            ]
+            is_early = now - began < HEAD_START and len(unheard) == len(nodes)
+            for node in hopeful[:1] if is_early and hopeful else given if hopeful else nodes:
+                if node.failed_at < began or node.due_at <= now < deadline:
+                    self._check(node)
+            self._collect(POLL)
 
-    def send(self, on: Link, path: str, body: Json | None, hold: float) -> Response:
+    def send(self, on: Link, path: str, body: bytes | None, hold: float, claims: bool) -> Response:
+        """With `claims` the node is also told of the newest checkpoint."""
+        trust, sent_at = self._trust, time.monotonic()
+        ticket = trust.folder.ticket(on.era)
+
         def is_futile() -> bool:
-            self._scout()
-            return on.era != self._trust.era
+            """Asks the nodes whether there has been a recovery, or only this one has gone dark."""
+            self._collect(0)
+            now, nodes = time.monotonic(), self._known()
+            for node in nodes:
+                if node.due_at <= now:
+                    self._check(node)
+            is_dark = self._nodes[on.url].silence(now) > 2 * SILENT
+            return on.era != trust.folder.era or (is_dark and any(node.ready for node in nodes))
 
-        can_follow = self._trust.newest().names_roster
-        response = on.send(path, body, hold, is_futile if can_follow else None)
-        if response.checkpoint:
-            self._trust.note(on.era, response.checkpoint)
+        watch = is_futile if trust.newest().names_roster else None
+        response = on.send(path, body, hold, watch, trust.claim() if claims else None)
+        if response.status != 200:
+            return response
+        if (
+            response.policy > trust.policy_version()
+            and sent_at - self._pinned_at >= PIN_GAP
+            and watch
+        ):
+            self._pinned_at = sent_at
+            self._caller.pin_again(on)
+        checkpoint = response.checkpoint
+        if not on.is_replica:
+            ticket, checkpoint = (
+                replace(ticket, doubt=None),
+                self._caller.signed_checkpoint(on, response),
+            )
+        try:
+            trust.folder.deliver(ticket, checkpoint)
+        except Withheld:
+            raise Broken(f"{on.url} answered under an identity that has ended") from None
+        self._nodes[on.url].pause = FIRST_PAUSE
         return response
 
-    def leave(self, url: str) -> None:
+    def leave(self, url: str, failure: Exception) -> None:
         """Turns away from a node that could not serve a call."""
         self._given.sort(key=lambda given: given == url)
-        if self._open:
-            self._open.close()
+        self._nodes[url].fail(failure, time.monotonic())
+        self._drop_open()
 
-    def gravest(self, failures: Failures) -> Disqualified | None:
-        """What stops the caller, if every node has been heard and none passes."""
-        unheard = [url for url in self._urls() if url not in failures]
-        now = time.monotonic()
-        if any(now - self._checking.get(url, now) < DARK for url in unheard):
-            return None
-        order = ["loss_accepted", "disks_attested", "succession_invalid", "history_diverged"]
-        return min(
-            (each for each in failures.values() if isinstance(each, Disqualified)),
-            key=lambda each: (not each.is_credible, order.index(each.halted.code)),
-            default=None,
-        )
+    def failures(self, began: float) -> list[Exception]:
+        """What the nodes have said since then, the gravest first."""
+
+        def rank(failure: Exception) -> tuple[int, ...]:
+            if isinstance(failure, Disqualified):
+                return 0 if failure.is_credible else 2, GRAVEST_FIRST.index(failure.halted.code)
+            if isinstance(failure, Answered):
+                return (1,) if failure.response.is_definite else (3,)
+            return (4,)
+
+        heard = [node.failure for node in self._known() if node.failure and node.failed_at >= began]
+        return sorted(heard, key=rank)
 
     def status(self) -> Response | None:
         """A node's status needs only its certificate, since a closed node passes no other check."""
         self._trust.held()
-        context = self._credentials.trusting(self._trust.newest().pem)
         for url in self._given:
-            with (
-                suppress(NotSent, Broken),
-                closing(Link(url, context, self._timeout)) as node,
-            ):
+            with suppress(NotSent, Broken), self._caller.connect(url, self._trust.newest()) as node:
                 if (response := node.send("/v1/status")).status == 200:
                     return response
         return None
 
     def close(self) -> None:
-        if self._open:
-            self._open.close()
-        self._discard_checked()
+        self._drop_open()
+        self._collect(0)
+        for node in self._nodes.values():
+            ready, node.ready = node.ready, None
+            if ready:
+                ready.close()
+            if not node.is_checking:
+                node.check.close()
 
-    def _urls(self) -> list[str]:
-        rostered = [replica["url"] for replica in self._trust.replicas()]
-        return list(dict.fromkeys(self._given + rostered))
+    def _drop_open(self) -> None:
+        link, self._open = self._open, None
+        if link:
+            link.close()
 
-    def _scout(self) -> None:
-        """Asks the next node in turn whether there has been a recovery."""
-        self._discard_checked()
-        if idle := [url for url in self._urls() if url not in self._checking]:
-            self._scouted += 1
-            self._check(idle[self._scouted % len(idle)])
+    def _known(self) -> list[Node]:
+        listed = [node["url"] for nodes in self._trust.listed().values() for node in nodes]
+        urls = dict.fromkeys(self._given + listed)
+        for url in urls.keys() - self._nodes.keys():
+            self._nodes[url] = Node(Check(url, self._caller, self._commits))
+        return [self._nodes[url] for url in urls]
 
-    def _discard_checked(self) -> None:
-        """Forgets the checks that ended while nothing waited for them, unless just now."""
-        for url, outcome, at in [self._checked.get() for _ in range(self._checked.qsize())]:
-            if time.monotonic() - at < SILENT and isinstance(outcome, Link):
-                self._checked.put((url, outcome, at))
-                continue
-            del self._checking[url]
-            if isinstance(outcome, Link):
-                outcome.close()
+    def _is_settled(self, began: float, unheard: list[Node], is_over: bool) -> bool:
+        now, failures = time.monotonic(), self.failures(began)
+        if not failures:
+            return False
+        is_halt = isinstance(failures[0], Disqualified)
+        if any(node.silence(now) < (DARK if is_halt else SILENT) for node in unheard):
+            return False
+        match failures[0]:
+            case Disqualified(is_credible=True) | Answered(response=Response(is_definite=True)):
+                return True
+        return is_over
 
-    def _check(self, url: str) -> None:
+    def _take_ready(self, began: float, deadline: float) -> Link | None:
+        """A connection that has just passed, to a node that has not failed this call if any has."""
+        now = time.monotonic()
+        for node in sorted(self._known(), key=lambda node: max(node.failed_at, began)):
+            link, node.ready = node.ready, None
+            is_fresh = node.asked_at >= began - SILENT and (
+                node.failed_at < began or now < deadline
+            )
+            if link and link.era == self._trust.folder.era and is_fresh:
+                return link
+            if link:
+                link.close()
+        return None
+
+    def _collect(self, wait: float) -> None:
+        """Takes the outcomes of checks, waiting so long for the first."""
+        with suppress(queue.Empty):
+            while True:
+                node, outcome = self._checked.get(timeout=wait)
+                node.is_checking, wait = False, 0
+                if isinstance(outcome, Link):
+                    node.ready, node.due_at = outcome, time.monotonic() + SILENT
+                else:
+                    node.fail(outcome, node.asked_at)
+
+    def _check(self, node: Node) -> None:
         def check() -> None:
             outcome: Link | Exception
             try:
-                outcome = Check(url, self._credentials, self._timeout, self._trust).run()
+                outcome = node.check.run()
             except (NotSent, Answered, Disqualified) as failure:
                 outcome = failure
             except Exception as error:  # Whatever a stranger provokes costs only that node.
-                outcome = NotSent(f"{url}: {error!r}")
-            self._checked.put((url, outcome, time.monotonic()))
+                outcome = NotSent(repr(error))
+            if not isinstance(outcome, Answered):
+                node.check.close()
+            if time.monotonic() - node.asked_at < self._caller.timeout:
+                node.silent_since = None
+            checked.put((node, outcome))
 
-        if url not in self._checking:
-            self._checking[url] = time.monotonic()
-            threading.Thread(target=check, daemon=True).start()
+        if node.is_checking:
+            return
+        now, checked, ready, node.ready = time.monotonic(), self._checked, node.ready, None
+        if ready:
+            node.check.link = ready
+        is_unbroken = node.silent_since and now - node.asked_at < self._caller.timeout + SILENT
+        node.silent_since = node.silent_since if is_unbroken else now
+        node.is_checking, node.asked_at = True, now
+        threading.Thread(target=check, daemon=True).start()
+
+    def _commits(self, held: Held) -> bool:
+        """Whether a pinned replica shows that the identity which is held still commits. The time
+        for which one has been silent already counts towards its wait."""
+        answers: queue.SimpleQueue[tuple[str, bool]] = queue.SimpleQueue()
+        now, deadlines = time.monotonic(), {}
+
+        def ask(replica: Json) -> None:
+            answers.put((replica["url"], self._caller.confirms(replica, held.identity)))
+
+        for replica in (held.pins["roster"] or {}).get("replicas", []):
+            node = self._nodes.get(replica["url"])
+            if (wait := SILENT - (node.silence(now) if node and node.is_checking else 0)) > 0:
+                deadlines[replica["url"]] = now + wait
+                threading.Thread(target=ask, args=[replica], daemon=True).start()
+        with suppress(queue.Empty):
+            while deadlines:
+                url, commits = answers.get(
+                    timeout=max(0, max(deadlines.values()) - time.monotonic())
+                )
+                if commits:
+                    return True
+                deadlines.pop(url, None)
+        return False

@@ -3,21 +3,28 @@
 A failure is `NotSent` only if no byte of the request left this machine.
 """
 
+import errno
 import http.client
 import json
+import os
 import re
 import selectors
+import socket
 import ssl
 import time
 from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
+from typing import Self
 from urllib.parse import quote, urlsplit
 
-from kedge.model import Json
-from kedge.stored import Checkpoint
+from kedge.model import Checkpoint, Json
 
-SLOW = 0.25
+SLOW = 0.2
+ADDRESS_GAP = 0.1
+WATCH_GAP = 0.02
 UNTRUSTED_BYTES = 16 << 20
 CHECKPOINT = re.compile(r"(\d+):([0-9a-f]{64})")
 
@@ -40,10 +47,33 @@ class Response:
     body: bytes
     retry_after: str | None = None
     checkpoint: Checkpoint | None = None
+    signed: str | None = None
+    """A mirror's: the checkpoint under the service's signature, in base64."""
+    policy: int = -1
+
+    @property
+    def code(self) -> str | None:
+        """That of a Kedge error. None for a 200, and for what no Kedge node says."""
+        with suppress(ValueError, LookupError, TypeError, RecursionError):
+            return None if self.status == 200 else str(self.json()["error"]["code"])
+        return None
+
+    @property
+    def is_definite(self) -> bool:
+        """Whether another node would say the same."""
+        return self.status < 500 and self.code != "read_only"
 
     def json(self) -> Json:
         value: Json = json.loads(self.body)
         return value
+
+
+class Answered(Exception):
+    """The node refused."""
+
+    def __init__(self, response: Response) -> None:
+        super().__init__(f"HTTP status {response.status}: {response.code}")
+        self.response = response
 
 
 @dataclass(frozen=True)
@@ -62,6 +92,12 @@ class Credentials:
 
     def trusting(self, identity: str | None) -> ssl.SSLContext:
         """Trusts the certificate `identity`, or with None takes any node for what it is."""
+        return self._trusting(
+            identity, self.certificate.stat().st_mtime_ns, self.key.stat().st_mtime_ns
+        )
+
+    @lru_cache(maxsize=64)  # noqa: B019
+    def _trusting(self, identity: str | None, *_changed_at: int) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         if identity is None:
             context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
@@ -77,45 +113,50 @@ class Link:
     def __init__(self, url: str, context: ssl.SSLContext, timeout: float) -> None:
         self.url = url
         self.era = 0
+        self.is_replica = self.offers_checkpoints = False
         self._timeout = timeout
         self._longest = UNTRUSTED_BYTES if context.verify_mode == ssl.CERT_NONE else None
         self._http = http.client.HTTPSConnection(*address(url), timeout=timeout, context=context)
         self._http.auto_open = 0  # A new connection would not have been checked.
         try:
-            self._http.connect()
+            with _connect(*address(url), timeout) as plain:
+                self._http.sock = context.wrap_socket(plain, server_hostname=self._http.host)
         except OSError as error:
             self.close()
             kind = Unverified if isinstance(error, ssl.SSLCertVerificationError) else NotSent
             raise kind(f"{url}: {error}") from error
+        self.certificate: bytes = self._http.sock.getpeercert(binary_form=True) or b""
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
 
     @property
     def is_open(self) -> bool:
         return self._http.sock is not None
 
-    def certificate(self) -> bytes:
-        """The node's, as DER."""
-        return self._http.sock.getpeercert(binary_form=True) or b""
-
     def send(
         self,
         path: str,
-        body: Json | None = None,
+        data: bytes | None = None,
         hold: float = 0,
         is_futile: Callable[[], bool] | None = None,
+        claim: Checkpoint | None = None,
     ) -> Response:
-        """POSTs `body` to `path`, or GETs `path` if there is no body.
+        """POSTs `data` to `path`, or GETs `path` if there is none.
 
         While the answer is late, `is_futile` is asked whether to give up.
         """
-        data = None if body is None else json.dumps(body, ensure_ascii=False).encode()
+        headers = {} if data is None else {"Content-Type": "application/json"}
+        if claim:
+            headers["Kedge-Checkpoint"] = f"{claim[0]}:{claim[1]}"
         if not self.is_open:
             raise NotSent(f"{self.url} has closed the connection")
         try:
             self._http.sock.settimeout(self._timeout + hold)
-            if data is None:
-                self._http.request("GET", path)
-            else:
-                self._http.request("POST", path, data, {"Content-Type": "application/json"})
+            self._http.request("GET" if data is None else "POST", path, data, headers)
             if is_futile:
                 self._wait(hold, is_futile)
             reply = self._http.getresponse()
@@ -130,7 +171,15 @@ class Link:
             self.close()
         found = CHECKPOINT.fullmatch(reply.getheader("Kedge-Checkpoint", ""))
         checkpoint = (int(found[1]), found[2]) if found else None
-        return Response(reply.status, content, reply.getheader("Retry-After"), checkpoint)
+        self.offers_checkpoints |= bool(checkpoint)
+        policy, signed = (
+            reply.getheader("Kedge-Policy", ""),
+            reply.getheader("Kedge-Signed-Checkpoint"),
+        )
+        version = int(policy) if policy.isdecimal() else -1
+        return Response(
+            reply.status, content, reply.getheader("Retry-After"), checkpoint, signed, version
+        )
 
     def close(self) -> None:
         self._http.close()
@@ -143,7 +192,7 @@ class Link:
             while not selector.select(pause):
                 if time.monotonic() >= deadline or is_futile():
                     raise TimeoutError("no answer")
-                pause = SLOW
+                pause = WATCH_GAP
 
 
 class Connection:
@@ -159,11 +208,41 @@ class Connection:
     def send(self, path: str, body: Json | None = None, hold: float = 0) -> Response:
         if not (self._link and self._link.is_open):
             self._link = Link(self.url, self._credentials.context(), self._timeout)
-        return self._link.send(path, body, hold)
+        return self._link.send(path, encode(body), hold)
 
     def close(self) -> None:
         if self._link:
             self._link.close()
+
+
+def _connect(host: str, port: int, timeout: float) -> socket.socket:
+    """Races a name's addresses, since `create_connection` gives a dark one the whole timeout."""
+    untried = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    deadline, failure = time.monotonic() + timeout, errno.ETIMEDOUT
+    with selectors.DefaultSelector() as pending, ExitStack() as sockets:
+        while (untried or pending.get_map()) and (left := deadline - time.monotonic()) > 0:
+            if untried:
+                family, kind, protocol, _, place = untried.pop(0)
+                try:
+                    attempt = sockets.enter_context(socket.socket(family, kind, protocol))
+                    attempt.setblocking(False)
+                    with suppress(BlockingIOError):
+                        attempt.connect(place)
+                except OSError as error:
+                    failure = error.errno or failure
+                    continue
+                pending.register(attempt, selectors.EVENT_WRITE, attempt)
+            for key, _ in pending.select(min(left, ADDRESS_GAP) if untried else left):
+                ended: socket.socket = pending.unregister(key.fileobj).data
+                if not (failure := ended.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)):
+                    ended.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    ended.settimeout(timeout)
+                    return ended.dup()
+    raise OSError(failure, os.strerror(failure))
+
+
+def encode(body: Json | None) -> bytes | None:
+    return None if body is None else json.dumps(body, ensure_ascii=False).encode()
 
 
 def address(url: str) -> tuple[str, int]:

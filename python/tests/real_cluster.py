@@ -25,10 +25,13 @@ class Cluster:
         subprocess.run([self.program, "cluster", *command, "--dir", self.home], check=True)
 
     def recover_with_loss(self):
-        """Accepts the loss that the recovery names."""
-        command = [self.program, "cluster", "recover", "--dir", self.home]
+        self.do("recover", *self.flags_for_loss())
+
+    def flags_for_loss(self):
+        """Those that accept the loss which the recovery names."""
+        command = [self.program, "cluster", "recover", "--dry-run", "--dir", self.home]
         refusal = subprocess.run(command, capture_output=True, text=True).stderr
-        self.do("recover", *re.findall(r"(--accept-loss-after) (\d+)", refusal)[0])
+        return re.findall(r"(--accept-loss-after) (\d+)", refusal)[0]
 
     def urls(self):
         return [

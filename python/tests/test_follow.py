@@ -123,3 +123,27 @@ def test_a_bank_does_not_follow_an_accepted_loss_until_it_is_handed_the_certific
         with bank(cluster, held) as first_to_notice:
             first_to_notice.channel("after").pay(ONE)
         assert client.account(PAYER).id == PAYER
+
+
+def test_an_older_certificate_and_a_moved_link_keep_the_checkpoint(cluster, held, tmp_path):
+    first, link = held.read_bytes(), tmp_path / "link.pem"
+    link.symlink_to(shutil.copy(held, tmp_path / "release1.pem"))
+    cluster.do("recover")
+    nodes, images = cluster.home / "nodes", tmp_path / "images"
+    cluster.do("down")
+    shutil.copytree(nodes, images)
+    cluster.do("up")
+    for path in (held, link):
+        with bank(cluster, path) as client:
+            client.channel(path.name).pay(ONE)
+    cluster.do("down")
+    shutil.rmtree(nodes)
+    shutil.copytree(images, nodes)
+    cluster.do("up")
+
+    held.write_bytes(first)
+    link.unlink()
+    link.symlink_to(shutil.copy(cluster.identity, tmp_path / "release2.pem"))
+    for path in (held, link):
+        with bank(cluster, path) as client, pytest.raises(Halted, match="history_diverged"):
+            client.channel("next", sequence=0).pay(ONE)

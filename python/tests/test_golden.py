@@ -4,6 +4,7 @@ import hashlib
 import json
 import random
 import subprocess
+from itertools import product
 from pathlib import Path
 
 import pytest
@@ -66,3 +67,14 @@ def test_they_agree_on_mutations_of_the_good_files(part, program, capsys, tmp_pa
         (tmp_path / part).write_bytes(data)
         mutant = case | {part: tmp_path / part}
         assert by_kedge(mutant, program) == by_python(mutant, capsys), f"seed {seed}"
+
+
+PEMS = ["newest.pem", "epoch0.pem", "foreign.pem", "bank.pem", "cut-short.pem"]
+
+
+@pytest.mark.parametrize("pair", [*product(PEMS, repeat=2)], ids="+".join)
+def test_they_agree_on_a_file_of_two_certificates(pair, program, capsys, tmp_path):
+    both = tmp_path / "both.pem"
+    both.write_bytes(b"\n".join((GOLDEN / name).read_bytes() for name in pair))
+    case = {"identity": both, "chain": None, "receipt": "fresh.receipt"}
+    assert by_kedge(case, program) == by_python(case, capsys)

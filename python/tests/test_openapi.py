@@ -1,8 +1,12 @@
 """The OpenAPI description and the dashboard, against what a running cluster answers."""
 
+import importlib
+import inspect
 import json
 import re
+import ssl
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -11,6 +15,7 @@ from openapi_spec_validator import validate
 
 from kedge import Payment
 from kedge.transport import segment
+from kedge.verifier import Anchor, verify_receipt
 from real_cluster import PAYEE, PAYER
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
@@ -96,6 +101,50 @@ def test_every_real_reply_is_as_described(cluster, description):
                 kinds |= {each["kind"] for each in value.get("transactions", [])}
         assert {"200", "400"} <= statuses, route
     assert kinds >= {"genesis", "change", "account", "account_change", "payment", "endorsement"}
+
+
+def test_a_generated_client_calls_every_endpoint(cluster, description, tmp_path, monkeypatch):
+    (tmp_path / "openapi.json").write_text(json.dumps(description))
+    (tmp_path / "settings.json").write_text('{"post_hooks": []}')
+    flags = "--path openapi.json --config settings.json --meta none --output-path generated"
+    command = [sys.executable, "-m", "openapi_python_client", "generate", "--fail-on-warning"]
+    subprocess.run([*command, *flags.split()], cwd=tmp_path, check=True)
+    monkeypatch.syspath_prepend(tmp_path)
+    cluster.do("recover")
+    with cluster.client("banks/bank01") as bank:
+        (paid,) = bank.channel("generated").pay([Payment(PAYER, PAYEE, 1, "EUR", "invoice 7")])
+    values = {"id": PAYER, "channel": "gw", "seqno": paid.seqno, "epoch": 1}
+
+    def call(caller, route, operation):
+        context = ssl.create_default_context(cafile=cluster.identity)
+        context.load_cert_chain(cluster.home / f"{caller}.pem", cluster.home / f"{caller}.key")
+        settings = {"verify_ssl": context, "httpx_args": {"trust_env": False}}
+        module = f"generated.api.{operation['tags'][0]}.{operation['operationId']}"
+        function = importlib.import_module(module).sync_detailed
+        takes = inspect.signature(function).parameters
+        given = {name: value for name, value in values.items() if name in takes}
+        if "body" in takes:
+            given["body"] = takes["body"].annotation.from_dict(BODIES[route])
+        with importlib.import_module("generated").Client(cluster.urls()[0], **settings) as client:
+            while (reply := function(client=client, **given)).status_code in (503, 504):
+                pass
+        assert reply.status_code == 200, (route, reply)
+        return reply
+
+    parsed = {}
+    for route, methods in description["paths"].items():
+        for method, operation in methods.items():
+            is_banks = operation["tags"] == ["bank"] and route != "/v1/transactions"
+            reply = call("banks/bank01" if is_banks else "operator", route, operation)
+            parsed[method, route] = reply.parsed
+            if "json" in reply.headers.get("content-type", ""):
+                assert reply.parsed.to_dict().keys() == json.loads(reply.content).keys(), route
+    payment = parsed["get", "/v1/transactions/{seqno}"]
+    assert (payment.amount, payment.reference, payment.status) == (1, "invoice 7", "settled")
+    assert "endorsement" in [each.kind for each in parsed["get", "/v1/transactions"].transactions]
+    receipt = parsed["get", "/v1/transactions/{seqno}/receipt"].payload.read()
+    anchor = Anchor.from_pem(cluster.identity.read_bytes())
+    assert verify_receipt(anchor, receipt).seqno == paid.seqno
 
 
 def test_the_dashboard_and_the_alerts_use_only_metrics_that_exist(cluster):

@@ -1,9 +1,12 @@
 """The retry rules, against a node that answers from a script over real TLS."""
 
 import json
+import shutil
+import socket
 import ssl
 import subprocess
 import threading
+from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -41,6 +44,9 @@ class Scripted(BaseHTTPRequestHandler):
             self.send_header("Content-Length", str(len(data)))
             self.end_headers()
             self.wfile.write(data)
+
+    def do_GET(self):
+        self.send_error(404)
 
     def log_message(self, *_):
         pass
@@ -128,3 +134,36 @@ def test_only_the_identity_in_the_file_is_trusted_and_the_file_is_read_again(con
         channel.pay(ONE)
     identity.write_bytes((tmp_path / "service.pem").read_bytes())
     assert channel.pay(ONE)[0].settled
+
+
+def test_a_request_that_cannot_be_encoded_leaves_its_channel_free(connect):
+    channel = connect(SETTLED)
+    for amount, reference in [(Decimal(1), ""), (1, "\ud800")]:
+        with pytest.raises((TypeError, ValueError)):
+            channel.pay([Payment("A", "B", amount, "EUR", reference)])
+    assert channel.pay(ONE)[0].settled
+
+
+def test_the_answer_to_another_request_is_never_taken_for_this_ones(connect):
+    channel = connect((200, SETTLED[1] | {"channel": "other", "sequence": 1}))
+    with pytest.raises(OutcomeUnknown):
+        channel.pay(ONE)
+
+
+def test_a_web_server_at_a_nodes_address_halts_nobody(node, cluster, tmp_path):
+    keys = {"certificate": cluster.home / "operator.pem", "key": cluster.home / "operator.key"}
+    urls, held = (
+        [f"https://127.0.0.1:{node.server_port}"],
+        shutil.copy(cluster.identity, tmp_path / "held"),
+    )
+    with Client(urls, identity=held, patience=0, **keys) as client, pytest.raises(Unavailable):
+        client.recoveries()
+
+
+def test_a_name_whose_first_address_is_dark_is_reached(connect, node, monkeypatch):
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as dark, socket.socket() as filler:
+        filler.connect(dark.getsockname())  # A full queue drops what comes after.
+        places = dark.getsockname(), node.server_address
+        found = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", place) for place in places]
+        monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: list(found))
+        assert connect(SETTLED, patience=0).pay(ONE)[0].settled

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from kedge.verifier import Rejected
-from kedge.verifier.succession import follow
+from kedge.verifier.succession import follow, verify
 
 GOLDEN = Path(__file__).parents[2] / "crates/trust/tests/golden/successions.jsonl"
 CASES = [json.loads(line) for line in GOLDEN.read_text(encoding="utf-8").splitlines()]
@@ -32,3 +32,16 @@ def test_a_malformed_reply_is_only_invalid(field, junk):
     with pytest.raises(Rejected) as refusal:
         follow(case["lineage"] | {field: junk}, case["held"])
     assert refusal.value.code == "succession_invalid"
+
+
+APPROVALS = GOLDEN.with_name("approvals.jsonl").read_text(encoding="utf-8").splitlines()
+
+
+@pytest.mark.parametrize("case", [*map(json.loads, APPROVALS)], ids=lambda case: case["name"])
+def test_golden_approvals(case):
+    try:
+        followed = verify(case["lineage"], case["held"], case["pins"])
+        outcome = "approved" if followed.halt else "follows", followed.pins
+    except Rejected as refusal:
+        outcome = refusal.code, None
+    assert outcome == (case["verdict"], case["pinned"])

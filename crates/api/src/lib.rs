@@ -12,6 +12,7 @@ mod connection;
 mod descriptors;
 mod error;
 pub mod feed;
+mod flat_schemas;
 mod health;
 mod http1;
 mod http2;

@@ -11,8 +11,9 @@ use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use kedge_trust::Code;
 use kedge_wire::{POLICY_HEADER, ProblemBody};
+use serde_json::{Value, json};
 use utoipa::openapi::security::{SecurityRequirement, SecurityScheme};
-use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder, Schema};
+use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
 
 use super::caller::Observer;
@@ -62,7 +63,8 @@ async fn check_and_time(
     request: Request,
     next: Next,
 ) -> Response {
-    static PARAMETERS: LazyLock<Described> = LazyLock::new(|| Described::of(openapi()));
+    static PARAMETERS: LazyLock<Described> =
+        LazyLock::new(|| Described::of(Description::openapi()));
     let (started, route) = (Instant::now(), route.as_str());
     let check = |query| PARAMETERS.check(request.method(), route, query);
     let mut response = match request.uri().query().map_or(Ok(()), check) {
@@ -97,13 +99,32 @@ async fn no_such_path(uri: Uri) -> ApiError {
 
 /// This description.
 #[utoipa::path(get, path = "/v1/openapi.json", tag = "node", responses((status = 200, body = Object)))]
-async fn description(_: Observer) -> Json<utoipa::openapi::OpenApi> {
+async fn description(_: Observer) -> Json<Value> {
     Json(openapi())
 }
 
 /// The API's OpenAPI description.
-pub fn openapi() -> utoipa::openapi::OpenApi {
-    Description::openapi()
+pub fn openapi() -> Value {
+    let mut description = json!(Description::openapi());
+    crate::flat_schemas::flatten(&mut description);
+    // Generators know no other types for bytes and text than these.
+    let (bytes, text) = (
+        json!({"type": "string", "format": "binary"}),
+        json!({"type": "string"}),
+    );
+    for (path, kind, schema) in [
+        (
+            "/v1/transactions/{seqno}/receipt",
+            "application/octet-stream",
+            &bytes,
+        ),
+        ("/v1/identity/chain", "application/octet-stream", &bytes),
+        ("/metrics", "text/plain", &text),
+    ] {
+        let content = &mut description["paths"][path]["get"]["responses"]["200"]["content"];
+        content[kind]["schema"] = schema.clone();
+    }
+    description
 }
 
 #[derive(OpenApi)]
@@ -150,11 +171,6 @@ impl Modify for Conventions {
         api.components
             .get_or_insert_default()
             .add_security_scheme("key", scheme);
-        // A listed transaction has an account's fields beside its own.
-        let schemas = &mut api.components.get_or_insert_default().schemas;
-        if let Some(RefOr::T(Schema::Object(account))) = schemas.get_mut("NewAccount") {
-            account.additional_properties = None;
-        }
         api.security = Some(vec![SecurityRequirement::new("key", [""; 0])]);
         let error = ResponseBuilder::new()
             .description("503: never applied, try again. 504: send the same request again.")

@@ -116,6 +116,23 @@ impl Client {
 
     /// A page of the transactions that the caller may see.
     pub async fn page(&self, which: &PageParameters) -> Result<Page, Error> {
+        let page = match self.page_once(which).await {
+            Err(Error::Refused { status, problem }) => {
+                let trust = &self.route.transport.trust;
+                let is_crossed = problem.epoch.is_some_and(|epoch| trust.has_crossed(epoch));
+                let again = self.places.lock().by_cursor(which).filter(|_| is_crossed);
+                self.page_once(&again.ok_or(Error::Refused { status, problem })?)
+                    .await?
+            }
+            page => page?,
+        };
+        if which.cursor.is_none() {
+            self.places.lock().note(which, &page);
+        }
+        Ok(page)
+    }
+
+    async fn page_once(&self, which: &PageParameters) -> Result<Page, Error> {
         let hold = which.wait.map(|seconds| seconds.min(MAX_WAIT_SECONDS));
         let hold = Duration::try_from_secs_f64(hold.unwrap_or(0.0)).unwrap_or_default();
         let path = with_query("/v1/transactions", which)?;

@@ -8,6 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::error::unusable;
 use crate::route::{PROBE_GAP, Verdict};
+use crate::trust::{Trust, is_before};
 use crate::{Client, Error};
 
 /// How long the other nodes get to say that the first one's identity has ended.
@@ -38,9 +39,10 @@ impl Client {
                         break;
                     }
                 }
-                Verdict::Halted(halted)
+                Verdict::Halted(mut halted)
                     if halted.is_credible || self.route.have_all_halted(began) =>
                 {
+                    halted.is_credible = true;
                     return Err(Error::Halted(halted));
                 }
                 Verdict::Refused { status, problem } => {
@@ -52,12 +54,17 @@ impl Client {
             }
         }
         let trust = &self.route.transport.trust;
-        let saved = trust.blocking(|trust| trust.save()).await;
-        saved.map_err(unusable(trust.path()))?;
-        let urls = trust.with_roster(|roster| {
-            let replicas = roster.iter().flat_map(|roster| &roster.replicas);
-            replicas.map(|replica| replica.url.clone()).collect()
-        });
+        let save = |trust: &Trust| {
+            trust
+                .save()
+                .and_then(|()| trust.check_certificate_written())
+        };
+        trust.blocking(save).await.map_err(unusable(trust.path()))?;
+        let urls = trust
+            .replicas()
+            .into_iter()
+            .map(|replica| replica.url)
+            .collect();
         Ok(Current {
             identity: trust.anchor().fingerprint(),
             urls,
@@ -72,39 +79,44 @@ impl Client {
     }
 
     /// A person's decision to go on with `identity`, whatever it has lost. It stores the certificate
-    /// from any node that is under it, and forgets the checkpoint. Says whether one was.
+    /// and roster from any node that is under it, and forgets the checkpoint. Says whether one was.
     pub async fn accept(&self, identity: Fingerprint) -> Result<bool, Error> {
+        self.accept_if(identity, |_| true).await
+    }
+
+    /// The same, unless `identity` is older than the one that is held. A decision that was left in
+    /// a script must not lead back to an identity that has since ended.
+    pub async fn accept_later(&self, identity: Fingerprint) -> Result<bool, Error> {
+        self.accept_if(identity, |claimed| !is_before(claimed, &self.anchor()))
+            .await
+    }
+
+    async fn accept_if(
+        &self,
+        identity: Fingerprint,
+        is_wanted: impl Fn(&Anchor) -> bool,
+    ) -> Result<bool, Error> {
         let transport = &self.route.transport;
         let ask = |address| {
             Box::pin(async move {
                 let claimed = transport.claimed(&address).await;
                 claimed
-                    .filter(|claimed| claimed.fingerprint() == identity)
+                    .filter(|(claimed, _)| claimed.fingerprint() == identity)
                     .ok_or(())
             })
         };
         let asked = select_ok(self.route.addresses().into_iter().map(ask));
-        let Ok(Ok((anchor, _))) = timeout(SHORTEST_WAIT, asked).await else {
-            return Ok(false);
-        };
-        if is_before(&anchor, &transport.trust.anchor()) {
-            return Ok(false);
+        match timeout(SHORTEST_WAIT, asked).await {
+            Ok(Ok(((anchor, followed), _))) if is_wanted(&anchor) => {
+                let accept = move |trust: &Trust| trust.accept(&anchor, followed);
+                transport.trust.blocking(accept).await.map(|()| true)
+            }
+            _ => Ok(false),
         }
-        transport
-            .trust
-            .blocking(|trust| trust.accept(anchor))
-            .await?;
-        Ok(true)
     }
 
     /// The identity that this client has adopted.
     pub fn identity(&self) -> Fingerprint {
         self.route.transport.trust.anchor().fingerprint()
     }
-}
-
-/// A decision that was left in a script must not lead back to an identity that has since ended.
-fn is_before(anchor: &Anchor, held: &Anchor) -> bool {
-    let minted = anchor.minted_for().zip(held.minted_for());
-    minted.is_some_and(|(one, held)| one.0 == held.0 && one.1 < held.1)
 }

@@ -6,12 +6,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::client::conn::http2::{self, SendRequest};
-use hyper::header::CONTENT_TYPE;
+use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::http::uri::Authority;
 use hyper::{Request, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use kedge_trust::{Anchor, Checkpoint, Fingerprint, certificate_fingerprint};
-use kedge_wire::{CHECKPOINT_HEADER, Gathered, Problem, ProblemBody, checkpoint_from_header};
+use kedge_wire::{
+    CHECKPOINT_HEADER, Gathered, POLICY_HEADER, Problem, ProblemBody, SIGNED_CHECKPOINT_HEADER,
+    checkpoint_from_header, checkpoint_to_header,
+};
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -39,6 +42,10 @@ pub(crate) struct Connection {
 pub(crate) struct Reply {
     pub(crate) body: Bytes,
     pub(crate) checkpoint: Option<Checkpoint>,
+    /// A mirror's: the checkpoint under the service's signature, in base64.
+    pub(crate) signed: Option<HeaderValue>,
+    /// The version of the service's policy.
+    pub(crate) policy: Option<u64>,
 }
 
 /// How an attempt ended, other than with a 200.
@@ -108,15 +115,21 @@ impl Connection {
     }
 
     /// A GET whose reply is bounded.
-    pub(crate) async fn ask(&self, path: &str) -> Result<Reply, Failure> {
-        self.request(path, None, UNTRUSTED_BYTES).await
+    pub(crate) async fn ask(
+        &self,
+        path: &str,
+        claim: Option<Checkpoint>,
+    ) -> Result<Reply, Failure> {
+        self.request(path, None, claim, UNTRUSTED_BYTES).await
     }
 
-    /// POSTs `body` if there is one, and otherwise GETs. `path` is already escaped.
+    /// POSTs `body` if there is one, and otherwise GETs. `path` is already escaped. A node notes
+    /// `claim` as the newest checkpoint that this bank has seen.
     pub(crate) async fn request(
         &self,
         path: &str,
         body: Option<Bytes>,
+        claim: Option<Checkpoint>,
         longest_reply: usize,
     ) -> Result<Reply, Failure> {
         let url = Uri::builder()
@@ -124,10 +137,13 @@ impl Connection {
             .authority(self.address.clone());
         let url = url.path_and_query(path).build();
         let url = url.expect("the client's own paths are escaped and short");
-        let request = match body {
+        let mut request = match body {
             Some(_) => Request::post(url).header(CONTENT_TYPE, "application/json"),
             None => Request::get(url),
         };
+        if let Some(claim) = claim {
+            request = request.header(CHECKPOINT_HEADER, checkpoint_to_header(claim));
+        }
         let request = request.body(Full::new(body.unwrap_or_default()));
         let response =
             (self.sender.clone()).try_send_request(request.expect("its parts are valid"));
@@ -140,6 +156,9 @@ impl Connection {
         let status = response.status().as_u16();
         let checkpoint = response.headers().get(CHECKPOINT_HEADER);
         let checkpoint = checkpoint.and_then(|value| checkpoint_from_header(value.as_bytes()));
+        let signed = response.headers().get(SIGNED_CHECKPOINT_HEADER).cloned();
+        let policy = response.headers().get(POLICY_HEADER);
+        let policy = policy.and_then(|version| version.to_str().ok()?.parse().ok());
         let body = Limited::new(response.into_body(), longest_reply)
             .collect()
             .await;
@@ -147,7 +166,12 @@ impl Connection {
             .map_err(|error| Failure::Lost(story(&self.address, &*error)))?
             .to_bytes();
         if status == 200 {
-            return Ok(Reply { body, checkpoint });
+            return Ok(Reply {
+                body,
+                checkpoint,
+                signed,
+                policy,
+            });
         }
         Err(match serde_json::from_slice::<ProblemBody>(&body) {
             Ok(body) => Failure::Answered {

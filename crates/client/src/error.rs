@@ -59,6 +59,8 @@ impl Error {
 #[derive(Debug, Clone)]
 pub struct Halted {
     pub halt: Halt,
+    /// What keeps this client from following, where `halt` only says what the recovery admits.
+    pub why: Option<String>,
     /// The identity that the node at `url` says is the service's. Nothing shows that it is.
     pub claimed: Option<Fingerprint>,
     pub url: String,
@@ -72,6 +74,11 @@ pub struct Halted {
 }
 
 impl Halted {
+    /// Whether waiting will not help. A mirror or a stranger may be lying while the replicas are down.
+    pub fn is_credible(&self) -> bool {
+        self.is_credible
+    }
+
     /// Whether all that is wrong is that the operator has yet to hand out a certificate.
     pub(crate) fn awaits_certificate(&self) -> bool {
         self.is_by_hand && matches!(self.halt, Halt::SuccessionInvalid(_))
@@ -81,6 +88,9 @@ impl Halted {
 impl fmt::Display for Halted {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "{}: {}. ", self.url, self.halt)?;
+        if let Some(why) = &self.why {
+            write!(out, "It is not followed: {why}. ")?;
+        }
         if self.in_doubt {
             write!(
                 out,
@@ -88,18 +98,14 @@ impl fmt::Display for Halted {
             )?;
         }
         let (file, claimed) = (self.file.display(), self.claimed);
-        match (&self.halt, claimed) {
-            (Halt::HistoryDiverged(_), Some(claimed)) => write!(
+        match claimed {
+            Some(claimed) => write!(
                 out,
-                "Payments that were acknowledged may be gone: tell the operator. To go on all the \
-                 same, reconcile, then run `kedge follow --once --accept {claimed}` on {file}"
+                "Stop paying, and have the operator confirm that the service is identity {claimed}. \
+                 Then run `kedge follow --once --accept {claimed}` on {file}, and reconcile before \
+                 you pay again"
             ),
-            (_, Some(claimed)) => write!(
-                out,
-                "The node says that the service is now identity {claimed}. If the operator confirms \
-                 that, put the new certificate in {file}, or run `kedge follow --once --accept {claimed}`"
-            ),
-            (_, None) => write!(
+            None => write!(
                 out,
                 "After a disaster recovery, get the new certificate from the operator, and put it in {file}"
             ),

@@ -1,184 +1,215 @@
-//! What is asked on every new connection: where the service has gone, and whether its history
-//! still holds what this caller saw. The steps are those of `docs/formats/succession.md`.
+//! The check of every new connection: the follower's conversation, over HTTPS.
 //!
 //! Invariant: until the node's certificate has verified, it is sent nothing but the fingerprint of
-//! the certificate that is held, and nothing that it says is believed unless it is signed.
+//! the certificate that is held, and the caller's newest checkpoint.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use kedge_trust::{Anchor, Checkpoint, Code, Followed, Halt, Lineage};
+use kedge_follower::{Lead, Node, Proved, Refused, Seen, Stop, trace};
+use kedge_trust::{Anchor, Code, Fingerprint, Followed, Halt, Lineage, Seqno};
 use kedge_wire::{SignedCheckpoint, from_json};
+use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use crate::Halted;
-use crate::connection::{Connection, Failure};
-use crate::trust::{Era, Held, Proved, Trust};
+use crate::connection::{Connection, Failure, Reply};
+use crate::transport::Transport;
+use crate::trust::{Era, Held, Rank, Trust};
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
+/// A check is overtaken when another adopts the successor first, or a late reply is stored.
+const ATTEMPTS: usize = 3;
 
-/// Checks a node, and adopts what it leads to. With `confirm` it must show that it commits, even if
-/// this caller has no checkpoint for it to hold.
+/// A node's pass, which holds for one era.
+#[derive(Clone, Copy)]
+pub(crate) struct Pass {
+    pub(crate) era: Era,
+    pub(crate) rank: Rank,
+}
+
+/// Checks a node, and adopts what it leads to. With `confirm` it must show that it commits, even
+/// under a certificate that names no roster.
 pub(crate) async fn check(
     node: &Connection,
-    trust: &Arc<Trust>,
+    transport: &Arc<Transport>,
     confirm: bool,
-) -> Result<Era, Failure> {
-    let held = trust.held().await;
-    let check = Check {
-        is_vouched: node.is_under(&held.anchor).is_ok(),
-        node,
-        trust,
-        held: &held,
+) -> Result<Pass, Failure> {
+    let attempts = async {
+        for _ in 0..ATTEMPTS {
+            let held = transport.trust.held().await;
+            let node = Asked::new(node, &transport.trust);
+            if let Some(pass) = check_once(node, transport, held, confirm).await? {
+                return Ok(pass);
+            }
+        }
+        Err(ended(node))
     };
     let late = || Failure::NotSent(format!("https://{} did not answer", node.address));
-    let checked = timeout(CHECK_TIMEOUT, check.run(confirm)).await;
-    let (followed, proved) = checked
-        .map_err(|_| late())?
-        .map_err(Failure::before_sending)?;
-    let era = trust.settle(&held, followed, proved).await;
-    era.ok_or_else(|| ended(node))
+    let checked = timeout(CHECK_TIMEOUT, attempts).await.map_err(|_| late())?;
+    checked.map_err(Failure::before_sending)
 }
 
-pub(crate) async fn claimed(node: &Connection) -> Option<Anchor> {
-    let lineage: Lineage = from_json(&node.ask("/v1/succession").await.ok()?.body).ok()?;
+async fn check_once(
+    node: Asked<'_>,
+    transport: &Arc<Transport>,
+    held: Held,
+    confirm: bool,
+) -> Result<Option<Pass>, Failure> {
+    let trust = &transport.trust;
+    let (lead, proved) = match node.is_under(&held.anchor) {
+        true => node.stay(&held, confirm).await?,
+        false => node.move_on(&held, transport).await?,
+    };
+    let is_bare = lead.anchor().roster().is_none();
+    let rank = if is_bare {
+        Rank::Replica
+    } else {
+        trust.rank(node.connection.key())
+    };
+    // Without this, a bank that is told nothing more before a disaster could not follow.
+    let is_first =
+        held.ticket.is_in_doubt() && (rank == Rank::Replica || held.checkpoints.is_empty());
+    let first = proved
+        .newest
+        .filter(|_| is_first && !trust.is_for_own_stack());
+    let (ticket, is_successor) = (held.ticket, lead.is_successor());
+    let Some(era) = trust.settle(held, lead, proved).await else {
+        return Ok(None);
+    };
+    let ticket = if is_successor {
+        ticket.moved_to(trust.ticket(era))
+    } else {
+        ticket
+    };
+    Ok(trust
+        .deliver(ticket, first)
+        .await
+        .ok()
+        .map(|()| Pass { era, rank }))
+}
+
+/// Pins the roster and policy that a checked node has now.
+pub(crate) async fn pin_again(node: &Connection, trust: &Arc<Trust>) {
+    let held = trust.held().await;
+    if let Ok(lead) = trace(&Asked::new(node, trust), &held.anchor, &held.pins).await {
+        trust.learn(&held, &lead);
+        trust.blocking(Trust::refresh).await;
+    }
+}
+
+/// The identity that a node says is its own, if its certificate bears that out, and its pins.
+pub(crate) async fn claimed(node: &Connection) -> Option<(Anchor, Option<Followed>)> {
+    let lineage: Lineage = from_json(&node.ask("/v1/succession", None).await.ok()?.body).ok()?;
     let claimed = Anchor::from_pem(lineage.certificate.as_bytes()).ok()?;
-    node.is_under(&claimed).is_ok().then_some(claimed)
+    node.is_under(&claimed).ok()?;
+    let followed = lineage.accept(&claimed).ok();
+    Some((claimed, followed))
 }
 
-struct Check<'a> {
-    node: &'a Connection,
+/// A node as the follower sees it.
+struct Asked<'a> {
+    connection: &'a Connection,
     trust: &'a Trust,
-    held: &'a Held,
-    /// Whether the node's certificate is under the one that is held.
-    is_vouched: bool,
+    /// Whether it offers its checkpoints for keeping, which it does not in format 1.
+    offers_checkpoints: AtomicBool,
 }
 
-impl Check<'_> {
-    async fn run(&self, confirm: bool) -> Result<(Option<Followed>, Proved), Failure> {
-        let held = &self.held.anchor;
-        if self.is_vouched {
-            let (followed, proved) = tokio::join!(self.follow(), self.prove(held, confirm));
-            let followed = followed?;
-            return match &followed {
-                Some(onward) if onward.anchor() != held => Err(ended(self.node)),
-                _ => Ok((followed, proved?)),
-            };
+impl<'a> Asked<'a> {
+    fn new(connection: &'a Connection, trust: &'a Trust) -> Self {
+        Self {
+            connection,
+            trust,
+            offers_checkpoints: false.into(),
         }
-        let followed = self.follow().await?;
-        let anchor = followed.as_ref().map_or(held, Followed::anchor);
-        self.node
-            .is_under(anchor)
-            .map_err(|why| self.unverified(why))?;
-        let proved = self.prove(anchor, true).await?;
-        Ok((followed, proved))
     }
 
-    /// Where the node's lineage leads. `None` if it gives none, and needs none.
-    async fn follow(&self) -> Result<Option<Followed>, Failure> {
-        let Held { anchor, pinned, .. } = self.held;
-        if self.is_vouched && anchor.roster().is_none() {
-            return Ok(None);
+    /// For a node under the identity that is held.
+    async fn stay(&self, held: &Held, confirm: bool) -> Result<(Lead, Proved), Failure> {
+        let (staying, seen) = (Lead::staying(&held.anchor), held.seen(false, false));
+        // Release 0.1.0 has neither rosters nor checkpoints.
+        if !confirm && held.checkpoints.is_empty() && held.anchor.roster().is_none() {
+            return Ok((staying, Proved::default()));
         }
-        let path = format!("/v1/succession?from={}", anchor.fingerprint());
-        let lineage = match self.node.ask(&path).await {
-            Ok(reply) => from_json::<Lineage>(&reply.body).map_err(|why| why.to_string()),
-            Err(Failure::Answered { .. }) if self.is_vouched => return Ok(None),
-            Err(Failure::Answered { status: 404, .. }) => Err(format!(
-                "the node knows of nothing that leads from identity {} to its own",
-                anchor.fingerprint()
-            )),
-            Err(failure) if self.is_vouched => return Err(failure),
-            Err(failure) => return Err(self.unverified(failure)),
+        let traced = async {
+            let lead = trace(self, &held.anchor, &held.pins).await;
+            lead.inspect(|lead| self.trust.learn(held, lead))
         };
-        let lineage = match lineage {
-            Ok(lineage) => lineage,
-            Err(why) => {
-                return Err(self
-                    .halt_if_open(Halt::SuccessionInvalid(why), claimed(self.node).await)
-                    .await);
-            }
-        };
-        match lineage.follow(anchor, pinned.as_ref()) {
-            Ok(followed) => {
-                self.trust.learn(self.held, &followed);
-                Ok(Some(followed))
-            }
-            Err(_) if self.is_vouched && lineage.links.is_empty() && pinned.is_none() => Ok(None),
-            Err(halt) => Err(self.halt_if_open(halt, lineage.claimed(anchor).ok()).await),
+        let (lead, proved) = tokio::join!(traced, staying.prove(self, &seen));
+        match (lead, proved) {
+            (Ok(lead), _) if lead.is_successor() => Err(ended(self.connection)),
+            (Ok(lead), Ok(proved)) => Ok((lead, self.offered(proved))),
+            (Err(stop), _) | (_, Err(stop)) => Err(self.failure(stop, held).await),
         }
     }
 
-    /// Has the node prove, under `anchor`, that its history holds each checkpoint that is held.
-    async fn prove(&self, anchor: &Anchor, confirm: bool) -> Result<Proved, Failure> {
-        let (seen, mut proved) = (&self.held.checkpoints, Proved::default());
-        if seen.is_empty() && confirm {
-            proved.newest = self.node.ask("/v1/checkpoint").await?.checkpoint;
-        }
-        let proofs = seen.iter().map(|seen| self.prove_one(anchor, seen));
-        let proofs = try_join_all(proofs).await?;
-        let mut unread = BTreeSet::new();
-        for (seen, newest) in seen.iter().zip(proofs) {
-            proved.newest = proved.newest.max(newest);
-            unread.extend(newest.is_none().then_some(*seen));
-        }
-        proved.owed = unread.first().copied();
-        Ok(proved)
-    }
-
-    /// The checkpoint that holds `seen`. `None` if the proof needs a segment that is out of reach:
-    /// payments never wait for the archive, so then only a change of identity waits.
-    async fn prove_one(
+    /// For a node under any other.
+    async fn move_on(
         &self,
-        anchor: &Anchor,
-        seen: &Checkpoint,
-    ) -> Result<Option<Checkpoint>, Failure> {
-        let holding = match self
-            .node
-            .ask(&format!("/v1/checkpoint?from={}", seen.seqno))
+        held: &Held,
+        transport: &Arc<Transport>,
+    ) -> Result<(Lead, Proved), Failure> {
+        let lead = match trace(self, &held.anchor, &held.pins).await {
+            Ok(lead) => lead,
+            Err(Stop::Later(why)) if why.code() != Some(Code::Recovering) => {
+                return Err(self.unverified(why));
+            }
+            Err(stop) => return Err(self.failure(stop, held).await),
+        };
+        self.trust.learn(held, &lead);
+        let issued = self.connection.is_under(lead.anchor());
+        issued.map_err(|why| self.unverified(why))?;
+        let parent_commits =
+            lead.is_approved() && transport.commits(&held.anchor, &held.pins).await;
+        match lead
+            .prove(self, &held.seen(lead.is_approved(), parent_commits))
             .await
         {
-            Ok(reply) => from_json::<SignedCheckpoint>(&reply.body)
-                .map_err(|why| Halt::SuccessionInvalid(why.to_string()))
-                .and_then(|signed| signed.holding(seen, anchor)),
-            Err(Failure::Answered { status, problem }) => match Code::named(&problem.code) {
-                Code::HistoryDiverged | Code::BadRequest => Err(Halt::HistoryDiverged(seen.seqno)),
-                Code::HistoryUnread if self.is_vouched => return Ok(None),
-                _ => return Err(Failure::Answered { status, problem }),
-            },
-            Err(failure) => return Err(failure),
-        };
-        holding
-            .map(Some)
-            .map_err(|halt| self.halt(halt, Some(anchor.clone())))
-    }
-
-    /// A closed node may lack the newest roster, or be under an identity that never opens.
-    async fn halt_if_open(&self, halt: Halt, claimed: Option<Anchor>) -> Failure {
-        if let Err(closed @ Failure::Answered { status: 503, .. }) =
-            self.node.ask("/v1/checkpoint").await
-        {
-            return closed;
+            Ok(proved) => Ok((lead, self.offered(proved))),
+            Err(stop) => Err(self.failure(stop, held).await),
         }
-        self.halt(halt, claimed)
     }
 
-    fn halt(&self, halt: Halt, claimed: Option<Anchor>) -> Failure {
-        let is_listed = |key| self.trust.rostered(&key);
-        let is_known = self.is_vouched || self.node.key().is_some_and(is_listed);
+    fn offered(&self, mut proved: Proved) -> Proved {
+        proved
+            .newest
+            .take_if(|_| !self.offers_checkpoints.load(Relaxed));
+        proved
+    }
+
+    async fn failure(&self, stop: Stop<Failure>, held: &Held) -> Failure {
+        let (node, url) = (
+            self.connection,
+            format!("https://{}", self.connection.address),
+        );
+        let kedge_follower::Halted { halt, claimed, why } = match stop {
+            Stop::Halt(halted) => *halted,
+            Stop::Later(failure) => return failure,
+            Stop::ParentCommits => {
+                return Failure::NotSent(format!(
+                    "{url} has gone on under an approved recovery, but identity {} still commits",
+                    held.anchor.fingerprint()
+                ));
+            }
+        };
+        let claimed = match claimed {
+            None => self::claimed(node).await.map(|(claimed, _)| claimed),
+            known => known,
+        };
+        let is_vouched = self.is_under(&held.anchor);
+        let is_by_hand = held.anchor.roster().is_none();
+        // A mirror lies while the replicas are down. If that were final, it could stop every bank.
+        let is_listed = self.trust.rank(node.key()) != Rank::Other || is_vouched && is_by_hand;
+        // A replica that lags may lack the newest roster.
+        let may_lag = is_vouched && matches!(halt, Halt::SuccessionInvalid(_));
         Failure::Halted(Box::new(Halted {
-            is_credible: match halt {
-                Halt::LossAccepted { .. } | Halt::DisksAttested { .. } => is_known,
-                // A replica that lags may lack the newest roster.
-                Halt::SuccessionInvalid(_) => is_known && !self.is_vouched,
-                Halt::HistoryDiverged(_) => true,
-            },
-            is_by_hand: self.held.anchor.roster().is_none(),
+            is_credible: is_listed && !may_lag,
+            is_by_hand,
             halt,
+            why,
             claimed: claimed.map(|claimed| claimed.fingerprint()),
-            url: format!("https://{}", self.node.address),
+            url,
             file: self.trust.path().into(),
             in_doubt: false,
         }))
@@ -187,9 +218,60 @@ impl Check<'_> {
     fn unverified(&self, why: impl std::fmt::Display) -> Failure {
         Failure::NotSent(format!(
             "https://{} does not verify against {}: {why}",
-            self.node.address,
+            self.connection.address,
             self.trust.path().display()
         ))
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Failure> {
+        let Reply {
+            body, checkpoint, ..
+        } = self.connection.ask(path, self.trust.claim()).await?;
+        self.offers_checkpoints
+            .fetch_or(checkpoint.is_some(), Relaxed);
+        let unreadable = |why| format!("https://{}{path}: {why}", self.connection.address);
+        from_json(&body).map_err(|why| Failure::NotSent(unreadable(why)))
+    }
+}
+
+impl Node for Asked<'_> {
+    type Error = Failure;
+
+    async fn lineage(&self, from: Fingerprint) -> Result<Lineage, Failure> {
+        self.get(&format!("/v1/succession?from={from}")).await
+    }
+
+    async fn checkpoint(&self, from: Option<Seqno>) -> Result<SignedCheckpoint, Failure> {
+        let query = from.map_or(String::new(), |from| format!("?from={from}"));
+        self.get(&format!("/v1/checkpoint{query}")).await
+    }
+
+    fn is_under(&self, anchor: &Anchor) -> bool {
+        self.connection.is_under(anchor).is_ok()
+    }
+}
+
+impl Refused for Failure {
+    fn code(&self) -> Option<Code> {
+        match self {
+            Self::Answered { problem, .. } => Some(Code::named(&problem.code)),
+            _ => None,
+        }
+    }
+}
+
+impl Held {
+    fn seen(&self, is_approved: bool, parent_commits: bool) -> Seen {
+        Seen::Bank {
+            checkpoints: if is_approved {
+                &self.given
+            } else {
+                &self.checkpoints
+            }
+            .clone(),
+            objection: self.objection.clone(),
+            parent_commits,
+        }
     }
 }
 

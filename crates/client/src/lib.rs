@@ -5,8 +5,8 @@
 //! sequence number, and the rest describe a state rather than a step.
 //!
 //! The client starts from the certificate in its anchor file. After a disaster recovery it follows
-//! the replicas' signed succession to the next one, and replaces the file. If the recovery may have
-//! lost anything, calls fail with [`Error::Halted`] until a person has decided.
+//! the service to the next one, and replaces the file. If the recovery may have lost anything that
+//! this client was told, calls fail with [`Error::Halted`] until a person has decided.
 //!
 //! ```no_run
 //! # async fn example(payments: &[kedge_client::Payment]) -> Result<(), kedge_client::Error> {
@@ -31,10 +31,12 @@ mod error;
 mod feed;
 mod flight;
 mod follow;
+mod liveness;
+mod own_stack;
+mod places;
 mod retry;
 mod route;
 mod statement;
-mod stored;
 mod tls;
 mod transport;
 mod trust;
@@ -43,16 +45,20 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+
 pub use batcher::{Batcher, Paid};
 pub use catch_up::Current;
 pub use channel::Channel;
 pub use error::{Error, Halted};
 pub use feed::Feed;
 pub use kedge_books::{AccountChange, Change, Member, NewAccount, Payment, Transaction};
-pub use kedge_trust::Halt;
+pub use kedge_trust::{BanksFollow, Halt};
 pub use kedge_wire as wire;
+pub use own_stack::{OwnStack, Supplied};
 pub use statement::{Movement, Statement};
 
+use crate::places::Places;
 use crate::route::Route;
 use crate::transport::Transport;
 use crate::trust::Trust;
@@ -64,6 +70,19 @@ pub struct Settings {
     pub urls: Vec<String>,
     /// The service's certificate. The client keeps it current, and writes `NAME.state` beside it.
     pub anchor: PathBuf,
+    /// Another path for the state, which then holds the newest certificate. `anchor` is only read.
+    pub state: Option<PathBuf>,
+    /// With `Lossless`, every recovery that may have lost something waits for a person. The state
+    /// keeps the choice for all clients that share it. Unless one was made, the service's policy holds.
+    pub follow: Option<BanksFollow>,
+    /// Sync each reply's checkpoint before it is delivered.
+    ///
+    /// The client then follows an approved recovery even if its own machine crashed in the same
+    /// disaster. It is off because it adds a sync to every payment. Turn it on if the bank's machines
+    /// share a site or power with replicas (journal/newest-checkpoint.md).
+    pub sync_checkpoints: bool,
+    /// For [`Client::catch_up`] on behalf of a program that makes its calls by other means.
+    pub own_stack: Option<OwnStack>,
     /// The caller's PEM certificate.
     pub certificate: PathBuf,
     /// The caller's PEM private key.
@@ -90,6 +109,10 @@ impl Settings {
         Self {
             urls: urls.into_iter().map(Into::into).collect(),
             anchor: anchor.into(),
+            state: None,
+            follow: None,
+            sync_checkpoints: false,
+            own_stack: None,
             certificate: certificate.into(),
             key: key.into(),
             patience: Duration::from_secs(60),
@@ -102,6 +125,7 @@ impl Settings {
 #[derive(Clone)]
 pub struct Client {
     route: Arc<Route>,
+    places: Arc<Mutex<Places>>,
     _last_save: Arc<LastSave>,
     patience: Duration,
 }
@@ -113,8 +137,14 @@ impl Client {
         Ok(Self {
             _last_save: Arc::new(LastSave(route.transport.trust.clone())),
             route: Arc::new(route),
+            places: Arc::default(),
             patience: settings.patience,
         })
+    }
+
+    /// The service's certificate as this client has it now.
+    pub fn anchor(&self) -> kedge_trust::Anchor {
+        self.route.transport.trust.anchor()
     }
 
     /// A client on the same connections whose calls give up after `patience`.
@@ -126,11 +156,11 @@ impl Client {
     }
 }
 
-/// Stores the newest checkpoint when the last clone of a client is dropped.
+/// Syncs the newest checkpoint when the last clone of a client is dropped.
 struct LastSave(Arc<Trust>);
 
 impl Drop for LastSave {
     fn drop(&mut self) {
-        self.0.save_if_due();
+        self.0.close();
     }
 }

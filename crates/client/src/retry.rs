@@ -31,6 +31,15 @@ const LONGEST_PAUSE_WHEN_OVERLOADED: Duration = Duration::from_secs(1);
 /// to an outage however long it was.
 const PAUSE_SHARE: u32 = 4;
 
+#[derive(Clone)]
+struct Request<'a> {
+    path: &'a str,
+    body: Option<Bytes>,
+    hold: Duration,
+    /// Whether an attempt has failed, so that the service may be about to be recovered.
+    is_repeated: bool,
+}
+
 impl Client {
     /// Sends one request, a write if it has a body, until it has a definite answer.
     pub(crate) async fn call(&self, path: &str, body: Option<Bytes>) -> Result<Bytes, Error> {
@@ -46,15 +55,17 @@ impl Client {
     ) -> Result<Bytes, Error> {
         let (started, writes) = (Instant::now(), body.is_some());
         let (mut in_doubt, mut pauses) = (false, Pauses::default());
+        let mut request = Request {
+            path,
+            body,
+            hold,
+            is_repeated: false,
+        };
         loop {
             let time_left = self.patience.saturating_sub(started.elapsed());
             let limit = time_left.clamp(SHORTEST_ATTEMPT, LONGEST_ATTEMPT);
             let (node, outcome) = match self.connect(writes, limit).await {
-                (node, Ok(on)) => (
-                    node,
-                    self.attempt(node, &on, path, body.clone(), hold, limit)
-                        .await,
-                ),
+                (node, Ok(on)) => (node, self.attempt(node, &on, &request, limit).await),
                 (node, Err(failure)) => (node, Err(failure)),
             };
             let failure = match outcome {
@@ -98,7 +109,8 @@ impl Client {
             if is_over || halted.is_some() {
                 return Err(given_up(halted.map_or(failure, Failure::Halted), in_doubt));
             }
-            sleep(pause).await;
+            request.is_repeated = true;
+            let _ = timeout(pause, self.route.transport.trust.adopted.notified()).await;
         }
     }
 
@@ -142,11 +154,15 @@ impl Client {
         &self,
         node: Node,
         on: &Checked,
-        path: &str,
-        body: Option<Bytes>,
-        hold: Duration,
+        request: &Request<'_>,
         limit: Duration,
     ) -> Result<Bytes, Failure> {
+        let Request {
+            path,
+            body,
+            hold,
+            is_repeated,
+        } = request.clone();
         let (transport, writes) = (&self.route.transport, body.is_some());
         let outdated = async {
             while !transport.is_outdated(on) {
@@ -166,7 +182,7 @@ impl Client {
         };
         tokio::select! {
             biased;
-            answer = transport.send(on, path, body) => answer,
+            answer = transport.send(on, path, body, is_repeated) => answer,
             () = give_up => {
                 Err(Failure::Lost(format!("https://{}{path} did not answer", self.route.address(node))))
             }

@@ -1,5 +1,5 @@
 //! Which node to call: the leader or the chosen follower when it is known, and otherwise any that
-//! answers. The replicas in the roster are called only while none of the given nodes will do.
+//! answers. The replicas in the roster, and the spares, are called only while none of the given nodes will do.
 //!
 //! Any replica takes any request, so a wrong choice costs a hop or a retry, never a wrong answer.
 
@@ -22,13 +22,13 @@ use crate::{Error, Settings};
 
 /// The least time between two questions to one node about its status.
 pub(crate) const PROBE_GAP: Duration = Duration::from_millis(40);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a leader is believed while nothing goes wrong.
 const SURVEY_LIFETIME: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Route {
-    pub(crate) transport: Transport,
+    pub(crate) transport: Arc<Transport>,
     nodes: Mutex<Nodes>,
 }
 
@@ -39,7 +39,10 @@ impl Route {
         }
         let given = settings.urls.iter().map(|url| parse(url));
         let nodes = Nodes::new(given.collect::<Result<_, _>>()?, settings.follower).into();
-        Ok(Self { transport, nodes })
+        Ok(Self {
+            transport: Arc::new(transport),
+            nodes,
+        })
     }
 
     pub(crate) fn address(&self, node: Node) -> Authority {
@@ -104,12 +107,12 @@ impl Route {
         }
     }
 
-    /// The nodes, with those of the newest roster among them.
+    /// The nodes, with the newest roster's and the spares among them.
     fn nodes(&self) -> MutexGuard<'_, Nodes> {
         let mut nodes = self.nodes.lock();
-        self.transport
-            .trust
-            .with_roster(|roster| nodes.enlist(roster));
+        if let Some((identity, urls)) = self.transport.trust.listed(&mut nodes.listing) {
+            nodes.enlist(identity, &urls);
+        }
         nodes
     }
 
@@ -133,7 +136,7 @@ impl Route {
                     .map(|_| Heard::Confirmed);
             }
             let checked = transport.checked(&address).await?;
-            let status = transport.send(&checked, "/v1/status", None).await?;
+            let status = transport.send(&checked, "/v1/status", None, true).await?;
             let status = serde_json::from_slice::<Status>(&status);
             let status = status.map_err(|why| Failure::NotSent(why.to_string()))?;
             if !status.serves() {
@@ -142,12 +145,16 @@ impl Route {
             }
             Ok(Heard::Status(Box::new(status)))
         };
+        transport.silences.lock().asked(&address);
         let heard = timeout(PROBE_TIMEOUT, ask).await.unwrap_or_else(|_| {
             transport.abandon(&address);
             Err(Failure::NotSent(format!(
                 "https://{address} did not answer"
             )))
         });
+        if let Ok(_) | Err(Failure::Answered { .. }) = heard {
+            transport.silences.lock().answered(&address);
+        }
         self.nodes
             .lock()
             .end_probe(node, heard.unwrap_or_else(Heard::Failed));

@@ -2,94 +2,154 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use hyper::http::uri::Authority;
-use kedge_trust::{Anchor, Code};
+use kedge_follower::Refused;
+use kedge_trust::{Anchor, Checkpoint, Code, Followed};
+use kedge_wire::{SignedCheckpoint, from_json};
 use parking_lot::Mutex;
 use tokio_rustls::TlsConnector;
 
 use crate::coalesce::Coalescer;
-use crate::connection::{Connection, Failure};
+use crate::connection::{Connection, Failure, Reply};
 use crate::flight::Flight;
-use crate::trust::{Era, Trust};
+use crate::follow::Pass;
+use crate::liveness::Silences;
+use crate::trust::{Rank, Trust};
 use crate::{Error, Settings, follow, tls};
+
+/// A node that names a policy which it cannot give is asked no more often than this.
+const PIN_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Transport {
     pub(crate) trust: Arc<Trust>,
+    pub(crate) silences: Mutex<Silences>,
     tls: TlsConnector,
     links: Mutex<HashMap<Authority, Arc<Flight<Arc<Link>>>>>,
     coalescer: Mutex<Coalescer>,
 }
 
-struct Link {
-    connection: Connection,
+pub(crate) struct Link {
+    pub(crate) connection: Connection,
     /// The identity that its certificate was found to be under.
     issuer: OnceLock<Anchor>,
-    checked: Flight<Era>,
+    checked: Flight<Pass>,
+    pinned_at: Mutex<Option<Instant>>,
 }
 
 /// A connection to a node of the service, whose history holds all that this caller has seen.
 pub(crate) struct Checked {
     link: Arc<Link>,
-    era: Era,
+    pass: Pass,
 }
 
 impl Transport {
     pub(crate) fn new(settings: &Settings) -> Result<Self, Error> {
         Ok(Self {
             tls: tls::connector(&settings.certificate, &settings.key)?,
-            trust: Arc::new(Trust::read(&settings.anchor)?),
+            trust: Arc::new(Trust::open(settings)?),
+            silences: Mutex::default(),
             links: Mutex::default(),
             coalescer: Mutex::default(),
         })
     }
 
-    pub(crate) async fn checked(&self, address: &Authority) -> Result<Checked, Failure> {
+    pub(crate) async fn checked(self: &Arc<Self>, address: &Authority) -> Result<Checked, Failure> {
         self.check(self.link(address).await?, false).await
     }
 
     /// The same, checked afresh, and by a node that has just confirmed a commit.
-    pub(crate) async fn confirmed(&self, address: &Authority) -> Result<Checked, Failure> {
+    pub(crate) async fn confirmed(
+        self: &Arc<Self>,
+        address: &Authority,
+    ) -> Result<Checked, Failure> {
         let link = self.link(address).await?;
         link.checked.forget();
         self.check(link, true).await
     }
 
-    /// POSTs `body` if there is one, and otherwise GETs.
+    /// POSTs `body` if there is one, and otherwise GETs. With `claims` the node is also told of the
+    /// newest checkpoint.
     pub(crate) async fn send(
         &self,
         on: &Checked,
         path: &str,
         body: Option<Bytes>,
+        claims: bool,
     ) -> Result<Bytes, Failure> {
         let departure = self.coalescer.lock().join(Instant::now().into());
         if let Some(departure) = departure {
             tokio::time::sleep_until(departure).await;
         }
-        let left = Instant::now();
-        let reply = on.link.connection.request(path, body, usize::MAX).await;
+        let (left, ticket) = (Instant::now(), self.trust.ticket(on.pass.era));
+        let (node, claim) = (
+            &on.link.connection,
+            claims.then(|| self.trust.claim()).flatten(),
+        );
+        let reply = node.request(path, body, claim, usize::MAX).await;
         if let Ok(_) | Err(Failure::Answered { .. }) = reply {
             self.coalescer.lock().note_latency(left.elapsed());
         }
-        if let Err(Failure::Answered { problem, .. }) = &reply
-            && matches!(
-                Code::named(&problem.code),
-                Code::Recovering | Code::CatchingUp
-            )
+        if let Err(failure) = &reply
+            && matches!(failure.code(), Some(Code::Recovering | Code::CatchingUp))
         {
             on.doubt();
         }
         let reply = reply?;
-        if let Some(checkpoint) = reply.checkpoint {
-            self.trust.note(on.era, checkpoint);
+        if reply.policy > self.trust.policy_version() && on.link.may_pin_again() {
+            follow::pin_again(node, &self.trust).await;
         }
-        Ok(reply.body)
+        let (ticket, checkpoint) = match on.pass.rank {
+            Rank::Replica => (ticket, reply.checkpoint),
+            _ => (
+                ticket.unconfirmed(),
+                self.signed_checkpoint(node, &reply).await?,
+            ),
+        };
+        match self.trust.deliver(ticket, checkpoint).await {
+            Ok(()) => Ok(reply.body),
+            Err(_withheld) => Err(Failure::Lost(format!(
+                "https://{} answered under an identity that has ended",
+                node.address
+            ))),
+        }
+    }
+
+    /// The checkpoint that covers a mirror's reply, unless one that is stored does.
+    ///
+    /// A mirror names a seqno far beyond the ledger's end. Kept as the newest, that would hide the
+    /// replicas' checkpoints, and stop the bank at its next connection.
+    async fn signed_checkpoint(
+        &self,
+        node: &Connection,
+        reply: &Reply,
+    ) -> Result<Option<Checkpoint>, Failure> {
+        if reply
+            .checkpoint
+            .is_none_or(|named| self.trust.has_stored(named))
+        {
+            return Ok(None);
+        }
+        let signed = match &reply.signed {
+            Some(header) => BASE64_STANDARD.decode(header).ok(),
+            None => {
+                let answer = node.ask("/v1/checkpoint", None).await;
+                let answer = answer.map_err(|why| Failure::Lost(why.to_string()))?;
+                from_json(&answer.body)
+                    .ok()
+                    .map(|answer: SignedCheckpoint| answer.signed)
+            }
+        };
+        let checkpoint = Checkpoint::verify(&signed.unwrap_or_default(), &self.trust.anchor());
+        let unsigned = |why| Failure::Lost(format!("https://{}: {why}", node.address));
+        checkpoint.map(Some).map_err(unsigned)
     }
 
     /// A node's status needs only its certificate, since a closed node can pass no other check.
-    pub(crate) async fn status(&self, address: &Authority) -> Result<Bytes, Failure> {
+    pub(crate) async fn status(self: &Arc<Self>, address: &Authority) -> Result<Bytes, Failure> {
         let link = self.link(address).await?;
         if !link.is_under(&self.trust.newest())
             && let Err(failure) = self.check(link.clone(), false).await
@@ -99,20 +159,21 @@ impl Transport {
         }
         Ok(link
             .connection
-            .request("/v1/status", None, usize::MAX)
+            .request("/v1/status", None, None, usize::MAX)
             .await?
             .body)
     }
 
     /// The identity that a node says is its own, if its certificate bears that out.
-    pub(crate) async fn claimed(&self, address: &Authority) -> Option<Anchor> {
+    pub(crate) async fn claimed(&self, address: &Authority) -> Option<(Anchor, Option<Followed>)> {
         follow::claimed(&self.link(address).await.ok()?.connection).await
     }
 
     /// Whether the service has moved on from `checked`, or its node has fallen silent.
     pub(crate) fn is_outdated(&self, checked: &Checked) -> bool {
         let now = self.flight(&checked.link.connection.address).last();
-        checked.era != self.trust.era() || !now.is_some_and(|now| Arc::ptr_eq(&now, &checked.link))
+        checked.pass.era != self.trust.era()
+            || !now.is_some_and(|now| Arc::ptr_eq(&now, &checked.link))
     }
 
     pub(crate) fn is_connected(&self, address: &Authority) -> bool {
@@ -133,7 +194,7 @@ impl Transport {
             .clone()
     }
 
-    async fn link(&self, address: &Authority) -> Result<Arc<Link>, Failure> {
+    pub(crate) async fn link(&self, address: &Authority) -> Result<Arc<Link>, Failure> {
         let open = || {
             let opening = Connection::open(address.clone(), self.tls.clone());
             async {
@@ -141,6 +202,7 @@ impl Transport {
                     connection: opening.await?,
                     issuer: OnceLock::new(),
                     checked: Flight::default(),
+                    pinned_at: Mutex::default(),
                 }))
             }
         };
@@ -148,20 +210,29 @@ impl Transport {
         self.flight(address).get(is_open, open).await
     }
 
-    async fn check(&self, link: Arc<Link>, confirm: bool) -> Result<Checked, Failure> {
+    async fn check(self: &Arc<Self>, link: Arc<Link>, confirm: bool) -> Result<Checked, Failure> {
         let check = || {
-            let (link, trust) = (link.clone(), self.trust.clone());
-            async move { follow::check(&link.connection, &trust, confirm).await }
+            let (link, transport) = (link.clone(), self.clone());
+            async move { follow::check(&link.connection, &transport, confirm).await }
         };
-        let era = link
+        let pass = link
             .checked
-            .get(|era| *era == self.trust.era(), check)
+            .get(|pass| pass.era == self.trust.era(), check)
             .await?;
-        Ok(Checked { link, era })
+        Ok(Checked { link, pass })
     }
 }
 
 impl Link {
+    fn may_pin_again(&self) -> bool {
+        let mut last = self.pinned_at.lock();
+        let is_due = last.is_none_or(|last| last.elapsed() >= PIN_GAP);
+        if is_due {
+            *last = Some(Instant::now());
+        }
+        is_due
+    }
+
     fn is_under(&self, anchor: &Anchor) -> bool {
         if self.issuer.get().is_none() && self.connection.is_under(anchor).is_ok() {
             self.issuer.get_or_init(|| anchor.clone());

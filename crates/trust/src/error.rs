@@ -39,10 +39,7 @@ pub enum Error {
     #[error("the sidecar is damaged: {0}")]
     SidecarDamaged(String),
     /// A sound sidecar for some other transaction.
-    #[error(
-        "the sidecar was made for another transaction (at seqno {found}) than the receipt's (at \
-         seqno {expected}); get the chain for this one"
-    )]
+    #[error("{}", foreign(*found, *expected))]
     SidecarForeign {
         /// The sidecar's seqno.
         found: Seqno,
@@ -84,6 +81,20 @@ pub enum Error {
     /// The chain is sound but does not cover what was claimed.
     #[error("not endorsed: {0}")]
     NotEndorsed(String),
+}
+
+fn foreign(found: Seqno, expected: Seqno) -> String {
+    match found == expected {
+        false => format!(
+            "the sidecar was made for another transaction (at seqno {found}) than the receipt's \
+             (at seqno {expected}); get the chain for this one"
+        ),
+        true => format!(
+            "the sidecar has another transaction at seqno {found}. If the service has just given \
+             it, a recovery lost the receipt's transaction, and no chain will prove it: keep the \
+             receipt as evidence, and reconcile"
+        ),
+    }
 }
 
 impl Error {

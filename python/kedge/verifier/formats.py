@@ -6,12 +6,12 @@ A signed thing has one encoding, so each reader builds it again from its fields 
 import hashlib
 import io
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Self
 
 import cbor2
 from cryptography import x509
-from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from scitt_cose import CoseError, verify_sign1
@@ -21,6 +21,7 @@ LONGEST_RECEIPT = 256 * 2**10
 LONGEST_SIDECAR = 64 * 2**20
 LONGEST_LINK = 512
 
+BEGIN = b"-----BEGIN CERTIFICATE-----"
 COSE_SIGN1 = 18
 LINK_HEADER = {1: -8, 3: "application/kedge.endorsement.v1"}
 RECEIPT_HEADER = {1: -8, 3: "application/kedge.receipt.v1", 395: 1}
@@ -48,19 +49,69 @@ class Anchor:
     """The service's current identity, as a raw Ed25519 key."""
 
     key: bytes
+    pem: str = field(default="", compare=False)
 
     @classmethod
     def from_pem(cls, pem: bytes) -> Self:
+        """Of several certificates that Kedge minted for one ledger, takes the newest."""
+        if len(pem) > LONGEST_CERTIFICATE:
+            raise Rejected("certificate_invalid", "the certificate is over 1 MiB")
+        parts = [BEGIN + part for part in pem.split(BEGIN)[1:]]
+        if len(parts) <= 1:
+            anchor = cls._from_one(pem)
+            if not anchor:
+                raise Rejected("unknown_identity", "the certificate's key is not Ed25519")
+            return anchor
+        # A key of another type is no service's, as with an authority kept in the same file.
+        anchors = [anchor for anchor in map(cls._from_one, parts) if anchor]
+        for newest in reversed(anchors):
+            if all(other == newest or other.is_before(newest) for other in anchors):
+                return newest
+        why = f"of its {len(parts)} certificates, none is plainly the service's newest"
+        raise Rejected("certificate_invalid", why)
+
+    @classmethod
+    def _from_one(cls, pem: bytes) -> Self | None:
         try:
-            _require(len(pem) <= LONGEST_CERTIFICATE, "it is over 1 MiB")
-            key = x509.load_pem_x509_certificate(pem).public_key()
+            certificate = x509.load_pem_x509_certificate(pem)
+            key = certificate.public_key()
         except (ValueError, x509.InvalidVersion) as error:
             raise Rejected("certificate_invalid", f"not a PEM certificate: {error}") from error
         except UnsupportedAlgorithm:
-            key = None
+            return None
         if not isinstance(key, Ed25519PublicKey):
-            raise Rejected("unknown_identity", "the certificate's key is not Ed25519")
-        return cls(key.public_bytes_raw())
+            return None
+        return cls(key.public_bytes_raw(), certificate.public_bytes(Encoding.PEM).decode())
+
+    @property
+    def minted_for(self) -> tuple[str, int] | None:
+        """The ledger and epoch, which tell certificates apart and prove nothing."""
+        ledger, _, epoch = (self._note("ledger") or "").partition(":epoch:")
+        return (ledger, int(epoch)) if epoch.isdecimal() else None
+
+    def is_before(self, other: "Anchor") -> bool:
+        own, theirs = self.minted_for, other.minted_for
+        return bool(own and theirs and own[0] == theirs[0] and own[1] < theirs[1])
+
+    def named(self, kind: str) -> str | None:
+        """The hash of its first `roster` or `policy`, if its own key has signed that."""
+        certificate = x509.load_pem_x509_certificate(self.pem.encode())
+        try:
+            key = Ed25519PublicKey.from_public_bytes(self.key)
+            key.verify(certificate.signature, certificate.tbs_certificate_bytes)
+        except InvalidSignature:
+            return None
+        return self._note(kind)
+
+    def _note(self, kind: str) -> str | None:
+        try:
+            extensions = x509.load_pem_x509_certificate(self.pem.encode()).extensions
+            names = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        except (x509.ExtensionNotFound, x509.DuplicateExtension, ValueError):
+            return None
+        prefix = f"urn:kedge:{kind}:"
+        uris = names.get_values_for_type(x509.UniformResourceIdentifier)
+        return next((uri.removeprefix(prefix) for uri in uris if uri.startswith(prefix)), None)
 
     @property
     def fingerprint(self) -> str:

@@ -40,8 +40,11 @@ def verify_receipt(anchor: Anchor, receipt: bytes, chain: bytes | None = None) -
 
 def _prove_through(anchor: Anchor, receipt: Receipt, sidecar: Sidecar) -> int:
     leaf_hash = bytes.fromhex(merkle.leaf_hash(receipt.leaf.hex()))
-    if (sidecar.seqno, sidecar.leaf_hash) != (receipt.seqno, leaf_hash):
+    if sidecar.seqno != receipt.seqno:
         raise Rejected("sidecar_foreign", f"the sidecar is for another seqno {sidecar.seqno}")
+    if sidecar.leaf_hash != leaf_hash:
+        why = "the sidecar has another transaction at this seqno, so a recovery lost the receipt's"
+        raise Rejected("sidecar_foreign", why)
     path = walk(anchor, sidecar.links, receipt.seqno)
     signer = (receipt.epoch + 1, receipt.signer, receipt.ledger)
     if not any(

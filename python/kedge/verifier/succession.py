@@ -1,181 +1,271 @@
-"""Follows a service from a held certificate to its newest, by docs/formats/succession.md."""
+"""Follows a service from a held certificate to its newest, by "Following" in
+docs/formats/succession.md. These are its steps 1 to 3.
+"""
 
-import hashlib
+from contextlib import suppress
 from dataclasses import dataclass
 
-import cbor2
-from cryptography import x509
-from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
-from cryptography.hazmat.primitives import hashes
-from cryptography.hazmat.primitives.asymmetric import ec, ed25519, padding, rsa
-from cryptography.hazmat.primitives.serialization import load_der_public_key
-
 from kedge.model import Json
+from kedge.verifier import statements
 from kedge.verifier.chain import walk
 from kedge.verifier.formats import MALFORMED, Anchor, Link, Rejected
+from kedge.verifier.statements import are_majority, hash_of, signers
 
-MOST_SIGNATURES = 256
-ROSTER_NOTE = "urn:kedge:roster:"
-CURVE_HASHES = {
-    "secp256r1": hashes.SHA256(),
-    "secp384r1": hashes.SHA384(),
-    "secp521r1": hashes.SHA512(),
-}
+ADMISSIONS = [
+    ("loss_accepted", "loss_accepted"),
+    ("majority_attested", "disks_attested"),
+    ("drill", "succession_invalid"),
+    ("operators_replaced", "succession_invalid"),
+]
 
 
 @dataclass(frozen=True)
 class Followed:
-    """The newest certificate, and the roster to pin. The caller has yet to check its checkpoint."""
+    """The newest certificate, and what to pin. The caller has yet to check its checkpoint."""
 
     certificate: str
     roster: Json
+    policy: Json | None = None
+    parent: Json | None = None
+    halt: Rejected | None = None
+    """Set if some step rests on the operators' approval: why a bank stops unless step 4 holds."""
+
+    @property
+    def pins(self) -> Json:
+        return {"roster": self.roster, "policy": self.policy, "parent": self.parent}
 
 
 def follow(lineage: Json, held: str, pinned: Json | None = None) -> Followed:
     """Raises `Rejected` unless the replicas signed every step from the certificate `held`."""
+    followed = verify(lineage, held, {"roster": pinned})
+    if followed.halt:
+        raise followed.halt
+    return followed
+
+
+def verify(lineage: Json, held: str, pins: Json) -> Followed:
+    """Raises `Rejected` unless the replicas signed, or the operators approved, every step."""
     try:
-        return _follow(lineage, held, pinned)
+        return _verify(lineage, _anchor(held), pins)
     except MALFORMED as error:
         raise _invalid(f"the reply is malformed: {error!r}") from error
     except Rejected as error:
-        if error.code in ("loss_accepted", "disks_attested", "succession_invalid"):
+        if any(error.code == code for _, code in ADMISSIONS):
             raise
         raise _invalid(error.message) from error
 
 
-def names_roster(certificate: str) -> bool:
-    """Whether the holder of `certificate` can follow a recovery at all."""
-    try:
-        return bool(_named_roster(certificate))
-    except Rejected:
-        return False
-
-
-def _follow(lineage: Json, held: str, pinned: Json | None) -> Followed:
+def _verify(lineage: Json, held: Anchor, pins: Json) -> Followed:
     links = [Link.read(bytes.fromhex(link)) for link in lineage["links"]]
-    _check_links(links, _anchor(held), _anchor(lineage["certificate"]))
-    rest = list(reversed(lineage["rosters"]))
-    rosters = _take_rosters(held, None, rest)
-    if pinned and pinned["identity"] == _anchor(held).fingerprint and pinned not in rosters:
-        raise _invalid(f"it leaves out roster {pinned['version']}, which this caller has seen")
-    by_link = {each["statement"]["link"]: each for each in reversed(lineage["successions"])}
-    for link in links:
-        if link.data.hex() not in by_link:
-            raise _invalid(f"the replicas signed no succession for epoch {link.epoch}")
-        held = _successor(by_link[link.data.hex()], link, _anchor(held), rosters)
-        rosters = _take_rosters(held, rosters[-1], rest)
-    return Followed(held, rosters[-1])
-
-
-def _check_links(links: list[Link], held: Anchor, claimed: Anchor) -> None:
+    if (pins.get("roster") or {}).get("identity") != held.fingerprint:
+        pins = {}
+    parent = pins.get("parent")
+    start = _anchor(parent["certificate"]) if parent else held
+    is_crossing = parent and links and links[0].previous == start.key != held.key != links[0].signer
+    start = start if is_crossing else held
+    claimed = _anchor(lineage["certificate"])
     if links:
         joins = walk(claimed, links, links[0].first)[::-1] == links
-        joins = joins and links[0].previous == held.key
-    if not (joins if links else claimed == held):
-        raise _invalid(f"{claimed.fingerprint} does not descend from {held.fingerprint}")
-    for case, code in [
-        ("loss_accepted", "loss_accepted"),
-        ("majority_attested", "disks_attested"),
-        ("drill", "succession_invalid"),
-        ("operators_replaced", "succession_invalid"),
-    ]:
-        for link in links:
-            if case in (link.completeness[0], *link.remarks):
-                identity = Anchor(link.signer).fingerprint
-                raise Rejected(code, f"identity {identity} says {case}, after seqno {link.last}")
+    if not (joins and links[0].previous == start.key if links else claimed == start):
+        raise _invalid(f"{claimed.fingerprint} does not descend from {start.fingerprint}")
+    try:
+        way = _Way(lineage, links, start, parent if is_crossing and parent else pins)
+        if is_crossing:
+            way.cross(held, pins)
+        while way.links:
+            way.step()
+    except Rejected as error:
+        raise _admitted(links, error.message) from error
+    halt = _admitted(links, "") if way.is_approved else None
+    return Followed(way.anchor.pem, way.rosters[-1], way.policy, way.parent, halt)
 
 
-def _take_rosters(certificate: str, before: Json | None, rest: list[Json]) -> list[Json]:
+class _Way:
+    """A caller at one identity, with the links that are still ahead."""
+
+    def __init__(self, lineage: Json, links: list[Link], anchor: Anchor, pins: Json) -> None:
+        self.links, self.is_approved = links, False
+        self.parent: Json | None = pins.get("parent")
+        self._lineage, self._later = lineage, list(reversed(lineage["rosters"]))
+        by_link = {each["statement"]["link"]: each for each in reversed(lineage["successions"])}
+        self._successions = {bytes.fromhex(link): each for link, each in by_link.items()}
+        self._arrive(anchor, pins)
+
+    def step(self) -> None:
+        approved = None
+        try:
+            successor = self._signed_successor()
+        except Rejected as unsigned:
+            try:
+                approved = self._approved_step()
+            except Rejected as why:
+                both = f"for epoch {self.links[0].epoch}, {unsigned.message}, and {why.message}"
+                raise _invalid(both) from why
+        else:
+            with suppress(Rejected):
+                _, _, count = step = self._approved_step()
+                if any(link.data not in self._successions for link in self.links[:count]):
+                    approved = step
+        if approved:
+            return self._take(*approved)
+        before = self.rosters[-1]
+        self._leave(1, None)
+        self._arrive(successor, {})
+        _require(_follows(self.rosters[0], before), "a roster does not follow its parent's")
+
+    def cross(self, held: Anchor, pins: Json) -> None:
+        """Takes the step from the parent that supersedes `held`."""
+        approved, successor, count = self._approved_step()
+        named, before = set(approved["plan"]["supersedes"]), pins["parent"]["superseded"]
+        is_later = before is not None and named > set(before)
+        _require(held.fingerprint in named or is_later, "its plan does not supersede the one held")
+        _require_approval(pins.get("policy"), approved["approval"])
+        self._take(approved, successor, count)
+
+    def _arrive(self, anchor: Anchor, pins: Json) -> None:
+        self.anchor, self.rosters = anchor, _take_rosters(anchor, self._later)
+        pinned = pins.get("roster")
+        _require(not pinned or pinned in self.rosters, "it leaves out a roster that was seen")
+        self.policy: Json | None = pins.get("policy")
+        offered = self._lineage.get("policies", [])
+        own = [each for each in offered if each["statement"]["identity"] == anchor.fingerprint]
+        if own and self._is_in_force(own[-1], self.rosters.index(pinned) if pinned else 0):
+            self.policy = own[-1]["statement"]
+
+    def _is_in_force(self, signed: Json, oldest_place: int) -> bool:
+        places = {hash_of(statements.roster(each)): at for at, each in enumerate(self.rosters)}
+        said, pinned = signed["statement"], self.policy
+        place, message = places.get(said["roster"], -1), statements.policy(said)
+        if place < oldest_place:
+            return False
+        if pinned and (said["version"], place) <= (
+            pinned["version"],
+            places.get(pinned["roster"], -1),
+        ):
+            return False
+        is_named = self.anchor.named("policy") == hash_of(message)
+        return is_named or are_majority(signers(message, signed), self.rosters[place]["replicas"])
+
+    def _leave(self, links: int, superseded: list[str] | None) -> None:
+        held = {"certificate": self.anchor.pem, "roster": self.rosters[-1], "policy": self.policy}
+        self.parent = {**held, "superseded": superseded} if self.policy else None
+        self.links = self.links[links:]
+
+    def _signed_successor(self) -> Anchor:
+        link = self.links[0]
+        more = {"quorum": 1, "majority_running": 0}.get(link.completeness[0])
+        signed = self._successions.get(link.data)
+        if more is None or link.remarks or not signed:
+            raise _invalid("the replicas signed no succession")
+        said = signed["statement"]
+        keys, count = signers(statements.succession(said), signed), 2 if said["mid_change"] else 1
+        counted = self.rosters[-count:]
+        are_enough = all(are_majority(keys, roster["replicas"], more) for roster in counted)
+        _require(are_enough and len(counted) == count, "too few replicas signed the succession")
+        successor = _anchor(said["certificate"])
+        expected = self.anchor.fingerprint, hash_of(statements.roster(counted[-1])), link.signer
+        joins = (said["parent"], said["roster"], successor.key) == expected
+        _require(joins, "the succession joins other identities")
+        return successor
+
+    def _approved_step(self) -> tuple[Json, Anchor, int]:
+        """The plan with its approval, the identity that opened, and how many links lead to it."""
+        plans = self._lineage.get("plans", [])
+        own = [
+            each
+            for each in plans
+            if each["approval"]["statement"]["identity"] == self.anchor.fingerprint
+        ]
+        _require(bool(own), "the operators approved no plan")
+        plan, approval = own[-1]["plan"], own[-1]["approval"]["statement"]
+        policy = _require_approval(self.policy, own[-1]["approval"])
+        _require(approval["version"] == policy["version"], "its plan is for another version")
+        _require(approval["plan"] == hash_of(statements.plan(plan)), "another plan was approved")
+        named = hash_of(statements.approval(approval))
+        words = [
+            each
+            for each in self._lineage.get("opened", [])
+            if each["statement"]["approval"] == named
+        ]
+        keys = signers(statements.opened(words[0]["statement"]), words[0]) if words else set()
+        _require(are_majority(keys, plan["onto"], 1), "too few replicas say that it opened")
+        successor = _anchor(words[0]["statement"]["certificate"])
+        ahead = [link.signer for link in self.links]
+        _require(successor.key in ahead, "another identity opened under its plan")
+        covered = self.links[: ahead.index(successor.key) + 1]
+        is_short = plan["floor"] and covered[0].last < plan["floor"]["seqno"]
+        is_allowed = all(_allows(plan, link) for link in covered) and not is_short
+        _require(is_allowed, "its link admits more than its plan allows")
+        return own[-1], successor, len(covered)
+
+    def _take(self, approved: Json, successor: Anchor, links: int) -> None:
+        self._leave(links, approved["plan"]["supersedes"])
+        while self._later and self._later[-1]["statement"]["identity"] != successor.fingerprint:
+            self._later.pop()
+        self._arrive(successor, {})
+        planned = sorted(approved["plan"]["onto"], key=lambda node: node["name"])
+        _require(self.rosters[0]["replicas"] == planned, "its first roster is not its plan's")
+        self.is_approved = True
+
+
+def _require_approval(policy: Json | None, approval: Json) -> Json:
+    if not policy or policy["banks_follow"] != "approved":
+        raise _invalid("this caller knows of no policy that lets it follow an approval")
+    operators, needed = set(policy["operators"]), policy["needed"]
+    _require(needed >= 2 and 2 * needed > len(operators), "the policy asks for too few operators")
+    signed = signers(statements.approval(approval["statement"]), approval) & operators
+    _require(len(signed) >= needed, f"{needed} operators must approve, and {len(signed)} have")
+    return policy
+
+
+def _allows(plan: Json, link: Link) -> bool:
+    match link.completeness:
+        case _ if link.remarks:
+            return False
+        case ["majority_attested", *_]:
+            return bool(plan["disks_intact"])
+        case ["loss_accepted", _, _, after]:
+            return plan["accept_loss_after"] is not None and after >= plan["accept_loss_after"]
+    return bool(link.completeness[0] != "drill")
+
+
+def _take_rosters(anchor: Anchor, rest: list[Json]) -> list[Json]:
     """Takes one identity's rosters from the end of `rest`."""
-    identity, rosters = _anchor(certificate).fingerprint, [rest.pop()["statement"]]
-    if _roster_hash(rosters[0]) != _named_roster(certificate) or rosters[0]["identity"] != identity:
+    identity, rosters = anchor.fingerprint, [rest.pop()["statement"]] if rest else []
+    is_named = rosters and hash_of(statements.roster(rosters[0])) == anchor.named("roster")
+    if not is_named or rosters[0]["identity"] != identity:
         raise _invalid(f"it lacks the roster that identity {identity} began with")
-    if before and not _follows(rosters[0], before):
-        raise _invalid(f"the roster of identity {identity} does not follow its parent's")
     while rest and rest[-1]["statement"]["identity"] == identity:
         change = rest.pop()
         roster = change["statement"]
-        signers = _signers(_roster_message(roster), change["signatures"])
-        if not (_follows(roster, rosters[-1]) and _are_enough(signers, rosters[-1], spare=0)):
+        keys = signers(statements.roster(roster), change)
+        if not (_follows(roster, rosters[-1]) and are_majority(keys, rosters[-1]["replicas"])):
             raise _invalid(f"roster {roster['version']} lacks a majority of the one before")
         rosters.append(roster)
     return rosters
 
 
-def _successor(succession: Json, link: Link, parent: Anchor, rosters: list[Json]) -> str:
-    said = succession["statement"]
-    certificate: str = said["certificate"]
-    round_, attempt = said["ballot"]
-    names = [bytes.fromhex(said["parent"]), bytes.fromhex(said["roster"])]
-    fields = [*names, said["mid_change"], round_, attempt, certificate, link.data]
-    message = cbor2.dumps(["application/kedge.succession.v1", *fields])
-    signers = _signers(message, succession["signatures"])
-    counted = [rosters[-2], rosters[-1]] if said["mid_change"] else [rosters[-1]]
-    spare = 1 if link.completeness[0] == "quorum" else 0
-    if not all(_are_enough(signers, roster, spare) for roster in counted):
-        raise _invalid(f"too few replicas signed the succession for epoch {link.epoch}")
-    expected = (parent.fingerprint, _roster_hash(rosters[-1]), link.signer)
-    if (said["parent"], said["roster"], _anchor(certificate).key) != expected:
-        raise _invalid(f"the succession for epoch {link.epoch} joins other identities")
-    return certificate
-
-
-def _are_enough(signers: set[str], roster: Json, spare: int) -> bool:
-    keys = {replica["key"] for replica in roster["replicas"]}
-    return bool(keys) and len(keys & signers) >= min(len(keys) // 2 + 1 + spare, len(keys))
-
-
 def _follows(roster: Json, before: Json) -> bool:
-    expected = (before["ledger"], before["version"] + 1, _roster_hash(before))
+    expected = (before["ledger"], before["version"] + 1, hash_of(statements.roster(before)))
     return (roster["ledger"], roster["version"], roster["previous"]) == expected
 
 
-def _roster_message(roster: Json) -> bytes:
-    names = [bytes.fromhex(roster["ledger"]), bytes.fromhex(roster["identity"])]
-    previous = roster["previous"] and bytes.fromhex(roster["previous"])
-    replicas = [[one["name"], one["url"], bytes.fromhex(one["key"])] for one in roster["replicas"]]
-    fields = [*names, roster["version"], previous, replicas]
-    return cbor2.dumps(["application/kedge.roster.v1", *fields])
+def _admitted(links: list[Link], why: str) -> Rejected:
+    """The gravest thing that a link admits, beside the check that failed."""
+    for case, code in ADMISSIONS:
+        for link in links:
+            if case in (link.completeness[0], *link.remarks):
+                after = link.completeness[3] if link.completeness[3:] else link.last
+                said = (
+                    f"identity {Anchor(link.signer).fingerprint} says {case}, after seqno {after}"
+                )
+                return Rejected(code, f"{said}; {why}" if why else said)
+    return _invalid(why or "it rests on the operators' approval")
 
 
-def _roster_hash(roster: Json) -> str:
-    return hashlib.sha256(_roster_message(roster)).hexdigest()
-
-
-def _named_roster(pem: str) -> str:
-    certificate = x509.load_pem_x509_certificate(pem.encode())
-    key = ed25519.Ed25519PublicKey.from_public_bytes(_anchor(pem).key)
-    try:
-        key.verify(certificate.signature, certificate.tbs_certificate_bytes)
-        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
-        uris = names.value.get_values_for_type(x509.UniformResourceIdentifier)
-        return next(uri for uri in uris if uri.startswith(ROSTER_NOTE)).removeprefix(ROSTER_NOTE)
-    except (InvalidSignature, x509.ExtensionNotFound, StopIteration) as error:
-        raise _invalid("a certificate names no roster under its own signature") from error
-
-
-def _signers(message: bytes, signatures: list[Json]) -> set[str]:
-    pairs = [
-        (bytes.fromhex(each["key"]), bytes.fromhex(each["signature"]))
-        for each in signatures[:MOST_SIGNATURES]
-    ]
-    return {hashlib.sha256(key).hexdigest() for key, mark in pairs if _signed(key, mark, message)}
-
-
-def _signed(spki: bytes, signature: bytes, message: bytes) -> bool:
-    try:
-        match load_der_public_key(spki):
-            case ed25519.Ed25519PublicKey() as edwards:
-                edwards.verify(signature, message)
-            case ec.EllipticCurvePublicKey() as nist if nist.curve.name in CURVE_HASHES:
-                nist.verify(signature, message, ec.ECDSA(CURVE_HASHES[nist.curve.name]))
-            case rsa.RSAPublicKey() as modulus if 2048 <= modulus.key_size <= 8192:
-                modulus.verify(signature, message, padding.PKCS1v15(), hashes.SHA256())
-            case _:
-                return False
-    except (InvalidSignature, UnsupportedAlgorithm, ValueError):
-        return False
-    return True
+def _require(holds: bool, otherwise: str) -> None:
+    if not holds:
+        raise _invalid(otherwise)
 
 
 def _anchor(certificate: str) -> Anchor:

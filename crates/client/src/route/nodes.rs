@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use hyper::http::uri::Authority;
-use kedge_trust::{Code, Epoch, Fingerprint, Roster};
+use kedge_trust::{Code, Epoch, Fingerprint};
 use kedge_wire::{Problem, Role, Status};
 
 use crate::Halted;
@@ -47,13 +47,15 @@ pub(super) struct Nodes {
     leader: Option<Node>,
     /// The newest claim to lead. A deposed leader may go on making an older one.
     newest_claim: (Option<Epoch>, u64),
-    roster: Option<(Fingerprint, u64)>,
+    identity: Option<Fingerprint>,
+    /// Which listing of replicas and spares the entries are of.
+    pub(super) listing: Option<u64>,
 }
 
 struct Entry {
     address: Authority,
     is_given: bool,
-    is_rostered: bool,
+    is_listed: bool,
     role: Option<Role>,
     can_commit: bool,
     /// The last word, and when the question was asked.
@@ -73,7 +75,8 @@ impl Nodes {
             next: 0,
             leader: None,
             newest_claim: (None, 0),
-            roster: None,
+            identity: None,
+            listing: None,
         }
     }
 
@@ -81,7 +84,7 @@ impl Nodes {
         &self.entries[node.0].address
     }
 
-    /// Those that were given, and those of the roster.
+    /// Those that were given, and the replicas and spares.
     pub(super) fn known(&self) -> impl Iterator<Item = Node> + Clone {
         self.candidates(true).map(|(node, _)| node)
     }
@@ -94,33 +97,27 @@ impl Nodes {
         self.candidates(true).all(|(_, entry)| entry.is_mirror())
     }
 
-    pub(super) fn enlist(&mut self, roster: Option<&Roster>) {
-        let named = roster.map(|roster| (roster.identity, roster.version));
-        let before = std::mem::replace(&mut self.roster, named);
-        if before == named {
-            return;
-        }
-        if before.is_some_and(|(ended, _)| named.is_none_or(|(now, _)| now != ended)) {
+    pub(super) fn enlist(&mut self, identity: Fingerprint, urls: &[String]) {
+        if self.identity.replace(identity) != Some(identity) {
             self.newest_claim = (None, 0);
         }
         self.entries
             .iter_mut()
-            .for_each(|entry| entry.is_rostered = false);
-        let replicas = roster.iter().flat_map(|roster| &roster.replicas);
-        for address in replicas.filter_map(|replica| super::parse(&replica.url).ok()) {
+            .for_each(|entry| entry.is_listed = false);
+        for address in urls.iter().filter_map(|url| super::parse(url).ok()) {
             match self
                 .entries
                 .iter_mut()
                 .find(|entry| entry.address == address)
             {
-                Some(entry) => entry.is_rostered = true,
+                Some(entry) => entry.is_listed = true,
                 None => self.entries.push(Entry::new(address, false)),
             }
         }
     }
 
     pub(super) fn choose(&self, writes: bool) -> Node {
-        let candidates = self.candidates(self.needs_roster(writes));
+        let candidates = self.candidates(self.needs_listed(writes));
         let followers = candidates
             .clone()
             .filter(|(_, entry)| entry.role == Some(Role::Follower) && entry.can_commit);
@@ -150,7 +147,7 @@ impl Nodes {
         is_troubled: bool,
         writes: bool,
     ) -> Vec<Node> {
-        let candidates = self.candidates(self.needs_roster(writes));
+        let candidates = self.candidates(self.needs_listed(writes));
         let is_choice =
             candidates.clone().nth(1).is_some() || is_troubled && self.known().nth(1).is_some();
         let due = candidates.filter(|(_, entry)| is_choice && entry.is_due(age));
@@ -264,16 +261,16 @@ impl Nodes {
         due
     }
 
-    fn needs_roster(&self, writes: bool) -> bool {
+    fn needs_listed(&self, writes: bool) -> bool {
         !self
             .candidates(false)
             .any(|(_, entry)| entry.will_do(writes))
     }
 
-    fn candidates(&self, with_roster: bool) -> impl Iterator<Item = (Node, &Entry)> + Clone {
+    fn candidates(&self, with_listed: bool) -> impl Iterator<Item = (Node, &Entry)> + Clone {
         let entries = self.entries.iter().enumerate();
         let entries =
-            entries.filter(move |(_, entry)| entry.is_given || with_roster && entry.is_rostered);
+            entries.filter(move |(_, entry)| entry.is_given || with_listed && entry.is_listed);
         entries.map(|(index, entry)| (Node(index), entry))
     }
 }
@@ -283,7 +280,7 @@ impl Entry {
         Self {
             address,
             is_given,
-            is_rostered: !is_given,
+            is_listed: !is_given,
             role: None,
             can_commit: false,
             heard: None,

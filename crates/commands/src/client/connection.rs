@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use kedge_client::{Client, Member, Settings};
+use kedge_client::{BanksFollow, Client, Member, Settings};
 use kedge_node::config::OperatorConfig;
 
 use crate::admin::folder::Folder;
@@ -29,6 +29,13 @@ pub struct Connection {
     /// The service's current certificate
     #[arg(long, value_name = "PEM", required_unless_present = "dir")]
     identity: Option<PathBuf>,
+    /// Keep what is learnt of the service here, and only read the certificate [default: PEM.state]
+    #[arg(long, value_name = "FILE")]
+    state: Option<PathBuf>,
+    /// With `lossless`, stop at every recovery that may have lost something; `approved` undoes that.
+    /// The state keeps the choice
+    #[arg(long, value_name = "WORD")]
+    follow: Option<BanksFollow>,
     /// Your certificate
     #[arg(
         long,
@@ -68,6 +75,7 @@ impl Connection {
                 setting.clone_from(path);
             }
         }
+        (settings.state, settings.follow) = (self.state.clone(), self.follow);
         settings.patience = Duration::from_secs(self.timeout.into());
         Ok(settings)
     }

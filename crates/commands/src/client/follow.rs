@@ -4,8 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use kedge_client::{Client, Current, Error, Halt, Halted};
-use kedge_trust::Fingerprint;
+use kedge_client::wire::checkpoint_from_header;
+use kedge_client::{Client, Current, Error, Halt, Halted, OwnStack, Supplied};
+use kedge_trust::{Checkpoint, Fingerprint};
 use kedge_wire::files::{self, Readers};
 use serde_json::json;
 use tokio::time::timeout;
@@ -31,6 +32,13 @@ pub struct Follow {
     /// Go on with this identity, whatever it has lost. Confirm it with the operator first
     #[arg(long, value_name = "FINGERPRINT")]
     accept: Option<Fingerprint>,
+    /// The newest Kedge-Checkpoint that your own stack was given, now that it has stopped. Only with
+    /// it is a recovery that accepted a loss followed, if it holds that checkpoint
+    #[arg(long, value_name = "SEQNO:ROOT", value_parser = checkpoint)]
+    checkpoint: Option<Checkpoint>,
+    /// A file in which your stack stores that header before it acts on each reply
+    #[arg(long, value_name = "FILE", conflicts_with = "checkpoint")]
+    checkpoint_file: Option<PathBuf>,
 }
 
 impl Follow {
@@ -45,6 +53,11 @@ impl Follow {
                 settings.urls.push(url.into());
             }
         }
+        let in_file = self.checkpoint_file.clone().map(Supplied::File);
+        settings.own_stack = Some(OwnStack {
+            newest: self.checkpoint.map(Supplied::Checkpoint).or(in_file),
+            is_running: !self.once,
+        });
         let client = Client::new(settings)?;
         let (held, interrupted) = (client.identity(), interruption()?);
         let mut current = None;
@@ -75,7 +88,7 @@ impl Follow {
         let mut decision = self.accept;
         // For an identity that is held already, there is something to accept only if it halts.
         if let Some(identity) = decision.filter(|identity| *identity != client.identity())
-            && client.accept(identity).await?
+            && client.accept_later(identity).await?
         {
             decision = None;
         }
@@ -94,7 +107,11 @@ impl Follow {
                 }
                 Err(Error::Halted(halted)) => match decision.take() {
                     Some(identity) if client.accept(identity).await? => continue,
-                    _ => return Err(Error::Halted(halted).into()),
+                    _ if self.once || halted.is_credible() => {
+                        return Err(Error::Halted(halted).into());
+                    }
+                    // Only a mirror or a stranger says so, and the replicas may yet come back.
+                    _ => out.say(format_args!("Still waiting: {halted}")),
                 },
                 Err(error @ Error::Unavailable { .. }) if !self.once => {
                     out.say(format_args!("Still waiting: {error}"));
@@ -126,6 +143,11 @@ impl Follow {
         files::replace(&target, text.as_bytes(), Readers::Anyone)
             .with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+fn checkpoint(text: &str) -> Result<Checkpoint, &'static str> {
+    checkpoint_from_header(text.trim().as_bytes())
+        .ok_or("give the value of a Kedge-Checkpoint header: a seqno, a colon and 64 hex digits")
 }
 
 /// Shows what a person must decide about.

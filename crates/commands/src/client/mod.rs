@@ -96,7 +96,7 @@ impl Command {
                 Self::Mirror(command) => command.run(out).await,
                 Self::Openapi => {
                     let description = kedge_api::openapi();
-                    out.print(&description, description.to_pretty_json()?)
+                    out.print(&description, format!("{description:#}"))
                 }
             }
         })

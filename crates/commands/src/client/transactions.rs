@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 
-use kedge_client::Client;
+use anyhow::Context;
 use kedge_client::wire::{Kinds, MAX_PAGE, PageParameters, parse_time};
-use kedge_trust::{Anchor, Seqno, Time};
+use kedge_client::{Client, Error};
+use kedge_trust::{Code, Completeness, Seqno, Time};
 use serde_json::json;
 
 use super::connection::Connection;
@@ -86,15 +87,44 @@ pub struct Transaction {
 
 impl Transaction {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
-        let found = self
-            .connection
-            .client()?
-            .transaction(Seqno(self.seqno))
-            .await?;
+        let (client, seqno) = (self.connection.client()?, Seqno(self.seqno));
+        let found = unless_lost(&client, seqno, client.transaction(seqno).await).await?;
         let fields = json!(found);
         let fields = fields.as_object().into_iter().flatten();
         let rows = fields.map(|(name, value)| [name.clone(), word(value)]);
         out.print(&found, layout(["field", "value"], rows))
+    }
+}
+
+/// Says so if what is not found at `seqno` may have been there before an accepted loss.
+async fn unless_lost<T>(
+    client: &Client,
+    seqno: Seqno,
+    found: Result<T, Error>,
+) -> anyhow::Result<T> {
+    if !found
+        .as_ref()
+        .is_err_and(|error| error.code() == Code::NotFound)
+    {
+        return Ok(found?);
+    }
+    let recoveries = client.recoveries().await.unwrap_or_default();
+    let loss = recoveries
+        .iter()
+        .rev()
+        .find_map(|recovery| match recovery.completeness {
+            Completeness::LossAccepted { after, .. } if after < seqno => {
+                Some((recovery.epoch, after))
+            }
+            _ => None,
+        });
+    match loss {
+        None => Ok(found?),
+        Some((epoch, after)) => found.context(format!(
+            "the recovery that began epoch {epoch} lost what came after seqno {after}. If you were \
+             told of seqno {seqno} before then, that transaction is gone: keep its receipt as \
+             evidence, and reconcile"
+        )),
     }
 }
 
@@ -134,16 +164,17 @@ pub struct Receipt {
 
 impl Receipt {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
-        let settings = self.connection.settings()?;
-        let client = Client::new(settings.clone())?;
+        let client = self.connection.client()?;
         let seqno = Seqno(self.seqno);
         let (kind, bytes) = if self.chain {
-            ("chain", client.chain(seqno).await?)
+            (
+                "chain",
+                unless_lost(&client, seqno, client.chain(seqno).await).await?,
+            )
         } else {
-            let bytes = client.receipt(seqno).await?;
-            let anchor = Anchor::from_pem(&folder::read(&settings.anchor)?)?;
+            let bytes = unless_lost(&client, seqno, client.receipt(seqno).await).await?;
             let receipt = kedge_trust::Receipt::from_bytes(&bytes)?;
-            receipt.verify(&anchor, None)?;
+            receipt.verify(&client.anchor(), None)?;
             anyhow::ensure!(
                 receipt.seqno() == seqno,
                 "the node sent the receipt of {}",

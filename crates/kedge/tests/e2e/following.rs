@@ -1,6 +1,8 @@
 //! Banks, mirrors and late replicas that are handed nothing after a recovery.
 
+mod approved;
 mod banks;
+mod files;
 mod nodes;
 
 use std::fs;

@@ -1,0 +1,129 @@
+//! Going on under another identity: by proof, or by a person's decision.
+
+use std::sync::Arc;
+
+use kedge_follower::{Lead, Proved};
+use kedge_trust::{Anchor, Followed};
+
+use super::record::RecordFile;
+use super::{Era, Held, Trust};
+use crate::Error;
+use crate::error::unusable;
+
+impl Trust {
+    /// Takes the outcome of a check against `held`. `None` if the node must be checked again.
+    pub(crate) async fn settle(
+        self: &Arc<Self>,
+        held: Held,
+        lead: Lead,
+        proved: Proved,
+    ) -> Option<Era> {
+        let is_successor = lead.is_successor();
+        let era = self.blocking(move |trust| match &proved.followed {
+            Some(followed) if is_successor => trust.adopt(&held, &lead, followed),
+            _ => trust.stay(&held, &proved),
+        });
+        let era = era.await;
+        if is_successor && era.is_some() {
+            self.adopted.notify_waiters();
+        }
+        era
+    }
+
+    /// A client keeps only checkpoints that it was given: one that it took for itself could be lost
+    /// in a recovery that holds all of the bank's payments. `kedge follow` is given none, so it
+    /// takes them, and leaves them out of what an approved successor must hold.
+    fn stay(&self, held: &Held, proved: &Proved) -> Option<Era> {
+        let era = {
+            let mut belief = self.belief.lock();
+            if belief.era != held.ticket.era || belief.successor.is_some() {
+                return None;
+            }
+            belief.state.owed = proved.owed;
+            if self.own_stack.is_some() {
+                belief.state.checkpoint = belief.state.checkpoint.max(proved.newest);
+            }
+            belief.era
+        };
+        self.refresh();
+        Some(era)
+    }
+
+    /// Stops the parent's replies, then reads the checkpoints, then checks that each was proved.
+    /// Replies stop because they need the locks that are held here. If a check fails they go on.
+    fn adopt(&self, held: &Held, lead: &Lead, followed: &Followed) -> Option<Era> {
+        let (lock, mut in_files) = (self.files.lock(), self.in_files.lock());
+        if lead.is_approved() && lock.is_err() && in_files.is_recording {
+            return None;
+        }
+        self.reread(&mut in_files);
+        let recorded = lock
+            .as_ref()
+            .ok()
+            .and_then(|lock| self.write(&mut in_files, lock).ok());
+        let supplied = self.supplied();
+        let mut belief = self.belief.lock();
+        let now = self.held_in(&belief, supplied.clone());
+        let is_proved = match lead.is_approved() {
+            true => now.objection.is_none() && now.given.is_subset(&held.given),
+            false => {
+                now.checkpoints.is_subset(&held.checkpoints) && belief.newest() == lead.anchor()
+            }
+        };
+        if !held.ticket.is_under_same(&now.ticket) || !is_proved {
+            return None;
+        }
+        if let Some((mut file, mut record)) = recorded {
+            record.identity = followed.anchor().fingerprint();
+            if !is_stored(&mut file, &record) && lead.is_approved() {
+                return None;
+            }
+        }
+        let mut state = belief.state.clone();
+        state.enter(followed.anchor());
+        (state.pins, state.owed) = (followed.pins(), None);
+        if lead.is_approved() {
+            state.checkpoint = now.given.last().copied();
+            let is_fixed = self
+                .own_stack
+                .as_ref()
+                .is_some_and(|stack| stack.is_fixed());
+            belief.spent = supplied.and_then(Result::ok).filter(|_| is_fixed);
+        }
+        belief.change_to(state);
+        let era = belief.era;
+        drop(belief);
+        tracing::info!(
+            "following the service to identity {}",
+            followed.anchor().fingerprint()
+        );
+        if let Err(error) = lock.and_then(|lock| self.write(&mut in_files, &lock)) {
+            self.warn(&mut in_files, &error);
+        }
+        Some(era)
+    }
+
+    /// A person's decision: `anchor` is the service, whatever it has lost. Blocks.
+    pub(crate) fn accept(&self, anchor: &Anchor, followed: Option<Followed>) -> Result<(), Error> {
+        let lock = self.files.lock().map_err(unusable(&self.files.state))?;
+        let mut in_files = self.in_files.lock();
+        self.reread(&mut in_files);
+        let supplied = self.supplied();
+        {
+            let mut belief = self.belief.lock();
+            let mut state = belief.state.clone();
+            state.decide(anchor);
+            if let Some(followed) = followed {
+                state.pins = followed.pins();
+            }
+            belief.spent = supplied.and_then(Result::ok);
+            belief.change_to(state);
+        }
+        let written = self.write(&mut in_files, &lock);
+        written.map(drop).map_err(unusable(&self.files.state))
+    }
+}
+
+fn is_stored(file: &mut RecordFile, record: &super::Record) -> bool {
+    file.write(record).is_ok() && file.is_removed().is_ok_and(|is_removed| !is_removed)
+}

@@ -1,0 +1,318 @@
+//! What this caller believes of the service: its identity, its pins, and what it committed.
+//!
+//! Invariants:
+//! - The identity changes only by a proved lead, or because the files did.
+//! - Once the replicas' signed succession has verified, no node is trusted under its parent again.
+//! - A reply is delivered only once its checkpoint is stored, and only under the identity held.
+//! - A checkpoint is dropped only for a later one, or by a person's decision.
+//! - Memory is right even if the files cannot be written.
+//!
+//! Locks are taken in this order: the folder's, `in_files`, `belief`.
+
+mod adopt;
+mod deliver;
+mod files;
+mod record;
+mod save;
+mod state;
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use kedge_follower::Lead;
+use kedge_trust::{Anchor, BanksFollow, Checkpoint, Epoch, Fingerprint, Pins, RosterEntry};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
+
+use self::deliver::Ticket;
+use self::files::Files;
+use self::record::Record;
+use self::save::InFiles;
+use self::state::State;
+pub(crate) use self::state::is_before;
+use crate::{Error, OwnStack, Settings};
+
+/// Changes whenever connections that were checked must be checked again.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Era(u64);
+
+pub(crate) struct Trust {
+    files: Files,
+    record_path: PathBuf,
+    is_synced: bool,
+    own_stack: Option<OwnStack>,
+    /// Held while the files are read or written.
+    in_files: Mutex<InFiles>,
+    belief: Mutex<Belief>,
+    /// Held by the one reply that stores a checkpoint for all that wait.
+    storing: tokio::sync::Mutex<()>,
+    /// Notified when a successor has been adopted.
+    pub(crate) adopted: Notify,
+}
+
+struct Belief {
+    era: Era,
+    state: State,
+    anchor: Anchor,
+    /// A signed successor that has yet to prove that it holds the checkpoints.
+    successor: Option<Lead>,
+    /// The replicas of an approved successor, which are worth calling before it is adopted.
+    approved: Vec<RosterEntry>,
+    /// The folder's, as last read. Where there is none, one for this process alone.
+    record: Record,
+    /// The newest checkpoint that this process was given. Another may have seen another history.
+    own: Option<Checkpoint>,
+    /// The newest one in a reply that waits to be stored.
+    waiting: Option<Checkpoint>,
+    /// The checkpoint from the bank's own stack that has been used, or that a person wrote off.
+    spent: Option<Checkpoint>,
+    has_flusher: bool,
+    /// Changes when [`Trust::listed`] may have.
+    listing: u64,
+}
+
+/// What a node is checked against.
+pub(crate) struct Held {
+    pub(crate) anchor: Anchor,
+    pub(crate) pins: Pins,
+    pub(crate) ticket: Ticket,
+    /// Every checkpoint that is known of.
+    pub(crate) checkpoints: BTreeSet<Checkpoint>,
+    /// Those that the bank was given. `kedge follow` also takes some for itself.
+    pub(crate) given: BTreeSet<Checkpoint>,
+    /// Why no approved successor is followed.
+    pub(crate) objection: Option<String>,
+}
+
+/// What a node is to a caller, by its key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Rank {
+    /// It is trusted not to lie.
+    Replica,
+    Spare,
+    /// A mirror, or a stranger.
+    Other,
+}
+
+impl Trust {
+    pub(crate) fn open(settings: &Settings) -> Result<Self, Error> {
+        let files = Files::new(&settings.anchor, settings.state.as_deref());
+        // The certificate is read first, since it is written last.
+        let (in_file, stored) = (files.read_certificate()?, files.read_state());
+        let mut state = stored.clone().unwrap_or_else(|| State::new(&in_file));
+        state.meet(&in_file);
+        state.follow = settings.follow.or(state.follow);
+        let belief = Belief {
+            era: Era::default(),
+            anchor: state.anchor().expect("it has met one"),
+            record: Record::in_doubt(state.identity, state.decisions),
+            state,
+            successor: None,
+            approved: Vec::new(),
+            own: None,
+            waiting: None,
+            spent: None,
+            has_flusher: false,
+            listing: 0,
+        };
+        Ok(Self {
+            record_path: record::path_beside(&files.state),
+            files,
+            is_synced: settings.sync_checkpoints,
+            own_stack: settings.own_stack.clone(),
+            in_files: InFiles::new(in_file, stored).into(),
+            belief: belief.into(),
+            storing: Default::default(),
+            adopted: Notify::new(),
+        })
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.files.certificate
+    }
+
+    pub(crate) fn era(&self) -> Era {
+        self.belief.lock().era
+    }
+
+    pub(crate) fn anchor(&self) -> Anchor {
+        self.belief.lock().anchor.clone()
+    }
+
+    /// The identity under which nodes are believed, which may not be adopted yet.
+    pub(crate) fn newest(&self) -> Anchor {
+        self.belief.lock().newest().clone()
+    }
+
+    /// The newest checkpoint that the bank was given, which nodes note for a recovery's dry run.
+    pub(crate) fn claim(&self) -> Option<Checkpoint> {
+        let belief = self.belief.lock();
+        belief.own.max(belief.record.checkpoint)
+    }
+
+    pub(crate) fn policy_version(&self) -> Option<u64> {
+        let belief = self.belief.lock();
+        let policy = belief.state.pins.policy.as_ref();
+        let own = policy.filter(|policy| policy.identity == belief.state.identity);
+        own.map(|policy| policy.version)
+    }
+
+    /// Whether the loss that began `epoch` was followed by proof that it lacks nothing of this bank's.
+    pub(crate) fn has_crossed(&self, epoch: Epoch) -> bool {
+        let decided = self.belief.lock().state.decided_epoch;
+        decided.is_some_and(|decided| decided < epoch)
+    }
+
+    /// The replicas of the newest roster that has verified.
+    pub(crate) fn replicas(&self) -> Vec<RosterEntry> {
+        self.belief.lock().replicas().to_vec()
+    }
+
+    /// The identity, and the URLs of its replicas and spares, unless they are as at `since`.
+    pub(crate) fn listed(&self, since: &mut Option<u64>) -> Option<(Fingerprint, Vec<String>)> {
+        let belief = self.belief.lock();
+        (since.replace(belief.listing) != Some(belief.listing)).then(|| {
+            let nodes = belief.replicas().iter().chain(&belief.approved);
+            let urls = nodes.chain(belief.spares()).map(|node| node.url.clone());
+            (belief.newest().fingerprint(), urls.collect())
+        })
+    }
+
+    pub(crate) fn rank(&self, key: Option<Fingerprint>) -> Rank {
+        let belief = self.belief.lock();
+        let has = |nodes: &[RosterEntry]| nodes.iter().any(|node| Some(node.key) == key);
+        if has(belief.replicas()) || has(&belief.approved) {
+            Rank::Replica
+        } else if has(belief.spares()) {
+            Rank::Spare
+        } else {
+            Rank::Other
+        }
+    }
+
+    pub(crate) fn is_for_own_stack(&self) -> bool {
+        self.own_stack.is_some()
+    }
+
+    /// What is believed, after another look at the files.
+    pub(crate) async fn held(self: &Arc<Self>) -> Held {
+        self.blocking(|trust| {
+            trust.refresh();
+            let supplied = trust.supplied();
+            trust.held_in(&trust.belief.lock(), supplied)
+        })
+        .await
+    }
+
+    /// Takes what a lineage from `held` has verified, short of adopting a successor.
+    pub(crate) fn learn(&self, held: &Held, lead: &Lead) {
+        let mut belief = self.belief.lock();
+        let Some(roster) = lead.roster().filter(|_| belief.anchor == held.anchor) else {
+            return;
+        };
+        let known = belief.successor.as_ref().and_then(Lead::roster);
+        if let Some(pins) = lead.pins() {
+            belief.state.pin(pins);
+        } else if lead.is_approved() {
+            belief.approved.clone_from(&roster.replicas);
+        } else if known.is_none_or(|known| known.version < roster.version) {
+            belief.era.0 += u64::from(belief.newest() != lead.anchor());
+            belief.successor = Some(lead.clone());
+        }
+        belief.listing += 1;
+    }
+
+    /// The checkpoint that the bank's own stack supplies, or why there is none.
+    fn supplied(&self) -> Option<Result<Checkpoint, String>> {
+        self.own_stack.as_ref().map(OwnStack::checkpoint)
+    }
+
+    fn held_in(&self, belief: &Belief, supplied: Option<Result<Checkpoint, String>>) -> Held {
+        let Belief { state, record, .. } = belief;
+        let supplied = supplied.map(|supplied| match supplied {
+            Ok(spent) if belief.spent == Some(spent) => {
+                Err("the checkpoint that was supplied is from before an earlier recovery".into())
+            }
+            supplied => supplied,
+        });
+        let objection = match &supplied {
+            _ if state.follow == Some(BanksFollow::Lossless) => {
+                Some("this bank has chosen to follow only lossless recoveries".into())
+            }
+            Some(supplied) => supplied.clone().err(),
+            None if record.shared => Some(format!(
+                "release 0.2.0 or `kedge follow` has shared this folder, so {} may lack the newest \
+                 checkpoint. Delete that file once neither does",
+                self.record_path.display()
+            )),
+            None => record.doubt.map(|_| {
+                "this client cannot tell which checkpoint it was given last, as after a crash of \
+                 its machine"
+                    .into()
+            }),
+        };
+        let given = [belief.own, record.checkpoint, supplied.and_then(Result::ok)];
+        let given = BTreeSet::from_iter(given.into_iter().flatten());
+        let taken = state
+            .checkpoint
+            .filter(|taken| Some(*taken) > record.checkpoint);
+        let taken = taken.into_iter().chain(state.owed);
+        Held {
+            anchor: belief.anchor.clone(),
+            pins: state.pins.clone(),
+            ticket: belief.ticket(),
+            checkpoints: taken.chain(given.iter().copied()).collect(),
+            given,
+            objection,
+        }
+    }
+
+    pub(crate) async fn blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let trust = self.clone();
+        match spawn_blocking(move || work(&trust)).await {
+            Ok(done) => done,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(_runtime_is_ending) => std::future::pending().await,
+        }
+    }
+}
+
+impl Belief {
+    fn newest(&self) -> &Anchor {
+        self.successor.as_ref().map_or(&self.anchor, Lead::anchor)
+    }
+
+    fn replicas(&self) -> &[RosterEntry] {
+        let onward = self.successor.as_ref().and_then(Lead::roster);
+        let roster = onward.or(self.state.pins.roster.as_ref());
+        roster.map_or(&[], |roster| &roster.replicas)
+    }
+
+    fn spares(&self) -> &[RosterEntry] {
+        let policy = self.state.pins.policy.as_ref();
+        policy.map_or(&[], |policy| &policy.spares)
+    }
+
+    /// Makes `state` the one that is believed. It has an anchor.
+    fn change_to(&mut self, state: State) {
+        let is_decided = state.decisions != self.state.decisions;
+        if is_decided {
+            self.own = None;
+            self.record = Record::in_doubt(state.identity, state.decisions);
+        }
+        if is_decided || state.identity != self.state.identity {
+            self.era.0 += 1;
+            self.anchor = state.anchor().expect("it has met or entered one");
+            (self.successor, self.waiting) = (None, None);
+            self.record.identity = state.identity;
+            self.approved.clear();
+        }
+        self.listing += 1;
+        self.state = state;
+    }
+}

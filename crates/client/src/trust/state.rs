@@ -1,0 +1,137 @@
+//! What a caller holds between runs, and how that changes when the files do. There is no I/O here.
+//! The Python client shares the format, which `docs/formats/client-files.md` describes.
+
+use kedge_trust::{Anchor, BanksFollow, Checkpoint, Epoch, Fingerprint, Pins};
+use serde::{Deserialize, Serialize};
+
+/// How many of the identities that were held before are remembered.
+const MOST_EARLIER: usize = 256;
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct State {
+    pub(super) identity: Fingerprint,
+    /// `None` only as release 0.2.0 writes the file, which drops every field that it does not know.
+    pub(super) certificate: Option<String>,
+    /// What the certificate's file held when this was written, if that was another identity.
+    pub(super) replaces: Option<Fingerprint>,
+    /// The last certificate that a person put in that file.
+    pub(super) supplied: Option<Fingerprint>,
+    /// An earlier identity's are kept for their addresses, until this one's are known.
+    #[serde(flatten)]
+    pub(super) pins: Pins,
+    pub(super) checkpoint: Option<Checkpoint>,
+    pub(super) owed: Option<Checkpoint>,
+    /// How often a person has accepted an identity, which running processes thereby learn.
+    pub(super) decisions: u64,
+    #[serde(default)]
+    pub(super) earlier: Vec<Fingerprint>,
+    /// Losses up to this epoch were a person's to reconcile. Later ones were followed by proof.
+    pub(super) decided_epoch: Option<Epoch>,
+    pub(super) follow: Option<BanksFollow>,
+}
+
+impl State {
+    pub(super) fn new(anchor: &Anchor) -> Self {
+        Self {
+            identity: anchor.fingerprint(),
+            certificate: Some(anchor.pem().into()),
+            replaces: None,
+            supplied: Some(anchor.fingerprint()),
+            pins: Pins::default(),
+            checkpoint: None,
+            owed: None,
+            decisions: 0,
+            earlier: Vec::new(),
+            decided_epoch: epoch(anchor),
+            follow: None,
+        }
+    }
+
+    pub(super) fn anchor(&self) -> Option<Anchor> {
+        let anchor = Anchor::from_pem(self.certificate.as_ref()?.as_bytes()).ok();
+        anchor.filter(|anchor| anchor.fingerprint() == self.identity)
+    }
+
+    /// Takes in the certificate that its file holds. Afterwards there is an [`Self::anchor`].
+    ///
+    /// A bank follows a recovery and pays. Its deployment then puts the first certificate back, and
+    /// every disk is rolled back. Taken for a person's decision, that would erase the checkpoint.
+    pub(super) fn meet(&mut self, in_file: &Anchor) {
+        let (found, held) = (in_file.fingerprint(), self.anchor());
+        let was_left = [self.replaces, self.supplied].contains(&Some(found));
+        if was_left && held.is_some() {
+            return;
+        }
+        let is_decision = match (&held, in_file.minted_for()) {
+            _ if found == self.identity || was_left || self.earlier.contains(&found) => false,
+            (Some(held), _) => !is_before(in_file, held),
+            (None, minted) => (minted.zip(self.pins.roster.as_ref()))
+                .is_none_or(|((ledger, _), roster)| ledger != roster.ledger),
+        };
+        if found != self.identity || held.is_none() {
+            (self.supplied, self.decided_epoch) = (Some(found), epoch(in_file));
+            self.enter(in_file);
+        }
+        if is_decision {
+            self.decide(in_file);
+        }
+    }
+
+    /// A person's decision: `anchor` is the service, whatever it has lost.
+    pub(super) fn decide(&mut self, anchor: &Anchor) {
+        self.enter(anchor);
+        let ledger = anchor.minted_for().map(|(ledger, _)| ledger);
+        if self.pins.roster.as_ref().map(|roster| roster.ledger) != ledger {
+            self.pins = Pins::default();
+        }
+        (self.checkpoint, self.owed, self.decided_epoch) = (None, None, epoch(anchor));
+        self.decisions = self.decisions.saturating_add(1);
+    }
+
+    pub(super) fn enter(&mut self, anchor: &Anchor) {
+        let left = std::mem::replace(&mut self.identity, anchor.fingerprint());
+        if left != self.identity && !self.earlier.contains(&left) {
+            self.earlier.insert(0, left);
+            self.earlier.truncate(MOST_EARLIER);
+        }
+        (self.certificate, self.replaces) = (Some(anchor.pem().into()), None);
+    }
+
+    /// Takes in what another process has stored.
+    pub(super) fn merge(&mut self, theirs: Self) {
+        let follow = theirs.follow.or(self.follow);
+        let is_same = (theirs.decisions, theirs.identity) == (self.decisions, self.identity);
+        // It may have stored a step that this process has already gone beyond.
+        let is_behind =
+            self.earlier.contains(&theirs.identity) && !theirs.earlier.contains(&self.identity);
+        if is_same {
+            self.pin(theirs.pins);
+            self.checkpoint = self.checkpoint.max(theirs.checkpoint);
+            (self.owed, self.replaces) = (theirs.owed, theirs.replaces);
+        } else if (theirs.decisions, !is_behind) > (self.decisions, false) {
+            *self = theirs;
+        }
+        self.follow = follow;
+    }
+
+    /// Takes `pins`, unless they are another identity's or older.
+    pub(super) fn pin(&mut self, pins: Pins) {
+        let rank = |pins: &Pins| {
+            let roster = (pins.roster.as_ref()).filter(|own| own.identity == self.identity)?;
+            let policy = pins.policy.as_ref();
+            Some((roster.version, policy.map(|policy| policy.version)))
+        };
+        if rank(&pins).is_some() && rank(&pins) >= rank(&self.pins) {
+            self.pins = pins;
+        }
+    }
+}
+
+fn epoch(anchor: &Anchor) -> Option<Epoch> {
+    anchor.minted_for().map(|(_, epoch)| epoch)
+}
+
+pub(crate) fn is_before(anchor: &Anchor, held: &Anchor) -> bool {
+    let minted = anchor.minted_for().zip(held.minted_for());
+    minted.is_some_and(|(one, held)| one.0 == held.0 && one.1 < held.1)
+}

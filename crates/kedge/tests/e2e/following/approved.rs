@@ -1,0 +1,208 @@
+//! After an approved loss, exactly the clients that were told of something lost stop, and those
+//! that cannot tell.
+
+use std::fs;
+use std::path::PathBuf;
+
+use kedge_client::{Client, Payment, Settings};
+use kedge_trust::{Code, Seqno};
+use serde_json::Value;
+
+use super::{Bank, Own, identity_in, paid, up, urls};
+use crate::harness::{Backup, Cluster, Node, Witness, eventually};
+
+fn approving() -> (Cluster, Witness, String) {
+    let flags = "--replicas 3 --operators 3 --operators-needed 2 --banks-follow approved";
+    let (cluster, witness) = up(flags);
+    let all = urls(&cluster.replicas());
+    (cluster, witness, all)
+}
+
+/// Loses every disk but a backup from before `pay`, and recovers with two approvals.
+fn lose(cluster: &Cluster, pay: impl FnOnce()) {
+    let replicas = cluster.replicas();
+    cluster.settle();
+    replicas[0].kill();
+    let backup = Backup::of(&replicas[0].data);
+    cluster.start(&replicas[..1]);
+    pay();
+    cluster.crash();
+    replicas.iter().for_each(Node::empty_disk);
+    backup.restore(&replicas[0].data);
+    let last = replicas[0].offline("rehearse", &cluster.identity()).ok()["seqno"].take();
+    cluster.carry_out(|| cluster.command(&format!("recover --accept-loss-after {last}")));
+}
+
+impl Bank {
+    fn record(&self) -> PathBuf {
+        self.identity.with_extension("pem.state.seen")
+    }
+
+    fn edit(&self, ending: &str, change: impl FnOnce(&mut Value)) {
+        let path = self.identity.with_extension(ending);
+        let mut found = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        change(&mut found);
+        fs::write(path, found.to_string()).unwrap();
+    }
+
+    fn restart_machine(&self) {
+        self.edit("pem.state.seen", |record| {
+            record["boot"] = "an earlier one".into()
+        });
+    }
+
+    fn client(&self, urls: &str, sync_checkpoints: bool) -> Client {
+        let [certificate, key] = ["pem", "key"].map(|end| self.keys.with_extension(end));
+        let settings = Settings::new(urls.split(','), &self.identity, certificate, key);
+        Client::new(Settings {
+            sync_checkpoints,
+            ..settings
+        })
+        .unwrap()
+    }
+
+    /// Pays as a process that is killed at once, and so stores nothing more.
+    fn pay_and_crash(&self, urls: &str, sync_checkpoints: bool) -> Seqno {
+        let (client, runtime) = (self.client(urls, sync_checkpoints), runtime());
+        let pay = async { client.channel("gw").await?.pay(&one()).await };
+        let paid = runtime.block_on(pay).unwrap();
+        drop(runtime);
+        std::mem::forget(client);
+        paid[0].seqno
+    }
+}
+
+fn runtime() -> tokio::runtime::Runtime {
+    tokio::runtime::Runtime::new().unwrap()
+}
+
+fn one() -> [Payment; 1] {
+    let [from, to, currency, reference] = ["payer", "payee", "EUR", ""].map(String::from);
+    [Payment {
+        from,
+        to,
+        amount: 1,
+        currency,
+        reference,
+    }]
+}
+
+#[test]
+fn exactly_the_clients_that_were_told_of_a_lost_payment_or_cannot_tell_stop() {
+    let (cluster, witness, all) = approving();
+    let bank = |name| Bank::of(&cluster, name);
+    let following = ["idle", "crashed", "synced", "closed", "looked on"].map(bank);
+    let stopping = ["told", "unsynced", "no record", "shared", "strict", "new"].map(bank);
+    let [idle, crashed, synced, closed, looked_on] = &following;
+    let [told, unsynced, no_record, shared, strict, _] = &stopping;
+    for bank in [idle, closed, looked_on, no_record, shared] {
+        bank.pay(&all).ok();
+    }
+    strict.pay(&all).words("--follow lossless").ok();
+    synced.pay_and_crash(&all, true);
+    for bank in [crashed, unsynced] {
+        bank.pay_and_crash(&all, false);
+    }
+    let kept = paid(&witness);
+    let mut lost = Seqno(0);
+    lose(&cluster, || {
+        lost = told.pay_and_crash(&all, false);
+        looked_on.command("follow --once", &all).ok();
+    });
+    [synced, closed, unsynced]
+        .into_iter()
+        .for_each(Bank::restart_machine);
+    fs::remove_file(no_record.record()).unwrap();
+    // Release 0.2.0 writes the state without the fields that it does not know.
+    shared.edit("pem.state", |state| {
+        _ = state.as_object_mut().unwrap().remove("certificate")
+    });
+
+    let newest = identity_in(&cluster.identity());
+    for bank in stopping.iter().chain(&stopping) {
+        let refusal = bank.pay(&all).refused();
+        assert_eq!(refusal.code, "loss_accepted", "{:?}", bank.identity);
+        assert!(bank.holds() != newest && refusal.message.contains(&newest.to_string()));
+    }
+    assert_eq!(paid(&witness), kept);
+    for bank in &following {
+        bank.pay(&all).ok();
+        assert_eq!(bank.holds(), newest);
+    }
+    told.follow(&format!("--once --accept {newest}"), &all).ok();
+    let gone = told
+        .command(&format!("receipt --chain {}", lost.0 + 100), &all)
+        .refused();
+    assert!(
+        gone.code == "not_found" && gone.message.contains("is gone"),
+        "{gone:?}"
+    );
+    told.pay(&all).ok();
+    lose(&cluster, || _ = idle.pay(&all).ok());
+    told.pay(&all).ok();
+    assert_eq!(idle.pay(&all).refused().code, "loss_accepted");
+}
+
+#[test]
+fn the_follow_command_passes_a_loss_only_with_a_checkpoint_that_was_kept() {
+    let (cluster, witness, all) = approving();
+    let checkpoint = || {
+        let now = witness.read("/v1/checkpoint").json();
+        format!("{}:{}", now["seqno"], now["root"].as_str().unwrap())
+    };
+    let [once, running] = ["once", "running"].map(|name| Bank::of(&cluster, name));
+    let (kept, file) = (checkpoint(), cluster.dir().join("checkpoint"));
+    fs::write(&file, format!("{kept}\r\n")).unwrap();
+    once.pay(&all).ok();
+    let mut daemon = Own(running
+        .follow("", &all)
+        .with("--checkpoint-file", &file)
+        .spawn());
+    eventually("it has begun", || {
+        running.urls_file().exists().then_some(())
+    });
+    let mut lost = String::new();
+    lose(&cluster, || {
+        witness.pay(3);
+        lost = checkpoint();
+        once.follow("--once", &all).ok();
+    });
+
+    for flags in [
+        "".into(),
+        format!("--checkpoint {lost}"),
+        "--checkpoint-file missing".into(),
+    ] {
+        let refusal = once.follow("--once", &all).words(&flags).refused();
+        assert_eq!(refusal.code, "loss_accepted", "{flags}");
+    }
+    let newest = identity_in(&cluster.identity());
+    let report = once
+        .follow(&format!("--once --checkpoint {kept}"), &all)
+        .ok();
+    assert_eq!((&report["changed"], once.holds()), (&true.into(), newest));
+    eventually("it follows", || (running.holds() == newest).then_some(()));
+    assert!(daemon.0.try_wait().unwrap().is_none());
+}
+
+#[test]
+fn a_reader_goes_on_past_a_loss_only_from_a_place_that_its_client_gave() {
+    let (cluster, witness, all) = approving();
+    let (client, runtime) = (Bank::of(&cluster, "reader").client(&all, false), runtime());
+    let read = |from| runtime.block_on(client.transactions(from, 1));
+    let mut channel = client.channel_after("gw", 0);
+    let mut from = runtime.block_on(channel.pay(&one())).unwrap()[0]
+        .seqno
+        .next();
+    lose(&cluster, || _ = witness.pay(3));
+
+    let made = [(); 3].map(|()| runtime.block_on(channel.pay(&one())).unwrap()[0].seqno);
+    let elsewhere = read(Seqno(made[2].0)).unwrap_err();
+    assert_eq!(elsewhere.code(), Code::HistoryLost);
+    for seqno in made {
+        let page = read(from).unwrap();
+        assert_eq!(page.transactions[0].seqno, seqno);
+        from = page.next.unwrap_or(seqno.next());
+    }
+    assert!(read(from).unwrap().transactions.is_empty());
+}

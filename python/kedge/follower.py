@@ -1,0 +1,124 @@
+"""The conversation in which a bank learns from one node where the service has gone, by "Following"
+in docs/formats/succession.md. It has no I/O and no clock of its own.
+
+Nothing that a node says is believed unless it is signed. Only a node that is open can stop a bank.
+"""
+
+from collections.abc import Callable, Collection
+from contextlib import suppress
+from dataclasses import dataclass
+
+from kedge.errors import Halted
+from kedge.model import Checkpoint, Json
+from kedge.transport import Answered, NotSent, Response
+from kedge.verifier import Anchor, Rejected
+from kedge.verifier.checkpoint import holds, verified
+from kedge.verifier.formats import MALFORMED
+from kedge.verifier.succession import Followed, verify
+
+Ask = Callable[[str], Response]
+"""GETs a path from the node."""
+
+FOR_GOOD = ("unknown_key", "forbidden", "not_found")
+
+
+@dataclass(frozen=True)
+class Proved:
+    newest: Checkpoint | None
+    """What the identity signed just now."""
+    owed: Checkpoint | None
+    """One whose proof needs a segment that is out of reach. Payments never wait for the archive,
+    so only a change of identity waits for such a proof."""
+
+
+def trace(ask: Ask, held: Anchor, pins: Json, is_vouched: bool) -> Followed | None:
+    """Where the node's lineage leads. None from a node under `held` that has none to give."""
+    response = ask(f"/v1/succession?from={held.fingerprint}")
+    if response.code == "not_found" and pins.get("parent") and not is_vouched:
+        # The operators may have abandoned `held`, and recovered its parent again.
+        response = ask(f"/v1/succession?from={pins['parent']['roster']['identity']}")
+    if response.code and is_vouched:
+        return None
+    if response.code == "not_found":
+        why = f"the node knows of nothing that leads from identity {held.fingerprint} to its own"
+        raise _if_open(ask, Halted("succession_invalid", why, None))
+    lineage = _json(response, "certificate")
+    try:
+        return verify(lineage, held.pem, pins)
+    except Rejected as why:
+        # A replica that has just started may not have its rosters yet.
+        if is_vouched and not lineage.get("links") and not pins.get("roster"):
+            return None
+        raise _if_open(ask, Halted(why.code, why.message, claimed_in(lineage))) from why
+
+
+def check_objections(
+    ask: Ask, successor: Followed, objection: str | None, parent_commits: bool
+) -> None:
+    """Raises if something keeps a bank from an approved successor, whatever its history holds."""
+    if successor.halt and parent_commits:
+        raise NotSent(
+            "an approved recovery has opened, but the identity that is held still commits"
+        )
+    if successor.halt and objection:
+        why = f"{successor.halt.message}. It is not followed: {objection}"
+        claimed = Anchor.from_pem(successor.certificate.encode()).fingerprint
+        raise _if_open(ask, Halted(successor.halt.code, why, claimed))
+
+
+def prove(
+    ask: Ask, anchor: Anchor, seen: Collection[Checkpoint], successor: Followed | None
+) -> Proved:
+    """Has the node show that `anchor` is open, and that its history holds all that was `seen`."""
+    if successor and not seen:
+        check_objections(ask, successor, "this caller has no checkpoint", parent_commits=False)
+    newest = owed = None
+    for checkpoint in sorted(seen):
+        response = ask(f"/v1/checkpoint?from={checkpoint[0]}")
+        if response.code == "history_unread" and not successor:
+            owed = owed or checkpoint
+            continue
+        if response.code not in ("history_diverged", "bad_request"):
+            newest = signed_in(response, anchor)
+            if holds(newest, checkpoint, response.json().get("proof", [])):
+                continue
+        why = f"the service's history does not hold seqno {checkpoint[0]} as this caller saw it"
+        loss = successor.halt if successor else None
+        if loss and loss.code == "loss_accepted":
+            raise Halted(
+                loss.code, f"{loss.message}. It is not followed: {why}", anchor.fingerprint
+            )
+        raise Halted("history_diverged", why, anchor.fingerprint)
+    return Proved(newest if seen else signed_in(ask("/v1/checkpoint"), anchor), owed)
+
+
+def signed_in(response: Response, anchor: Anchor) -> Checkpoint:
+    """The checkpoint in an answer to `GET /v1/checkpoint`."""
+    signed = _json(response, "signed")["signed"]
+    try:
+        return verified(bytes.fromhex(signed), anchor)
+    except Rejected as why:
+        raise Halted(why.code, why.message, anchor.fingerprint) from why
+
+
+def claimed_in(lineage: Json) -> str | None:
+    with suppress(Rejected, *MALFORMED):
+        return Anchor.from_pem(lineage["certificate"].encode()).fingerprint
+    return None
+
+
+def _json(response: Response, field: str) -> Json:
+    if response.code:
+        raise Answered(response)
+    with suppress(*MALFORMED):
+        if response.status == 200 and isinstance((found := response.json())[field], str):
+            return found
+    raise NotSent(f"it is no Kedge node: HTTP status {response.status}")
+
+
+def _if_open(ask: Ask, halted: Halted) -> Exception:
+    """A closed node may lack the newest roster, or be under an identity that never opens."""
+    response = ask("/v1/checkpoint")
+    if response.code not in FOR_GOOD:
+        _json(response, "signed")
+    return halted

@@ -1,0 +1,150 @@
+"""What this caller believes of the service: its identity, its pins, and what it committed.
+
+- The identity changes only by a proved lead, or because the files did.
+- Once the replicas' signed succession has verified, no node is trusted under its parent again.
+"""
+
+from dataclasses import dataclass, replace
+from typing import TYPE_CHECKING, Literal
+
+from kedge.identity import Identity, identity_in
+from kedge.model import Checkpoint, Json
+from kedge.trust.folder import Folder, Ticket
+from kedge.trust.state import newest
+
+if TYPE_CHECKING:
+    from kedge.verifier.succession import Followed
+
+Rank = Literal["replica", "spare", "other"]
+
+
+@dataclass(frozen=True)
+class Held:
+    """What a node is checked against. `given` are the `checkpoints` that replies came with."""
+
+    identity: Identity
+    pins: Json
+    ticket: Ticket
+    checkpoints: frozenset[Checkpoint]
+    given: frozenset[Checkpoint]
+    objection: str | None
+    """Why no approved successor is followed."""
+
+
+class Trust:
+    def __init__(self, folder: Folder) -> None:
+        self.folder = folder
+        # A successor that has verified and is not adopted yet, and the era in which that holds.
+        self._lead: tuple[Followed, int] | None = None
+
+    def newest(self) -> Identity:
+        """The identity under which nodes are believed, which may not be adopted yet."""
+        signed = self._signed()
+        return identity_in(signed.certificate) if signed else self.folder.state.anchor
+
+    def claim(self) -> Checkpoint | None:
+        """The newest checkpoint that the bank was given, which nodes note for a dry run."""
+        return newest(self.folder.own, self.folder.record.checkpoint)
+
+    def policy_version(self) -> int:
+        state = self.folder.state
+        is_own = state.policy and state.policy["identity"] == state.identity
+        return int(state.policy["version"]) if state.policy and is_own else -1
+
+    def has_crossed(self, epoch: int) -> bool:
+        """Whether the loss that began `epoch` was followed by proof, and not by a decision."""
+        decided = self.folder.state.decided_epoch
+        return decided is not None and decided < epoch
+
+    def listed(self) -> dict[Rank, list[Json]]:
+        state, lead = self.folder.state, self._onward()
+        replicas = list(lead.roster["replicas"]) if lead else []
+        if state.roster and not self._signed():
+            replicas += state.roster["replicas"]
+        return {"replica": replicas, "spare": state.policy["spares"] if state.policy else []}
+
+    def rank(self, key: str) -> Rank:
+        listed = self.listed().items()
+        return next(
+            (rank for rank, nodes in listed if key in [one["key"] for one in nodes]), "other"
+        )
+
+    def held(self) -> Held:
+        """What is believed, after another look at the files."""
+        with self.folder.updating():
+            return self._held()
+
+    def learn(self, held: Held, followed: "Followed") -> None:
+        """Takes what a lineage from `held` has verified, short of adopting a successor."""
+        folder = self.folder
+        with folder.lock:
+            if held.identity != folder.state.anchor:
+                return
+            identity, signed = identity_in(followed.certificate), self._signed()
+            if identity == held.identity:
+                folder.state = folder.state.pinning(followed.pins)
+            elif not signed or signed.roster["version"] < followed.roster["version"]:
+                folder.era += not followed.halt and identity != self.newest()
+                self._lead = followed, folder.era
+
+    def stay(self, held: Held, owed: Checkpoint | None) -> int | None:
+        """Takes a check under the identity that is held. None if the service has moved on."""
+        folder = self.folder
+        with folder.updating():
+            if folder.era != held.ticket.era or self._signed():
+                return None
+            folder.state = replace(folder.state, owed=owed)
+            return folder.era
+
+    def adopt(self, held: Held, followed: "Followed") -> int | None:
+        """Stops the parent's replies, then reads the checkpoints, then checks that each was proved.
+
+        Replies stop because they need the locks that are held here. If a check fails they go on.
+        """
+        folder, identity = self.folder, identity_in(followed.certificate)
+        with folder.updating() as is_locked:
+            now = self._held()
+            if followed.halt:
+                is_proved = not now.objection and now.given <= held.given
+            else:
+                is_proved = now.checkpoints <= held.checkpoints and self.newest() == identity
+            if not is_proved or not held.ticket.is_for(now.ticket):
+                return None
+            moved = replace(folder.record, identity=identity.fingerprint)
+            is_told = not folder.is_recording or (is_locked and folder.rewrite_record(moved))
+            if followed.halt and not is_told:
+                return None
+            checkpoint = newest(*now.given) if followed.halt else folder.state.checkpoint
+            state = folder.state.entering(identity)
+            folder.change_to(replace(state, **followed.pins, checkpoint=checkpoint, owed=None))
+            return folder.era
+
+    def _onward(self) -> "Followed | None":
+        lead = self._lead
+        return lead[0] if lead and lead[1] == self.folder.era else None
+
+    def _signed(self) -> "Followed | None":
+        lead = self._onward()
+        return lead if lead and not lead.halt else None
+
+    def _held(self) -> Held:
+        folder = self.folder
+        state, record = folder.state, folder.record
+        objection = None
+        if state.follow == "lossless":
+            objection = "this bank has chosen to follow only lossless recoveries"
+        elif record.shared:
+            objection = (
+                f"release 0.2.0 or `kedge follow` has shared this folder, so {folder.files.record} "
+                "may lack the newest checkpoint. Delete that file once neither does"
+            )
+        elif record.doubt is not None:
+            objection = (
+                "this client cannot tell which checkpoint it was given last, as after a crash of "
+                "its machine"
+            )
+        given = frozenset(each for each in (folder.own, record.checkpoint) if each)
+        taken = newest(state.checkpoint, record.checkpoint), state.owed
+        checkpoints = given | {each for each in taken if each}
+        ticket = folder.ticket(folder.era)
+        return Held(state.anchor, state.pins, ticket, checkpoints, given, objection)

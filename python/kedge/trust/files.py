@@ -1,0 +1,101 @@
+"""Where the certificate and the state are, and the lock on the state's folder.
+
+Each is replaced atomically under that lock. The state is written first and holds the new
+certificate, so a crash between the two loses nothing.
+"""
+
+import json
+import logging
+import os
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from kedge.identity import CANNOT_FOLLOW, Identity, identity_in
+from kedge.trust.state import State
+
+if not CANNOT_FOLLOW:
+    import fcntl
+
+LOCK_TIMEOUT = 0.5
+"""A process that was paused while it held the lock must not stop the others' payments."""
+LOCK_POLL = 0.0001
+
+
+class Files:
+    def __init__(self, certificate: Path, state: Path | None) -> None:
+        """A certificate that is a link has its state beside the link, so that it stays when the
+        link moves. A link to the state is left under the other name, so that both lead to one."""
+        self.certificate, self.is_apart = certificate.absolute(), state is not None
+        beside = [Path(f"{name}.state") for name in (self.certificate, certificate.resolve())]
+        names = [state] if state else beside
+        self.state = next((name for name in names if name.exists()), names[0]).resolve()
+        self.record = Path(f"{self.state}.seen")
+        if not state and certificate.is_symlink():
+            for name in names[0 if self.state.exists() else 1 :]:
+                with suppress(OSError):
+                    name.symlink_to(self.state)
+
+    def read_certificate(self) -> Identity:
+        return identity_in(self.certificate.read_text("latin-1"))
+
+    def read_state(self) -> State | None:
+        try:
+            return State.from_json(json.loads(self.state.read_bytes()))
+        except OSError:
+            return None
+        except (ValueError, LookupError, TypeError, AttributeError) as error:
+            logging.getLogger("kedge").warning("%s is damaged: %r", self.state, error)
+            return None
+
+    @contextmanager
+    def locked(self) -> Iterator[None]:
+        folder, deadline = os.open(self.state.parent, os.O_RDONLY), time.monotonic() + LOCK_TIMEOUT
+        try:
+            while not _try_lock(folder, deadline):
+                time.sleep(LOCK_POLL)
+            yield
+        finally:
+            # A child that another thread has forked meanwhile would otherwise keep the lock.
+            fcntl.flock(folder, fcntl.LOCK_UN)
+            os.close(folder)
+
+    def write_state(self, state: State) -> None:
+        _replace(self.state, json.dumps(state.to_json()))
+
+    def write_certificate(self, identity: Identity) -> None:
+        _replace(self.certificate.resolve(), identity.pem)
+
+
+def sync(path: Path) -> None:
+    handle = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(handle)
+    finally:
+        os.close(handle)
+
+
+def _try_lock(folder: int, deadline: float) -> bool:
+    try:
+        fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        if time.monotonic() < deadline:
+            return False
+        raise
+    return True
+
+
+def _replace(path: Path, text: str) -> None:
+    handle, draft = tempfile.mkstemp(prefix=f"{path.name}.", suffix=".new", dir=path.parent)
+    try:
+        with os.fdopen(handle, "w") as file:
+            file.write(text)
+            file.flush()
+            os.fchmod(handle, 0o644)
+            os.fsync(handle)
+        Path(draft).replace(path)
+    finally:
+        Path(draft).unlink(missing_ok=True)
+    sync(path.parent)

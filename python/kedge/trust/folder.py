@@ -1,0 +1,230 @@
+"""What this process believes, kept in step with the files that it shares with others.
+
+- A reply is delivered only once its checkpoint is stored, under the folder's lock, and only if no
+  other process has moved on.
+- A checkpoint is dropped only for a later one, or by a person's decision.
+- Memory is right even if the files cannot be written.
+
+The folder's lock is taken before `lock`.
+"""
+
+import logging
+import threading
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass, replace
+
+from kedge.model import Checkpoint
+from kedge.trust.files import Files, sync
+from kedge.trust.record import Record, RecordFile, new_doubt, remove
+from kedge.trust.state import State, newest
+
+FLUSH_GAP = 0.25
+"""How long a checkpoint that is not synced may take to reach the disk."""
+
+
+class Withheld(Exception):
+    """The service has moved on, so the request is sent again."""
+
+
+@dataclass(frozen=True)
+class Ticket:
+    """What was believed when a request was sent."""
+
+    era: int
+    identity: str
+    decisions: int
+    doubt: int | None
+
+    def is_for(self, other: "Record | Ticket") -> bool:
+        return (self.identity, self.decisions) == (other.identity, other.decisions)
+
+    def noted(self, checkpoint: Checkpoint, record: Record) -> Record:
+        doubt = None if record.doubt == self.doubt else record.doubt
+        return replace(record, checkpoint=newest(record.checkpoint, checkpoint), doubt=doubt)
+
+
+class Folder:
+    """`era` changes whenever connections that were checked must be checked again. `own` is the
+    newest checkpoint that this process was given: another may have seen another history."""
+
+    def __init__(self, files: Files, follow: str | None, is_synced: bool) -> None:
+        self.files, self._is_synced = files, is_synced
+        self._in_file = files.read_certificate()
+        self._stored = files.read_state() if self._in_file.can_verify else None
+        state = (self._stored or State(self._in_file.fingerprint)).meeting(self._in_file)
+        self.state = replace(state, follow=follow or state.follow)
+        self.record = Record(state.identity, state.decisions)
+        self.era = 0
+        self.own: Checkpoint | None = None
+        self.is_recording = self._has_begun = self._has_warned = False
+        self.after_fork()
+
+    def after_fork(self) -> None:
+        self.lock, self._has_flusher = threading.RLock(), False
+
+    def ticket(self, era: int) -> Ticket:
+        with self.lock:
+            return Ticket(era, self.state.identity, self.state.decisions, self.record.doubt)
+
+    @contextmanager
+    def updating(self) -> Iterator[bool]:
+        """Reads the files before the block, and writes them after it. Says if they are locked."""
+        with ExitStack() as locks:
+            is_locked = False
+            if self._in_file.can_verify:
+                with suppress(OSError):
+                    locks.enter_context(self.files.locked())
+                    is_locked = True
+            locks.enter_context(self.lock)
+            self._reread()
+            if is_locked:
+                self._save()
+            before = self.state
+            yield is_locked
+            if is_locked and self.state != before:
+                self._save()
+
+    def refresh(self) -> None:
+        with self.updating():
+            pass
+
+    def change_to(self, state: State) -> None:
+        before, self.state = self.state, state
+        if state.decisions != before.decisions:
+            self.own, self.record = None, Record(state.identity, state.decisions)
+        if (state.identity, state.decisions) != (before.identity, before.decisions):
+            self.era += 1
+            self.record = replace(self.record, identity=state.identity)
+
+    def rewrite_record(self, record: Record) -> bool:
+        """Writes it, under the folder's lock. Says whether it is there for others to see."""
+        with suppress(OSError), RecordFile(self.files.record) as file:
+            file.read()
+            file.write(record)
+            return True
+        return False
+
+    def deliver(self, ticket: Ticket, checkpoint: Checkpoint | None) -> None:
+        """Returns once a reply with this checkpoint may be delivered, or raises `Withheld`."""
+        if ticket.era != self.era:
+            raise Withheld
+        ends_doubt = ticket.doubt is not None and ticket.doubt == self.record.doubt
+        if not checkpoint or (self.own and checkpoint <= self.own and not ends_doubt):
+            return
+        try:
+            stored = self._store(ticket, checkpoint) if self._in_file.can_verify else None
+        except Withheld:
+            self.refresh()
+            raise
+        with self.lock:
+            if ticket.era != self.era:
+                raise Withheld
+            self.own = newest(self.own, checkpoint)
+            if stored:
+                self.record = stored
+            elif self.is_recording:
+                self.record = replace(self.record, doubt=new_doubt())
+            else:
+                self.record = ticket.noted(checkpoint, self.record)
+            self.is_recording = bool(stored)
+        self._flush_soon()
+
+    def close(self) -> None:
+        """Leaves the record synced, so that it still counts after the machine is restarted."""
+        if self.own:
+            with self.updating() as is_locked:
+                self.state = replace(self.state, checkpoint=newest(self.state.checkpoint, self.own))
+                if is_locked and self.is_recording:
+                    self.rewrite_record(replace(self.record, synced=True))
+
+    def _store(self, ticket: Ticket, checkpoint: Checkpoint) -> Record | None:
+        """The record that holds `checkpoint`, or None once there is none that lacks it."""
+        with ExitStack() as opened:
+            file = record = None
+            with suppress(OSError):
+                file = opened.enter_context(RecordFile(self.files.record))
+                opened.enter_context(self.files.locked())
+                if record := file.read():
+                    if not ticket.is_for(record):
+                        raise Withheld
+                    record = replace(ticket.noted(checkpoint, record), synced=self._is_synced)
+                    file.write(record)
+                    return record
+            if not file:
+                with suppress(OSError):
+                    remove(self.files.record)
+                return None
+            # A process that follows writes the record and then looks whether it is there, so one
+            # of the two sees the other.
+            try:
+                remove(self.files.record)
+                record = file.read()
+            except OSError as error:
+                raise Withheld from error
+            if record and not ticket.is_for(record):
+                raise Withheld
+            return None
+
+    def _flush_soon(self) -> None:
+        """Syncs the record in the background, or begins a new one if it was removed."""
+
+        def flush() -> None:
+            self._has_flusher = False
+            try:
+                sync(self.files.record)
+            except OSError:
+                self.refresh()
+
+        if not self._has_flusher:
+            self._has_flusher, timer = True, threading.Timer(FLUSH_GAP, flush)
+            timer.daemon = True
+            with suppress(RuntimeError):  # The interpreter is exiting.
+                timer.start()
+
+    def _reread(self) -> None:
+        """A certificate that cannot be used, as while it is being copied, changes nothing."""
+        state, in_file = self.state, self._in_file
+        with suppress(OSError, ValueError):
+            in_file = self.files.read_certificate()
+        stored = self.files.read_state() if in_file.can_verify else None
+        if stored and stored != self._stored:
+            state = state.merging(stored.meeting(in_file))
+        self.change_to(state.meeting(in_file) if in_file != self._in_file else state)
+        self._in_file, self._stored = in_file, stored
+
+    def _save(self) -> None:
+        anchor, self.is_recording = self.state.anchor, False
+        if anchor != self._in_file:
+            self.state = replace(self.state, replaces=self._in_file.fingerprint)
+        try:
+            record = self._write_record()
+            if self.state != self._stored:
+                self.files.write_state(self.state)
+            self._stored, self.record, self.is_recording = self.state, record, True
+            if anchor != self._in_file and not self.files.is_apart:
+                self.files.write_certificate(anchor)
+                self._in_file = anchor
+        except OSError as error:
+            if not self.is_recording:
+                with suppress(OSError):
+                    remove(self.files.record)
+            if not self._has_warned:
+                warning = "cannot write %s or its certificate, so what is learnt may be lost: %s"
+                logging.getLogger("kedge").warning(warning, self.files.state, error)
+            self._has_warned = True
+
+    def _write_record(self) -> Record:
+        state, stored = self.state, self._stored
+        with RecordFile(self.files.record, create=True) as file:
+            found = file.read()
+            # A person has deleted the state, to make the client forget.
+            if not self._has_begun and not self.files.state.exists():
+                found = None
+            is_shared = bool(found and (found.shared or (stored and not stored.certificate)))
+            if not found or found.decisions != state.decisions:
+                found = Record(state.identity, state.decisions)
+            record = replace(found, identity=state.identity, shared=is_shared)
+            file.write(record)
+        self._has_begun = True
+        return record

@@ -1,0 +1,112 @@
+"""What a caller holds between runs, and how that changes when the files do. There is no I/O here.
+
+The Rust client shares the format, which docs/formats/client-files.md describes.
+"""
+
+from dataclasses import asdict, dataclass, field, fields, replace
+from typing import Self
+
+from kedge.identity import Identity, identity_in
+from kedge.model import Checkpoint, Json
+
+MOST_EARLIER = 256
+NO_PINS: Json = {"roster": None, "policy": None, "parent": None}
+
+
+@dataclass(frozen=True)
+class State:
+    identity: str
+    certificate: str | None = None
+    """`None` only as release 0.2.0 writes the file, dropping the fields that it does not know."""
+    replaces: str | None = None
+    supplied: str | None = None
+    roster: Json | None = None
+    policy: Json | None = None
+    parent: Json | None = None
+    checkpoint: Checkpoint | None = None
+    owed: Checkpoint | None = None
+    decisions: int = 0
+    earlier: list[str] = field(default_factory=list)
+    decided_epoch: int | None = None
+    follow: str | None = None
+
+    @classmethod
+    def from_json(cls, found: Json) -> Self:
+        known = {each.name: found[each.name] for each in fields(cls) if each.name in found}
+        checkpoints = {name: checkpoint_from(found.get(name)) for name in ("checkpoint", "owed")}
+        known.update(checkpoints, decisions=int(found["decisions"]))
+        return cls(**known)
+
+    def to_json(self) -> Json:
+        checkpoints = {
+            "checkpoint": checkpoint_to(self.checkpoint),
+            "owed": checkpoint_to(self.owed),
+        }
+        return asdict(self) | checkpoints
+
+    @property
+    def pins(self) -> Json:
+        return {"roster": self.roster, "policy": self.policy, "parent": self.parent}
+
+    @property
+    def anchor(self) -> Identity:
+        return identity_in(self.certificate or "")
+
+    def meeting(self, in_file: Identity) -> Self:
+        """With the certificate that its file holds taken in. An older one is nobody's decision."""
+        found = in_file.fingerprint
+        was_left = found in (self.replaces, self.supplied)
+        if self.certificate and (was_left or found == self.identity):
+            return self
+        met = replace(self.entering(in_file), supplied=found, decided_epoch=in_file.epoch)
+        if found == self.identity or was_left or found in self.earlier:
+            return met
+        minted, ledger = in_file.minted_for, self.roster and self.roster["ledger"]
+        is_same_ledger = minted and minted[0] == ledger
+        if in_file.is_before(self.anchor) if self.certificate else is_same_ledger:
+            return met
+        decided = replace(met, checkpoint=None, owed=None, decisions=self.decisions + 1)
+        return decided if is_same_ledger else replace(decided, **NO_PINS)
+
+    def entering(self, anchor: Identity) -> Self:
+        is_new = self.identity not in (anchor.fingerprint, *self.earlier)
+        earlier = [self.identity, *self.earlier][:MOST_EARLIER] if is_new else self.earlier
+        entered = replace(self, identity=anchor.fingerprint, certificate=anchor.pem)
+        return replace(entered, replaces=None, earlier=earlier)
+
+    def merging(self, theirs: Self) -> Self:
+        """With what another process has stored taken in."""
+        merged = self
+        is_behind = theirs.identity in self.earlier and self.identity not in theirs.earlier
+        if (theirs.decisions, theirs.identity) == (self.decisions, self.identity):
+            checkpoint = newest(self.checkpoint, theirs.checkpoint)
+            merged = self.pinning(theirs.pins)
+            merged = replace(
+                merged, checkpoint=checkpoint, owed=theirs.owed, replaces=theirs.replaces
+            )
+        elif (theirs.decisions, not is_behind) > (self.decisions, False):
+            merged = theirs
+        return replace(merged, follow=theirs.follow or self.follow)
+
+    def pinning(self, pins: Json) -> Self:
+        """With `pins`, unless they are another identity's or older."""
+
+        def rank(pins: Json) -> tuple[int, ...]:
+            roster, policy = pins["roster"], pins["policy"]
+            if not roster or roster["identity"] != self.identity:
+                return ()
+            return roster["version"], policy["version"] if policy else -1
+
+        return replace(self, **pins) if rank(pins) and rank(pins) >= rank(self.pins) else self
+
+
+def newest(*checkpoints: Checkpoint | None) -> Checkpoint | None:
+    return max((each for each in checkpoints if each), default=None)
+
+
+def checkpoint_from(found: Json | None) -> Checkpoint | None:
+    return (int(found["seqno"]), str(found["root"])) if found else None
+
+
+def checkpoint_to(checkpoint: Checkpoint | None) -> Json | None:
+    return {"seqno": checkpoint[0], "root": checkpoint[1]} if checkpoint else None

@@ -1,0 +1,151 @@
+"""After an approved loss, exactly the clients that were told of something lost stop."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+
+from kedge import Client, Halted, HistoryLost, NewAccount, Payment
+from real_cluster import PAYEE, PAYER, Cluster
+
+ONE = [Payment(PAYER, PAYEE, 1, "EUR")]
+
+
+@pytest.fixture
+def cluster(program, tmp_path):
+    cluster = Cluster(program, tmp_path / "cluster")
+    flags = "--replicas 3 --banks 1 --operators 3 --operators-needed 2 --banks-follow approved"
+    try:
+        cluster.do("up", *flags.split())
+        with cluster.client("operator") as operator:
+            operator.open_accounts([NewAccount(id, "bank01", "EUR", 99) for id in (PAYER, PAYEE)])
+        yield cluster
+    finally:
+        cluster.do("down")
+
+
+def held_by(cluster, name):
+    held = cluster.home / name / "service.pem"
+    if not held.exists():
+        held.parent.mkdir()
+        shutil.copy(cluster.identity, held)
+    return held
+
+
+def bank(cluster, name, urls=None, **more):
+    keys = {
+        "certificate": cluster.home / "banks/bank01.pem",
+        "key": cluster.home / "banks/bank01.key",
+    }
+    return Client(urls or cluster.urls(), identity=held_by(cluster, name), **keys, **more)
+
+
+def pay(cluster, name, **more):
+    with bank(cluster, name, **more) as client:
+        return client.channel(name).pay(ONE)[0]
+
+
+def pay_and_crash(cluster, name, **more):
+    if not (child := os.fork()):
+        try:
+            client = bank(cluster, name, **more)
+            os._exit(not client.channel(name).pay(ONE)[0].settled)
+        finally:
+            os._exit(1)
+    assert os.waitpid(child, 0)[1] == 0
+
+
+def pay_by_command(cluster, name):
+    keys = cluster.home / "banks/bank01"
+    command = [cluster.program, "pay", "--json", "--url", ",".join(cluster.urls())]
+    command += [
+        "--identity",
+        held_by(cluster, name),
+        "--cert",
+        f"{keys}.pem",
+        "--key",
+        f"{keys}.key",
+    ]
+    command += ["--from", PAYER, "--to", PAYEE, "--amount", "1", "--currency", "EUR"]
+    return json.loads(subprocess.run(command, capture_output=True).stdout)
+
+
+@contextmanager
+def losing(cluster):
+    """Loses what is paid in the block, and recovers with two approvals."""
+    nodes, image, plan = (cluster.home / name for name in ("nodes", "image", "plan.json"))
+    cluster.curl("/v1/channels")
+    os.kill(
+        json.loads((cluster.home / "cluster.json").read_text())["nodes"][0]["pid"], signal.SIGKILL
+    )
+    shutil.copytree(nodes / "replica1/data", image)
+    yield
+    cluster.do("down")
+    for data in nodes.glob("*/data"):
+        shutil.rmtree(data)
+    image.rename(nodes / "replica1/data")
+    flags = cluster.flags_for_loss()
+    cluster.do("recover", *flags, "--dry-run", "--plan", plan)
+    for keys in (cluster.home / f"operators/operator{number}" for number in (1, 2)):
+        command = [
+            cluster.program,
+            "approve",
+            plan,
+            "--cert",
+            f"{keys}.pem",
+            "--key",
+            f"{keys}.key",
+        ]
+        subprocess.run(command, check=True)
+    cluster.do("recover", *flags, "--approved", plan)
+
+
+def test_exactly_those_stop_that_were_told_of_a_lost_payment_or_cannot_tell(cluster):
+    for name in ("idle", "closed", "by command", "told by command"):
+        pay(cluster, name)
+    pay(cluster, "strict", follow="lossless")
+    pay_and_crash(cluster, "crashed")
+    pay_and_crash(cluster, "unsynced")
+    pay_and_crash(cluster, "synced", sync_checkpoints=True)
+    held_by(cluster, "new")
+    with losing(cluster):
+        pay_and_crash(cluster, "told")
+        assert "results" in pay_by_command(cluster, "told by command")
+    for name in ("unsynced", "synced", "closed"):
+        record = Path(f"{held_by(cluster, name)}.state.seen")
+        record.write_text(json.dumps(json.loads(record.read_text()) | {"boot": "an earlier one"}))
+
+    for name in ("told", "told by command", "unsynced", "strict", "new"):
+        with pytest.raises(Halted, match="loss_accepted"):
+            pay(cluster, name)
+        assert pay_by_command(cluster, name)["error"]["code"] == "loss_accepted"
+    assert "results" in pay_by_command(cluster, "by command")
+    for name in ("idle", "crashed", "synced", "closed", "by command"):
+        assert pay(cluster, name).settled
+        assert held_by(cluster, name).read_text() == cluster.identity.read_text()
+
+
+def test_a_running_bank_pays_once_and_reads_on_from_its_own_place_past_a_dark_address(cluster):
+    with ExitStack() as stack:
+        dark = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        urls = [f"https://127.0.0.1:{dark.getsockname()[1]}", cluster.urls()[0]]
+        client = stack.enter_context(bank(cluster, "gateway", urls))
+        (last,) = client.channel("gw").pay(ONE)
+        with losing(cluster):
+            pay(cluster, "other")
+        channel = client.channel("gw", sequence=0)
+        assert channel.pay(ONE) == [last]
+        for _ in range(2):
+            (paid,) = channel.pay(ONE)
+            with pytest.raises(HistoryLost):
+                client.page(paid.seqno + 1)
+            assert [each["seqno"] for each in client.page(last.seqno + 1).transactions] == [
+                paid.seqno
+            ]
+            last = paid

@@ -1,0 +1,41 @@
+"""A client that was made before a `fork()` never gives one process the other's answers."""
+
+import os
+
+import pytest
+
+from kedge import KedgeError, Payment
+from real_cluster import PAYEE, PAYER
+
+
+def in_child(work):
+    if not (child := os.fork()):
+        try:
+            work()
+            os._exit(0)
+        finally:
+            os._exit(1)
+    return child
+
+
+def test_each_process_hears_of_its_own_payments(cluster):
+    def pay(channel):
+        for number in range(40):
+            reference = f"{channel.name} {number}"
+            (outcome,) = channel.pay([Payment(PAYER, PAYEE, 1, "EUR", reference)])
+            assert bank.transaction(outcome.seqno)["reference"] == reference
+
+    with cluster.client("banks/bank01") as bank:
+        ours, theirs = bank.channel("parent"), bank.channel("child")
+        child = in_child(lambda: pay(theirs))
+        pay(ours)
+    assert os.waitpid(child, 0)[1] == 0
+
+
+def test_a_channel_that_a_child_has_used_is_refused_to_its_parent(cluster):
+    one = [Payment(PAYER, PAYEE, 1, "EUR")]
+    with cluster.client("banks/bank01") as bank:
+        channel = bank.channel("inherited")
+        assert os.waitpid(in_child(lambda: channel.pay(one)), 0)[1] == 0
+        with pytest.raises(KedgeError, match="its own channel"):
+            channel.pay(one)
