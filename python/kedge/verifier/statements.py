@@ -44,7 +44,8 @@ def plan(said: Json) -> bytes:
     floor = said["floor"] and [said["floor"]["seqno"], bytes.fromhex(said["floor"]["root"])]
     where = _nodes(said["onto"]), sorted(said["sites"].items()), said["sites_needed"]
     risks = said["disks_intact"], said["accept_loss_after"], said["without_archive"]
-    return _message("recovery-plan", *where, floor, *risks, _hex(sorted(set(said["supersedes"]))))
+    rivals = _hex(sorted(set(said["supersedes"]))), said["banks_follow"]
+    return _message("recovery-plan", *where, floor, *risks, *rivals)
 
 
 def approval(said: Json) -> bytes:

@@ -179,7 +179,8 @@ class _Way:
         _require(bool(own), "the operators approved no plan")
         plan, approval = own[-1]["plan"], own[-1]["approval"]["statement"]
         policy = _require_approval(self.policy, own[-1]["approval"])
-        _require(approval["version"] == policy["version"], "its plan is for another version")
+        _require(approval["version"] >= policy["version"], "its plan is older than the policy")
+        _require(plan["banks_follow"] == "approved", "its plan is not one for banks to follow")
         _require(approval["plan"] == hash_of(statements.plan(plan)), "another plan was approved")
         named = hash_of(statements.approval(approval))
         words = [
