@@ -9,6 +9,7 @@ use std::io::{self, IsTerminal, Write};
 use kedge_node::config::ConfigError;
 use kedge_peer::tls::KeyError;
 pub use kedge_protocol::Refusal;
+use kedge_recovery::Refused;
 use kedge_trust::Code;
 use serde::Serialize;
 use serde_json::json;
@@ -82,6 +83,10 @@ impl Output {
         let refusal = refusal_of(&error);
         match error.downcast_ref() {
             _ if error.is::<Printed>() => {}
+            _ if self.json && error.is::<Refused>() => {
+                let refused = error.downcast_ref::<Refused>();
+                let _ = write_line(io::stdout(), json!({ "error": refused }));
+            }
             // The service's own error may have further fields.
             Some(kedge_client::Error::Refused { problem, .. }) if self.json => {
                 let mut problem = problem.clone();
@@ -122,6 +127,7 @@ fn refusal_of(error: &anyhow::Error) -> Refusal {
 fn code_of(cause: &(dyn std::error::Error + 'static)) -> Option<Code> {
     let own = || Some(cause.downcast_ref::<Refusal>()?.code);
     own()
+        .or_else(|| Some(cause.downcast_ref::<Refused>()?.refusal.code))
         .or_else(|| Some(cause.downcast_ref::<kedge_client::Error>()?.code()))
         .or_else(|| Some(cause.downcast_ref::<kedge_restore::Error>()?.code()))
         .or_else(|| Some(cause.downcast_ref::<kedge_trust::Error>()?.code()))

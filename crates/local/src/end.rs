@@ -13,12 +13,12 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use kedge_protocol::steps::LogEnd;
 use kedge_protocol::{FetchEntries, Refusal};
-use kedge_restore::{Finished, Options, Report, Sources, furthest, verify_blocks};
+use kedge_restore::{Finished, Options, Report, Sources, holds, verify_blocks};
 use kedge_rules::discard;
 use kedge_store::{Draft, Entry, EntryId, FileSource, Head, Index, Tail};
 use kedge_tasks::offload;
 use kedge_trust::merkle::CompactRange;
-use kedge_trust::{Anchor, Code};
+use kedge_trust::{Anchor, Checkpoint, Code};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -45,6 +45,8 @@ pub struct Goal {
     pub holder: String,
     /// The best log among the other fenced disks, if there are any.
     pub shared: Option<EntryId>,
+    /// What the operators were promised that the history holds.
+    pub floor: Option<Checkpoint>,
     /// Restore, although the state in memory would do.
     pub from_files: bool,
     pub options: Options,
@@ -78,8 +80,8 @@ impl LocalLedger {
             }
         }
         let (files, wanted) = (supply.clone(), goal.clone());
-        let (log, needs_peer) = offload(move || whole_log(&files, &wanted)).await?;
-        supply.needs_peer = needs_peer;
+        let log = offload(move || whole_log(&files, &wanted)).await?;
+        supply.needs_peer = true;
         let ended = self.end_with(log, &goal, &supply).await;
         ended.map_err(|(Unended::Failed(refusal) | Unended::FalseLog(refusal))| refusal)
     }
@@ -145,6 +147,7 @@ impl LocalLedger {
     }
 
     async fn end_with(&self, log: Tail, goal: &Goal, supply: &Supply) -> Result<Finished, Unended> {
+        check_floor(&log, goal, supply).await?;
         let loaded = self.loaded(&goal.anchor.fingerprint());
         if let Some(open) = loaded.filter(|open| open.has_books()) {
             let rest = rest_of(&open, &log).filter(|_| !goal.from_files);
@@ -170,6 +173,25 @@ impl LocalLedger {
         })
         .await
     }
+}
+
+/// Operators approve a history that reaches some payment. One of them runs a command that names a
+/// clone's history of the same length, and the payment is gone with the others' signatures on it.
+async fn check_floor(log: &Tail, goal: &Goal, supply: &Supply) -> Result<(), Unended> {
+    let Some(floor) = goal.floor else {
+        return Ok(());
+    };
+    let sources = supply.near().into_iter().chain(supply.peers.clone());
+    let (sources, log) = (Vec::from_iter(sources), log.clone());
+    let is_held = offload(move || holds(&Sources { sources }, &log, floor)).await;
+    let message = format!(
+        "the chosen history does not hold seqno {} as the approved plan has it",
+        floor.seqno
+    );
+    (is_held
+        .map_err(|why| Unended::Failed(why.into()))?
+        .then_some(()))
+    .ok_or_else(|| Unended::Failed(Refusal::new(Code::NotApproved, message)))
 }
 
 /// The last entry that `log` itself shows to be committed.
@@ -230,28 +252,17 @@ fn finish(
     Finished::after(state, report, &books.backlog, rest.iter())
 }
 
-/// The goal's log from files, and whether it took a peer's. Blocks.
-fn whole_log(supply: &Supply, goal: &Goal) -> Result<(Tail, bool), Refusal> {
+/// The goal's log from a peer's files. Blocks.
+fn whole_log(supply: &Supply, goal: &Goal) -> Result<Tail, Refusal> {
     let Goal { anchor, end, .. } = goal;
-    let find_with = |peer: Option<&Arc<dyn FileSource>>| match *end {
-        LogEnd::Entry(..) => {
-            let mut log = Tail::read(&**peer?, &anchor.fingerprint()).ok()??;
-            log.damage = None;
-            (end.is_end_of(&log) && verify_blocks(anchor, &log).is_ok()).then_some(log)
-        }
-        LogEnd::Signed(..) => {
-            // Where two histories have forked, the first source's wins.
-            let sources = peer.cloned().into_iter().chain(supply.near()).collect();
-            let found = furthest(&Sources { sources }, anchor).ok()?;
-            (LogEnd::Signed(found.signed.term, found.signed.end.seqno) == *end)
-                .then_some(found.tail)
-        }
+    let copy_on = |peer: &Arc<dyn FileSource>| {
+        let mut log = Tail::read(&**peer, &anchor.fingerprint()).ok()??;
+        log.damage = None;
+        (end.is_end_of(&log) && verify_blocks(anchor, &log).is_ok()).then_some(log)
     };
-    let near = find_with(None).map(|log| (log, false));
-    let far = || (supply.peers.iter()).find_map(|peer| Some((find_with(Some(peer))?, true)));
-    near.or_else(far).ok_or_else(|| {
+    supply.peers.iter().find_map(copy_on).ok_or_else(|| {
         let (place, holder) = (supply.keep_on.label(), &goal.holder);
         let message = format!("the replica on {place} cannot read the log of {holder}");
-        Refusal::new(Code::Interrupted, message)
+        Refusal::new(Code::LogUnavailable, message)
     })
 }

@@ -265,7 +265,7 @@ impl OpenLedger {
     }
 
     /// The part of the log that is not sealed.
-    pub(crate) fn tail(&self) -> Option<Tail> {
+    pub fn tail(&self) -> Option<Tail> {
         let head = self.seal_progress.borrow().open.head().clone();
         let entries = self.entries_after(head.previous)?;
         let mut tail = Tail::new(head, Vec::new());

@@ -44,6 +44,11 @@ impl Connection {
         open(&self.peer().name, self.0.call(&call.0, idle_timeout).await)
     }
 
+    /// The same for a call of any type, whose reply is left for the caller to decode.
+    pub async fn ask_encoded(&self, call: &Call, idle_timeout: Duration) -> Reply {
+        received(&self.peer().name, self.0.call(call, idle_timeout).await)
+    }
+
     /// See [`Network::call_in_place`].
     pub fn ask_in_place<T: DeserializeOwned>(
         &self,
@@ -63,16 +68,19 @@ impl Connection {
     }
 }
 
-fn open<T: DeserializeOwned>(name: &str, reply: Result<Reply, CallError>) -> Result<T, Refusal> {
-    let bytes = reply.map_err(|error| {
+fn received(name: &str, reply: Result<Reply, CallError>) -> Reply {
+    reply.map_err(|error| {
         let code = if matches!(error, CallError::NotSent(_)) {
             Code::Unreachable
         } else {
             Code::NoReply
         };
         Refusal::new(code, format!("{name}: {error}"))
-    })??;
-    postcard::from_bytes(&bytes).map_err(|error| {
+    })?
+}
+
+fn open<T: DeserializeOwned>(name: &str, reply: Result<Reply, CallError>) -> Result<T, Refusal> {
+    postcard::from_bytes(&received(name, reply)?).map_err(|error| {
         Refusal::new(
             Code::NoReply,
             format!("{name} sent a malformed reply: {error}"),

@@ -79,6 +79,7 @@ requests! {
         Operators(AskOperators) -> Option<OperatorsView>,
         Loss(ReportLoss) -> (),
         Holdings(AskHoldings) -> kedge_history::Holdings,
+        Found(steps::FetchFound) -> Option<(kedge_store::Head, Vec<kedge_store::Entry>)>,
     }
 }
 

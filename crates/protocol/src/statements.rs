@@ -8,7 +8,7 @@ use ciborium::Value;
 use kedge_rules::fence::Ballot;
 use kedge_rules::succession::FenceReport;
 use kedge_store::{EntryId, Tail};
-use kedge_trust::{Fingerprint, Hash, Link, Roster, Seqno, Signed, Statement, Succession, Term};
+use kedge_trust::{Fingerprint, Hash, Link, Roster, Seqno, Signed, Statement, Succession};
 use serde::{Deserialize, Serialize};
 
 /// One replica's word on its disk, once that can take nothing more.
@@ -85,19 +85,14 @@ fn packed(statement: &impl Serialize) -> Vec<Value> {
 /// Names a log by where it ends. Two logs that end alike hold the same transactions.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LogEnd {
-    /// A replica's own log, by its last entry and last transaction.
+    /// By its last entry and last transaction.
     Entry(Option<EntryId>, Seqno),
-    /// A history from anywhere, by the term and size that its last block is signed for.
-    Signed(Term, Seqno),
 }
 
 impl LogEnd {
-    /// The log's last entry, if that is known.
     pub fn last(&self) -> Option<EntryId> {
-        match *self {
-            Self::Entry(last, _) => last,
-            Self::Signed(..) => None,
-        }
+        let Self::Entry(last, _) = *self;
+        last
     }
 
     pub fn is_end_of(&self, log: &Tail) -> bool {

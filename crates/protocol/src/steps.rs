@@ -1,14 +1,18 @@
 //! The steps of a disaster recovery, in the order in which the command sends them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use kedge_books::{Change, Member, Policy, Proposal};
-use kedge_restore::{FirstSegment, Options, Report, Warning};
+use kedge_books::{Change, Directory, Member, Policy, Proposal};
+use kedge_restore::{FirstSegment, Fork, Options, Report, Warning};
 use kedge_rules::disks::LogSummary;
 use kedge_rules::fence::{Ballot, Fence};
+use kedge_rules::histories::SignedEnd;
 use kedge_store::{Entry, EntryId};
-use kedge_trust::{Code, Completeness, Hash, Lineage, Signature, Signed, Term};
+use kedge_trust::{
+    Checkpoint, Completeness, Fingerprint, Hash, Lineage, Seqno, Signature, Signed, Term,
+};
 use kedge_wire::Progress;
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +31,9 @@ requests! {
     #[derive(Clone)]
     pub enum RecoveryStep {
         Look(Look) -> DiskReport,
-        Search(Search) -> Found,
-        Rehearse(Rehearse) -> Report,
+        Search(Search) -> Searched,
+        Compare(CompareRoots) -> Vec<Option<bool>>,
+        Rehearse(Rehearse) -> Settings,
         Fence(RaiseFence) -> DiskReport,
         Prepare(Prepare) -> Prepared,
         Watch(Watch) -> Vitals,
@@ -39,6 +44,8 @@ requests! {
         Open(Open) -> (),
         AwaitOpen(AwaitOpen) -> (),
         AwaitArchive(AwaitArchive) -> (),
+        AwaitLineage(AwaitLineage) -> Lineage,
+        EndDrill(EndDrill) -> bool,
     }
 }
 
@@ -48,31 +55,99 @@ pub struct Look {
     pub anchor: String,
 }
 
-/// Looks for the furthest history that the anchor signed, on the disk and in the archive. Changes
-/// nothing.
+/// Looks for the furthest history that the anchor signed, in the archive and on the disk. A log that
+/// the [`DiskReport`] gave from memory is left out. Changes nothing durable.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Search {
     pub anchor: String,
+    /// Successors that the operators abandon.
+    pub supersedes: Vec<Fingerprint>,
+    /// The machines that may read this one's files, for a merge of their own.
+    pub readers: Vec<Fingerprint>,
+    pub merge: Option<Merge>,
 }
 
-/// A log that a recovery could restore.
+/// Further sources for a [`Search`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Merge {
+    /// The most trusted first: that one wins where histories conflict. The searcher may be one.
+    pub disks: Vec<Member>,
+    pub mirrors: Vec<Member>,
+    /// Only a history that holds this is taken.
+    pub floor: Option<Checkpoint>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Searched {
+    pub found: Result<Found, Refusal>,
+    /// How far the searcher's own files lead.
+    pub on_disk: Option<Seqno>,
+    /// How far its archive leads, or why that could not be read.
+    pub archived: Result<Seqno, String>,
+}
+
+/// A history that a recovery could restore.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Found {
     pub log: LogSummary,
-    pub end: LogEnd,
+    pub signed: SignedEnd,
+    /// The source in which it ends.
+    pub place: String,
+    /// Whether that is the disk of the machine that says so, and whether it is its loaded log.
+    pub is_on_disk: bool,
+    pub is_in_memory: bool,
     pub members: Vec<Member>,
     /// As in a [`DiskReport`].
     pub replicas: Vec<Member>,
+    pub forks: Vec<Fork>,
     pub warnings: Vec<Warning>,
 }
 
-/// Restores the replica's own log beside whatever it is doing. Changes nothing.
+/// Asks whether the history that ends at `end` holds each of `points`, by their roots. `None` says
+/// that this part of it cannot be read. Changes nothing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CompareRoots {
+    pub anchor: String,
+    pub end: Checkpoint,
+    pub points: Vec<Checkpoint>,
+}
+
+/// Asks for a history that a [`Search`] has found: its head, and some entries from `skip` on.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FetchFound {
+    pub end: Checkpoint,
+    pub skip: usize,
+}
+
+/// Restores a log beside whatever the replica is doing. Changes nothing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Rehearse {
     pub anchor: String,
     pub choices: Choices,
     /// Where the log ended when it was looked at.
     pub log: LogEnd,
+    /// Set if it is no replica's own log, but one that this replica has found.
+    pub found: Option<Checkpoint>,
+}
+
+/// What a plan must know of the directory.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Settings {
+    pub policy: Policy,
+    pub operators: BTreeSet<Fingerprint>,
+    pub follows_approved: bool,
+    pub sites_needed: u32,
+}
+
+impl Settings {
+    pub fn of(directory: &Directory) -> Self {
+        Self {
+            policy: directory.policy(),
+            operators: directory.operators(),
+            follows_approved: directory.follows_approved(),
+            sites_needed: directory.sites_needed(),
+        }
+    }
 }
 
 /// Answered once the fence is durable and the replica has stopped.
@@ -101,6 +176,10 @@ pub struct Mint {
     pub ballot: Ballot,
     pub completeness: Completeness,
     pub replicas: Vec<Member>,
+    /// The site of each replica that names one.
+    pub sites: BTreeMap<String, String>,
+    /// `None` keeps the number, or lowers it to the sites that the replicas are in.
+    pub sites_needed: Option<u32>,
     pub changes: Vec<Change>,
     /// The opening block revokes every older operator and bank key.
     pub replace_keys: bool,
@@ -125,6 +204,8 @@ pub struct Record {
     pub successor: Successor,
     /// Those of this attempt's fences.
     pub reports: Vec<Signed<FencedDisk>>,
+    /// What the others have answered, for a replica that can only countersign.
+    pub signatures: Vec<Signature>,
 }
 
 /// A replica's signature on the succession, or why it gives none.
@@ -151,6 +232,15 @@ pub struct AwaitOpen;
 /// Answered once the archive alone could recover this identity. Changes nothing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AwaitArchive;
+
+/// Asks for the steps from an earlier identity. Answered once the new replicas have said that this
+/// one opened, if they ever will. Changes nothing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AwaitLineage(pub Fingerprint);
+
+/// Ends any drill on the machine, and says whether there was one.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct EndDrill;
 
 /// The operator's say in how the state is restored.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -199,10 +289,21 @@ pub struct DiskReport {
     /// The term of the replica's durable vote.
     pub voted: Term,
     pub fence: Option<Fence<Successor>>,
-    /// Whether the replica itself saw a later identity open.
-    pub saw_replaced: bool,
-    /// How many operators it knows to be needed.
-    pub policy: Policy,
+    /// The later identity that the replica itself saw open.
+    pub replaced_by: Option<Fingerprint>,
+    /// How many operators it knows to be needed, if it has ever served.
+    pub policy: Option<Policy>,
+    /// The newest policy that it has noted as signed.
+    pub signed_policy: Option<kedge_trust::Policy>,
+    /// If the state is loaded: its settings, and what the identity signed of the log.
+    pub settings: Option<Settings>,
+    pub signed_end: Option<SignedEnd>,
+    /// The keys of the replicas that it knows to have been removed.
+    pub departed: Vec<Fingerprint>,
+    /// The archive that it is set to use.
+    pub archive: Option<String>,
+    /// The highest checkpoint that each bank has shown it.
+    pub claims: Vec<(String, Checkpoint)>,
     /// What is wrong with this disk, or with this identity.
     pub trouble: Option<Refusal>,
     /// Behind a fence only: the replica's word on all this, and what it has noted of the lineage.
@@ -211,10 +312,19 @@ pub struct DiskReport {
 }
 
 impl DiskReport {
-    pub fn has_trouble(&self, code: Code) -> bool {
-        self.trouble
-            .as_ref()
-            .is_some_and(|trouble| trouble.is(code))
+    /// Its loaded log, as a history to recover.
+    pub fn found(&self) -> Option<Found> {
+        Some(Found {
+            log: self.log_summary.clone()?,
+            signed: self.signed_end?,
+            place: String::new(),
+            is_on_disk: true,
+            is_in_memory: true,
+            members: self.members.clone(),
+            replicas: self.replicas.clone(),
+            forks: Vec::new(),
+            warnings: Vec::new(),
+        })
     }
 }
 
@@ -225,6 +335,8 @@ pub struct Prepare {
     pub ballot: Ballot,
     pub holder: Member,
     pub log: LogEnd,
+    /// Set if it is no replica's own log, but one that the holder has found.
+    pub found: Option<Checkpoint>,
     /// Where the best log among the other fenced disks ends.
     pub shared: Option<EntryId>,
     /// The replicas that answered, and so can supply files. Those with the log come first.
@@ -310,6 +422,9 @@ impl RecoveryStep {
             | Self::Record(Record { ballot, .. }) => Some(*ballot),
             Self::Look(_)
             | Self::Search(_)
+            | Self::Compare(_)
+            | Self::AwaitLineage(_)
+            | Self::EndDrill(_)
             | Self::Rehearse(_)
             | Self::Watch(_)
             | Self::Deliver(_)

@@ -1,68 +1,59 @@
 //! Disaster recovery, as the operator's command drives it.
 //!
 //! The command holds no state and no service key. It can be killed at any point, or run twice at
-//! once: every step carries the attempt's ballot, and the fenced disks record one successor only.
-//! The order of the steps is the safety argument:
-//!
-//! 1. Look, and refuse where possible, before anything changes.
-//! 2. Fence, so that the old service can commit nothing more. Only then count and read the disks.
-//! 3. Restore the best log, mint a key, and install its epoch on the new replicas, still closed.
-//!    Meanwhile confirm that the fenced replicas have not restarted.
-//! 4. Record the new certificate on the fenced disks. It is final once as many hold it as were
-//!    needed to go ahead. Each replica checks for itself, and answers with its signature.
-//! 5. Have the new replicas store those signatures, and publish the certificate to the operator's file.
-//! 6. Open.
-//!
-//! No step waits for more replicas than it needs. If one that it does need falls silent while
-//! others could stand in, the command begins a new attempt, exactly as a second run would.
+//! once. [`Machine`] takes every decision, and does no I/O: replies and timers go in, and calls come
+//! out. [`recover`] and [`dry_run`] drive it over the network, and the model drives it too.
 
-mod attempt;
-mod choose_log;
-mod contacts;
-mod fenced;
-mod look;
-mod new_replicas;
+mod detector;
+mod driver;
+mod machine;
 mod outcome;
-mod refusals;
-mod reports;
-mod signatures;
-mod spares;
-mod stopwatch;
-mod successor;
+mod round;
+mod seats;
+mod succession;
+mod timers;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kedge_books::{Change, Member, Proposal};
-use kedge_peer::Network;
-use kedge_protocol::AnchorFile;
-use kedge_protocol::Refusal;
-use kedge_trust::Anchor;
+use kedge_store::ReplicaId;
+use kedge_trust::{Anchor, Checkpoint, Fingerprint};
 
-pub use outcome::{Outcome, Preview, ReplicaWork};
-pub use stopwatch::StepTime;
-
+pub use detector::Health;
+pub use driver::{dry_run, end_drill, recover};
 pub use kedge_protocol::Choices;
 pub use kedge_rules::disks::Attestation;
-
-use attempt::{Attempt, Conclusion};
-use contacts::Contacts;
-use stopwatch::Stopwatch;
+pub use machine::{Action, Ending, Event, Machine, Ticket};
+pub use outcome::{Findings, Following, Outcome, Preview, Refused, ReplicaWork, StepTime};
+pub use timers::Timer;
 
 /// What the operator asks for.
 #[derive(Clone)]
 pub struct Plan {
     /// The identity to recover from: the newest certificate.
     pub anchor: Anchor,
-    /// The replicas in the operator's file. No other node is ever stopped or changed.
+    /// The replicas in the operator's file. No other node but its spares is ever stopped or changed.
     pub contacts: Vec<Member>,
-    /// The new epoch's replicas. `None` takes those of the recovered ledger.
-    pub replicas: Option<Vec<Member>>,
-    /// Machines that wait to take the places of those replicas of the ledger that do not answer.
     pub spares: Vec<Member>,
+    /// Asked for what they hold, and told where the service has gone.
+    pub mirrors: Vec<Member>,
+    /// The site of each node that names one.
+    pub sites: BTreeMap<String, String>,
+    /// The new epoch's replicas. `None` leaves the choice to the recovery.
+    pub replicas: Option<Vec<Member>>,
+    /// `None` keeps the number, or lowers it to the sites that are left.
+    pub sites_needed: Option<u32>,
     /// The operators' signatures, where more than one is needed.
     pub approval: Option<Proposal>,
     pub choices: Choices,
     pub attestation: Attestation,
+    /// Only a history that holds this is recovered.
+    pub floor: Option<Checkpoint>,
+    /// Go on although a configured archive cannot be read.
+    pub without_archive: bool,
+    /// Earlier successors of the identity that are abandoned.
+    pub supersedes: BTreeSet<Fingerprint>,
     /// Make a practice copy on `replicas`, and call no other node.
     pub drill: bool,
     /// Recover the one-member history that the replicas were given with `--from`. Its operator and
@@ -75,8 +66,9 @@ pub struct Plan {
 }
 
 /// A step that a recovery has finished.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Milestone {
+    Look,
     Fence,
     /// The chosen log is restored.
     Choose,
@@ -84,40 +76,66 @@ pub enum Milestone {
     Mint,
     Record,
     Publish,
+    Open,
 }
 
-/// Recovers the service, and returns once it takes writes under a new identity.
-///
-/// `network` must present the operator's key. The new certificate goes to `published`.
-pub async fn recover(
-    mut plan: Plan,
-    network: Arc<dyn Network>,
-    published: &dyn AnchorFile,
-) -> Result<Outcome, Refusal> {
-    let (mut stopwatch, mut stalls) = (Stopwatch::start(), 0);
-    let held = plan.anchor.clone();
-    loop {
-        let contacts = Contacts::new(&plan, network.clone());
-        let attempt = Attempt::new(&contacts, &held, published, &mut stopwatch, stalls);
-        match contacts.watching(attempt.run()).await? {
-            Conclusion::Opened(outcome) => return Ok(*outcome),
-            Conclusion::Adopted(successor) => plan.anchor = successor,
-            Conclusion::Disagreed => {
-                tracing::warn!("the replicas' states differ; beginning again from their files");
-                // Under another number, no replica keeps what it has just built.
-                (plan.choices.from_files, plan.attempt) = (true, plan.attempt.wrapping_add(1));
-            }
-            Conclusion::Stalled => {
-                tracing::info!("a replica has fallen silent or has a false log; beginning again");
-                stalls += 1;
-            }
+impl Plan {
+    /// The plain recovery of `anchor` from `contacts`.
+    pub fn new(anchor: Anchor, contacts: Vec<Member>, attempt: u64) -> Self {
+        Self {
+            anchor,
+            contacts,
+            spares: Vec::new(),
+            mirrors: Vec::new(),
+            sites: BTreeMap::new(),
+            replicas: None,
+            sites_needed: None,
+            approval: None,
+            choices: Choices::default(),
+            attestation: Attestation::default(),
+            floor: None,
+            without_archive: false,
+            supersedes: BTreeSet::new(),
+            drill: false,
+            import: None,
+            attempt,
+            passed: Arc::new(drop),
         }
+    }
+
+    /// The machines that may be asked to change anything, in the order of the operator's file.
+    fn machines(&self) -> impl Iterator<Item = &Member> {
+        let is_named = |member: &&Member| self.replicas.iter().flatten().any(|one| one == *member);
+        let listed = self.contacts.iter().chain(&self.spares);
+        listed.filter(move |member| !self.drill || is_named(member))
+    }
+
+    fn machine(&self, id: &ReplicaId) -> Option<&Member> {
+        self.machines().find(|member| id_of(member) == *id)
+    }
+
+    fn is_spare(&self, id: &ReplicaId) -> bool {
+        self.spares.iter().any(|spare| id_of(spare) == *id)
+    }
+
+    fn name(&self, id: &ReplicaId) -> &str {
+        let mut nodes = self.machines().chain(&self.mirrors);
+        (nodes.find(|member| id_of(member) == *id)).map_or("an unlisted node", |one| &one.name)
+    }
+
+    /// A node that names no site is a site of its own.
+    fn site<'a>(&'a self, member: &'a Member) -> &'a str {
+        self.sites.get(&member.name).unwrap_or(&member.name)
+    }
+
+    /// `member` at the operator's address for it, which overrides the ledger's.
+    fn corrected(&self, member: &Member) -> Member {
+        self.machine(&id_of(member)).unwrap_or(member).clone()
     }
 }
 
-/// Says what [`recover`] would do, or refuses as it would before its first change.
-pub async fn dry_run(plan: &Plan, network: Arc<dyn Network>) -> Result<Preview, Refusal> {
-    let contacts = Contacts::new(plan, network);
-    let seen = contacts.watching(look::look(&contacts, true)).await?;
-    Ok(Preview::of(&contacts, &seen))
+type Ids = BTreeSet<ReplicaId>;
+
+fn id_of(member: &Member) -> ReplicaId {
+    ReplicaId::of(&member.key)
 }

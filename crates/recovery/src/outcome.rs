@@ -1,20 +1,14 @@
-//! What a recovery reports: what it did, or in a dry run what it would do.
+//! What a recovery reports: what it did, what it would do, or why it will not.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fmt;
 
 use kedge_books::Member;
-use kedge_protocol::Minted;
+use kedge_protocol::Refusal;
+use kedge_protocol::steps::Settings;
 use kedge_restore::{Path, Report, Warning};
-use kedge_store::ReplicaId;
-use kedge_trust::{Code, Completeness, Fingerprint, Seqno};
+use kedge_trust::{Checkpoint, Completeness, Fingerprint, Seqno};
 use serde::Serialize;
-
-use super::contacts::{Contacts, id_of};
-use super::look::Seen;
-use super::new_replicas::NewReplicas;
-use super::reports::Choice;
-use super::stopwatch::{StepTime, Stopwatch};
 
 /// A recovery that has opened.
 #[derive(Debug, Clone, Serialize)]
@@ -26,9 +20,11 @@ pub struct Outcome {
     pub completeness: Completeness,
     /// Whether a caller that holds the certificate which the command began with follows by itself.
     pub followed: bool,
+    #[serde(flatten)]
+    pub findings: Findings,
     /// Each replica that had restored the state by the time the command ended.
     pub replicas: Vec<ReplicaWork>,
-    /// The replicas on which the old identity was ended.
+    /// The machines on which the old identity was ended.
     pub stopped: Vec<String>,
     /// The replicas of the new identity.
     pub onto: Vec<Member>,
@@ -36,6 +32,96 @@ pub struct Outcome {
     pub lost: Vec<String>,
     /// Where the time went, in order, up to the first commit.
     pub steps: Vec<StepTime>,
+}
+
+/// What a recovery would do if it were run now.
+#[derive(Debug, Clone, Serialize)]
+pub struct Preview {
+    /// The identity that it would end.
+    pub identity: Fingerprint,
+    /// Where the chosen log ends now. A service that is running will have gone further.
+    pub seqno: Seqno,
+    /// The machine that has that log.
+    pub holder: String,
+    pub completeness: Completeness,
+    /// With a loss: the highest signed commit point, which the recovered history will hold.
+    pub floor: Option<Checkpoint>,
+    #[serde(flatten)]
+    pub findings: Findings,
+    /// The machines that answered, and would be stopped.
+    pub stops: Vec<String>,
+    /// The replicas of the new identity, and the site of each that names one.
+    pub onto: Vec<Member>,
+    pub sites: BTreeMap<String, String>,
+    /// The new number, if it changes.
+    pub sites_needed: Option<u32>,
+    /// How many operators must approve it, and the version of the directory that they would sign for.
+    pub operators_needed: u32,
+    pub version: u64,
+    #[serde(skip)]
+    pub settings: Settings,
+    pub warnings: Vec<Warning>,
+}
+
+/// Why a recovery does not go ahead.
+#[derive(Debug, Clone, Serialize)]
+pub struct Refused {
+    #[serde(flatten)]
+    pub refusal: Refusal,
+    /// Given where accepting a loss would let it.
+    #[serde(flatten)]
+    pub loss: Option<Box<LossToAccept>>,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub struct LossToAccept {
+    /// The seqno after which it would have to be accepted.
+    pub last: Seqno,
+    #[serde(flatten)]
+    pub findings: Findings,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub struct Findings {
+    pub following: Following,
+    pub sources: Vec<Source>,
+    pub banks: Vec<Claim>,
+}
+
+/// How banks and mirrors come by the new certificate.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Following {
+    /// The old replicas sign it.
+    Replicas,
+    /// The operators' approvals vouch for it, and each bank checks for its own payments.
+    Approved,
+    ByHand,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub struct Source {
+    pub name: String,
+    pub kind: SourceKind,
+    pub last: Seqno,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SourceKind {
+    Replica,
+    Spare,
+    Mirror,
+    Archive,
+}
+
+/// The highest checkpoint that a bank has shown any node. Nothing signs it.
+#[derive(Debug, Clone, Serialize)]
+pub struct Claim {
+    pub name: String,
+    pub seen: Seqno,
+    /// Whether the chosen history holds it.
+    pub found: bool,
 }
 
 #[derive(Debug, Clone, Serialize)]
@@ -47,115 +133,28 @@ pub struct ReplicaWork {
     pub seconds: f64,
 }
 
-/// What a recovery would do if it were run now.
 #[derive(Debug, Clone, Serialize)]
-pub struct Preview {
-    /// The identity that it would end.
-    pub identity: Fingerprint,
-    /// Where the chosen log ends now. A service that is running will have gone further.
-    pub seqno: Seqno,
-    /// The replica that has that log.
-    pub holder: String,
-    pub completeness: Completeness,
-    /// The replicas that answered, and would be stopped.
-    pub stops: Vec<String>,
-    /// The replicas of the new identity.
-    pub onto: Vec<Member>,
-    /// How many operators must approve it, and the version of the directory that they would sign for.
-    pub operators_needed: u32,
-    pub version: u64,
-    pub warnings: Vec<Warning>,
+pub struct StepTime {
+    pub name: &'static str,
+    pub seconds: f64,
 }
 
-impl Outcome {
-    pub(super) fn new(
-        contacts: &Contacts<'_>,
-        choice: &Choice,
-        minted: &Minted,
-        new: &NewReplicas<'_>,
-        minter: ReplicaId,
-        stopped: &BTreeSet<ReplicaId>,
-    ) -> Self {
-        let work = |member: &Member| {
-            let report = &new.restored().get(&id_of(member))?.report;
-            Some(ReplicaWork {
-                name: member.name.clone(),
-                path: report.path,
-                bytes_read: report.bytes_read,
-                reads: report.reads,
-                seconds: report.seconds,
-            })
-        };
-        let is_lost = |old: &&Member| {
-            !stopped.contains(&id_of(old)) && new.members.iter().all(|one| one.key != old.key)
-        };
-        let lost = new.restored()[&minter].replicas.iter().filter(is_lost);
-        let link = minted.opening.head.link.as_ref();
-        let mut report = new.restored()[&minter].report.clone();
-        report.warnings.extend(choice.warnings.iter().cloned());
+impl From<Refusal> for Refused {
+    fn from(refusal: Refusal) -> Self {
         Self {
-            report,
-            completeness: link.map_or(choice.completeness, |link| link.claims().completeness),
-            replicas: new.members.iter().filter_map(work).collect(),
-            stopped: names(contacts, stopped),
-            onto: new.members.clone(),
-            lost: lost.map(|member| member.name.clone()).collect(),
-            steps: Vec::new(),
-            followed: false,
-        }
-    }
-
-    pub(super) fn opened(mut self, is_archived: bool, stopwatch: &Stopwatch) -> Self {
-        if let Completeness::LossAccepted { after, .. } = self.completeness {
-            let message = format!(
-                "a loss was accepted: whatever was acknowledged after seqno {after} is gone, and \
-                 its seqnos will be used again. Tell the banks"
-            );
-            self.warn(Code::LossAccepted, message);
-        }
-        if !is_archived {
-            let message = "the archive does not hold the new identity's opening yet. Until it \
-                 does, the new certificate cannot recover from the archive alone, so keep the one \
-                 that it replaced";
-            self.warn(Code::NotArchived, message.into());
-        }
-        self.steps.clone_from(&stopwatch.steps);
-        self
-    }
-
-    /// Takes in why callers will not follow, if they will not. Nobody is meant to follow a drill.
-    pub(super) fn note_following(&mut self, obstacle: Option<Warning>) {
-        self.followed = obstacle.is_none();
-        let obstacle = obstacle.filter(|_| !self.completeness.is_drill());
-        self.report.warnings.extend(obstacle);
-    }
-
-    fn warn(&mut self, code: Code, message: String) {
-        self.report.warnings.push(Warning { code, message });
-    }
-}
-
-impl Preview {
-    pub(super) fn of(contacts: &Contacts<'_>, seen: &Seen) -> Self {
-        let (Seen { reports, choice }, policy) = (seen, seen.policy());
-        Self {
-            operators_needed: policy.needed,
-            version: policy.version,
-            identity: contacts.plan.anchor.fingerprint(),
-            seqno: choice.log.seqno,
-            holder: contacts.name(&choice.holder).into(),
-            completeness: choice.completeness,
-            stops: names(contacts, &reports.ids()),
-            onto: contacts.new_members(&choice.replicas),
-            warnings: choice.warnings.clone(),
+            refusal,
+            loss: None,
         }
     }
 }
 
-fn names(contacts: &Contacts<'_>, ids: &BTreeSet<ReplicaId>) -> Vec<String> {
-    let sorted = BTreeSet::from_iter(ids.iter().map(|id| contacts.name(id).to_owned()));
-    Vec::from_iter(sorted)
+impl fmt::Display for Refused {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.refusal.fmt(f)
+    }
 }
+
+impl std::error::Error for Refused {}
 
 fn grounds(completeness: Completeness) -> String {
     match completeness {
@@ -177,17 +176,59 @@ fn grounds(completeness: Completeness) -> String {
     }
 }
 
+pub fn names<'a>(members: impl IntoIterator<Item = &'a Member>) -> String {
+    Vec::from_iter(members.into_iter().map(|member| member.name.as_str())).join(", ")
+}
+
+/// A line for each kind of source, and one for the banks. Mirrors supply the banks' names.
+impl fmt::Display for Findings {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for same in self.sources.chunk_by(|one, next| one.kind == next.kind) {
+            let Some(best) = same.iter().rev().max_by_key(|source| source.last) else {
+                continue;
+            };
+            let (Source { name, last, .. }, count) = (best, same.len());
+            match best.kind {
+                SourceKind::Archive => writeln!(f, "The archive {name} reaches seqno {last}."),
+                SourceKind::Replica => {
+                    writeln!(f, "Replicas: {count}; {name} reaches seqno {last}.")
+                }
+                SourceKind::Spare => writeln!(f, "Spares: {count}; {name} reaches seqno {last}."),
+                SourceKind::Mirror => writeln!(f, "Mirrors: {count}; {name} reaches seqno {last}."),
+            }?;
+        }
+        let lacking = Vec::from_iter(self.banks.iter().filter(|claim| !claim.found));
+        for Claim { name, seen, .. } in &lacking {
+            writeln!(
+                f,
+                "The bank {name:?} claims to have seen seqno {seen}, which is NOT FOUND."
+            )?;
+        }
+        if lacking.is_empty() && !self.banks.is_empty() {
+            let count = self.banks.len();
+            writeln!(f, "All that {count} banks claim to have seen is found.")?;
+        }
+        f.write_str(match self.following {
+            Following::Replicas => "Banks and mirrors follow by themselves.",
+            Following::Approved => {
+                "Mirrors follow by themselves, and so does each bank whose payments are all found."
+            }
+            Following::ByHand => {
+                "Every bank and mirror STOPS until it is handed the new certificate."
+            }
+        })
+    }
+}
+
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}\n{}.", self.report, grounds(self.completeness))?;
+        if !self.completeness.is_drill() {
+            writeln!(f, "{}", self.findings)?;
+        }
         if !self.lost.is_empty() {
-            let onto = Vec::from_iter(self.onto.iter().map(|member| member.name.as_str()));
-            writeln!(
-                f,
-                "It runs on {}, without {}.",
-                onto.join(", "),
-                self.lost.join(", ")
-            )?;
+            let (onto, lost) = (names(&self.onto), self.lost.join(", "));
+            writeln!(f, "It runs on {onto}, without {lost}.")?;
         }
         let time = |step: &StepTime| format!("{} {:.2}", step.name, step.seconds);
         let steps = Vec::from_iter(self.steps.iter().map(time));
@@ -200,7 +241,6 @@ impl fmt::Display for Preview {
         for Warning { code, message } in &self.warnings {
             writeln!(f, "Warning ({code}): {message}")?;
         }
-        let onto = Vec::from_iter(self.onto.iter().map(|member| member.name.as_str()));
         writeln!(f, "It would stop {}.", self.stops.join(", "))?;
         writeln!(
             f,
@@ -208,13 +248,16 @@ impl fmt::Display for Preview {
             self.identity, self.holder, self.seqno
         )?;
         writeln!(f, "{}.", grounds(self.completeness))?;
-        if self.operators_needed > 1 {
-            writeln!(
-                f,
-                "It needs the approval of {} operators.",
-                self.operators_needed
-            )?;
+        if !self.completeness.is_drill() {
+            writeln!(f, "{}", self.findings)?;
         }
-        write!(f, "It would open a new identity on {}.", onto.join(", "))
+        if let Some(needed) = self.sites_needed {
+            writeln!(f, "It would set sites_needed to {needed}.")?;
+        }
+        if self.operators_needed > 1 {
+            let needed = self.operators_needed;
+            writeln!(f, "It needs the approval of {needed} operators.")?;
+        }
+        write!(f, "It would open a new identity on {}.", names(&self.onto))
     }
 }

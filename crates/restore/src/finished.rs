@@ -147,7 +147,8 @@ impl Finished {
         let storage = |error| Error::storage(disk, error);
         for cut in &self.cuts {
             let written = match self.draft.take_if(|draft| draft.begins(cut)) {
-                Some(draft) => draft.complete(cut),
+                // A node that loads another identity meanwhile sweeps half-written files away.
+                Some(draft) => draft.complete(cut).or_else(|_| cut.write_copy(disk)),
                 None => cut.write_copy(disk),
             };
             written.map_err(storage)?;

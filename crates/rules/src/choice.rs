@@ -3,6 +3,8 @@
 //! Blank and membership entries are unsigned, so only disks that count compete by entry id. When
 //! too few do, histories compete by what the anchor signed, and the result is a recorded loss.
 
+use std::ops::RangeInclusive;
+
 use kedge_store::ReplicaId;
 use kedge_trust::{Completeness, Seqno, Term};
 
@@ -19,10 +21,24 @@ pub fn counted(logs: &LogSummaries) -> Option<(ReplicaId, &LogSummary)> {
     disks::best(counting().filter(|(_, log)| reach(log) == furthest))
 }
 
-/// Whether `log` can be true, when `voted` is the highest term that any disk has voted in. A
-/// majority voted for whoever wrote its last entry.
-pub fn is_plausible(log: &LogSummary, voted: Term) -> bool {
-    log.last.is_none_or(|last| last.term <= voted)
+/// The `logs`, of which one that cannot be true does not count. A majority voted for whoever wrote
+/// its last entry, so some disk has `voted` in that term.
+pub fn plausible(
+    logs: impl IntoIterator<Item = (ReplicaId, LogSummary)>,
+    voted: impl IntoIterator<Item = Term>,
+) -> LogSummaries {
+    let voted = voted.into_iter().max().unwrap_or_default();
+    let judge = |(id, mut log): (ReplicaId, LogSummary)| {
+        log.counts &= log.last.is_none_or(|last| last.term <= voted);
+        (id, log)
+    };
+    logs.into_iter().map(judge).collect()
+}
+
+/// The holder of the best log and the grounds for it, if it holds all that was acknowledged.
+pub fn lossless(logs: &LogSummaries, disks_intact: bool) -> Option<(ReplicaId, Completeness)> {
+    let (holder, log) = counted(logs)?;
+    Some((holder, without_loss(logs, log, disks_intact).ok()?))
 }
 
 /// The grounds on which `chosen` holds everything that was acknowledged.
@@ -38,22 +54,32 @@ pub fn without_loss(
     disks::completeness(logs, chosen, attested)
 }
 
-/// The record of a loss after `chosen`, if that is where the operator `accepted` one.
+/// The record of a loss after the end of `acceptable`, if the operator has `accepted` one within it.
 ///
 /// A service moves to new machines and takes payments. They are destroyed, and all seven old disks
 /// still count. Passing over the recorded successor loses those payments, whatever the count.
 pub fn with_loss(
     logs: &LogSummaries,
     chosen: &LogSummary,
+    acceptable: RangeInclusive<Seqno>,
     accepted: Option<Seqno>,
 ) -> Option<Completeness> {
-    let ((disks, of), after) = (tally(logs, chosen), last_kept(logs, chosen));
-    (accepted == Some(after)).then_some(Completeness::LossAccepted { disks, of, after })
+    let ((disks, of), after) = (tally(logs, chosen), *acceptable.end());
+    (acceptable.contains(&accepted?)).then_some(Completeness::LossAccepted { disks, of, after })
 }
 
-/// The seqno after which a loss would have to be accepted.
-pub fn last_kept(logs: &LogSummaries, chosen: &LogSummary) -> Seqno {
-    without_loss(logs, chosen, false).map_or_else(|short| short.last_seqno, |_| chosen.seqno)
+/// The seqno after which a loss would have to be accepted, where other histories part from `chosen`
+/// after the seqnos `partings`.
+///
+/// A successor ends this identity at 314, and takes payments. The operator goes back to disks that
+/// went on to 609. A loss "after 609" tells the banks that all up to there is as they saw it.
+pub fn last_kept(
+    logs: &LogSummaries,
+    chosen: &LogSummary,
+    partings: impl IntoIterator<Item = Seqno>,
+) -> Seqno {
+    let own = without_loss(logs, chosen, false).map_or_else(|few| few.last_seqno, |_| chosen.seqno);
+    partings.into_iter().fold(own, Seqno::min)
 }
 
 /// A commit point that some replica knows of, and `chosen` may lack.

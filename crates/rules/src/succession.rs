@@ -126,19 +126,31 @@ pub fn is_checked(doubts: &BTreeSet<Doubt>) -> bool {
     doubts.iter().all(|doubt| *doubt == Doubt::OwnDisk)
 }
 
+/// Whether a replica whose only doubt is its own disk adds its name to those of `signers`.
+///
+/// Seven disks record a successor, and the command dies. Three are emptied. The link claims a
+/// quorum, which takes five signatures, and every bank halts for want of the fifth. Yet a majority
+/// that has kept running has signed, so no other successor can ever be final.
+pub fn may_countersign<S>(
+    doubts: &BTreeSet<Doubt>,
+    signers: &BTreeSet<ReplicaId>,
+    now: &FenceReports<S>,
+    case: &Case<S>,
+) -> bool {
+    let logs = logs_of(now);
+    let is_running = |id: &ReplicaId| logs.get(id).is_some_and(|log| log.counts && log.cleared);
+    let quorum = Quorum::new(case.rosters.iter().cloned());
+    is_checked(doubts) && quorum.may_elect(|id| signers.contains(id) && is_running(id))
+}
+
 /// Whether the voters of the best log had yet to become exactly the `last` roster.
 pub fn is_mid_change(last: &BTreeSet<ReplicaId>, voters: &Quorum) -> bool {
     *voters != Quorum::new([last.clone()])
 }
 
 fn logs_of<S>(reports: &FenceReports<S>) -> LogSummaries {
-    let voted = reports.values().map(|report| report.voted).max();
-    let describe = |(id, report): (&ReplicaId, &FenceReport<S>)| {
-        let mut log = report.log.clone();
-        log.counts &= choice::is_plausible(&log, voted.unwrap_or_default());
-        (*id, log)
-    };
-    reports.iter().map(describe).collect()
+    let logs = reports.iter().map(|(id, report)| (*id, report.log.clone()));
+    choice::plausible(logs, reports.values().map(|report| report.voted))
 }
 
 fn shows(logs: &LogSummaries, best: &LogSummary, claimed: Completeness) -> bool {

@@ -57,6 +57,7 @@ pub enum Code {
     StorageFailed,
     Cancelled,
     Interrupted,
+    LogUnavailable,
 
     // Warnings in a report.
     CopyDamaged,
@@ -69,6 +70,7 @@ pub enum Code {
     HistoryIncomplete,
     NotChecked,
     NotArchived,
+    ArchiveNotSet,
     HandOutCertificate,
 
     // Following a recovery.

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use kedge_books::{Principal, Proposal};
+use kedge_restore::Warning;
 use kedge_rules::consent::Consent;
 use kedge_trust::{Code, Fingerprint, OwnKey, without_byte_order_mark};
 use serde_json::json;
@@ -110,6 +111,28 @@ pub fn read(path: &Path) -> anyhow::Result<Proposal> {
 
 pub fn write(path: &Path, proposal: &Proposal) -> anyhow::Result<()> {
     folder::replace(path, serde_json::to_string_pretty(proposal)? + "\n")
+}
+
+/// Saves a new plan. Signatures that `path` has on the same plan stay, and a different plan that has
+/// any is moved aside, with a warning.
+pub fn save(path: &Path, mut proposal: Proposal) -> anyhow::Result<Option<Warning>> {
+    let mut warning = None;
+    if let Some(signed) = read(path).ok().filter(|old| !old.signatures.is_empty()) {
+        if signed.approval().statement == proposal.approval().statement {
+            proposal = signed;
+        } else {
+            let aside = path.with_extension(format!("{:.8}.json", signed.plan.hash()));
+            write(&aside, &signed)?;
+            let message = format!(
+                "{} held another plan, which operators had signed; that is now {}. The new plan has \
+                 no signatures",
+                path.display(),
+                aside.display()
+            );
+            warning = Some(Warning::new(Code::NotApproved, message));
+        }
+    }
+    write(path, &proposal).map(|()| warning)
 }
 
 /// Refuses to carry out anything but what `path` holds.

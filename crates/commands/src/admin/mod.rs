@@ -18,7 +18,7 @@ pub enum Command {
     /// Run one replica or mirror, until SIGTERM
     Node(node::Arguments),
     /// Recover the service from a disaster, under a new identity
-    Recover(recover::Arguments),
+    Recover(Box<recover::Arguments>),
     /// Show a plan in words, and add your signature as an operator to it
     Approve(approve::Arguments),
 }

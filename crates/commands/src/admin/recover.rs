@@ -1,15 +1,19 @@
 //! `kedge recover`: turns the operator's files and flags into a recovery [`Plan`], and runs it.
 
+mod plan_file;
+
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{bail, ensure};
-use kedge_books::{Change, Member, Proposal};
+use anyhow::bail;
+use kedge_books::{Change, Member};
 use kedge_node::config::{ClusterConfig, OperatorConfig};
+use kedge_peer::Network;
 use kedge_peer::tls::{NodeKey, TlsNetwork};
-use kedge_recovery::{self as recovery, Attestation, Choices, Milestone, Outcome, Plan};
+use kedge_recovery::{self as recovery, Attestation, Choices, Milestone, Outcome, Plan, Refused};
 use kedge_restore::Warning;
-use kedge_trust::{Code, Seqno};
+use kedge_trust::{Checkpoint, Code, Fingerprint, Seqno};
 use rustix::process::{Signal, getpid, kill_process};
 
 use super::certificate::Published;
@@ -33,6 +37,9 @@ pub struct Arguments {
     /// drill, calls no other node and writes to no archive
     #[arg(long, conflicts_with_all = ["import", "approved", "plan"])]
     drill: bool,
+    /// End a drill on every machine in the operator's file, and do nothing else
+    #[arg(long, conflicts_with_all = ["drill", "import", "onto", "dry_run", "approved"])]
+    end_drill: bool,
     #[command(flatten)]
     flags: Flags,
 }
@@ -59,6 +66,18 @@ pub struct Flags {
     /// start again with their data
     #[arg(long, value_name = "SEQNO")]
     pub accept_loss_after: Option<u64>,
+    /// Go on although a configured archive cannot be read or has no marker
+    #[arg(long)]
+    pub without_archive: bool,
+    /// Abandon this earlier successor of the identity, or the earlier plan with this hash
+    #[arg(long, value_name = "FINGERPRINT")]
+    pub supersede: Vec<Fingerprint>,
+    /// Where histories conflict, recover the one that holds this
+    #[arg(long, value_name = "SEQNO:ROOT", value_parser = checkpoint, conflicts_with = "approved")]
+    pub floor: Option<Checkpoint>,
+    /// How many sites must have a payment from now on [default: as before, or all that are left]
+    #[arg(long, value_name = "N")]
+    pub sites_needed: Option<NonZeroU32>,
     /// Say what the recovery would do and whom it would stop, and change nothing
     #[arg(long)]
     pub dry_run: bool,
@@ -82,31 +101,28 @@ pub enum RecoverCommand {
     Publish,
 }
 
+fn checkpoint(text: &str) -> Result<Checkpoint, &'static str> {
+    kedge_wire::checkpoint_from_header(text.as_bytes()).ok_or("it is not SEQNO:ROOT")
+}
+
 /// A recovery whose files have all been read.
 pub struct Recovery {
     plan: Plan,
     key: NodeKey,
+    config: PathBuf,
     published: Published,
 }
 
 impl Arguments {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
         let config = std::path::absolute(&self.config)?;
-        let operator = OperatorConfig::load(&config)?;
-        let mut recovery = Recovery::new(&operator, &self.flags)?;
+        let mut recovery = Recovery::onto(&config, &self.onto, &self.flags)?;
+        if self.end_drill {
+            return recovery.end_drill(out).await;
+        }
         if let Some(cluster) = &self.import {
             let folder = Folder::new(&self.config.with_file_name("."))?;
             recovery.import(init::admissions(&folder, &ClusterConfig::load(cluster)?)?);
-        }
-        if !self.onto.is_empty() {
-            let (onto, plan) = (named(&operator, &self.onto)?, &mut recovery.plan);
-            let planned = plan.replicas.replace(onto.clone()).unwrap_or_default();
-            let is_same =
-                planned.len() == onto.len() && onto.iter().all(|one| planned.contains(one));
-            if let Some((path, approved)) = self.flags.approved.as_ref().zip(plan.approval.as_ref())
-            {
-                ensure!(is_same, approve::differs(path, approved));
-            }
         }
         if self.drill {
             recovery.drill();
@@ -114,17 +130,7 @@ impl Arguments {
         if self.flags.dry_run {
             return recovery.preview(&self.flags, out).await;
         }
-        let mut outcome = recovery.run().await?;
-        if !self.drill
-            && let Err(error) = update_config(&config, &outcome)
-        {
-            let message = format!("{error:#}; list the new replicas there, and drop the lost ones");
-            outcome
-                .report
-                .warnings
-                .push(Warning::new(Code::IoError, message));
-        }
-        print_report(out, &outcome, recovery.published.path())
+        print_report(out, &recovery.run().await?, recovery.published.path())
     }
 }
 
@@ -132,14 +138,10 @@ impl Arguments {
 fn update_config(path: &Path, outcome: &Outcome) -> anyhow::Result<()> {
     let before = OperatorConfig::load(path)?;
     let mut after = before.clone();
-    after
-        .replicas
-        .retain(|replica| !outcome.lost.contains(&replica.name));
-    (after.replicas).extend(
-        after
-            .spares
-            .extract_if(.., |spare| outcome.onto.contains(spare)),
-    );
+    (after.replicas).retain(|replica| !outcome.lost.contains(&replica.name));
+    after.sites.retain(|name, _| !outcome.lost.contains(name));
+    let seated = (after.spares).extract_if(.., |spare| outcome.onto.contains(spare));
+    after.replicas.extend(seated);
     match after == before {
         true => Ok(()),
         false => init::write_operator_config(path, after),
@@ -147,20 +149,28 @@ fn update_config(path: &Path, outcome: &Outcome) -> anyhow::Result<()> {
 }
 
 impl Recovery {
-    pub fn new(operator: &OperatorConfig, flags: &Flags) -> anyhow::Result<Self> {
-        let fatal = flags.die_after.map(Milestone::from);
-        let plan = Plan {
-            anchor: folder::anchor_in(flags.identity.as_ref().unwrap_or(&operator.identity))?,
-            contacts: operator.replicas.clone(),
-            replicas: None,
-            spares: operator.spares.clone(),
-            approval: None,
+    /// From the operator's file `config`.
+    pub fn new(config: &Path, flags: &Flags) -> anyhow::Result<Self> {
+        Self::onto(config, &[], flags)
+    }
+
+    fn onto(config: &Path, onto: &[String], flags: &Flags) -> anyhow::Result<Self> {
+        let (operator, fatal) = (
+            OperatorConfig::load(config)?,
+            flags.die_after.map(Milestone::from),
+        );
+        let anchor = folder::anchor_in(flags.identity.as_ref().unwrap_or(&operator.identity))?;
+        let snapshot = flags.snapshot.as_ref().map(std::path::absolute);
+        let mut plan = Plan {
+            replicas: (!onto.is_empty())
+                .then(|| named(&operator, onto))
+                .transpose()?,
+            spares: operator.spares,
+            mirrors: operator.mirrors,
+            sites: operator.sites,
+            sites_needed: flags.sites_needed.map(NonZeroU32::get),
             choices: Choices {
-                snapshot: flags
-                    .snapshot
-                    .as_ref()
-                    .map(std::path::absolute)
-                    .transpose()?,
+                snapshot: snapshot.transpose()?,
                 full_replay: flags.full_replay,
                 receipts: folder::read_receipts(&flags.receipts)?,
                 from_files: false,
@@ -169,51 +179,25 @@ impl Recovery {
                 disks_intact: flags.disks_intact,
                 accept_loss_after: flags.accept_loss_after.map(Seqno),
             },
-            drill: false,
-            import: None,
-            attempt: rand::random(),
+            floor: flags.floor,
+            without_archive: flags.without_archive,
+            supersedes: flags.supersede.iter().copied().collect(),
             passed: Arc::new(move |milestone| {
                 if Some(milestone) == fatal {
                     kill_process(getpid(), Signal::KILL).expect("a process may signal itself");
                 }
             }),
-        };
-        let mut recovery = Self {
-            published: Published::new(operator.identity.clone(), plan.anchor.clone()),
-            plan,
-            key: NodeKey::load(&operator.certificate, &operator.key)?,
+            ..Plan::new(anchor, operator.replicas, 0)
         };
         if let Some(path) = &flags.approved {
-            recovery.adopt(path)?;
+            plan_file::adopt(&mut plan, path)?;
         }
-        Ok(recovery)
-    }
-
-    /// Takes its replicas and attestations from an approved plan. Flags may only repeat those.
-    fn adopt(&mut self, path: &Path) -> anyhow::Result<()> {
-        let (proposal, plan) = (approve::read(path)?, &mut self.plan);
-        let kedge_books::Plan::Recovery(approved) = &proposal.plan else {
-            bail!(approve::differs(path, &proposal));
-        };
-        let Attestation {
-            disks_intact,
-            accept_loss_after,
-        } = plan.attestation;
-        let has_moved = |one: &Member| {
-            (plan.contacts.iter().chain(&plan.spares)).any(|own| own.key == one.key && own != one)
-        };
-        let onto = Vec::from_iter(approved.onto.iter().map(Member::from));
-        let agrees = (approved.disks_intact || !disks_intact)
-            && (accept_loss_after.is_none() || accept_loss_after == approved.accept_loss_after)
-            && !onto.iter().any(has_moved);
-        ensure!(agrees, approve::differs(path, &proposal));
-        plan.replicas = Some(onto);
-        plan.attestation = Attestation {
-            disks_intact: approved.disks_intact,
-            accept_loss_after: approved.accept_loss_after,
-        };
-        plan.approval = Some(proposal);
-        Ok(())
+        Ok(Self {
+            published: Published::new(operator.identity, plan.anchor.clone()),
+            plan,
+            config: config.into(),
+            key: NodeKey::load(&operator.certificate, &operator.key)?,
+        })
     }
 
     /// Takes over another service's history, whose keys give way to `admissions`.
@@ -243,59 +227,80 @@ impl Recovery {
         }
     }
 
-    pub async fn run(&self) -> Result<Outcome, Refusal> {
+    fn network(&self) -> Arc<dyn Network> {
+        Arc::new(TlsNetwork::new(&self.key))
+    }
+
+    /// Recovers the service, and brings the operator's file up to date.
+    pub async fn run(&self) -> Result<Outcome, Refused> {
         let plan = Plan {
             attempt: rand::random(),
             ..self.plan.clone()
         };
-        let network = Arc::new(TlsNetwork::new(&self.key));
-        let outcome = recovery::recover(plan, network, &self.published).await;
-        outcome.map_err(|refusal| self.explain(refusal))
+        let outcome = recovery::recover(plan, self.network(), &self.published).await;
+        let mut outcome = outcome.map_err(|refused| self.explain(refused))?;
+        if !self.plan.drill
+            && let Err(error) = update_config(&self.config, &outcome)
+        {
+            let message = format!("{error:#}; list the new replicas there, and drop the lost ones");
+            (outcome.report.warnings).push(Warning::new(Code::IoError, message));
+        }
+        Ok(outcome)
     }
 
     /// Says what it would do, and saves that as a plan if `flags` ask for one.
     pub async fn preview(&self, flags: &Flags, out: Output) -> anyhow::Result<()> {
-        let network = Arc::new(TlsNetwork::new(&self.key));
-        let preview = recovery::dry_run(&self.plan, network).await;
-        let preview = preview.map_err(|refusal| self.explain(refusal))?;
+        let preview = recovery::dry_run(self.plan.clone(), self.network()).await;
+        let mut preview = preview.map_err(|refused| self.explain(refused))?;
         self.published.check_folder()?;
         if let Some(path) = &flags.plan {
-            let plan = kedge_books::Plan::Recovery(kedge_trust::RecoveryPlan {
-                onto: preview.onto.iter().map(Into::into).collect(),
-                disks_intact: self.plan.attestation.disks_intact,
-                accept_loss_after: self.plan.attestation.accept_loss_after,
-                banks_follow: match self.plan.anchor.policy() {
-                    Some(_) => kedge_trust::BanksFollow::Approved,
-                    None => kedge_trust::BanksFollow::Lossless,
-                },
-                ..Default::default()
-            });
-            approve::write(
-                path,
-                &Proposal::new(preview.identity, preview.version, plan),
-            )?;
+            let proposal = plan_file::proposal(&self.plan, &preview);
+            preview.warnings.extend(approve::save(path, proposal)?);
         }
         out.print(&preview, format_args!("{preview}\nNothing was changed."))
     }
 
+    async fn end_drill(&self, out: Output) -> anyhow::Result<()> {
+        let network = Arc::new(TlsNetwork::new(&self.key));
+        let (mut ended, mut unreached) = (Vec::new(), Vec::new());
+        for (name, answer) in recovery::end_drill(&self.plan, network).await {
+            match answer {
+                Ok(had_one) => ended.extend(had_one.then_some(name)),
+                Err(why) => unreached.push(Warning::new(why.code, why.message)),
+            }
+        }
+        let mut text = match ended.is_empty() {
+            true => "No machine that answered had a drill.".to_owned(),
+            false => format!("The drill has ended on {}.", ended.join(", ")),
+        };
+        for Warning { code, message } in &unreached {
+            text += &format!("\nWarning ({code}): {message}; any drill there goes on");
+        }
+        out.print(
+            &serde_json::json!({"ended": ended, "warnings": unreached}),
+            text,
+        )
+    }
+
     /// Adds to a refusal what only the operator's files show.
-    fn explain(&self, refusal: Refusal) -> Refusal {
+    fn explain(&self, refused: Refused) -> Refused {
+        let refusal = &refused.refusal;
         let is_short = refusal.is(Code::TooFewLedgers) || refusal.is(Code::LedgerDamaged);
         // Disks that have moved on to a rival's identity no longer count for this one. The
         // operator must not be advised to accept a loss for that.
         if is_short && self.published.is_a_rivals() {
-            return Refusal::superseded();
+            return Refusal::superseded().into();
         }
         let earlier = self.published.before(&self.plan.anchor.fingerprint());
         if !refusal.is(Code::UnknownIdentity) || !earlier.exists() {
-            return refusal;
+            return refused;
         }
         let message = format!(
-            "{refusal}. If every disk was lost just after the recovery that made this certificate, \
+            "{refusal}.\nIf every disk was lost just after the recovery that made this certificate, \
              the way back is the certificate before it: add --identity {}",
             earlier.display()
         );
-        Refusal::new(refusal.code, message)
+        Refusal::new(refusal.code, message).into()
     }
 
     /// Whether any recovery has published a certificate since this one began.

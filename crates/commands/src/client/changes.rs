@@ -50,8 +50,10 @@ impl Changer {
             holders: holders(&listing),
             ..Proposal::new(identity, listing.version, Plan::Changes(changes.to_vec()))
         };
-        if let Some(path) = &self.plan {
-            approve::write(path, &proposal)?;
+        if let Some(path) = &self.plan
+            && let Some(warning) = approve::save(path, proposal.clone())?
+        {
+            out.say(warning.message);
         }
         let words = approve::in_words(&proposal);
         out.print(&proposal, format_args!("{words}\nNothing was changed."))

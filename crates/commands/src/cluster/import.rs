@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use kedge_node::config::{ClusterConfig, OperatorConfig};
+use kedge_node::config::ClusterConfig;
 use kedge_recovery::Outcome;
 use kedge_store::{Archive, FileSource, LEDGER, LocalDisk, PIECES, SNAPSHOTS, SegmentName};
 use kedge_trust::Code;
@@ -79,8 +79,7 @@ impl Cluster {
                 .context("cluster.toml names no archive")?,
             &data,
         )?;
-        let mut recovery =
-            Recovery::new(&OperatorConfig::load(&self.folder.config())?, &source.flags)?;
+        let mut recovery = Recovery::new(&self.folder.config(), &source.flags)?;
         recovery.import(init::admissions(&self.folder, &description)?);
         let report = self
             .carry_out(&recovery, &Launch::Hold { from: Some(data) })

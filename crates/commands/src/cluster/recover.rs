@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kedge_node::config::{NodeRole, OperatorConfig};
+use kedge_node::config::NodeRole;
 use kedge_recovery::Outcome;
 use kedge_trust::Code;
 
@@ -18,7 +18,7 @@ impl Cluster {
     /// Returns once the service takes writes under a new identity, whichever nodes were running.
     pub async fn recover(&self, flags: &Flags) -> anyhow::Result<Outcome> {
         self.listing()?;
-        let recovery = Recovery::new(&OperatorConfig::load(&self.folder.config())?, flags)?;
+        let recovery = Recovery::new(&self.folder.config(), flags)?;
         self.carry_out(&recovery, &Launch::Hold { from: None })
             .await
     }
@@ -26,7 +26,7 @@ impl Cluster {
     /// Says what a recovery would do. Stopped replicas are started on hold, and stopped again.
     pub(super) async fn preview(&self, flags: &Flags, out: Output) -> anyhow::Result<()> {
         let replicas = self.listing()?.names(NodeRole::Replica);
-        let recovery = Recovery::new(&OperatorConfig::load(&self.folder.config())?, flags)?;
+        let recovery = Recovery::new(&self.folder.config(), flags)?;
         let held = self.start(&replicas, &Launch::Hold { from: None }).await?;
         let previewed = recovery.preview(flags, out).await;
         let names = Vec::from_iter(held.iter().map(|node| node.name.clone()));
@@ -52,7 +52,7 @@ impl Cluster {
                 Err(refusal) => refusal,
             };
             // The nodes that this command started may be serving a rival by now.
-            if refusal.is(Code::RecoverySuperseded) || recovery.identity_changed() {
+            if refusal.refusal.is(Code::RecoverySuperseded) || recovery.identity_changed() {
                 return Err(refusal.into());
             }
             if replicas.iter().all(|name| self.is_running(name)) || retries.next().is_none() {
@@ -78,7 +78,9 @@ impl Cluster {
             self.start(&unreached, &Launch::Serve).await?;
         }
         if !mirrors.is_empty() {
-            self.stop(&mirrors).await?;
+            if !report.followed {
+                self.stop(&mirrors).await?;
+            }
             self.start(&mirrors, &Launch::Serve).await?;
             self.until_open(Duration::from_secs(1)).await?;
         }

@@ -30,8 +30,9 @@ impl Replica {
             .values()
             .filter_map(|fence| fence.record.as_ref());
         let mut successors = records.flat_map(|(_, successor)| &successor.replicas);
-        let is_named =
-            self.host.peers.lock().is_guest(&key) || successors.any(|member| member.key == key);
+        let is_named = self.searches.may_read(&key)
+            || self.host.peers.lock().is_guest(&key)
+            || successors.any(|member| member.key == key);
         rights::file_reader(self.peer(key), is_named)
     }
 

@@ -134,10 +134,7 @@ impl Replica {
         if policy.needed == 1 || (step.completeness.is_drill() && proposal.is_none()) {
             return Ok(Vec::new());
         }
-        let last_term = match log {
-            LogEnd::Entry(last, _) => last.map(|last| last.term),
-            LogEnd::Signed(term, _) => Some(term),
-        };
+        let last_term = log.last().map(|last| last.term);
         let subject = match &proposal {
             Some(one) if one.identity == identity => Subject::Same,
             Some(one) if last_term == Some(Term(0)) && policy.last == Some(one.plan.hash()) => {
@@ -147,7 +144,9 @@ impl Replica {
         };
         let plan = approvals::approved(proposal.as_ref(), subject, (&operators.keys, &policy));
         let plan = plan.map_err(not_approved)?;
-        let adds_nothing = step.changes.is_empty() && !step.replace_keys;
+        let adds_nothing = step.changes.is_empty()
+            && !step.replace_keys
+            && (&step.sites, step.sites_needed) == (&plan.sites, plan.sites_needed);
         if !adds_nothing || !approvals::is_as_planned(plan, &step.replicas, step.completeness) {
             return Err(unplanned());
         }
@@ -169,6 +168,14 @@ impl Replica {
                 .into_iter()
                 .chain(is_followed.then(|| Change::Plan(approved.into()))),
         ))
+    }
+
+    /// What the approved plan says that the history of `identity` holds.
+    pub(super) fn approved_floor(&self, identity: &Fingerprint) -> Option<kedge_trust::Checkpoint> {
+        match self.approved(identity)?.plan {
+            Plan::Recovery(plan) => plan.floor,
+            Plan::Changes(_) => None,
+        }
     }
 
     fn has_recorded(&self, identity: &Fingerprint, certificate: &str) -> bool {

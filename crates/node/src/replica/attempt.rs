@@ -116,7 +116,10 @@ impl Attempt {
         let others = (step.sources.iter()).filter(|source| source.key != replica.host.setup.key);
         others.for_each(|other| replica.host.connection(other).warm());
         let (reader, own_anchor) = (replica.clone(), anchor.clone());
-        let own = offload(move || reader.read_log(&own_anchor)).await.ok();
+        let own = match step.found {
+            Some(end) => Some(replica.fetch_found(&anchor, &step.holder, end).await?),
+            None => offload(move || reader.read_log(&own_anchor)).await.ok(),
+        };
         self.drafting = (own.as_ref()).and_then(|own| replica.ledger.begin_draft(own, step.log));
         let finished = match self.restored.take().filter(|earlier| earlier.log == log) {
             Some(earlier) => earlier.finished,
@@ -186,6 +189,7 @@ impl Attempt {
         });
         let (installed, signature) = installing.await?;
         grant_key(replica, &installed.0);
+        replica.installed.lock().insert(successor);
         self.installed = Some(installed);
         Ok(signature)
     }
@@ -217,6 +221,7 @@ impl Attempt {
         };
         replica.release();
         replica.import.lock().take();
+        replica.searches.forget();
         replica.set_anchor(successor);
         Ok(Handover {
             loaded: installed.zip(ended.restored).map(enter),

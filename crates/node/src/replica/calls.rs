@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use kedge_protocol::Refusal;
+use kedge_protocol::steps::FetchFound;
 use kedge_protocol::{
     Append, AskHoldings, AskOperators, AskReplay, Call, CallRoll, Certify, CommitTime, Compare,
     Confirm, Dismiss, FetchEntries, FetchKey, FileCall, Inclusion, LeaveToken, LogStart,
@@ -69,6 +70,8 @@ impl Replica {
                         .entries(&identity, &wanted))))
                 })
             }
+            Call::Replica(_, ReplicaCall::Found(wanted)) => (self.file_reader(caller))
+                .map(|_| done(FetchFound::reply(Ok(self.searches.part(&wanted))))),
             Call::Files(call) => self
                 .file_reader(caller)
                 .map(|reader| self.send_file(reader, call)),

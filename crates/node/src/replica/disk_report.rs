@@ -1,17 +1,15 @@
 //! What a replica tells a recovery about its disk. Nothing here changes anything.
 
-use std::sync::Arc;
-
 use kedge_books::{Change, Member};
 use kedge_local::Summary;
-use kedge_protocol::DiskReport;
-use kedge_protocol::Refusal;
-use kedge_protocol::steps::{Found, LogEnd, Rehearse};
-use kedge_restore::{Report, Sources, furthest, intact_log, own_log, restore};
+use kedge_protocol::steps::Settings;
+use kedge_protocol::{DiskReport, Refusal};
+use kedge_restore::{intact_log, own_log, signed_end};
 use kedge_rules::disks::LogSummary;
+use kedge_rules::histories::SignedEnd;
 use kedge_rules::quorum::Quorum;
-use kedge_store::{Entry, FileSource, Membership, Tail};
-use kedge_trust::{Anchor, Code, Fingerprint, Term};
+use kedge_store::{Entry, EntryId, Membership, ReplicaId, Tail};
+use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Term};
 
 use super::Replica;
 use super::operators::changes_in;
@@ -21,11 +19,12 @@ impl Replica {
     pub(super) fn look(&self, anchor: &Anchor) -> DiskReport {
         let report = self.disk_report(anchor);
         match kedge_store::check_writable(&*self.host.setup.disk) {
-            Err(error) if !report.saw_replaced => {
+            Err(error) if report.replaced_by.is_none() => {
                 let place = self.host.setup.disk.label();
                 let message = format!("{place} cannot be written: {error}");
                 DiskReport {
                     log_summary: None,
+                    signed_end: None,
                     trouble: Some(Refusal::new(Code::StorageFailed, message)),
                     ..report
                 }
@@ -47,13 +46,29 @@ impl Replica {
             replicas: Vec::new(),
             voted: vote.map_or(Term(0), |(_, vote)| vote.term),
             fence: durable_state.fences.get(&identity).cloned(),
-            saw_replaced: trouble.is_some(),
-            policy: (self.known_operators().map(|view| view.policy)).unwrap_or_default(),
+            replaced_by: durable_state.opened.filter(|_| trouble.is_some()),
+            policy: (self.known_operators().map(|view| view.policy))
+                .filter(|_| self.host.operators.noted().is_some()),
+            signed_policy: (durable_state.lineages.get(&identity))
+                .and_then(|noted| noted.policy_of(&identity).cloned()),
+            settings: None,
+            signed_end: None,
+            departed: self
+                .host
+                .peers
+                .lock()
+                .listing()
+                .removed()
+                .iter()
+                .copied()
+                .collect(),
+            archive: self.host.archive_source().map(|archive| archive.label()),
+            claims: self.claims.highest(&identity),
             trouble,
             signed: None,
             lineage: None,
         };
-        if report.saw_replaced {
+        if report.replaced_by.is_some() {
             return report;
         }
         let summary = match self.ledger.loaded(&identity) {
@@ -62,9 +77,11 @@ impl Replica {
         };
         match summary {
             Ok(summary) => {
-                let found = self.describe(&identity, &summary);
-                (report.log_summary, report.root) = (Some(found.log), summary.root);
-                (report.members, report.replicas) = (found.members, found.replicas);
+                let (log, members, replicas) = self.describe(&identity, &summary);
+                (report.log_summary, report.root) = (Some(log), summary.root);
+                (report.members, report.replicas) = (members, replicas);
+                report.settings = summary.directory.as_deref().map(Settings::of);
+                report.signed_end = self.loaded_end(&identity, summary.last);
             }
             Err(trouble) => report.trouble = Some(trouble),
         }
@@ -80,54 +97,41 @@ impl Replica {
         self.ledger.log(anchor, &*self.offered(), read)
     }
 
-    fn describe(&self, identity: &Fingerprint, log: &Summary) -> Found {
-        let (members, quorum) = (members_of(&log.membership), Quorum::of(&log.membership));
-        let listed = match &log.directory {
-            Some(directory) => directory.replicas().cloned().collect(),
-            None => members.clone(),
-        };
-        Found {
-            log: (self.host).log_summary(identity, log.last, (log.seqno, log.committed), quorum),
-            end: LogEnd::Entry(log.last, log.seqno),
-            replicas: replicas_after(listed, &log.unapplied),
-            members,
-            warnings: Vec::new(),
-        }
-    }
-
-    /// The furthest history on this disk and in the archive. Blocks.
-    pub(super) fn search(&self, anchor: &Anchor) -> Result<Found, Refusal> {
-        let found = furthest(&self.near(), anchor)?;
-        let described = self.describe(&anchor.fingerprint(), &Summary::from(&found.tail));
-        Ok(Found {
-            log: LogSummary {
-                counts: false,
-                ..described.log
-            },
-            end: LogEnd::Signed(found.signed.term, found.signed.end.seqno),
-            warnings: found.warnings,
-            ..described
+    /// What the identity signed of the log in memory, up to the entry `last`.
+    pub(super) fn loaded_end(
+        &self,
+        identity: &Fingerprint,
+        last: Option<EntryId>,
+    ) -> Option<SignedEnd> {
+        let mut log = self.ledger.loaded(identity)?.tail()?;
+        log.truncate_after(last?);
+        let signed = signed_end(&log)?;
+        // Only what is committed is ever sealed.
+        let committed = signed.committed.max(Checkpoint::of(&log.head().start));
+        Some(SignedEnd {
+            committed,
+            ..signed
         })
     }
 
-    /// Restores this replica's own log as a recovery would. Blocks.
-    pub(super) fn rehearse(&self, step: Rehearse) -> Result<Report, Refusal> {
-        let (anchor, sources) = (Anchor::from_pem(step.anchor.as_bytes())?, self.near());
-        let tail = match step.log {
-            LogEnd::Signed(..) => furthest(&sources, &anchor)?.tail,
-            LogEnd::Entry(last, _) => Some(self.read_log(&anchor)?)
-                // A receipt that this log lacks would then say nothing about the ledger.
-                .filter(|tail| tail.last_id() >= last)
-                .ok_or_else(|| Refusal::catching_up("this disk holds less than was looked at"))?,
+    /// With the log's newest members, and the replicas that its directory seems to list.
+    pub(super) fn describe(
+        &self,
+        identity: &Fingerprint,
+        log: &Summary,
+    ) -> (LogSummary, Vec<Member>, Vec<Member>) {
+        let (members, quorum) = (members_of(&log.membership), Quorum::of(&log.membership));
+        let votes = |member: &&Member| quorum.contains(&ReplicaId::of(&member.key));
+        let listed = match &log.directory {
+            Some(directory) => directory.replicas().cloned().collect(),
+            None => members.iter().filter(votes).cloned().collect(),
         };
-        let restored = restore(&sources, &anchor, &tail, &step.choices.into_options())?;
-        Ok(restored.finish(&tail)?.report)
-    }
-
-    fn near(&self) -> Sources {
-        let own: [Arc<dyn FileSource>; 1] = [self.offered()];
-        let sources = own.into_iter().chain(self.host.archive_source()).collect();
-        Sources { sources }
+        let mut summary =
+            (self.host).log_summary(identity, log.last, (log.seqno, log.committed), quorum);
+        // An opening that this very process wrote cannot have been rolled back.
+        let is_unopened = log.last.is_some_and(|last| last.term == Term(0));
+        summary.cleared |= is_unopened && self.installed.lock().contains(identity);
+        (summary, members, replicas_after(listed, &log.unapplied))
     }
 }
 

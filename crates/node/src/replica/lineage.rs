@@ -31,7 +31,7 @@ impl Replica {
         }
     }
 
-    fn known_lineage(&self, from: Fingerprint) -> Result<Lineage, Refusal> {
+    pub(super) fn known_lineage(&self, from: Fingerprint) -> Result<Lineage, Refusal> {
         let (anchor, durable_state) = (self.anchor.load(), self.host.durable_state.get());
         let identity = anchor.fingerprint();
         let onward = durable_state.onward(&identity, &self.host.setup.key);

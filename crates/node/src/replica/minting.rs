@@ -1,5 +1,6 @@
 //! Minting and installing a new identity on a restored state.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kedge_books::{Change, Directory, Member, Principal, Signer};
@@ -85,6 +86,28 @@ fn opening_changes(old: &Directory, step: &Mint, new: &NewOperators) -> Vec<Chan
     .collect()
 }
 
+/// Ends `changes` with the replicas' sites, and with a `sites_needed` that those can meet.
+fn place_replicas(old: &Directory, step: &Mint, changes: &mut Vec<Change>) {
+    let moved = (step.sites.iter()).filter(|(name, site)| old.named_site(name) != Some(site));
+    changes.extend(moved.map(|(name, site)| Change::Site {
+        name: name.clone(),
+        site: site.clone(),
+    }));
+    // A drill must not feed the real service's spares.
+    let spares = old.spares().filter(|_| step.completeness.is_drill());
+    let unseated = spares.filter(|spare| step.replicas.iter().all(|one| one.name != spare.name));
+    changes.extend(unseated.map(|spare| Change::RemoveSpare {
+        name: spare.name.clone(),
+    }));
+    let site = |one: &Member| match step.sites.get(&one.name) {
+        Some(site) => site.clone(),
+        None => old.site_of(&one.name).to_owned(),
+    };
+    let sites = BTreeSet::from_iter(step.replicas.iter().map(site)).len() as u32;
+    let needed = step.sites_needed.unwrap_or(old.sites_needed()).min(sites);
+    changes.extend((needed != old.sites_needed()).then_some(Change::SitesNeeded(needed)));
+}
+
 /// Makes a key and its epoch's opening. Blocks.
 pub fn mint(
     host: &Host,
@@ -114,6 +137,9 @@ pub fn mint(
         if let Change::Plan(approved) = change {
             records.add_plan(approved);
         }
+    }
+    if finished.executor.committed().format() >= Format::V3 {
+        place_replicas(&directory, &step, &mut changes);
     }
     changes.retain(|change| !change.is_lineage());
     // Format 1 cannot record them, so there they wait in the replicas' notes for the upgrade.

@@ -26,6 +26,7 @@ mod operators;
 mod phase;
 mod planned_stop;
 mod roll;
+mod search;
 mod seeding;
 mod shared_archive;
 mod signing;
@@ -86,6 +87,9 @@ pub struct Replica {
     import: Mutex<Option<Arc<dyn FileSource>>>,
     /// The identity that this replica last minted or installed, with the key of each of its replicas.
     new_replicas: Mutex<Vec<(Fingerprint, Fingerprint)>>,
+    /// The identities that this run of the process has installed.
+    installed: Mutex<std::collections::BTreeSet<Fingerprint>>,
+    searches: search::Searches,
     replay_status: Arc<Mutex<Option<kedge_restore::ReplayStatus>>>,
     archive_cache: Mutex<Weak<shared_archive::ArchiveCache>>,
     /// Who may recover this replica.
@@ -120,6 +124,8 @@ impl Replica {
             directory: ArcSwapOption::empty(),
             import: Mutex::new(host.setup.import.clone()),
             new_replicas: Mutex::default(),
+            installed: Mutex::default(),
+            searches: Default::default(),
             replay_status: Arc::default(),
             archive_cache: Mutex::default(),
             admission: Default::default(),

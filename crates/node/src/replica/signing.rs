@@ -77,9 +77,12 @@ impl Replica {
             };
             let own = (self.host.id, self.host.start.0);
             let doubts = succession::doubts(own, step.ballot, &now, &case);
+            let others = step.signatures.iter().take(MOST_REPORTS);
+            let others = ids(&others.filter_map(|one| one.signer(&statement)).collect());
+            let is_settled = succession::may_countersign(&doubts, &others, &now, &case);
             Some(Judgement {
                 was_checked: succession::is_checked(&doubts),
-                signature: match doubts.first() {
+                signature: match doubts.first().filter(|_| !is_settled) {
                     Some(doubt) => Err(doubt.to_string()),
                     None => Ok(self.host.setup.own_key.sign(&statement)),
                 },
@@ -113,9 +116,7 @@ fn case_of(parent: Fingerprint, successor: &Successor, grounds: &Grounds) -> Opt
         && (chained().skip(1).zip(chained())).all(|(next, before)| next.follows(before))
         && installed.certificate == certificate_hash(&successor.certificate)
         && installed.link == link.hash();
-    let LogEnd::Entry(last, seqno) = installed.log else {
-        return None;
-    };
+    let LogEnd::Entry(last, seqno) = installed.log;
     belong_together.then(|| Case {
         successor: installed.certificate,
         completeness: claims.completeness,

@@ -55,6 +55,7 @@ impl Replica {
         };
         let choices = step.choices;
         let goal = Goal {
+            floor: self.approved_floor(&anchor.fingerprint()),
             anchor,
             end: step.log,
             holder: step.holder.name,

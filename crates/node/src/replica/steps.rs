@@ -10,13 +10,14 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{
-    AwaitArchive, AwaitOpen, Deliver, Look, Open, Record, Rehearse, Search, Verdict, Vitals, Watch,
+    AwaitArchive, AwaitLineage, AwaitOpen, CompareRoots, Deliver, EndDrill, Look, Open, Record,
+    Rehearse, Search, Verdict, Vitals, Watch,
 };
 use kedge_protocol::{RecoveryStep, Reply, Request, Successor};
 use kedge_rules::clearance::Clearance;
 use kedge_rules::fence::{Ballot, Fence, Outbid};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Code, Fingerprint};
+use kedge_trust::{Anchor, Code, Fingerprint, Lineage};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
@@ -76,9 +77,17 @@ impl Replica {
             RecoveryStep::Look(Look { anchor }) => {
                 offload(move || Look::reply(Ok(replica.look(&parse(anchor)?)))).boxed()
             }
-            RecoveryStep::Search(Search { anchor }) => replica.read_flushed(identity, |replica| {
-                Search::reply(replica.search(&Anchor::from_pem(&anchor.into_bytes())?))
-            }),
+            RecoveryStep::Search(step) => {
+                let merged = self.sources_of(&step);
+                replica.read_flushed(identity, |it| Search::reply(it.search(step, merged)))
+            }
+            RecoveryStep::Compare(step) => {
+                offload(move || CompareRoots::reply(replica.compare_roots(&step))).boxed()
+            }
+            RecoveryStep::AwaitLineage(AwaitLineage(from)) => {
+                async move { AwaitLineage::reply(replica.until_vouched_for(from).await) }.boxed()
+            }
+            RecoveryStep::EndDrill(_) => done(EndDrill::reply(Ok(false))),
             RecoveryStep::Rehearse(step) => {
                 replica.read_flushed(identity, |replica| Rehearse::reply(replica.rehearse(step)))
             }
@@ -136,6 +145,17 @@ impl Replica {
             sleep(Duration::from_millis(1) + since.elapsed() / 50).await;
         }
         Ok(())
+    }
+
+    async fn until_vouched_for(&self, from: Fingerprint) -> Result<Lineage, Refusal> {
+        let since = Instant::now();
+        loop {
+            let lineage = self.known_lineage(from)?;
+            if !lineage.awaits_opened() || since.elapsed() > OPEN_TIMEOUT {
+                return Ok(lineage);
+            }
+            sleep(Duration::from_millis(1) + since.elapsed() / 50).await;
+        }
     }
 
     async fn until_archived(&self, identity: Fingerprint) -> Result<(), Refusal> {

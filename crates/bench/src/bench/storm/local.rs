@@ -8,7 +8,7 @@ use kedge_client::wire::Role;
 use kedge_commands::admin::recover::{Flags, Recovery};
 use kedge_commands::cluster::{Cluster, Launch, Shape};
 use kedge_commands::output::Output;
-use kedge_node::config::{NodeRole, OperatorConfig};
+use kedge_node::config::NodeRole;
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
 
@@ -113,9 +113,10 @@ impl Weather<'_> {
     }
 
     async fn recover(&self) -> anyhow::Result<()> {
-        let operator = OperatorConfig::load(&self.cluster.folder.config())?;
         for _ in 0..RECOVERIES {
-            Recovery::new(&operator, &Flags::default())?.run().await?;
+            Recovery::new(&self.cluster.folder.config(), &Flags::default())?
+                .run()
+                .await?;
         }
         Ok(())
     }

@@ -60,6 +60,7 @@ impl Command<'_> {
             ballot,
             holder: members[holder].clone(),
             log: LogEnd::Entry(log.last, log.seqno),
+            found: None,
             shared: log.last,
             sources: vec![members[holder].clone()],
             choices: Choices::default(),
@@ -69,6 +70,8 @@ impl Command<'_> {
             ballot,
             completeness: Completeness::Quorum { disks: 3, of: 3 },
             replicas: members.clone(),
+            sites: Default::default(),
+            sites_needed: None,
             changes: Vec::new(),
             replace_keys: false,
             lineages: Vec::new(),
@@ -110,6 +113,7 @@ impl Command<'_> {
                 ballot,
                 start: own.start,
                 successor: successor.clone(),
+                signatures: Vec::new(),
                 reports: reports.iter().flat_map(|one| one.signed.clone()).collect(),
             };
             self.ask(node, step)
@@ -196,6 +200,7 @@ fn no_step_of_one_operator_stops_a_service_that_needs_two() {
         approval: None,
     };
     let prepare = Prepare {
+        found: None,
         anchor: pem.clone(),
         ballot,
         holder: members[0].clone(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kedge_books::Member;
 use kedge_protocol::Refusal;
-use kedge_recovery::{self as recovery, Attestation, Choices, Milestone, Plan};
+use kedge_recovery::{self as recovery, Choices, Milestone, Plan};
 use kedge_restore::Report;
 use kedge_trust::{Anchor, Code, Fingerprint};
 use parking_lot::Mutex;
@@ -56,21 +56,14 @@ impl Operator {
 
     /// The plain recover command, with the newest certificate.
     pub fn plan(&mut self) -> Plan {
+        let choices = Choices {
+            from_files: [false, true][self.random.random_range(0..2)],
+            ..Choices::default()
+        };
+        let (anchor, contacts) = (self.certificate.get(), self.contacts.clone());
         Plan {
-            anchor: self.certificate.get(),
-            contacts: self.contacts.clone(),
-            replicas: None,
-            spares: Vec::new(),
-            approval: None,
-            choices: Choices {
-                from_files: [false, true][self.random.random_range(0..2)],
-                ..Choices::default()
-            },
-            attestation: Attestation::default(),
-            drill: false,
-            import: None,
-            attempt: self.random.random(),
-            passed: Arc::new(drop),
+            choices,
+            ..Plan::new(anchor, contacts, self.random.random())
         }
     }
 
@@ -82,9 +75,8 @@ impl Operator {
         let (network, certificate) = (self.net.port(self.key), self.certificate.clone());
         let process = Process::new(self.random.random());
         let task = process.spawn(async move {
-            Ok(recovery::recover(plan, network, &*certificate)
-                .await?
-                .report)
+            let outcome = recovery::recover(plan, network, &*certificate).await;
+            Ok(outcome.map_err(|why| why.refusal)?.report)
         });
         let has_rival = self.is_busy();
         for rival in self

@@ -3,15 +3,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kedge_protocol::statements::Grounds;
+use kedge_protocol::statements::{FencedDisk, Grounds};
 use kedge_protocol::steps::Verdict;
 use kedge_protocol::{Minted, Successor};
-use kedge_restore::Warning;
 use kedge_rules::succession::is_mid_change;
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Code, Lineage, Roster, Signature, Signed};
+use kedge_trust::{Lineage, Roster, Signature, Signed};
 
-use super::fenced::{Fenced, is_settled};
+use crate::machine::Fenced;
 
 /// What the old replicas must be shown. `None` if no caller would follow `minted` anyway.
 pub fn grounds(fenced: &Fenced, minted: &Minted, attested: Vec<Signature>) -> Option<Grounds> {
@@ -28,7 +27,7 @@ pub fn grounds(fenced: &Fenced, minted: &Minted, attested: Vec<Signature>) -> Op
         link,
         rosters: rosters.iter().copied().cloned().collect(),
         new_roster: (*new_roster).clone(),
-        reports: fenced.signed_reports(),
+        reports: signed_reports(fenced),
         installation: Signed {
             statement: minted.installation.statement.clone(),
             // The minter may have failed since, and its word is needed.
@@ -52,16 +51,20 @@ pub fn signed(
     Some(lineage)
 }
 
-/// Follows `lineage` as a bank that holds `held` would. If that bank would stop, says so, with any
-/// `doubt` that a replica gave.
-pub fn warning(held: &Anchor, lineage: &Lineage, doubt: Option<&String>) -> Option<Warning> {
-    let since = lineage.since(held.fingerprint());
-    let halt = since.as_ref().unwrap_or(lineage).follow(held, None).err()?;
-    let doubt = doubt.map_or_else(String::new, |doubt| format!(" ({doubt})"));
-    let message = format!(
-        "banks and mirrors will not follow this recovery by themselves: {halt}{doubt}. Hand them \
-         the new certificate"
-    );
-    let code = Code::HandOutCertificate;
-    Some(Warning { code, message })
+pub fn signed_reports(fenced: &Fenced) -> Vec<Signed<FencedDisk>> {
+    let signed = fenced.reports.values().filter_map(|one| one.signed.clone());
+    signed.collect()
+}
+
+/// Whether `verdicts` hold enough signatures for `successor`, or more of them could not help.
+pub fn is_settled(successor: &Successor, verdicts: &BTreeMap<ReplicaId, Verdict>) -> bool {
+    let Some(Grounds { link, rosters, .. }) = &successor.grounds else {
+        return true;
+    };
+    let has_signed = |key: &_| matches!(verdicts.get(&ReplicaId::of(key)), Some(Ok(_)));
+    let is_enough = |roster: &Roster| {
+        let signers = roster.keys().into_iter().filter(has_signed).collect();
+        roster.makes_final(link.claims().completeness, &signers)
+    };
+    rosters.iter().all(is_enough)
 }

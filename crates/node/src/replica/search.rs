@@ -1,0 +1,223 @@
+//! A replica's search for the furthest history, when too few disks count. Nothing here writes.
+//!
+//! What it finds may be nobody's own log: the archive's runs, say, and a mirror's entries after
+//! them. So it is kept in memory, and the other new replicas fetch it from here. They thereby agree
+//! on the parts that nothing signs, whatever a mirror tells each of them.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::Member;
+use kedge_local::Summary;
+use kedge_protocol::steps::{
+    CompareRoots, FetchFound, Found, Rehearse, Search, Searched, Settings,
+};
+use kedge_protocol::{Refusal, Request};
+use kedge_restore::{Furthest, Sources, furthest_with, holds, restore, verify_blocks};
+use kedge_store::{Entry, FileSource, Head, LostLogs, Tail};
+use kedge_tasks::offload;
+use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint};
+use parking_lot::Mutex;
+
+use super::{Replica, files};
+
+/// How many histories are kept: that of a search, of a merge, and of the search before the mint.
+const KEPT: usize = 3;
+/// A part of a history ends with the entry that takes it past this.
+const PART_BYTES: usize = 8 << 20;
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Searches {
+    /// The newest first, each with its signed end.
+    found: Mutex<VecDeque<(Checkpoint, Arc<Tail>)>>,
+    /// The machines of the operator's last search.
+    readers: Mutex<BTreeSet<Fingerprint>>,
+}
+
+/// The disks to search in place of this one's alone, and the mirrors.
+type Merged = Option<(Vec<Arc<dyn FileSource>>, Sources)>;
+
+impl Searches {
+    pub fn may_read(&self, key: &Fingerprint) -> bool {
+        self.readers.lock().contains(key)
+    }
+
+    pub fn forget(&self) {
+        self.found.lock().clear();
+        self.readers.lock().clear();
+    }
+
+    pub fn part(&self, wanted: &FetchFound) -> Option<(Head, Vec<Entry>)> {
+        let (log, mut bytes) = (self.get(wanted.end)?, 0);
+        let fits = |entry: &&Entry| {
+            let before = bytes;
+            bytes += entry.encoded_len();
+            before < PART_BYTES
+        };
+        let entries = log.entries().skip(wanted.skip).take_while(fits).cloned();
+        Some((log.head().clone(), entries.collect()))
+    }
+
+    fn get(&self, end: Checkpoint) -> Option<Arc<Tail>> {
+        let found = self.found.lock();
+        (found.iter().find(|(own, _)| *own == end)).map(|(_, log)| log.clone())
+    }
+
+    /// A history that is found again stays as it was first found, since others may be fetching it.
+    fn keep(&self, end: Checkpoint, log: Tail) -> Arc<Tail> {
+        let log = self.get(end).unwrap_or_else(|| Arc::new(log));
+        let mut found = self.found.lock();
+        found.retain(|(own, _)| *own != end);
+        found.push_front((end, log.clone()));
+        found.truncate(KEPT);
+        log
+    }
+}
+
+impl Replica {
+    /// Opens the other nodes' files that `step` names.
+    pub(super) fn sources_of(&self, step: &Search) -> Merged {
+        *self.searches.readers.lock() = step.readers.iter().copied().collect();
+        let open = |node: &Member| match node.key == self.host.setup.key {
+            true => self.offered(),
+            false => files::of_peer(&self.host, node, &self.stopping),
+        };
+        let merge = step.merge.as_ref()?;
+        let sources = merge.mirrors.iter().map(open).collect();
+        Some((merge.disks.iter().map(open).collect(), Sources { sources }))
+    }
+
+    /// Blocks.
+    pub(super) fn search(&self, step: Search, merged: Merged) -> Result<Searched, Refusal> {
+        let (anchor, disk) = (Anchor::from_pem(step.anchor.as_bytes())?, self.offered());
+        let (identity, archive) = (anchor.fingerprint(), self.host.archive_source());
+        let last = (self.ledger.loaded(&identity)).and_then(|open| open.summary().last);
+        let is_reported = merged.is_none() && self.loaded_end(&identity, last).is_some();
+        let (mut disks, mirrors) = merged.unwrap_or_default();
+        if !is_reported && disks.iter().all(|one| one.label() != disk.label()) {
+            disks.push(disk.clone());
+        }
+        let wanted = kedge_restore::Search {
+            mirrors,
+            floor: step.merge.and_then(|merge| merge.floor),
+            supersedes: step.supersedes,
+        };
+        let set_aside: Arc<dyn FileSource> = Arc::new(LostLogs(self.host.setup.disk.clone()));
+        let search = |disks: Vec<_>| {
+            let sources = disks.into_iter().chain(archive.clone());
+            let sources = sources.chain([set_aside.clone()]).collect();
+            furthest_with(&Sources { sources }, &anchor, &wanted)
+        };
+        let mut found = search(disks);
+        // The archive's newest entries may follow a segment that only this disk has.
+        let is_clean = |found: &Furthest| found.warnings.len() == found.unread.len();
+        if is_reported && archive.is_some() && !found.as_ref().is_ok_and(is_clean) {
+            found = search(vec![disk.clone()]);
+        }
+        let end_on = |source: &Arc<dyn FileSource>| {
+            let mut ends = found.iter().flat_map(|found| &found.ends);
+            ends.find(|(place, _)| *place == source.label())
+                .map(|(_, end)| *end)
+        };
+        let unread = match &found {
+            Ok(found) => {
+                (found.unread.iter().find(|it| it.is_archive)).map(|it| it.error().to_string())
+            }
+            Err(error) => (error.code() == Code::ArchiveUnread).then(|| error.to_string()),
+        };
+        Ok(Searched {
+            on_disk: end_on(&disk),
+            archived: unread.map_or(
+                Ok(archive.as_ref().and_then(end_on).unwrap_or_default()),
+                Err,
+            ),
+            found: (found.map(|found| self.keep_found(&identity, found))).map_err(Refusal::from),
+        })
+    }
+
+    fn keep_found(&self, identity: &Fingerprint, found: Furthest) -> Found {
+        let log = self.searches.keep(found.signed.end, found.tail);
+        let (mut summary, members, replicas) = self.describe(identity, &Summary::from(&*log));
+        summary.counts = false;
+        Found {
+            log: summary,
+            signed: found.signed,
+            is_on_disk: found.place == self.offered().label(),
+            is_in_memory: false,
+            place: found.place,
+            members,
+            replicas,
+            forks: found.forks,
+            warnings: found.warnings,
+        }
+    }
+
+    /// Blocks.
+    pub(super) fn compare_roots(&self, step: &CompareRoots) -> Result<Vec<Option<bool>>, Refusal> {
+        let (anchor, sources) = (Anchor::from_pem(step.anchor.as_bytes())?, self.near());
+        let log = match self.searches.get(step.end) {
+            Some(found) => found,
+            None => Arc::new(self.read_log(&anchor)?),
+        };
+        if !holds(&sources, &log, step.end)? {
+            return Err(Refusal::catching_up("that history is no longer here"));
+        }
+        let compare = |point: &Checkpoint| holds(&sources, &log, *point).ok();
+        Ok(step.points.iter().map(compare).collect())
+    }
+
+    /// The history that `holder` has found, verified.
+    pub(super) async fn fetch_found(
+        &self,
+        anchor: &Anchor,
+        holder: &Member,
+        end: Checkpoint,
+    ) -> Result<Tail, Refusal> {
+        let message = format!("{} cannot supply the history that it found", holder.name);
+        let gone = || Refusal::new(Code::LogUnavailable, &message);
+        if holder.key == self.host.setup.key {
+            return Ok(Tail::clone(&*self.searches.get(end).ok_or_else(gone)?));
+        }
+        let (connection, mut log) = (self.host.connection(holder), None::<Tail>);
+        let log = loop {
+            let skip = log.iter().flat_map(Tail::entries).count();
+            let call = FetchFound { end, skip }.under(anchor.fingerprint());
+            let (head, entries) = connection
+                .ask(&call, FETCH_TIMEOUT)
+                .await?
+                .ok_or_else(gone)?;
+            let is_last = entries.iter().map(Entry::encoded_len).sum::<usize>() < PART_BYTES;
+            let mut longer = log.unwrap_or_else(|| Tail::new(head, Vec::new()));
+            longer.extend(entries)?;
+            if is_last {
+                break longer;
+            }
+            log = Some(longer);
+        };
+        let anchor = anchor.clone();
+        Ok(offload(move || verify_blocks(&anchor, &log).map(|()| log)).await?)
+    }
+
+    /// Restores a log as a recovery would. Blocks.
+    pub(super) fn rehearse(&self, step: Rehearse) -> Result<Settings, Refusal> {
+        let (anchor, sources) = (Anchor::from_pem(step.anchor.as_bytes())?, self.near());
+        let log = match step.found {
+            Some(end) => self.searches.get(end),
+            None => Some(Arc::new(self.read_log(&anchor)?)),
+        };
+        // A receipt that a shorter log lacks would say nothing about the ledger.
+        let log = (log.filter(|log| log.last_id() >= step.log.last()))
+            .ok_or_else(|| Refusal::catching_up("this disk holds less than was looked at"))?;
+        let restored = restore(&sources, &anchor, &log, &step.choices.into_options())?;
+        let finished = restored.finish(&log)?;
+        Ok(Settings::of(&finished.executor.committed().directory()))
+    }
+
+    fn near(&self) -> Sources {
+        let own = [self.offered()].into_iter();
+        let sources = own.chain(self.host.archive_source()).collect();
+        Sources { sources }
+    }
+}

@@ -1,0 +1,287 @@
+//! Drives a [`Machine`] over the network, by the clock. It decides nothing.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::future::{BoxFuture, join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use kedge_books::Member;
+use kedge_peer::{Network, Stream};
+use kedge_protocol::steps::{EndDrill, Vitals, Watch};
+use kedge_protocol::{AnchorFile, Call, Connection, Connections, Refusal, Request};
+use kedge_store::ReplicaId;
+use kedge_trust::Fingerprint;
+use kedge_wire::Progress;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::detector::Detector;
+use crate::round::Obstacle;
+use crate::timers::*;
+use crate::{
+    Action, Ending, Event, Machine, Milestone, Outcome, Plan, Preview, Refused, StepTime, id_of,
+};
+
+/// Recovers the service, and returns once it takes writes under a new identity.
+///
+/// `network` must present the operator's key. The new certificate goes to `published`.
+pub async fn recover(
+    plan: Plan,
+    network: Arc<dyn Network>,
+    published: &dyn AnchorFile,
+) -> Result<Outcome, Refused> {
+    match drive(plan, network, Some(published)).await {
+        Ending::Opened(outcome) => Ok(*outcome),
+        Ending::Refused(why) => Err(why),
+        Ending::Previewed(_) => unreachable!("only a dry run ends so"),
+    }
+}
+
+/// Says what [`recover`] would do, or refuses as it would before its first change.
+pub async fn dry_run(plan: Plan, network: Arc<dyn Network>) -> Result<Preview, Refused> {
+    match drive(plan, network, None).await {
+        Ending::Previewed(preview) => Ok(*preview),
+        Ending::Refused(why) => Err(why),
+        Ending::Opened(_) => unreachable!("a dry run opens nothing"),
+    }
+}
+
+/// Ends any drill on each machine of `plan`. Says for each, by name, whether it had one.
+pub async fn end_drill(
+    plan: &Plan,
+    network: Arc<dyn Network>,
+) -> Vec<(String, Result<bool, Refusal>)> {
+    let call = &EndDrill.under(plan.anchor.fingerprint());
+    let end = async |member: &Member| {
+        let connection = Connection::new(network.clone(), member.clone());
+        (member.name.clone(), connection.ask(call, GONE_AFTER).await)
+    };
+    join_all(plan.machines().map(end)).await
+}
+
+async fn drive(
+    plan: Plan,
+    network: Arc<dyn Network>,
+    published: Option<&dyn AnchorFile>,
+) -> Ending {
+    let is_planned = published.is_none() || plan.approval.is_some();
+    let dark_after = if is_planned {
+        DARK_AFTER
+    } else {
+        DARK_AFTER_UNPLANNED
+    };
+    let (passed, began) = (plan.passed.clone(), Instant::now());
+    let new_attempt = |setbacks: u32| {
+        let detector = Detector::new(dark_after, QUIET_AFTER * (1 << setbacks));
+        Attempt::new(network.clone(), detector, began)
+    };
+    let (mut machine, mut attempt) = (Machine::new(plan, published.is_none()), new_attempt(0));
+    let (mut steps, mut lap_began) = (Vec::new(), began);
+    let mut lap = |name| {
+        let seconds = std::mem::replace(&mut lap_began, Instant::now())
+            .elapsed()
+            .as_secs_f64();
+        StepTime { name, seconds }
+    };
+    let file = || published.expect("a dry run saves nothing");
+    loop {
+        let event = match machine.poll() {
+            None => attempt.next_event().await,
+            Some(Action::CheckCertificate) => Event::Saved(file().check_replaceable()),
+            Some(Action::Publish { parent, successor }) => {
+                Event::Saved(file().replace(&[parent], &successor))
+            }
+            Some(Action::End(mut ending)) => {
+                if let Ending::Opened(outcome) = &mut ending {
+                    outcome.steps = steps;
+                }
+                return ending;
+            }
+            Some(Action::Begin { setbacks }) => {
+                steps.extend((setbacks > 0).then(|| lap("stalled")));
+                attempt = new_attempt(setbacks);
+                continue;
+            }
+            Some(Action::Passed(milestone)) => {
+                steps.push(lap(name_of(milestone)));
+                passed(milestone);
+                continue;
+            }
+            Some(Action::Call(ticket, to, call)) => {
+                attempt.call(to, call, move |reply| Event::Reply(ticket, reply));
+                continue;
+            }
+            Some(Action::Start(timer)) => {
+                let elapsed = sleep(timer.length(began.elapsed()));
+                (attempt.work).push(elapsed.map(move |()| Done::Timer(timer)).boxed());
+                continue;
+            }
+        };
+        machine.handle(event);
+    }
+}
+
+fn name_of(milestone: Milestone) -> &'static str {
+    match milestone {
+        Milestone::Look => "look",
+        Milestone::Fence => "fence",
+        Milestone::Choose => "restore",
+        Milestone::Mint => "mint",
+        Milestone::Record => "record",
+        Milestone::Publish => "publish",
+        Milestone::Open => "open",
+    }
+}
+
+/// One attempt's connections, calls and timers.
+struct Attempt {
+    network: Arc<dyn Network>,
+    connections: Connections,
+    handshakes: mpsc::UnboundedReceiver<ReplicaId>,
+    work: FuturesUnordered<BoxFuture<'static, Done>>,
+    detector: Detector,
+    began: Instant,
+    /// When the operator was last told of progress.
+    told: Instant,
+}
+
+enum Done {
+    /// With whether the node answered at all.
+    Call(ReplicaId, bool, Event),
+    Watch(Connection, Fingerprint, Result<Vitals, Refusal>),
+    Timer(Timer),
+}
+
+impl Attempt {
+    fn new(network: Arc<dyn Network>, detector: Detector, began: Instant) -> Self {
+        let (handshaken, handshakes) = mpsc::unbounded_channel();
+        let network = Arc::new(Observed {
+            network,
+            handshaken,
+        });
+        Self {
+            connections: Connections::new(network.clone()),
+            network,
+            handshakes,
+            work: FuturesUnordered::new(),
+            detector,
+            began,
+            told: Instant::now(),
+        }
+    }
+
+    fn call(
+        &mut self,
+        to: Member,
+        call: Arc<Call>,
+        event: impl FnOnce(kedge_protocol::Reply) -> Event + Send + 'static,
+    ) {
+        let (id, connection) = (id_of(&to), self.connections.to(&to));
+        let limit = match &*call {
+            Call::Recovery(identity, step) => {
+                if self.detector.watch(id, self.began.elapsed()) {
+                    // On a connection of its own, since a late reply would end that of the steps.
+                    self.watch(Connection::new(self.network.clone(), to), *identity);
+                }
+                if step.may_restore() {
+                    RESTORE_LIMIT
+                } else {
+                    STEP_LIMIT
+                }
+            }
+            _ => GONE_AFTER,
+        };
+        self.work.push(Box::pin(async move {
+            let reply = connection.ask_encoded(&call, limit).await;
+            let is_silent = reply.as_ref().is_err_and(|why| Obstacle::Silent.is(why));
+            Done::Call(id, !is_silent, event(reply))
+        }));
+    }
+
+    fn watch(&mut self, connection: Connection, identity: Fingerprint) {
+        self.work.push(Box::pin(async move {
+            sleep(WATCH_EVERY).await;
+            let vitals = connection.ask(&Watch.under(identity), GONE_AFTER / 3).await;
+            Done::Watch(connection, identity, vitals)
+        }));
+    }
+
+    async fn next_event(&mut self) -> Event {
+        loop {
+            // What has arrived comes before what silence suggests, in case this process was paused.
+            while let Ok(id) = self.handshakes.try_recv() {
+                self.detector.heard(id, self.began.elapsed(), None);
+            }
+            let now = self.began.elapsed();
+            if let Some((id, health)) = self.detector.change(now) {
+                return Event::Health(id, health);
+            }
+            let deadline = self.detector.deadline(now).unwrap_or(now + GONE_AFTER);
+            let done = tokio::select! {
+                biased;
+                Some(id) = self.handshakes.recv() => {
+                    self.detector.heard(id, self.began.elapsed(), None);
+                    continue;
+                }
+                Some(done) = self.work.next() => done,
+                () = sleep_until(self.began + deadline) => continue,
+            };
+            if let Some(event) = self.take(done) {
+                return event;
+            }
+        }
+    }
+
+    fn take(&mut self, done: Done) -> Option<Event> {
+        let now: Duration = self.began.elapsed();
+        match done {
+            Done::Timer(timer) => Some(Event::Elapsed(timer)),
+            Done::Call(id, has_answered, event) => {
+                match has_answered {
+                    true => self.detector.heard(id, now, None),
+                    false => self.detector.failed(id),
+                }
+                Some(event)
+            }
+            Done::Watch(connection, identity, vitals) => {
+                let (id, name) = (connection.id(), connection.peer().name.clone());
+                self.watch(connection, identity);
+                match &vitals {
+                    Err(why) if Obstacle::Silent.is(why) => self.detector.failed(id),
+                    _ => (self.detector).heard(id, now, vitals.as_ref().ok().map(|it| it.start)),
+                }
+                self.tell(&name, &vitals.ok()?.progress?);
+                Some(Event::Restoring(id))
+            }
+        }
+    }
+
+    fn tell(&mut self, name: &str, progress: &Progress) {
+        if self.told.elapsed() >= TELL_EVERY {
+            self.told = Instant::now();
+            let left = (progress.seconds_left).map(|left| format!(", about {left:.0} s left"));
+            let phase = progress.phase.replace('_', " ");
+            let percent = progress.done * 100 / progress.total.max(1);
+            tracing::info!("{name}: {phase}, {percent}%{}", left.unwrap_or_default());
+        }
+    }
+}
+
+/// Reports each finished handshake. A machine that has just started answers no call until it has
+/// read its log, and must not be taken for dark meanwhile.
+struct Observed {
+    network: Arc<dyn Network>,
+    handshaken: mpsc::UnboundedSender<ReplicaId>,
+}
+
+#[async_trait]
+impl Network for Observed {
+    async fn connect(&self, peer: &Member) -> io::Result<Stream> {
+        let stream = self.network.connect(peer).await?;
+        let _ = self.handshaken.send(id_of(peer));
+        Ok(stream)
+    }
+}

@@ -1,0 +1,456 @@
+//! The recover command as a state machine: events in, actions out, and no I/O.
+//!
+//! Every step carries the attempt's ballot, and the fenced disks record one successor only. The
+//! order of the steps is the safety argument:
+//!
+//! 1. Look, and refuse where possible, before anything changes. A dry run ends here.
+//! 2. Fence, so that the old service can commit nothing more. Only then choose the history.
+//! 3. Restore it on the new replicas, and ask the other sources once more.
+//! 4. Mint a key and install its epoch, still closed. Meanwhile confirm that the fenced replicas
+//!    have not restarted.
+//! 5. Record the new certificate on the fenced disks until it is final. Each replica checks for
+//!    itself, and answers with its signature.
+//! 6. Have the new replicas store those signatures, and publish the certificate to the operator.
+//! 7. Open.
+//!
+//! No step waits for more nodes than it needs. If one that it needs falls silent while others could
+//! stand in, the machine begins a new attempt, exactly as a second run would.
+
+mod choose;
+mod conclude;
+mod look;
+mod refusals;
+mod replace;
+mod report;
+mod search;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use kedge_books::Member;
+use kedge_protocol::SourceReport;
+use kedge_protocol::steps::{Prepared, Searched, Settings, Verdict, Vitals};
+use kedge_protocol::{Call, DiskReport, Minted, RecoveryStep, Refusal, Reply, Request};
+use kedge_store::ReplicaId;
+use kedge_trust::{Anchor, Code, Fingerprint, Lineage, Signature};
+
+use self::conclude::Concluding;
+pub use self::replace::Fenced;
+use self::search::Sources;
+use crate::round::{Obstacle, Replies, Round};
+use crate::seats::{Seating, are_enough};
+use crate::{Health, Ids, Milestone, Outcome, Plan, Preview, Refused, Timer, id_of};
+
+/// How often a command begins again before it refuses.
+const MOST_SETBACKS: u32 = 4;
+
+pub enum Event {
+    Reply(Ticket, Reply),
+    Health(ReplicaId, Health),
+    /// The machine has the chosen log, and is restoring it.
+    Restoring(ReplicaId),
+    Elapsed(Timer),
+    /// The answer to [`Action::CheckCertificate`] or [`Action::Publish`].
+    Saved(Result<(), Refusal>),
+}
+
+pub enum Action {
+    /// A new attempt begins. Drop every call and timer, and forget all signs of life.
+    Begin {
+        setbacks: u32,
+    },
+    Call(Ticket, Member, Arc<Call>),
+    Start(Timer),
+    /// Find out whether the operator's certificate can be replaced.
+    CheckCertificate,
+    Publish {
+        parent: Fingerprint,
+        successor: Anchor,
+    },
+    Passed(Milestone),
+    End(Ending),
+}
+
+#[derive(Clone)]
+pub enum Ending {
+    Previewed(Box<Preview>),
+    Opened(Box<Outcome>),
+    Refused(Refused),
+}
+
+/// Names a call, so that its reply finds its way back.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket {
+    pub node: ReplicaId,
+    topic: Topic,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Topic {
+    Look,
+    /// A look at other nodes or under another identity, before or behind the fence.
+    Enquire(Fingerprint, bool),
+    Mirror,
+    Search,
+    Compare,
+    Merge,
+    Rehearse,
+    Fence,
+    Prepare,
+    Confirm,
+    Mint,
+    Install,
+    Record,
+    Deliver,
+    Open,
+    Opened,
+    Archived,
+    Lineage,
+    Announce,
+}
+
+#[derive(Clone, Default)]
+struct Rounds {
+    looks: Round<DiskReport>,
+    enquiries: BTreeMap<(Fingerprint, bool), Round<DiskReport>>,
+    mirrors: Round<SourceReport>,
+    searches: Round<Searched>,
+    comparisons: Round<Vec<Option<bool>>>,
+    merges: Round<Searched>,
+    rehearsals: Round<Settings>,
+    fences: Round<DiskReport>,
+    restores: Round<Prepared>,
+    confirmations: Round<Vitals>,
+    mints: Round<Minted>,
+    installs: Round<Option<Signature>>,
+    records: Round<Verdict>,
+    deliveries: Round<()>,
+    handovers: Round<()>,
+    openings: Round<()>,
+    archivings: Round<()>,
+    lineages: Round<Lineage>,
+    announcements: Round<()>,
+}
+
+#[derive(Clone)]
+enum Phase {
+    Look,
+    Check,
+    Fence,
+    Restore(Arc<Fenced>),
+    /// With the replica that is to mint.
+    Recheck(Arc<Fenced>, ReplicaId),
+    Mint(Arc<Fenced>, ReplicaId),
+    Install(Arc<Fenced>, ReplicaId),
+    Confirm(Arc<Concluding>),
+    Record(Arc<Concluding>),
+    Deliver(Arc<Concluding>),
+    Publish(Arc<Concluding>),
+    Open(Arc<Concluding>),
+    Aftermath(Arc<Concluding>),
+    Over,
+}
+
+/// Why a phase does not lead to the next just now.
+enum Stop {
+    Wait,
+    /// A new attempt may get further. If too many have been made, this is the refusal.
+    Again(Refusal),
+    Refuse(Refused),
+}
+
+impl<Why: Into<Refused>> From<Why> for Stop {
+    fn from(why: Why) -> Self {
+        Self::Refuse(why.into())
+    }
+}
+
+type Step<T = Phase> = Result<T, Stop>;
+
+#[derive(Clone)]
+pub struct Machine {
+    plan: Arc<Plan>,
+    is_dry_run: bool,
+    /// The certificate with which the command began.
+    held: Anchor,
+    setbacks: u32,
+    /// Whether a restore has failed, so that every log must be verified before it counts.
+    distrusts_logs: bool,
+    has_countersigned: bool,
+    has_announced: bool,
+    phase: Phase,
+    rounds: Rounds,
+    /// The calls that have had no reply.
+    calls: BTreeSet<Ticket>,
+    sources: Sources,
+    seating: Seating,
+    health: BTreeMap<ReplicaId, Health>,
+    restoring: Ids,
+    /// Each timer that was started, and whether it has elapsed.
+    timers: BTreeMap<Timer, bool>,
+    saved: Option<Result<(), Refusal>>,
+    outbox: Outbox,
+}
+
+/// It is empty whenever the machine is at rest.
+#[derive(Default)]
+struct Outbox(VecDeque<Action>);
+
+impl Clone for Outbox {
+    fn clone(&self) -> Self {
+        assert!(self.0.is_empty(), "poll a machine before it is copied");
+        Self::default()
+    }
+}
+
+impl Machine {
+    pub fn new(plan: Plan, is_dry_run: bool) -> Self {
+        let mut machine = Self::at_rest(Arc::new(plan), is_dry_run);
+        machine.begin();
+        machine.advance();
+        machine
+    }
+
+    pub fn handle(&mut self, event: Event) {
+        match event {
+            Event::Reply(ticket, reply) => self.take(ticket, reply),
+            Event::Health(id, health) => {
+                self.health.insert(id, health);
+                if health == Health::Gone {
+                    self.give_up_on(id);
+                }
+            }
+            Event::Restoring(id) => _ = self.restoring.insert(id),
+            Event::Elapsed(timer) => _ = self.timers.insert(timer, true),
+            Event::Saved(result) => self.saved = Some(result),
+        }
+        self.advance();
+    }
+
+    pub fn poll(&mut self) -> Option<Action> {
+        self.outbox.0.pop_front()
+    }
+
+    fn at_rest(plan: Arc<Plan>, is_dry_run: bool) -> Self {
+        Self {
+            held: plan.anchor.clone(),
+            plan,
+            is_dry_run,
+            setbacks: 0,
+            distrusts_logs: false,
+            has_countersigned: false,
+            has_announced: false,
+            phase: Phase::Look,
+            rounds: Rounds::default(),
+            calls: BTreeSet::new(),
+            sources: Sources::default(),
+            seating: Seating::default(),
+            health: BTreeMap::new(),
+            restoring: Ids::new(),
+            timers: BTreeMap::new(),
+            saved: None,
+            outbox: Outbox::default(),
+        }
+    }
+
+    fn advance(&mut self) {
+        loop {
+            let next = match self.phase.clone() {
+                Phase::Look => self.look(),
+                Phase::Check => self.check(),
+                Phase::Fence => self.fence(),
+                Phase::Restore(fenced) => self.restore(&fenced),
+                Phase::Recheck(fenced, minter) => self.recheck(&fenced, minter),
+                Phase::Mint(fenced, minter) => self.mint(fenced, minter),
+                Phase::Install(fenced, minter) => self.install(fenced, minter),
+                Phase::Confirm(concluding) => self.confirm(concluding),
+                Phase::Record(concluding) => self.record(concluding),
+                Phase::Deliver(concluding) => self.deliver(concluding),
+                Phase::Publish(concluding) => self.publish(concluding),
+                Phase::Open(concluding) => self.open(concluding),
+                Phase::Aftermath(concluding) => self.aftermath(&concluding),
+                Phase::Over => return,
+            };
+            self.phase = match next {
+                Ok(phase) => phase,
+                Err(Stop::Wait) => return,
+                Err(Stop::Again(why)) if self.setbacks < MOST_SETBACKS => {
+                    tracing::info!("beginning again: {why}");
+                    self.setbacks += 1;
+                    self.begin_again()
+                }
+                Err(Stop::Again(why)) => self.end(Ending::Refused(why.into())),
+                Err(Stop::Refuse(why)) => self.end(Ending::Refused(why)),
+            };
+        }
+    }
+
+    fn begin_again(&mut self) -> Phase {
+        *self = Self {
+            held: self.held.clone(),
+            setbacks: self.setbacks,
+            distrusts_logs: self.distrusts_logs,
+            outbox: std::mem::take(&mut self.outbox),
+            ..Self::at_rest(self.plan.clone(), self.is_dry_run)
+        };
+        self.begin();
+        Phase::Look
+    }
+
+    fn end(&mut self, ending: Ending) -> Phase {
+        self.emit(Action::End(ending));
+        Phase::Over
+    }
+
+    fn emit(&mut self, action: Action) {
+        self.outbox.0.push_back(action);
+    }
+
+    fn round(&mut self, topic: Topic) -> &mut dyn Replies {
+        let rounds = &mut self.rounds;
+        match topic {
+            Topic::Look => &mut rounds.looks,
+            Topic::Enquire(identity, is_fenced) => {
+                rounds.enquiries.entry((identity, is_fenced)).or_default()
+            }
+            Topic::Mirror => &mut rounds.mirrors,
+            Topic::Search => &mut rounds.searches,
+            Topic::Compare => &mut rounds.comparisons,
+            Topic::Merge => &mut rounds.merges,
+            Topic::Rehearse => &mut rounds.rehearsals,
+            Topic::Fence => &mut rounds.fences,
+            Topic::Prepare => &mut rounds.restores,
+            Topic::Confirm => &mut rounds.confirmations,
+            Topic::Mint => &mut rounds.mints,
+            Topic::Install => &mut rounds.installs,
+            Topic::Record => &mut rounds.records,
+            Topic::Deliver => &mut rounds.deliveries,
+            Topic::Open => &mut rounds.handovers,
+            Topic::Opened => &mut rounds.openings,
+            Topic::Archived => &mut rounds.archivings,
+            Topic::Lineage => &mut rounds.lineages,
+            Topic::Announce => &mut rounds.announcements,
+        }
+    }
+
+    fn call(&mut self, topic: Topic, to: &Member, call: Call) {
+        let ticket = Ticket {
+            node: id_of(to),
+            topic,
+        };
+        self.round(topic).expect(ticket.node);
+        self.calls.insert(ticket);
+        match self.health_of(&ticket.node) {
+            Health::Gone => self.give_up_on(ticket.node),
+            _ => self.emit(Action::Call(ticket, to.clone(), call.into())),
+        }
+    }
+
+    /// Asks `step` of each of `ids` that the operator's file lists, about the old identity.
+    fn ask<S>(&mut self, topic: Topic, ids: impl IntoIterator<Item = ReplicaId>, step: S)
+    where
+        S: Request<Family = RecoveryStep> + Clone,
+    {
+        self.ask_under(self.plan.anchor.fingerprint(), topic, ids, step);
+    }
+
+    fn ask_under<S>(
+        &mut self,
+        identity: Fingerprint,
+        topic: Topic,
+        ids: impl IntoIterator<Item = ReplicaId>,
+        step: S,
+    ) where
+        S: Request<Family = RecoveryStep> + Clone,
+    {
+        let plan = self.plan.clone();
+        for member in ids.into_iter().filter_map(|id| plan.machine(&id)) {
+            self.call(topic, member, Call::from((identity, step.clone().into())));
+        }
+    }
+
+    fn take(&mut self, ticket: Ticket, reply: Reply) {
+        let name = self.plan.name(&ticket.node);
+        let named = |why: Refusal| match why.message.starts_with(name) {
+            true => why,
+            false => Refusal::new(why.code, format!("{name}: {why}")),
+        };
+        let reply = reply.map_err(named);
+        if self.calls.remove(&ticket) {
+            self.round(ticket.topic).take(ticket.node, reply);
+            self.note_source(ticket);
+        }
+    }
+
+    fn give_up_on(&mut self, id: ReplicaId) {
+        let calls = self.calls.iter().copied();
+        for ticket in BTreeSet::from_iter(calls.filter(|ticket| ticket.node == id)) {
+            let why = Refusal::new(Code::NoReply, "it has stopped answering, or restarted");
+            self.take(ticket, Err(why));
+        }
+    }
+
+    fn health_of(&self, id: &ReplicaId) -> Health {
+        self.health.get(id).copied().unwrap_or_default()
+    }
+
+    fn is_live(&self, id: &ReplicaId) -> bool {
+        self.health_of(id) == Health::Live
+    }
+
+    /// Waits for every node of `round` that is not dark.
+    fn hear_out<T>(&self, round: &Round<T>) -> Step<()> {
+        let is_dark = |id| self.health_of(id) == Health::Dark;
+        require(round.pending.iter().all(is_dark))
+    }
+
+    /// Waits `while_` that holds, but no longer than `timer` runs.
+    fn linger(&mut self, timer: Timer, while_: bool) -> Step<()> {
+        require(!while_ || self.has_elapsed(timer))
+    }
+
+    /// Starts `timer`, unless it has been started.
+    fn has_elapsed(&mut self, timer: Timer) -> bool {
+        if !self.timers.contains_key(&timer) {
+            self.emit(Action::Start(timer));
+        }
+        *self.timers.entry(timer).or_default()
+    }
+
+    /// Waits until those that have answered `round` are `enough`. If only silence keeps them from
+    /// it, and a new attempt could do with the live nodes, it begins one.
+    fn await_enough<T>(
+        &self,
+        (round, what): (&Round<T>, &str),
+        fenced: &Fenced,
+        enough: impl Fn(&Ids) -> bool,
+    ) -> Step<()> {
+        let answered = round.answered();
+        if enough(&answered) {
+            return Ok(());
+        }
+        let possible = &answered | &round.pending;
+        let is_prompt = |id: &&ReplicaId| answered.contains(id) || self.is_live(id);
+        let prompt = Ids::from_iter(possible.iter().filter(is_prompt).copied());
+        let silent = (round.refusals.iter()).filter(|(_, why)| Obstacle::Silent.is(why));
+        let but_for_silence = Ids::from_iter(silent.map(|(id, _)| *id).chain(possible.clone()));
+        if !enough(&prompt) && enough(&but_for_silence) && self.could_begin_again(fenced) {
+            return Err(Stop::Again(round.shortfall(what)));
+        }
+        require(!enough(&possible))?;
+        Err(round.shortfall(what).into())
+    }
+
+    fn could_begin_again(&self, fenced: &Fenced) -> bool {
+        let is_live = |id: &ReplicaId| self.is_live(id);
+        let has_the_history = match fenced.choice.is_lossy() {
+            true => fenced.choice.holders.iter().any(is_live),
+            false => fenced.choice.log.quorum.outlasts_a_rollback(is_live),
+        };
+        self.setbacks < MOST_SETBACKS && has_the_history && are_enough(&fenced.members, is_live)
+    }
+}
+
+fn require(condition: bool) -> Step<()> {
+    condition.then_some(()).ok_or(Stop::Wait)
+}

@@ -1,0 +1,283 @@
+//! From a successor that is stored on its replicas to an open service: record, publish, open.
+
+use std::sync::Arc;
+
+use kedge_protocol::steps::{AwaitArchive, AwaitLineage, AwaitOpen, Deliver, Open, Record};
+use kedge_protocol::{Minted, Refusal, Successor};
+use kedge_rules::quorum::Quorum;
+use kedge_store::ReplicaId;
+use kedge_trust::{Anchor, Code, Lineage};
+
+use super::{Action, Ending, Fenced, Machine, Phase, Step, Stop, Topic, require};
+use crate::round::Obstacle;
+use crate::{Ids, Milestone, Timer, id_of, succession};
+
+#[derive(Clone)]
+pub struct Concluding {
+    pub fenced: Arc<Fenced>,
+    pub successor: Successor,
+    pub anchor: Anchor,
+    /// Who minted it, and what. `None` if it is an earlier attempt's.
+    pub minted: Option<(ReplicaId, Minted)>,
+    /// Its last steps with its succession, if enough replicas have signed that.
+    pub signed: Option<Lineage>,
+}
+
+impl Concluding {
+    pub fn new(
+        fenced: Arc<Fenced>,
+        successor: Successor,
+        minted: Option<(ReplicaId, Minted)>,
+    ) -> Result<Arc<Self>, Refusal> {
+        Ok(Arc::new(Self {
+            anchor: Anchor::from_pem(successor.certificate.as_bytes())?,
+            fenced,
+            successor,
+            minted,
+            signed: None,
+        }))
+    }
+
+    fn members(&self) -> Ids {
+        self.successor.replicas.iter().map(id_of).collect()
+    }
+}
+
+impl Machine {
+    /// Waits to learn that enough fences all stood at the same time.
+    ///
+    /// A fenced replica loses its disk, rejoins through the others and forgets its fence. They are
+    /// fenced later. Five have answered, and yet a payment was committed after the first report.
+    pub(super) fn confirm(&mut self, concluding: Arc<Concluding>) -> Step {
+        let (fenced, round) = (&concluding.fenced, &mut self.rounds.confirmations);
+        let restarted = round.answers.iter();
+        let restarted = restarted.filter(|(id, now)| now.start != fenced.reports[id].start);
+        for id in Ids::from_iter(restarted.map(|(id, _)| *id)) {
+            let message = format!("{} has restarted", self.plan.name(&id));
+            round.answers.remove(&id);
+            (round.refusals).insert(id, Refusal::new(Code::NoReply, message));
+        }
+        let step = (&self.rounds.confirmations, "confirm their fences");
+        self.await_enough(step, fenced, |ids| fenced.is_final(ids))?;
+        if concluding.minted.is_some() {
+            self.emit(Action::Passed(Milestone::Mint));
+        }
+        // A drill succeeds nothing, so a real recovery that meets its machines must find no record.
+        if !self.plan.drill {
+            self.ask_to_record(&concluding, fenced.reports.keys().copied());
+        }
+        Ok(Phase::Record(concluding))
+    }
+
+    fn ask_to_record(&mut self, concluding: &Concluding, ids: impl IntoIterator<Item = ReplicaId>) {
+        let fenced = &concluding.fenced;
+        let signatures = Vec::from_iter(self.rounds.records.answers.values().flatten().cloned());
+        for id in ids {
+            let step = Record {
+                ballot: fenced.ballot,
+                start: fenced.reports[&id].start,
+                successor: concluding.successor.clone(),
+                reports: succession::signed_reports(fenced),
+                signatures: signatures.clone(),
+            };
+            self.ask(Topic::Record, [id], step);
+        }
+    }
+
+    pub(super) fn record(&mut self, mut concluding: Arc<Concluding>) -> Step {
+        let Concluding {
+            fenced, successor, ..
+        } = &*concluding;
+        if !self.plan.drill {
+            let step = (&self.rounds.records, "record the new identity");
+            self.await_enough(step, fenced, |ids| fenced.is_final(ids))?;
+        }
+        // In mid-change a record can be final before the new voters have signed. And a rerun may
+        // have fewer disks than the link claims, so that emptied ones must countersign.
+        if !succession::is_settled(successor, &self.rounds.records.answers) {
+            self.linger(Timer::Signatures, !self.rounds.records.pending.is_empty())?;
+            if concluding.minted.is_none() && !std::mem::replace(&mut self.has_countersigned, true)
+            {
+                let unsigned = self
+                    .rounds
+                    .records
+                    .answers
+                    .iter()
+                    .filter(|(_, it)| it.is_err());
+                self.ask_to_record(&concluding, Ids::from_iter(unsigned.map(|(id, _)| *id)));
+                return Ok(Phase::Record(concluding));
+            }
+        }
+        let signed = succession::signed(fenced, successor, &self.rounds.records.answers);
+        self.emit(Action::Passed(Milestone::Record));
+        if let Some(lineage) = &signed {
+            self.ask(
+                Topic::Deliver,
+                concluding.members(),
+                Deliver(lineage.clone()),
+            );
+        }
+        Arc::make_mut(&mut concluding).signed = signed;
+        Ok(Phase::Deliver(concluding))
+    }
+
+    /// The certificate is published only once its replicas can show banks the way to it.
+    pub(super) fn deliver(&mut self, concluding: Arc<Concluding>) -> Step {
+        let (voters, round) = (Quorum::new([concluding.members()]), &self.rounds.deliveries);
+        let is_kept = voters.may_commit(|id| round.answers.contains_key(id));
+        require(is_kept || round.pending.is_empty())?;
+        self.emit(Action::Publish {
+            parent: self.plan.anchor.fingerprint(),
+            successor: concluding.anchor.clone(),
+        });
+        Ok(Phase::Publish(concluding))
+    }
+
+    pub(super) fn publish(&mut self, concluding: Arc<Concluding>) -> Step {
+        self.saved.take().ok_or(Stop::Wait)??;
+        let identity = concluding.anchor.fingerprint();
+        tracing::info!("recorded and published identity {identity}");
+        self.emit(Action::Passed(Milestone::Publish));
+        if concluding.minted.is_none() {
+            // It is recovered in turn, and its disks are enough: nothing more is lost or attested.
+            let plan = Arc::make_mut(&mut self.plan);
+            (plan.anchor, plan.floor) = (concluding.anchor.clone(), None);
+            return Ok(self.begin_again());
+        }
+        self.hand_over(&concluding, concluding.members());
+        Ok(Phase::Open(concluding))
+    }
+
+    fn hand_over(&mut self, concluding: &Concluding, ids: Ids) {
+        let installed = self.rounds.installs.answered();
+        let minter = concluding.minted.as_ref().map(|(minter, _)| *minter);
+        let first = minter.filter(|id| installed.contains(id) && self.is_live(id));
+        for id in ids {
+            let step = Open {
+                certificate: concluding.anchor.pem().into(),
+                first: Some(id) == first.or(installed.first().copied()),
+                lineage: concluding.signed.clone(),
+            };
+            self.ask(Topic::Open, [id], step);
+        }
+    }
+
+    /// Asks each replica that has taken its new anchor to say when it is open.
+    fn await_openings(&mut self, concluding: &Concluding) {
+        let handed = &self.rounds.handovers.answered() & &concluding.members();
+        let fresh = Ids::from_iter(
+            handed
+                .into_iter()
+                .filter(|id| !self.rounds.openings.was_asked(id)),
+        );
+        self.ask_under(
+            concluding.anchor.fingerprint(),
+            Topic::Opened,
+            fresh,
+            AwaitOpen,
+        );
+    }
+
+    /// One replica that has applied an entry of the new epoch shows that a majority committed it.
+    pub(super) fn open(&mut self, concluding: Arc<Concluding>) -> Step {
+        self.await_openings(&concluding);
+        let (handovers, openings) = (&self.rounds.handovers, &self.rounds.openings);
+        if openings.answers.is_empty() {
+            // One that a rival has fenced ends the wait, since the others may then never open.
+            if (handovers
+                .refused(Obstacle::Outbid)
+                .or(openings.refused(Obstacle::Outbid)))
+            .is_some()
+            {
+                return Err(Refusal::superseded().into());
+            }
+            if handovers.pending.is_empty() && openings.pending.is_empty() {
+                let failed = if handovers.answers.is_empty() {
+                    handovers
+                } else {
+                    openings
+                };
+                return Err(failed.shortfall("open").into());
+            }
+            // One that was restarting just then may be needed for the others' roll call.
+            let missed = Ids::from_iter(handovers.refusals.keys().copied());
+            if !missed.is_empty() && self.has_elapsed(Timer::HandOver) {
+                self.timers.remove(&Timer::HandOver);
+                self.has_elapsed(Timer::HandOver);
+                let back = missed.into_iter().filter(|id| self.is_live(id)).collect();
+                self.hand_over(&concluding, back);
+            }
+            return Err(Stop::Wait);
+        }
+        let opened = openings.answered();
+        self.emit(Action::Passed(Milestone::Open));
+        let identity = concluding.anchor.fingerprint();
+        if self
+            .rounds
+            .restores
+            .answers
+            .values()
+            .any(|one| one.has_archive)
+            && !self.plan.drill
+        {
+            let installed = self.rounds.installs.answered();
+            self.ask_under(identity, Topic::Archived, installed, AwaitArchive);
+        }
+        if concluding.signed.is_none() {
+            let step = AwaitLineage(self.held.fingerprint());
+            self.ask_under(identity, Topic::Lineage, opened, step);
+        }
+        Ok(Phase::Aftermath(concluding))
+    }
+
+    /// Tells the nodes that were not seated where the service has gone. Callers know only the old
+    /// addresses, so those that stay behind point the way.
+    fn announce(&mut self, concluding: &Concluding, lineage: &Lineage) {
+        self.has_announced = true;
+        let behind = &self.rounds.fences.answered() - &concluding.members();
+        let (spares, replicas): (Ids, Ids) = behind.iter().partition(|id| self.plan.is_spare(id));
+        let members = concluding.successor.replicas.clone();
+        let mirrors = self
+            .plan
+            .mirrors
+            .iter()
+            .filter(|_| !self.plan.drill)
+            .map(id_of)
+            .collect();
+        self.call_mirrors(&mirrors, Some(members));
+        // A spare stays a spare, of the new identity.
+        self.hand_over(concluding, spares);
+        if lineage.is_vouched_for() {
+            self.ask(Topic::Announce, replicas, Deliver(lineage.clone()));
+        }
+    }
+
+    /// The service is open. Nothing that is waited for here can change that.
+    pub(super) fn aftermath(&mut self, concluding: &Concluding) -> Step {
+        self.await_openings(concluding);
+        let (minter, minted) = concluding
+            .minted
+            .as_ref()
+            .expect("only its minter opens it");
+        let (mut lineage, lineages) = (minted.lineage.clone(), &self.rounds.lineages);
+        let vouched = concluding.signed.iter().chain(lineages.answers.values());
+        vouched.for_each(|one| lineage.supplement(one));
+        if !self.has_announced {
+            let is_awaited = lineages.answers.is_empty() && !lineages.pending.is_empty();
+            self.linger(Timer::Lineage, is_awaited)?;
+            self.announce(concluding, &lineage);
+        }
+        let (rounds, members) = (&self.rounds, concluding.members());
+        let at_work = (&rounds.handovers.pending | &rounds.openings.pending).into_iter();
+        let (seated, unseated): (Ids, Ids) = at_work.partition(|id| members.contains(id));
+        let any_live = |ids: &Ids| ids.iter().any(|id| self.is_live(id));
+        let is_opening = any_live(&seated);
+        let is_telling = any_live(&(&unseated | &rounds.announcements.pending))
+            || (rounds.mirrors.pending.iter()).any(|id| rounds.mirrors.answers.contains_key(id))
+            || (rounds.archivings.answers.is_empty() && !rounds.archivings.pending.is_empty());
+        let opening = self.linger(Timer::SlowOpenings, is_opening);
+        self.linger(Timer::Aftermath, is_telling).and(opening)?;
+        let outcome = self.outcome(concluding, (minter, minted), lineage);
+        Ok(self.end(Ending::Opened(outcome.into())))
+    }
+}

@@ -1,0 +1,181 @@
+//! The first step: whatever can be refused without stopping a service that may be healthy.
+
+use kedge_books::Proposal;
+use kedge_protocol::Refusal;
+use kedge_protocol::steps::{Look, RaiseFence, Rehearse};
+use kedge_rules::approvals::{self, Subject};
+use kedge_rules::fence::Ballot;
+use kedge_store::ReplicaId;
+use kedge_trust::Code;
+
+use super::choose::{Choice, enough_disks};
+use super::{Action, Ending, Machine, Phase, Step, Stop, Topic, require};
+use crate::round::Obstacle;
+use crate::seats::{Seating, are_enough};
+use crate::{Health, Ids, Milestone, Timer, id_of};
+
+impl Machine {
+    pub(super) fn begin(&mut self) {
+        self.emit(Action::Begin {
+            setbacks: self.setbacks,
+        });
+        let step = Look {
+            anchor: self.plan.anchor.pem().into(),
+        };
+        self.ask(Topic::Look, self.everyone(), step);
+    }
+
+    pub(super) fn everyone(&self) -> Ids {
+        self.plan.machines().map(id_of).collect()
+    }
+
+    pub(super) fn look(&mut self) -> Step {
+        let is_short = enough_disks(&self.rounds.looks.answers).is_none();
+        let expects_loss = self.plan.attestation.accept_loss_after.is_some();
+        if self.is_dry_run || expects_loss {
+            self.ask_mirrors();
+        }
+        // The searches run while the dark machines are waited for.
+        if is_short && (expects_loss || self.has_elapsed(Timer::Disks)) {
+            self.start_searches();
+        }
+        let is_hurried = self.await_looks()?;
+        match self.judge() {
+            // A machine that was taken for dark may only be far away.
+            Err(Stop::Refuse(why)) if is_hurried || !self.is_dry_run => {
+                require(self.rounds.looks.pending.is_empty())?;
+                Err(Stop::Refuse(why))
+            }
+            judged => judged,
+        }
+    }
+
+    /// Returns whether it has gone on without some that are not known to be dark.
+    fn await_looks(&mut self) -> Step<bool> {
+        let (plan, looks) = (self.plan.clone(), &self.rounds.looks);
+        let has_reported = |id: &ReplicaId| looks.answers.contains_key(id);
+        let needs_no_more = match (enough_disks(&looks.answers), &plan.replicas) {
+            _ if self.is_dry_run => false,
+            (Some(_), Some(named)) => are_enough(named, has_reported),
+            (Some(best), None) => {
+                let none_to_seat = best.replicas.iter().map(id_of).all(|id| has_reported(&id));
+                none_to_seat || (plan.spares.is_empty() && are_enough(&best.replicas, has_reported))
+            }
+            // The others are heard out before the mint.
+            (None, Some(named)) => {
+                plan.floor.is_some() && named.iter().all(|one| has_reported(&id_of(one)))
+            }
+            (None, None) => false,
+        };
+        if !needs_no_more {
+            return self.hear_out(looks).map(|()| false);
+        }
+        let awaits = |health| (looks.pending.iter()).any(|id| self.health_of(id) == health);
+        let (has_unheard, has_slow) = (awaits(Health::Unheard), awaits(Health::Live));
+        let unheard = self.linger(Timer::Unheard, has_unheard);
+        self.linger(Timer::SlowLooks, has_slow).and(unheard)?;
+        Ok(true)
+    }
+
+    fn judge(&mut self) -> Step {
+        self.check_drill()?;
+        let choice = self.choose(false)?;
+        self.seating = self.seating_for(&choice);
+        let members = self.seating.seat(&self.plan, &choice.replicas);
+        self.check_running(&members)?;
+        // Nobody has read that the service would shrink, so the missing get all their time.
+        let shrinks = self.plan.replicas.is_none() && members.len() < choice.replicas.len();
+        require(self.is_dry_run || !shrinks || self.rounds.looks.pending.is_empty())?;
+        if self.is_dry_run {
+            self.await_mirrors()?;
+        }
+        self.rehearse(&choice)?;
+        if !self.is_dry_run || self.plan.approval.is_some() {
+            self.check_approved()?;
+        }
+        if self.is_dry_run {
+            let preview = self.preview(&choice, members);
+            return Ok(self.end(Ending::Previewed(preview.into())));
+        }
+        self.emit(Action::CheckCertificate);
+        Ok(Phase::Check)
+    }
+
+    pub(super) fn check(&mut self) -> Step {
+        self.saved.take().ok_or(Stop::Wait)??;
+        self.emit(Action::Passed(Milestone::Look));
+        let fences = (self.rounds.looks.answers.values()).filter_map(|one| one.fence.as_ref());
+        self.sources.ballot = Ballot::above(fences.map(|fence| fence.ballot), self.plan.attempt);
+        let step = RaiseFence {
+            anchor: self.plan.anchor.pem().into(),
+            ballot: self.sources.ballot,
+            everyone: self.plan.machines().cloned().collect(),
+            verify: self.distrusts_logs,
+            approval: self.plan.approval.clone(),
+        };
+        self.ask(Topic::Fence, self.everyone(), step);
+        Ok(Phase::Fence)
+    }
+
+    pub(super) fn seating_for(&self, choice: &Choice) -> Seating {
+        let looks = &self.rounds.looks;
+        let ready = self.plan.machines().filter_map(|member| {
+            let report = looks.answers.get(&id_of(member))?;
+            let is_unfit =
+                |why| matches!(Obstacle::of(why), Obstacle::Storage | Obstacle::Replaced);
+            let is_fit = !report.trouble.iter().any(is_unfit);
+            is_fit.then(|| (member.clone(), report.settings.is_some()))
+        });
+        let is_dead = |id: &ReplicaId| match (looks.answers.get(id), looks.refusals.get(id)) {
+            (Some(report), _) => report.replaced_by.is_some(),
+            (None, Some(why)) => Obstacle::Silent.is(why),
+            (None, None) => self.health_of(id) == Health::Dark,
+        };
+        Seating {
+            ready: ready.collect(),
+            dead: self.everyone().into_iter().filter(is_dead).collect(),
+            is_lossy: choice.is_lossy(),
+            sole_holders: choice.sole_holders.clone(),
+        }
+    }
+
+    /// Refuses what the replicas would, before any that knows less has been fenced.
+    fn check_approved(&self) -> Result<(), Refusal> {
+        let (plan, policy) = (&self.plan, self.settings().policy);
+        if policy.needed == 1 || plan.drill {
+            return Ok(());
+        }
+        let check = |proposal: &Proposal| {
+            if proposal.identity == plan.anchor.fingerprint() {
+                approvals::check_version(proposal, Subject::Same, (&policy, false))?;
+            }
+            // Only the replicas know who the operators are.
+            let approval = proposal.approval();
+            policy.check_signers(&approval, &approval.signers())
+        };
+        let checked = (plan.approval.as_ref()).map_or_else(|| Err(policy.unapproved()), check);
+        checked.map_err(|why| Refusal::new(Code::NotApproved, why))
+    }
+
+    /// Has the holder restore the history, if there are receipts to check, or if a dry run can learn
+    /// in no other way what the operators must approve.
+    fn rehearse(&mut self, choice: &Choice) -> Step<()> {
+        if !self.rounds.rehearsals.was_asked(&choice.holder) {
+            let is_unknown = self.is_dry_run && !self.plan.drill && !self.knows_policy();
+            if self.plan.choices.receipts.is_empty() && !is_unknown {
+                return Ok(());
+            }
+            let step = Rehearse {
+                anchor: self.plan.anchor.pem().into(),
+                choices: self.plan.choices.clone(),
+                log: choice.end,
+                found: choice.found(),
+            };
+            self.ask(Topic::Rehearse, [choice.holder], step);
+        }
+        require(self.rounds.rehearsals.pending.is_empty())?;
+        // Any other failure may be this one disk's, which the others can make up for.
+        let denial = self.rounds.rehearsals.refused(Obstacle::Receipt);
+        denial.map_or(Ok(()), |why| Err(why.clone().into()))
+    }
+}

@@ -1,0 +1,482 @@
+//! Why a recovery will not go ahead, in words that name the machine and the next step.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kedge_books::Member;
+use kedge_protocol::steps::{Found, Prepared};
+use kedge_protocol::{Refusal, Successor};
+use kedge_restore::{Fork, Warning};
+use kedge_rules::choice;
+use kedge_store::ReplicaId;
+use kedge_trust::{Anchor, Code, Completeness, Seqno};
+
+use super::Machine;
+use super::choose::{Choice, log_summaries};
+use crate::outcome::{LossToAccept, names};
+use crate::round::Obstacle;
+use crate::seats::are_enough;
+use crate::{Refused, id_of};
+
+impl Machine {
+    fn trouble_of(&self, id: &ReplicaId, is_fenced: bool) -> Option<Refusal> {
+        let reports = self.reports(is_fenced);
+        let Some(report) = reports.answers.get(id) else {
+            return reports.refusals.get(id).cloned();
+        };
+        let trouble = report.trouble.as_ref()?;
+        let message = format!("{}: {trouble}", self.plan.name(id));
+        Some(Refusal::new(trouble.code, message))
+    }
+
+    /// What is wrong with each machine that was heard from, under its name.
+    pub(super) fn troubles(&self, is_fenced: bool) -> impl Iterator<Item = Refusal> {
+        (self.everyone().into_iter()).filter_map(move |id| self.trouble_of(&id, is_fenced))
+    }
+
+    /// Refuses an identity that some machine saw replaced. A mere file is no proof of that.
+    pub(super) fn check_current(&self, is_fenced: bool) -> Result<(), Refusal> {
+        let (reports, looks) = (self.reports(is_fenced), &self.rounds.looks.answers);
+        let successor = |id| reports.answers.get(id).or(looks.get(id))?.replaced_by;
+        let is_witness = |id| match successor(id) {
+            Some(successor) => !self.plan.supersedes.contains(&successor),
+            None => reports
+                .refusals
+                .get(id)
+                .is_some_and(|why| Obstacle::Replaced.is(why)),
+        };
+        let everyone = self.everyone();
+        let witness = everyone.iter().find(|id| is_witness(*id));
+        (witness.and_then(|id| self.trouble_of(id, is_fenced))).map_or(Ok(()), Err)
+    }
+
+    /// Refuses a drill on a machine that serves the real ledger.
+    pub(super) fn check_drill(&self) -> Result<(), Refusal> {
+        let looks = &self.rounds.looks.answers;
+        let serves = |member: &&Member| {
+            let log = (looks.get(&id_of(member))).and_then(|report| report.log_summary.as_ref());
+            looks.values().any(|one| one.members.contains(member))
+                || log.is_some_and(|it| it.counts)
+        };
+        let serving = names(self.plan.machines().filter(serves));
+        let message = format!(
+            "a drill would stop {serving}, on which the service itself runs; prepare spare machines \
+             with `kedge init --add`, and name only those with --onto"
+        );
+        (!self.plan.drill || serving.is_empty())
+            .then_some(())
+            .ok_or_else(|| Refusal::new(Code::BadSettings, message))
+    }
+
+    /// With too few disks, refuses while any machine has one that could yet take part. No loss is
+    /// offered or accepted then: the ledger on it may be whole.
+    pub(super) fn check_nothing_is_withheld(&self, is_fenced: bool) -> Result<(), Refusal> {
+        let reports = self.reports(is_fenced).answers.values();
+        let departed = BTreeSet::from_iter(reports.flat_map(|report| &report.departed));
+        let listed = self
+            .plan
+            .machines()
+            .filter(|one| !departed.contains(&one.key));
+        let troubles =
+            Vec::from_iter(listed.filter_map(|one| self.trouble_of(&id_of(one), is_fenced)));
+        let of_kind = |obstacle: Obstacle| troubles.iter().filter(move |why| obstacle.is(why));
+        if let Some(refusal) = of_kind(Obstacle::Outbid)
+            .chain(of_kind(Obstacle::TurnedAway))
+            .next()
+        {
+            return Err(refusal.clone());
+        }
+        let failing = Vec::from_iter(of_kind(Obstacle::Storage).map(|why| why.message.as_str()));
+        if failing.is_empty() {
+            return Ok(());
+        }
+        let message = format!(
+            "too few disks can take part, because these are full or failing: {}. Their ledgers may \
+             be whole, so copy nothing over them. Free space or mend the mount, and run this command \
+             again. To go on without a disk that cannot be mended, stop its replica",
+            failing.join("; ")
+        );
+        Err(Refusal::new(Code::StorageFailed, message))
+    }
+
+    /// Why each archive that some machine is set to use was read by none.
+    fn unread_archives(&self, is_fenced: bool) -> Vec<String> {
+        let mut archives = BTreeMap::<&str, Result<(), String>>::new();
+        for (id, report) in &self.reports(is_fenced).answers {
+            let Some(archive) = &report.archive else {
+                continue;
+            };
+            let read = match self.rounds.searches.answers.get(id) {
+                Some(searched) => searched.archived.clone().map(drop),
+                None => Err(format!("{} did not search {archive}", self.plan.name(id))),
+            };
+            let known = archives.entry(archive).or_insert(read.clone());
+            *known = known.clone().or(read);
+        }
+        archives.into_values().filter_map(Result::err).collect()
+    }
+
+    /// A source that could not be read is not an empty source.
+    ///
+    /// The archive's mount is missing. The search ends at a stale disk, and the operator accepts the
+    /// loss of all that follows. The archive held every payment of it.
+    pub(super) fn check_archives_read(&self, is_fenced: bool) -> Result<(), Refusal> {
+        let unread = self.unread_archives(is_fenced);
+        if unread.is_empty() || self.plan.without_archive || self.plan.drill {
+            return Ok(());
+        }
+        let logs = log_summaries(&self.reports(is_fenced).answers);
+        let or_attest = match choice::lossless(&logs, true) {
+            Some(_) => "\nIf no disk was restored or damaged, --disks-intact needs no archive.",
+            None => "",
+        };
+        let message = format!(
+            "too few disks count, and the archive may hold more than they do, so no loss is named.\n\
+             {}{or_attest}\nMend that and run this command again. If the archive is gone for good, \
+             add --without-archive",
+            unread.join("\n")
+        );
+        Err(Refusal::new(Code::ArchiveUnread, message))
+    }
+
+    /// Refuses unless enough of the new replicas are running, on disks that can be written.
+    pub(super) fn check_running(&self, members: &[Member]) -> Result<(), Refusal> {
+        let looks = &self.rounds.looks;
+        let is_ready = |id: &ReplicaId| {
+            self.seating.ready.iter().any(|(one, _)| id_of(one) == *id)
+                || (looks.answers.get(id)).is_some_and(|report| {
+                    report.replaced_by.is_none()
+                        && !report.trouble.iter().any(|why| Obstacle::Storage.is(why))
+                })
+        };
+        let unready = Vec::from_iter(members.iter().filter(|one| !is_ready(&id_of(one))));
+        let troubles = unready
+            .iter()
+            .filter_map(|one| self.trouble_of(&id_of(one), false));
+        let troubles = Vec::from_iter(troubles);
+        let any = |obstacle: Obstacle| troubles.iter().find(|why| obstacle.is(why));
+        // A machine on which the service itself runs turns a drill away.
+        if let Some(refusal) = any(Obstacle::Other).filter(|_| self.plan.drill) {
+            return Err(refusal.clone());
+        }
+        if let Some(needed) = self
+            .plan
+            .sites_needed
+            .filter(|it| *it > self.sites_left(members))
+        {
+            let left = self.sites_left(members);
+            let message = format!(
+                "the plan needs {needed} sites to hold each payment, and its running replicas are \
+                 in {left}; make a plan with a lower --sites-needed, or start more machines"
+            );
+            return Err(Refusal::new(Code::TooFewReplicas, message));
+        }
+        if are_enough(members, is_ready) {
+            return Ok(());
+        }
+        let (code, advice) = match (any(Obstacle::Storage), any(Obstacle::TurnedAway)) {
+            (Some(_), _) => (Code::StorageFailed, "free space or mend those disks"),
+            (_, Some(why)) => (why.code, "use a key that they admit"),
+            _ => (
+                Code::TooFewReplicas,
+                "start them, on empty disks if need be",
+            ),
+        };
+        let message = format!(
+            "the new identity needs one more than a majority of its {} replicas running.\n{}\n\
+             Either {advice}, or name other replicas",
+            members.len(),
+            self.absences(unready, false)
+        );
+        Err(Refusal::new(code, message))
+    }
+
+    /// No machine found anything that the anchor signed.
+    pub(super) fn no_ledger(&self, is_fenced: bool) -> Refusal {
+        if let (Some(floor), false) = (self.plan.floor, self.offers(is_fenced).is_empty()) {
+            let message = format!(
+                "no source that answers has the history of the plan, which reaches seqno {} with \
+                 the root {}. Start the machines and mirrors that the dry run found, or make a new \
+                 plan",
+                floor.seqno, floor.root
+            );
+            return Refusal::new(Code::TooFewLedgers, message);
+        }
+        // A search also covers the archive, so it says more than the same machine's report.
+        let all = Vec::from_iter(self.troubles(is_fenced).chain(self.search_failures()));
+        let reasons = BTreeMap::from_iter(all.iter().map(|why| {
+            let (name, rest) = why.message.split_once([':', ' ']).unwrap_or_default();
+            (name, Refusal::new(why.code, rest.trim_start()))
+        }));
+        let causes = [
+            Obstacle::Replaced,
+            Obstacle::Storage,
+            Obstacle::Damaged,
+            Obstacle::Empty,
+        ];
+        let cause = (causes.iter()).find_map(|cause| reasons.values().find(|why| cause.is(why)));
+        let message = format!(
+            "{} machines answered, and none found a usable ledger of identity {}.\n{}\nStart the \
+             replicas that have their disks; if none is left, give the machines the archive, or copy \
+             a backup into an empty data directory. Then run this command again",
+            self.reports(is_fenced).answers.len(),
+            self.plan.anchor.fingerprint(),
+            grouped(
+                reasons
+                    .iter()
+                    .map(|(name, why)| (*name, why.message.clone()))
+            )
+        );
+        Refusal::new(cause.map_or(Code::TooFewLedgers, |why| why.code), message)
+    }
+
+    /// Too few disks count, and the operator has not accepted a loss after `last`.
+    pub(super) fn too_few(
+        &self,
+        found: &Choice,
+        lost: Option<&Successor>,
+        last: Seqno,
+        is_fenced: bool,
+    ) -> Refused {
+        let (plan, reports) = (&self.plan, &self.reports(is_fenced).answers);
+        let logs = log_summaries(reports);
+        let (disks, of) = choice::tally(&logs, &found.log);
+        let is_absent = |member: &&Member| !logs.get(&id_of(member)).is_some_and(|log| log.counts);
+        let absent = found
+            .members
+            .iter()
+            .filter(|one| found.log.quorum.contains(&id_of(one)));
+        let (mut lines, way_on);
+        let accept = format!("--accept-loss-after {last}");
+        if let Some(successor) = lost {
+            let identity = Anchor::from_pem(successor.certificate.as_bytes());
+            let identity = identity.map_or("unknown".into(), |it| it.fingerprint().to_string());
+            lines = vec![format!(
+                "identity {} was succeeded by {identity} on {}, and too few of them answer with its \
+                 ledger. It may have taken payments.",
+                plan.anchor.fingerprint(),
+                names(&successor.replicas)
+            )];
+            way_on = format!(
+                "Start those replicas, and recover with its certificate. If they will never start \
+                 again, accept the loss of all that it did with {accept}"
+            );
+        } else if let Some(through) = choice::lost_through(&logs, &found.log) {
+            let knows = |(_, log): &(_, &kedge_rules::disks::LogSummary)| {
+                log.loss.is_some() || log.committed >= through
+            };
+            let witnesses = Vec::from_iter(logs.iter().filter(knows).map(|(id, _)| plan.name(id)));
+            lines = vec![format!(
+                "transactions were committed up to seqno {through}, as {} can tell, and the service \
+                 went on from seqno {last} without them.",
+                witnesses.join(", ")
+            )];
+            way_on = format!(
+                "Copy every data directory first. Then reopen from the newest log, and tell the \
+                 banks, with {accept}"
+            );
+        } else {
+            lines = vec![format!("only {disks} of the {of} replicas' disks count.")];
+            lines.push(self.absences(absent.filter(is_absent).collect(), is_fenced));
+            way_on = match (
+                choice::lossless(&logs, false),
+                choice::lossless(&logs, true),
+            ) {
+                (Some(_), _) => {
+                    lines = vec![
+                        "a spare or a mirror shows payments that the disks lack, so \
+                                  several were rolled back."
+                            .into(),
+                    ];
+                    format!("Reopen from the furthest history with {accept}")
+                }
+                (None, Some(_)) => {
+                    "That is a bare majority, which is enough only if none of these \
+                     disks was restored from a backup or damaged.\nBring another replica back, or \
+                     attest to that with --disks-intact"
+                        .into()
+                }
+                (None, None) => format!(
+                    "Later payments may have been acknowledged. Bring more replicas back; or, if the \
+                     others will never start again with their data, accept the loss with {accept}"
+                ),
+            };
+        }
+        lines.extend(
+            found
+                .warnings
+                .iter()
+                .map(|note| format!("{}.", note.message)),
+        );
+        lines.extend(found.forks.iter().map(|Fork { place, end, .. }| {
+            let (seqno, root) = (end.seqno, end.root);
+            format!("To recover the history in {place} instead, add --floor {seqno}:{root}.")
+        }));
+        let how = Completeness::LossAccepted {
+            disks,
+            of,
+            after: last,
+        };
+        let findings = self.findings(found, how, is_fenced);
+        let given = plan.attestation.accept_loss_after;
+        let given = given.map_or_else(String::new, |given| format!(", not {given}"));
+        lines.extend([
+            findings.to_string(),
+            format!("The last seqno found is {last}{given}."),
+            way_on,
+        ]);
+        let is_damaged = self
+            .troubles(is_fenced)
+            .any(|why| Obstacle::Damaged.is(&why));
+        let code = match disks {
+            0 if is_damaged => Code::LedgerDamaged,
+            _ => Code::TooFewLedgers,
+        };
+        Refused {
+            refusal: Refusal::new(code, lines.join("\n")),
+            loss: Some(LossToAccept { last, findings }.into()),
+        }
+    }
+
+    /// The successor that an interrupted run recorded has a bare majority of its disks left.
+    pub(super) fn bare(&self, successor: &Anchor) -> Refusal {
+        let message = format!(
+            "an interrupted recovery left identity {}, which only a bare majority of its disks still \
+             holds. That is enough only if none of them was restored from a backup or damaged.\n\
+             Bring another replica back, or attest to that with --disks-intact",
+            successor.fingerprint()
+        );
+        Refusal::new(Code::TooFewLedgers, message)
+    }
+
+    pub(super) fn succeeded_by(&self, successor: &Anchor, may_serve: bool) -> Refusal {
+        let message = format!(
+            "identity {} was succeeded by {}, which has opened; recover with the newest certificate",
+            self.plan.anchor.fingerprint(),
+            successor.fingerprint()
+        );
+        let refusal = Refusal::new(Code::StaleIdentity, message);
+        if may_serve {
+            refusal
+        } else {
+            Self::superseding_hint(refusal)
+        }
+    }
+
+    pub(super) fn superseding_hint(stale: Refusal) -> Refusal {
+        let hint = "To abandon that identity and all that it did, name it with --supersede";
+        Refusal::new(stale.code, format!("{stale}.\n{hint}"))
+    }
+
+    pub(super) fn running_unlisted(running: &[Member]) -> Refusal {
+        let describe = |Member { name, url, key }: &Member| format!("{name} ({url}, key {key})");
+        let message = format!(
+            "the ledger's replicas {} are running, and the operator's file does not list them, so \
+             nothing was changed. To practise beside them, add --drill. To end their service and \
+             recover it, add their [[replicas]] tables to the file",
+            Vec::from_iter(running.iter().map(describe)).join(", ")
+        );
+        Refusal::new(Code::UnknownNode, message)
+    }
+
+    /// The operator expects to keep more than the disks hold.
+    pub(super) fn ends_sooner(&self, last: Seqno) -> Refusal {
+        let message = format!(
+            "the disks end at seqno {last}, not {}. Enough of them count, so if the ledger went \
+             further, it did so under a newer certificate or on other disks: find those. To recover \
+             what is here, leave out the loss",
+            self.plan.attestation.accept_loss_after.unwrap_or_default()
+        );
+        Refusal::new(Code::TooFewLedgers, message)
+    }
+
+    /// Says how the new replicas' states differ, if they do.
+    pub(super) fn disagreement(&self) -> Option<Refusal> {
+        let restored = &self.rounds.restores.answers;
+        let describe = |(id, one): (&ReplicaId, &Prepared)| {
+            let (state, manifest) = one.digests();
+            let log = manifest.map(|hash| format!(", log {hash:.16}"));
+            (
+                self.plan.name(id),
+                format!("state {state:.16}{}", log.unwrap_or_default()),
+            )
+        };
+        let message = format!(
+            "the replicas restored different things.\n{}\nRun the command again; if it recurs, move \
+             the odd one's data directory aside, and test its memory",
+            grouped(restored.iter().map(describe))
+        );
+        let different = BTreeSet::from_iter(restored.values().map(Prepared::digests));
+        (different.len() > 1).then(|| Refusal::new(Code::OpeningInvalid, message))
+    }
+
+    /// What the searches passed over, each thing once, and those that failed.
+    pub(super) fn search_warnings(&self, best: &Found) -> Vec<Warning> {
+        let rounds = self
+            .rounds
+            .merges
+            .answers
+            .iter()
+            .chain(&self.rounds.searches.answers);
+        let found = rounds.filter_map(|(id, searched)| Some((id, searched.found.as_ref().ok()?)));
+        let all = found.flat_map(|(id, found)| found.warnings.iter().map(move |one| (id, one)));
+        let mut seen = BTreeSet::new();
+        let named = (all.filter(|(_, one)| seen.insert(&one.message))).map(|(id, one)| {
+            Warning::new(one.code, format!("{}: {}", self.plan.name(id), one.message))
+        });
+        let failed = self
+            .search_failures()
+            .filter(|why| !Obstacle::Empty.is(why));
+        let unread = self.sources.tips.iter().filter_map(|(id, tip)| {
+            let point = tip
+                .committed
+                .filter(|it| self.holds(best.signed.end, *it) == Some(false))?;
+            let message = format!(
+                "{} shows that seqno {} was committed, in a history that no source can supply",
+                self.plan.name(id),
+                point.seqno
+            );
+            Some(Warning::new(Code::SourceUnread, message))
+        });
+        (named.chain(failed.map(|why| Warning::new(why.code, why.message))))
+            .chain(unread.take(1))
+            .collect()
+    }
+
+    /// Why these machines' disks take no part: a line for each reason.
+    fn absences(&self, members: Vec<&Member>, is_fenced: bool) -> String {
+        let reports = self.reports(is_fenced);
+        let why = |member: &Member| {
+            let id = id_of(member);
+            match (self.trouble_of(&id, is_fenced), reports.answers.get(&id)) {
+                (Some(why), _) => {
+                    let rest = why
+                        .message
+                        .strip_prefix(&member.name)
+                        .unwrap_or(&why.message);
+                    rest.trim_start_matches([':', ' ']).into()
+                }
+                (None, Some(report)) if report.log_summary.iter().any(|log| log.counts) => {
+                    "its open segment ends in a term that nobody voted in".into()
+                }
+                (None, Some(_)) => "not caught up".into(),
+                (None, None) if self.plan.machine(&id).is_some() => "no answer".into(),
+                (None, None) => "not in the operator's file".to_owned(),
+            }
+        };
+        grouped(
+            members
+                .iter()
+                .map(|member| (member.name.as_str(), why(member))),
+        )
+    }
+}
+
+/// Gives each reason once, on a line of its own, with all the machines that it applies to.
+fn grouped<'a>(reasons: impl Iterator<Item = (&'a str, String)>) -> String {
+    let mut names = BTreeMap::<String, BTreeSet<&str>>::new();
+    for (name, reason) in reasons {
+        names.entry(reason).or_default().insert(name);
+    }
+    let group = |(reason, names)| format!("  {}: {reason}", Vec::from_iter(names).join(", "));
+    Vec::from_iter(names.into_iter().map(group)).join("\n")
+}

@@ -1,0 +1,283 @@
+//! From the fence to a new identity that is stored on its replicas, still closed.
+
+use std::sync::Arc;
+
+use kedge_books::Member;
+use kedge_protocol::steps::{Install, Mint, NOTED_STEPS, Prepared, Watch};
+use kedge_protocol::{DiskReport, Prepare, Refusal, Successor};
+use kedge_rules::fence::Ballot;
+use kedge_rules::{choice, disks};
+use kedge_store::ReplicaId;
+use kedge_trust::{Code, Completeness};
+
+use super::choose::{Choice, Reports, enough_disks, log_summaries};
+use super::conclude::Concluding;
+use super::{Action, Machine, Phase, Step, Stop, Topic, require};
+use crate::round::Obstacle;
+use crate::seats::are_enough;
+use crate::{Ids, Milestone, Timer, id_of, succession};
+
+/// The old identity's disks once they can take nothing more, and what was chosen from them.
+#[derive(Clone)]
+pub struct Fenced {
+    pub ballot: Ballot,
+    pub reports: Reports,
+    pub choice: Choice,
+    /// The new identity's replicas: a guess, until they have restored the directory.
+    pub members: Vec<Member>,
+}
+
+impl Fenced {
+    /// The one test of "enough" among the old disks: a step that `done` have taken binds every later
+    /// recovery.
+    ///
+    /// With a loss, the old disks may all be gone, and two runs of one plan would open two services.
+    /// So the new replicas must be bound too, and every machine that was fenced.
+    pub fn is_final(&self, done: &Ids) -> bool {
+        let has_done = |id: &ReplicaId| done.contains(id);
+        let binds_all = self.reports.keys().all(has_done) && are_enough(&self.members, has_done);
+        let logs = log_summaries(&self.reports);
+        (binds_all || !self.choice.is_lossy()) && disks::is_final(&logs, &self.choice.log, done)
+    }
+}
+
+impl Machine {
+    pub(super) fn fence(&mut self) -> Step {
+        let (looks, fences) = (&self.rounds.looks, &self.rounds.fences);
+        // A machine that was silent a moment ago is not waited for a second time.
+        let awaits_some = (fences.pending.iter()).any(|id| looks.answers.contains_key(id));
+        if enough_disks(&fences.answers).is_some() {
+            self.linger(Timer::SlowFences, awaits_some)?;
+        } else if awaits_some || fences.answers.len() < looks.answers.len() {
+            self.hear_out(fences)?;
+        }
+        let choice = self.choose(true)?;
+        self.emit(Action::Passed(Milestone::Fence));
+        let (holder, count) = (
+            self.plan.name(&choice.holder),
+            self.rounds.fences.answers.len(),
+        );
+        let last = choice.log.seqno;
+        tracing::info!("fenced {count} machines; {holder} has the best log, up to seqno {last}");
+        let mut fenced = Fenced {
+            ballot: self.sources.ballot,
+            reports: self.rounds.fences.answers.clone(),
+            members: self.seating.seat(&self.plan, &choice.replicas),
+            choice,
+        };
+        if let Some(successor) = fenced.choice.adopts.clone() {
+            tracing::info!("finishing an earlier recovery, which stopped after its record");
+            fenced.members.clone_from(&successor.replicas);
+            self.ask(Topic::Confirm, fenced.reports.keys().copied(), Watch);
+            return Ok(Phase::Confirm(Concluding::new(
+                fenced.into(),
+                successor,
+                None,
+            )?));
+        }
+        self.ask_mirrors();
+        if fenced.choice.is_lossy() && !self.plan.drill {
+            self.ask(Topic::Search, [fenced.choice.holder], self.search_step());
+        }
+        self.prepare(&fenced, &fenced.members);
+        Ok(Phase::Restore(fenced.into()))
+    }
+
+    /// Asks those of `members` that have not been asked to restore the chosen history.
+    fn prepare(&mut self, fenced: &Fenced, members: &[Member]) {
+        let Fenced {
+            choice, reports, ..
+        } = fenced;
+        let others = reports.iter().filter(|(id, _)| **id != choice.holder);
+        let mut sources = Vec::from_iter(reports.keys());
+        sources.sort_by_key(|id| (**id != choice.holder, !choice.holders.contains(id)));
+        let sources = sources.iter().filter_map(|id| self.plan.machine(id));
+        let sources = Vec::from_iter(sources.cloned());
+        let step = Prepare {
+            anchor: self.plan.anchor.pem().into(),
+            ballot: fenced.ballot,
+            holder: sources[0].clone(),
+            log: choice.end,
+            found: choice.found(),
+            shared: (others.filter_map(|(_, report)| report.log_summary.as_ref()?.last)).max(),
+            sources,
+            choices: self.plan.choices.clone(),
+        };
+        let fresh = members.iter().map(id_of);
+        let fresh = Ids::from_iter(fresh.filter(|id| !self.rounds.restores.was_asked(id)));
+        self.ask(Topic::Prepare, fresh, step);
+    }
+
+    /// Waits until enough of the new replicas agree on the state. One of those is to mint.
+    pub(super) fn restore(&mut self, fenced: &Fenced) -> Step {
+        let seat = |one: &Prepared| self.seating.seat(&self.plan, &one.replicas);
+        let named = Vec::from_iter(self.rounds.restores.answers.values().flat_map(seat));
+        self.prepare(fenced, &named);
+        let restores = &self.rounds.restores;
+        let digest = |id: &ReplicaId| restores.answers.get(id).map(Prepared::digests);
+        let agreed = restores.answers.iter().filter_map(|(this, one)| {
+            let members = self.seating.seat(&self.plan, &one.replicas);
+            let is_member = members.iter().any(|member| id_of(member) == *this);
+            (is_member && are_enough(&members, |id| digest(id) == digest(this)))
+                .then_some((*this, members))
+        });
+        let holder = fenced.choice.holder;
+        let Some((minter, members)) =
+            agreed.max_by_key(|(id, _)| (self.is_live(id), *id == holder))
+        else {
+            return Err(self.unrestored(fenced));
+        };
+        self.emit(Action::Passed(Milestone::Choose));
+        if fenced.choice.is_lossy() {
+            let answered = &self.rounds.mirrors.answered() - &self.rounds.mirrors.pending;
+            self.call_mirrors(&answered, None);
+        }
+        let fenced = Fenced {
+            members,
+            ..fenced.clone()
+        };
+        Ok(Phase::Recheck(fenced.into(), minter))
+    }
+
+    fn unrestored(&mut self, fenced: &Fenced) -> Stop {
+        let restores = &self.rounds.restores;
+        // Those that have yet to get the log can get it only from a holder.
+        let has_source = fenced.choice.holders.iter().any(|id| self.is_live(id));
+        let has_log =
+            |id: &ReplicaId| restores.answers.contains_key(id) || self.restoring.contains(id);
+        if !has_source && !are_enough(&fenced.members, has_log) && self.could_begin_again(fenced) {
+            return Stop::Again(restores.shortfall("get the log"));
+        }
+        let enough = |ids: &Ids| are_enough(&fenced.members, |id| ids.contains(id));
+        let refused = match self.await_enough((restores, "restore the state"), fenced, enough) {
+            Err(Stop::Refuse(refused)) => Some(refused),
+            Err(stop) => return stop,
+            Ok(()) if !restores.pending.is_empty() => return Stop::Wait,
+            Ok(()) => None,
+        };
+        let (disagreement, plan) = (self.disagreement(), &self.plan);
+        if let Some(why) = disagreement.clone().filter(|_| !plan.choices.from_files) {
+            // Under another number, no replica keeps what it has just built.
+            let plan = Arc::make_mut(&mut self.plan);
+            (plan.choices.from_files, plan.attempt) = (true, plan.attempt.wrapping_add(1));
+            return Stop::Again(why);
+        }
+        // The chosen log may be a false one, which only a second, slower fence will not count.
+        if let Some(why) = restores
+            .refused(Obstacle::NoTrueLog)
+            .filter(|_| !self.distrusts_logs)
+        {
+            self.distrusts_logs = true;
+            return Stop::Again(why.clone());
+        }
+        let fallback = || restores.shortfall("restore the same state").into();
+        Stop::Refuse((disagreement.map(Into::into).or(refused)).unwrap_or_else(fallback))
+    }
+
+    /// Takes in what has come since the choice. Nothing that comes later can change it.
+    pub(super) fn recheck(&mut self, fenced: &Fenced, minter: ReplicaId) -> Step {
+        let mut fenced = fenced.clone();
+        let is_unchanged = if fenced.choice.is_lossy() {
+            self.hear_out(&self.rounds.fences)?;
+            self.await_mirrors()?;
+            let mirrors = &self.rounds.mirrors;
+            let awaits_second = (mirrors.pending.iter()).any(|id| mirrors.answers.contains_key(id));
+            self.linger(Timer::MirrorsAgain, awaits_second)?;
+            require(
+                !self
+                    .rounds
+                    .searches
+                    .pending
+                    .iter()
+                    .any(|id| self.is_live(id)),
+            )?;
+            let now = self.choose(true)?;
+            let is_unchanged = now.log.seqno == fenced.choice.log.seqno
+                && now.signed.map(|it| it.end) == fenced.choice.signed.map(|it| it.end)
+                && now.adopts.is_none();
+            fenced.reports.clone_from(&self.rounds.fences.answers);
+            fenced.choice.completeness = now.completeness;
+            is_unchanged
+        } else {
+            self.check_current(true)?;
+            let late = &self.rounds.fences.answers;
+            widen(&mut fenced, late);
+            choice::lost_through(&log_summaries(late), &fenced.choice.log).is_none()
+                && (self.plan.import.is_some() || !self.is_outrun(late, &fenced.choice))
+        };
+        if !is_unchanged {
+            let message = "the sources' histories keep changing, so some replicas still serve. Stop \
+                           them, or list them in the operator's file";
+            return Err(Stop::Again(Refusal::new(Code::TooFewLedgers, message)));
+        }
+        let mut lineages =
+            Vec::from_iter(fenced.reports.values().filter_map(|it| it.lineage.clone()));
+        lineages.dedup();
+        let step = Mint {
+            ballot: fenced.ballot,
+            completeness: fenced.choice.completeness,
+            sites: self.sites_of(&fenced.members),
+            sites_needed: self.sites_needed(&fenced.members),
+            replicas: fenced.members.clone(),
+            changes: self.plan.import.clone().unwrap_or_default(),
+            replace_keys: self.plan.import.is_some(),
+            lineages,
+        };
+        self.ask(Topic::Mint, [minter], step);
+        self.ask(Topic::Confirm, fenced.reports.keys().copied(), Watch);
+        Ok(Phase::Mint(fenced.into(), minter))
+    }
+
+    pub(super) fn mint(&mut self, fenced: Arc<Fenced>, minter: ReplicaId) -> Step {
+        let mints = &self.rounds.mints;
+        self.await_enough((mints, "mint a key"), &fenced, |ids| !ids.is_empty())?;
+        tracing::info!("restored the state, and minted a new identity");
+        let step = Install {
+            ballot: fenced.ballot,
+            minted: mints.answers[&minter].clone(),
+            minter: self.plan.machine(&minter).expect("it was asked").clone(),
+        };
+        self.ask(Topic::Install, fenced.members.iter().map(id_of), step);
+        Ok(Phase::Install(fenced, minter))
+    }
+
+    pub(super) fn install(&mut self, fenced: Arc<Fenced>, minter: ReplicaId) -> Step {
+        let (installs, restores) = (&self.rounds.installs, &self.rounds.restores);
+        let enough = |ids: &Ids| are_enough(&fenced.members, |id| ids.contains(id));
+        // The others get the key from the minter, and the log from a holder.
+        let lacks_source = !self.is_live(&minter) || !self.is_live(&fenced.choice.holder);
+        if !enough(&installs.answered()) && lacks_source && self.could_begin_again(&fenced) {
+            return Err(Stop::Again(installs.shortfall("get the key")));
+        }
+        self.await_enough((installs, "store the new identity"), &fenced, enough)?;
+        // A slower replica may have to stand in at the opening for one that fails. It can finish by
+        // itself once it has the log, which until then it may be reading from that very replica.
+        let lacks_log = |id: &ReplicaId| self.is_live(id) && !self.restoring.contains(id);
+        require(!restores.pending.iter().any(lacks_log))?;
+        let minted = self.rounds.mints.answers[&minter].clone();
+        let attested = installs.answers.values().flatten().cloned().collect();
+        let successor = Successor {
+            certificate: minted.certificate.clone(),
+            replicas: fenced.members.clone(),
+            lineage: Some(minted.lineage.last(NOTED_STEPS)),
+            grounds: succession::grounds(&fenced, &minted, attested),
+        };
+        let concluding = Concluding::new(fenced, successor, Some((minter, minted)))?;
+        Ok(Phase::Confirm(concluding))
+    }
+}
+
+/// Takes in those of the `late` reports that would have left the choice as it is. They can then
+/// stand in for a replica that fails before it has recorded the successor.
+fn widen(fenced: &mut Fenced, late: &Reports) {
+    let changes_nothing = |(_, report): &(&ReplicaId, &DiskReport)| {
+        let is_covered = |log: &disks::LogSummary| log.last <= fenced.choice.log.last;
+        let is_unrecorded = (report.fence.as_ref()).is_none_or(|fence| fence.record.is_none());
+        is_unrecorded && report.log_summary.as_ref().is_some_and(is_covered)
+    };
+    if matches!(fenced.choice.completeness, Completeness::Quorum { .. }) {
+        let fitting = late.iter().filter(changes_nothing);
+        let fitting = Vec::from_iter(fitting.map(|(id, report)| (*id, report.clone())));
+        fenced.reports.extend(fitting);
+    }
+}

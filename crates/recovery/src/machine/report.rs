@@ -1,0 +1,334 @@
+//! From what the machine has learnt to what it tells the operator.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kedge_books::Member;
+use kedge_protocol::Minted;
+use kedge_protocol::steps::Settings;
+use kedge_restore::Warning;
+use kedge_store::ReplicaId;
+use kedge_trust::{BanksFollow, Code, Completeness, Lineage, Pins, Route, Seqno};
+
+use super::Machine;
+use super::choose::Choice;
+use super::conclude::Concluding;
+use crate::outcome::{Claim, Source, SourceKind, names};
+use crate::round::Obstacle;
+use crate::{Findings, Following, Ids, Outcome, Preview, ReplicaWork, id_of};
+
+impl Machine {
+    /// The directory's settings, by the newest word on them.
+    pub(super) fn settings(&self) -> Settings {
+        let reports = || self.rounds.looks.answers.values();
+        let loaded = reports().filter_map(|report| report.settings.as_ref());
+        let loaded = loaded.chain(self.rounds.rehearsals.answers.values());
+        let mut settings =
+            (loaded.max_by_key(|one| one.policy.version).cloned()).unwrap_or_else(|| Settings {
+                follows_approved: self.plan.anchor.policy().is_some(),
+                ..Settings::default()
+            });
+        let noted = reports().filter_map(|report| report.policy);
+        let newest = noted.chain([settings.policy]);
+        settings.policy = (newest.max_by_key(|one| (one.version, one.needed))).unwrap_or_default();
+        // A policy is signed only where banks follow approvals, and may be later than any note.
+        if let Some(signed) = self.signed_policy()
+            && signed.version >= settings.policy.version
+        {
+            (settings.policy.version, settings.policy.needed) = (signed.version, signed.needed);
+            settings.follows_approved = signed.banks_follow == BanksFollow::Approved;
+            settings.operators = signed.operators;
+        }
+        settings
+    }
+
+    pub(super) fn knows_policy(&self) -> bool {
+        let mut reports = self.rounds.looks.answers.values();
+        reports.any(|report| report.policy.is_some()) || self.signed_policy().is_some()
+    }
+
+    /// The newest policy that the replicas signed, of those that machines have noted and mirrors show.
+    fn signed_policy(&self) -> Option<kedge_trust::Policy> {
+        let mirrors = self.rounds.mirrors.answers.values();
+        let mut lineages = Vec::from_iter(mirrors.filter_map(|report| report.lineage.as_ref()));
+        lineages.dedup();
+        let policy = |lineage: &Lineage| match lineage.verify(&self.plan.anchor, &Pins::default()) {
+            Ok(Route::Signed(it)) if *it.anchor() == self.plan.anchor => it.policy().cloned(),
+            _ => None,
+        };
+        let noted = (self.rounds.looks.answers.values()).filter_map(|it| it.signed_policy.clone());
+        (noted.chain(lineages.into_iter().filter_map(policy))).max_by_key(|policy| policy.version)
+    }
+
+    /// The site of each of `members` that names one.
+    pub(super) fn sites_of(&self, members: &[Member]) -> BTreeMap<String, String> {
+        let named = |member: &Member| self.plan.sites.get_key_value(&member.name);
+        let sites = members.iter().filter_map(named);
+        sites
+            .map(|(name, site)| (name.clone(), site.clone()))
+            .collect()
+    }
+
+    /// The new number, if the operator sets it, or if too few sites are left for the old one.
+    pub(super) fn sites_needed(&self, members: &[Member]) -> Option<u32> {
+        if self.plan.approval.is_some() || self.plan.sites_needed.is_some() {
+            return self.plan.sites_needed;
+        }
+        let left = self.sites_left(members);
+        (left < self.settings().sites_needed).then_some(left)
+    }
+
+    pub(super) fn sites_left(&self, members: &[Member]) -> u32 {
+        let live = members
+            .iter()
+            .filter(|one| !self.seating.dead.contains(&id_of(one)));
+        BTreeSet::from_iter(live.map(|member| self.plan.site(member))).len() as u32
+    }
+
+    /// How banks would come by the certificate of a recovery on these grounds.
+    fn following(&self, completeness: Completeness) -> Following {
+        let settings = self.settings();
+        match completeness {
+            _ if self.held.roster().is_none() || self.plan.import.is_some() => Following::ByHand,
+            Completeness::Quorum { .. } | Completeness::MajorityRunning { .. } => {
+                Following::Replicas
+            }
+            Completeness::Drill { .. } => Following::ByHand,
+            _ if settings.follows_approved => Following::Approved,
+            _ => Following::ByHand,
+        }
+    }
+
+    pub(super) fn findings(&self, choice: &Choice, how: Completeness, is_fenced: bool) -> Findings {
+        let (plan, reports) = (&self.plan, &self.reports(is_fenced).answers);
+        let mut last = BTreeMap::<(SourceKind, &str), Seqno>::new();
+        let mut note = |kind, name, seqno: Seqno| {
+            let known = last.entry((kind, name)).or_default();
+            *known = seqno.max(*known);
+        };
+        for (id, report) in reports {
+            let searched = self.rounds.searches.answers.get(id);
+            let in_files = searched.and_then(|searched| searched.on_disk);
+            let kind = if plan.is_spare(id) {
+                SourceKind::Spare
+            } else {
+                SourceKind::Replica
+            };
+            if let Some(seqno) = report
+                .log_summary
+                .as_ref()
+                .map(|log| log.seqno)
+                .max(in_files)
+            {
+                note(kind, plan.name(id), seqno);
+            }
+            if let Some((archive, Ok(seqno))) =
+                report.archive.as_ref().zip(searched.map(|it| &it.archived))
+            {
+                note(SourceKind::Archive, archive, *seqno);
+            }
+        }
+        for (id, tip) in &self.sources.tips {
+            if let Some((_, end)) = tip.end {
+                note(SourceKind::Mirror, plan.name(id), end.seqno);
+            }
+        }
+        let source = |((kind, name), last): ((_, &str), _)| Source {
+            name: name.into(),
+            kind,
+            last,
+        };
+        let claim = |(name, seen): (&str, kedge_trust::Checkpoint)| {
+            let held = choice
+                .signed
+                .and_then(|signed| self.holds(signed.end, seen));
+            Claim {
+                name: name.into(),
+                seen: seen.seqno,
+                found: held.unwrap_or(
+                    seen.seqno <= choice.log.seqno || !is_fenced && choice.signed.is_none(),
+                ),
+            }
+        };
+        Findings {
+            following: self.following(how),
+            sources: last.into_iter().map(source).collect(),
+            banks: self.claims(is_fenced).into_iter().map(claim).collect(),
+        }
+    }
+
+    /// What the operator should know although the recovery can go ahead.
+    fn warnings(&self, choice: &Choice, members: &[Member], is_fenced: bool) -> Vec<Warning> {
+        let (plan, looks) = (&self.plan, &self.rounds.looks);
+        let troubles = self
+            .troubles(is_fenced)
+            .filter(|why| !Obstacle::Empty.is(why));
+        let mut all = Vec::from_iter(troubles.map(|why| Warning::new(why.code, why.message)));
+        let mut warn = |code, those: Vec<&Member>, what: &str| {
+            let message = format!("{}: {what}", names(those.iter().copied()));
+            all.extend((!those.is_empty()).then(|| Warning::new(code, message)));
+        };
+        let seated =
+            |wanted: &dyn Fn(&Member) -> bool| members.iter().filter(|it| wanted(it)).collect();
+        warn(
+            Code::UnknownNode,
+            seated(&|member| plan.machine(&id_of(member)).is_none()),
+            "not in the operator's file, and left alone; it rejoins once it has the new certificate",
+        );
+        warn(
+            Code::NoReply,
+            seated(&|member| self.seating.dead.contains(&id_of(member))),
+            "silent, and no spare can take the seat; it rejoins if it comes back",
+        );
+        let is_silent = |spare: &&Member| {
+            looks.pending.contains(&id_of(spare)) && self.seating.dead.contains(&id_of(spare))
+        };
+        let silent = plan.spares.iter().filter(is_silent).collect();
+        warn(
+            Code::NoReply,
+            silent,
+            "this spare does not answer, and cannot be used",
+        );
+        let archive_of = |id| {
+            looks
+                .answers
+                .get(&id)
+                .map(|report| report.archive.is_some())
+        };
+        if !plan.drill
+            && looks
+                .answers
+                .values()
+                .any(|report| report.archive.is_some())
+        {
+            warn(
+                Code::ArchiveNotSet,
+                seated(&|member| archive_of(id_of(member)) == Some(false)),
+                "no archive is set in its node.toml, as one is on other machines, so it will upload \
+                 nothing",
+            );
+        }
+        if plan.replicas.is_none() && members.len() < choice.replicas.len() {
+            let message = format!(
+                "there are machines for only {} of the {} replicas; add more once the service is open",
+                members.len(),
+                choice.replicas.len()
+            );
+            all.push(Warning::new(Code::TooFewReplicas, message));
+        }
+        all.extend(choice.warnings.iter().cloned());
+        all
+    }
+
+    pub(super) fn preview(&self, choice: &Choice, onto: Vec<Member>) -> Preview {
+        let policy = self.settings().policy;
+        let floor = choice.signed.map(|signed| signed.committed);
+        Preview {
+            identity: self.plan.anchor.fingerprint(),
+            seqno: choice.log.seqno,
+            holder: self.plan.name(&choice.holder).into(),
+            completeness: choice.completeness,
+            // Where histories conflict, only its end is sure to tell this one from the others.
+            floor: match choice.forks.is_empty() {
+                true => floor.max(self.plan.floor),
+                false => choice.signed.map(|signed| signed.end),
+            },
+            findings: self.findings(choice, choice.completeness, false),
+            stops: self.names_of(&self.rounds.looks.answered()),
+            sites: self.sites_of(&onto),
+            sites_needed: self.sites_needed(&onto),
+            operators_needed: if self.plan.drill { 1 } else { policy.needed },
+            version: policy.version,
+            settings: self.settings(),
+            warnings: self.warnings(choice, &onto, false),
+            onto,
+        }
+    }
+
+    /// `lineage` is all that the new replicas can show a bank.
+    pub(super) fn outcome(
+        &self,
+        concluding: &Concluding,
+        (minter, minted): (&ReplicaId, &Minted),
+        lineage: Lineage,
+    ) -> Outcome {
+        let (choice, members) = (&concluding.fenced.choice, &concluding.successor.replicas);
+        let (restored, stopped) = (&self.rounds.restores.answers, self.rounds.fences.answered());
+        let link = minted.opening.head.link.as_ref();
+        let completeness = link.map_or(choice.completeness, |link| link.claims().completeness);
+        let mut findings = self.findings(choice, completeness, true);
+        let mut report = restored[minter].report.clone();
+        report.warnings.extend(self.warnings(choice, members, true));
+        let mut warn = |code, message: String| report.warnings.push(Warning { code, message });
+
+        let since = lineage.since(self.held.fingerprint()).unwrap_or(lineage);
+        findings.following = match since.verify(&self.held, &Pins::default()) {
+            Ok(Route::Signed(_)) => Following::Replicas,
+            Ok(Route::Approved(_)) => Following::Approved,
+            Err(_) if completeness.is_drill() => Following::ByHand,
+            Err(unfollowed) => {
+                let doubts = self.rounds.records.answers.iter();
+                let doubt = (doubts.filter(|_| concluding.successor.grounds.is_some()))
+                    .find_map(|(id, verdict)| Some((self.plan.name(id), verdict.as_ref().err()?)));
+                let doubt = doubt.map(|(name, doubt)| format!(" ({name} says: {doubt})"));
+                let message = format!(
+                    "banks and mirrors will not follow this recovery by themselves: {}{}. Hand them \
+                     the new certificate",
+                    unfollowed.halt,
+                    doubt.unwrap_or_default()
+                );
+                warn(Code::HandOutCertificate, message);
+                Following::ByHand
+            }
+        };
+        if let Completeness::LossAccepted { after, .. } = completeness {
+            let next = match findings.following {
+                Following::Approved => "A bank that was told of any of it stops; the others go on",
+                _ => "Tell the banks",
+            };
+            let message = format!(
+                "a loss was accepted: whatever was acknowledged after seqno {after} is gone, and \
+                 its seqnos will be used again. {next}"
+            );
+            warn(Code::LossAccepted, message);
+        }
+        let archivings = &self.rounds.archivings;
+        if archivings.answers.is_empty() && archivings.pending.len() + archivings.refusals.len() > 0
+        {
+            let message = "the archive does not hold the new identity's opening yet. Until it \
+                 does, the new certificate cannot recover from the archive alone, so keep the one \
+                 that it replaced";
+            warn(Code::NotArchived, message.into());
+        }
+
+        let work = |member: &Member| {
+            let report = &restored.get(&id_of(member))?.report;
+            Some(ReplicaWork {
+                name: member.name.clone(),
+                path: report.path,
+                bytes_read: report.bytes_read,
+                reads: report.reads,
+                seconds: report.seconds,
+            })
+        };
+        let is_lost = |old: &&Member| {
+            !stopped.contains(&id_of(old)) && members.iter().all(|one| one.key != old.key)
+        };
+        let lost = restored[minter].replicas.iter().filter(is_lost);
+        Outcome {
+            report,
+            completeness,
+            followed: findings.following != Following::ByHand,
+            findings,
+            replicas: members.iter().filter_map(work).collect(),
+            stopped: self.names_of(&stopped),
+            onto: members.clone(),
+            lost: lost.map(|member| member.name.clone()).collect(),
+            steps: Vec::new(),
+        }
+    }
+
+    fn names_of(&self, ids: &Ids) -> Vec<String> {
+        let sorted = BTreeSet::from_iter(ids.iter().map(|id| self.plan.name(id).to_owned()));
+        Vec::from_iter(sorted)
+    }
+}

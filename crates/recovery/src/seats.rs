@@ -1,0 +1,91 @@
+//! Which machines vote under the new identity.
+
+use kedge_books::Member;
+use kedge_rules::quorum::Quorum;
+use kedge_store::ReplicaId;
+
+use crate::{Ids, Plan, id_of};
+
+/// A service is never shrunk below this many replicas unless the operator names them.
+const FEWEST: usize = 3;
+
+/// The one test of "enough" among the new replicas: those that `have` done a step could be
+/// recovered from in turn.
+pub fn are_enough(members: &[Member], have: impl Fn(&ReplicaId) -> bool) -> bool {
+    Quorum::new([members.iter().map(id_of).collect()]).outlasts_a_rollback(have)
+}
+
+/// The machines as the look found them.
+#[derive(Clone, Default)]
+pub struct Seating {
+    /// Those that could take a seat, each with whether it has the state loaded.
+    pub ready: Vec<(Member, bool)>,
+    pub dead: Ids,
+    /// The operator attests that the dead never return with their data.
+    pub is_lossy: bool,
+    /// Those whose disks hold the chosen history, if no other source does.
+    pub sole_holders: Ids,
+}
+
+impl Seating {
+    /// The new identity's replicas, if the directory lists `recovered`.
+    ///
+    /// Live replicas stay, and spares take the seats of dead ones. A dead one keeps its seat only
+    /// while it may return, no spare wants the seat, and the others are enough without it.
+    pub fn seat(&self, plan: &Plan, recovered: &[Member]) -> Vec<Member> {
+        let listed = kedge_rules::admission::replicas_after(plan.replicas.as_deref(), recovered);
+        let listed = Vec::from_iter(listed.iter().map(|member| plan.corrected(member)));
+        if plan.replicas.is_some() {
+            return listed;
+        }
+        let is_dead = |member: &Member| {
+            let is_unlisted = plan.machine(&id_of(member)).is_none();
+            self.dead.contains(&id_of(member)) || (self.is_lossy && is_unlisted)
+        };
+        let (dead, mut seated): (Vec<_>, Vec<_>) = listed.iter().cloned().partition(is_dead);
+        self.fill(plan, &mut seated, listed.len(), |id| plan.is_spare(id));
+        let waited_for = dead.iter().take(listed.len() - seated.len());
+        let whole = Vec::from_iter(seated.iter().chain(waited_for).cloned());
+        if !self.is_lossy && are_enough(&whole, |id| !self.dead.contains(id)) {
+            return whole;
+        }
+        self.fill(plan, &mut seated, listed.len(), |_| true);
+        if !seated
+            .iter()
+            .any(|one| self.sole_holders.contains(&id_of(one)))
+        {
+            let size = seated.len() + 1;
+            self.fill(plan, &mut seated, size, |id| self.sole_holders.contains(id));
+        }
+        // With too few, the refusal names the dead.
+        let lacking = FEWEST.min(listed.len()).saturating_sub(seated.len());
+        seated.extend(dead.into_iter().take(lacking));
+        seated
+    }
+
+    /// Seats machines that `may` sit, up to `size`: first a holder of the history, then the warm,
+    /// then those of the site with the fewest seats.
+    fn fill(
+        &self,
+        plan: &Plan,
+        seated: &mut Vec<Member>,
+        size: usize,
+        may: impl Fn(&ReplicaId) -> bool,
+    ) {
+        while seated.len() < size {
+            let is_free = |(member, _): &&(Member, bool)| {
+                may(&id_of(member)) && seated.iter().all(|one| one.key != member.key)
+            };
+            let order = |(member, is_warm): &&(Member, bool)| {
+                let (id, site) = (id_of(member), plan.site(member));
+                let beside = seated.iter().filter(|one| plan.site(one) == site).count();
+                let holds = self.sole_holders.contains(&id) && !is_warm;
+                (!holds, !is_warm, !plan.is_spare(&id), beside)
+            };
+            let Some((next, _)) = self.ready.iter().filter(is_free).min_by_key(order) else {
+                return;
+            };
+            seated.push(next.clone());
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Every duration of the recover command. No safety argument uses one.
+//!
+//! No step has a limit that a slow disk or link could reach: it ends when its node falls silent.
+
+use std::time::Duration;
+
+const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// How often every machine is asked for a sign of life.
+pub const WATCH_EVERY: Duration = millis(200);
+/// A machine that has shown no sign of life for this long is dark, if operators read the plan.
+pub const DARK_AFTER: Duration = millis(250);
+/// The same, in a run whose plan nobody has seen.
+pub const DARK_AFTER_UNPLANNED: Duration = millis(500);
+/// On slow links, a machine gets this many times as long as the slowest that has answered.
+pub const DARK_FACTOR: u32 = 3;
+/// A machine that has been silent for this long is done without, if it can be. Each setback doubles
+/// it, so that a slow network cannot keep the command from ending.
+pub const QUIET_AFTER: Duration = millis(800);
+/// A machine that has been silent for this long is given up on.
+pub const GONE_AFTER: Duration = millis(15_000);
+/// Ends the wait for a live machine whose disk hangs, in a step that handles a few segments at most.
+pub const STEP_LIMIT: Duration = millis(120_000);
+/// A restore may replay terabytes.
+pub const RESTORE_LIMIT: Duration = millis(365 * 24 * 3_600_000);
+/// How often the operator is told how far a restore has come.
+pub const TELL_EVERY: Duration = millis(2_000);
+
+/// A wait for something that the recovery can do without. Each runs once in an attempt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Timer {
+    /// For enough disks to report, before the archive and the mirrors are asked too.
+    Disks,
+    /// With enough reports, for machines that have shown no sign of life.
+    Unheard,
+    /// With enough reports, for live machines.
+    SlowLooks,
+    /// With enough fences, for the machines that were looked at.
+    SlowFences,
+    Mirrors,
+    /// For the mirrors' second answer, just before the mint.
+    MirrorsAgain,
+    /// With the record final, for the signatures that banks need.
+    Signatures,
+    /// Before a replica that missed its new certificate is handed it again. This one repeats.
+    HandOver,
+    /// Once the service is open, for the other replicas to open too.
+    SlowOpenings,
+    /// For the archive to hold the opening, and for other nodes to hear where the service is.
+    Aftermath,
+    /// For the new replicas' word that the identity has opened.
+    Lineage,
+}
+
+impl Timer {
+    /// How long it runs, if it starts after the command has `run` for so long.
+    pub fn length(self, run: Duration) -> Duration {
+        match self {
+            Self::Disks => millis(30),
+            Self::Unheard => (run / 2).min(millis(250)),
+            Self::SlowLooks | Self::SlowFences | Self::Aftermath => millis(250),
+            Self::Mirrors | Self::MirrorsAgain => DARK_AFTER,
+            Self::Signatures | Self::Lineage => millis(2_000),
+            Self::HandOver => QUIET_AFTER,
+            Self::SlowOpenings => (run / 8).clamp(millis(250), millis(1_000)),
+        }
+    }
+}
