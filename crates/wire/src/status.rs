@@ -35,7 +35,8 @@ pub struct Progress {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub name: String,
-    /// The program's version.
+    /// The program's version. Release 0.1.0 gives none.
+    #[serde(default)]
     pub version: String,
     /// The format of new transactions: 1 or 2. `None` until a ledger has verified.
     #[schema(value_type = Option<u8>)]

@@ -299,3 +299,17 @@ fn the_first_thing_that_this_program_does_to_a_released_service_may_be_to_recove
         .offline("audit", &cluster.identity())
         .ok();
 }
+
+#[test]
+#[ignore = "needs release 0.1.0 in KEDGE_RELEASED"]
+fn the_status_in_the_middle_of_an_upgrade_advises_no_recovery() {
+    let cluster = Cluster::empty();
+    released_on(&cluster, "up --replicas 3 --banks 1");
+    released_on(&cluster, "stop replica3");
+    cluster.start(&[cluster.node("replica3")]);
+    let witness = Witness::at(cluster.dir(), vec![cluster.node("replica1").url]);
+    witness.pay(1);
+    let status = crate::harness::kedge("status").with("--dir", cluster.dir());
+    let said = status.refused().message;
+    assert!(said.contains("replica1, replica2 still run") && !said.contains("run a recovery"), "{said}");
+}

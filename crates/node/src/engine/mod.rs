@@ -31,10 +31,12 @@ mod send_order;
 mod sequencer;
 mod spare;
 mod stamps;
+mod standby;
 mod start;
 mod types;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -176,6 +178,7 @@ pub struct Engine {
     pub deposits: Mutex<BTreeMap<ReplicaId, Deposit>>,
     raft: Raft,
     guard: guard::Guard,
+    may_stand: AtomicBool,
     promised_at: Mutex<Option<Instant>>,
     proposals: mpsc::Sender<sequencer::Proposal>,
     /// Tells the sequencer that a request is waiting which is worth a block by itself.
@@ -342,9 +345,9 @@ impl Engine {
 
     /// Says whether the replica stands for election whenever it misses a leader.
     pub fn allow_elections(&self, allowed: bool) {
-        self.raft
-            .runtime_config()
-            .elect(allowed && self.core.signer().is_some());
+        let allowed = allowed && self.core.signer().is_some();
+ self.may_stand.store(allowed, Relaxed);
+ self.raft.runtime_config().elect(allowed);
     }
 
     /// From now on the replica can lead, and answer banks.

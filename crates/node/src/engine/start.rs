@@ -26,10 +26,10 @@ const PROPOSALS: usize = 65_536;
 fn config() -> Config {
     Config {
         cluster_name: "kedge".into(),
-        // A follower stands after the longest timeout and then a random one: 550 to 700 ms.
+        // The longest timeout is the lease. Raft stands a random timeout after it: 550 to 700 ms.
         heartbeat_interval: 50,
         election_timeout_min: 200,
-        election_timeout_max: 350,
+        election_timeout_max: super::standby::LEASE.as_millis() as u64,
         enable_elect: false,
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
@@ -102,6 +102,7 @@ impl Engine {
                 deposits: Default::default(),
                 raft,
                 guard: Default::default(),
+                may_stand: false.into(),
                 promised_at: None.into(),
                 proposals,
                 bulk_proposed: Default::default(),
@@ -118,6 +119,7 @@ impl Engine {
         key.into_iter().for_each(|key| engine.take_key(key));
         engine.allow_elections(false);
         tasks.spawn(super::nearest::run(engine.clone()));
+        tasks.spawn(super::standby::run(engine.clone()));
         tasks.spawn(forward::run(engine.clone(), waiting));
         tasks.spawn(sequencer::run(engine.clone(), proposed));
         tasks.spawn(listing::run(engine.clone()));

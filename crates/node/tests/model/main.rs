@@ -20,6 +20,7 @@ mod rotation;
 mod safeguard;
 mod sites;
 mod succession;
+mod tokens;
 mod waves;
 mod world;
 

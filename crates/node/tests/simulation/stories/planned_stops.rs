@@ -132,3 +132,44 @@ fn a_deposed_leader_honours_no_token() {
         world.finish();
     });
 }
+
+/// A follower stops and is imaged, and is fenced with three others as a bare majority. The image is
+/// put back beside the leader and the last two, who hear from nobody else. Says whether the recovery
+/// went ahead, and whether those four then acknowledge anything.
+fn image_a_stopped_follower(seed: u64, cut_off_first: bool) -> (bool, bool) {
+    let mut world = busy(seed, 7);
+    let ranks = world.by_rank();
+    let (stalled, imaged) = (&ranks[..3], ranks[3]);
+    if cut_off_first {
+        world.block(&world.keys(&ranks[..4]), &world.keys(&ranks[4..]));
+        world.until_acknowledged(10);
+    }
+    world.stop_cleanly(imaged);
+    let machine = &world.machines[imaged];
+    let image = (machine.disk.backup(), machine.vault.image(), world.anchor());
+    stalled.iter().for_each(|place| world.machines[*place].pause());
+    world.net.heal();
+    world.start([imaged]);
+    world.run_for(SECOND);
+    let onto = ranks[3..].iter().map(|place| world.machines[*place].member.clone());
+    let onto = onto.collect();
+    let recovered = world.recover(|plan| {
+        (plan.attestation.disks_intact, plan.replicas) = (true, Some(onto));
+    });
+
+    ranks[4..].iter().for_each(|place| world.machines[*place].lose_power());
+    let machine = &mut world.machines[imaged];
+    machine.swap_disk(image.0);
+    machine.vault = image.1.into();
+    machine.certificate.set(image.2);
+    world.start(ranks[..4].iter().copied());
+    let revives = world.run_until(8 * SECOND, |world| world.status(imaged).serves());
+    (recovered.is_ok(), revives)
+}
+
+#[test]
+fn an_image_of_a_stopped_replica_does_not_revive_an_identity_that_a_recovery_ended() {
+    for_seeds(SEEDS, |seed| {
+        assert_eq!(image_a_stopped_follower(seed, false), (true, false));
+    });
+}

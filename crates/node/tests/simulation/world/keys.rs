@@ -30,6 +30,16 @@ impl MemoryVault {
         }
     }
 
+    /// What an image of the machine holds.
+    pub fn image(&self) -> Self {
+        Self {
+            keys: self.keys.lock().clone().into(),
+            operators: self.operators.lock().clone().into(),
+            planned_stop: (*self.planned_stop.lock()).into(),
+            ..Self::new(0)
+        }
+    }
+
     /// How many service keys it holds.
     pub fn keys(&self) -> usize {
         self.keys.lock().len()
