@@ -30,3 +30,9 @@ A search that mixed a token with a recovery then found a hole in the first desig
 ## What it does not do
 
 Two replicas that are stopped together, with three down, cannot confirm each other. A token dies with its leader, which is why a leader hands over before it stops.
+
+## An image of the whole machine
+
+The note beside the key did not survive an image, and the old identity acknowledged payments after a recovery on four attested disks. The two quorums meet only in the imaged machine, so nothing stored there can help, and the leader cannot tell this from three replicas being down. Expiring the token would rest on a clock. Asking around for a successor helps only when the fenced machines answer.
+
+So the recovery must not count a disk whose token is out, unless its leader is fenced too. That alone would refuse `--disks-intact` after any clean stop, so a leader now keeps a token only if it cannot commit without the replica that is stopping. What we gave up: a replica that stops while all is well, and returns after three others have died, waits like one that crashed.
