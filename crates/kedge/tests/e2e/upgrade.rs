@@ -311,5 +311,8 @@ fn the_status_in_the_middle_of_an_upgrade_advises_no_recovery() {
     witness.pay(1);
     let status = crate::harness::kedge("status").with("--dir", cluster.dir());
     let said = status.refused().message;
-    assert!(said.contains("replica1, replica2 still run") && !said.contains("run a recovery"), "{said}");
+    assert!(
+        said.contains("replica1, replica2 still run") && !said.contains("run a recovery"),
+        "{said}"
+    );
 }

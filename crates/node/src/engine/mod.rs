@@ -346,8 +346,8 @@ impl Engine {
     /// Says whether the replica stands for election whenever it misses a leader.
     pub fn allow_elections(&self, allowed: bool) {
         let allowed = allowed && self.core.signer().is_some();
- self.may_stand.store(allowed, Relaxed);
- self.raft.runtime_config().elect(allowed);
+        self.may_stand.store(allowed, Relaxed);
+        self.raft.runtime_config().elect(allowed);
     }
 
     /// From now on the replica can lead, and answer banks.

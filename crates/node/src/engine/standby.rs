@@ -48,5 +48,7 @@ fn turn(engine: &Engine) -> u32 {
     let site = |id: &ReplicaId| Some(directory.site_of(&membership.members.get(id)?.name));
     let place = |id: &ReplicaId| (site(id) == site(&leader), *id);
     let voters = membership.voters.last().into_iter().flatten();
-    voters.filter(|id| place(id) < place(&engine.core.host.id)).count() as u32
+    voters
+        .filter(|id| place(id) < place(&engine.core.host.id))
+        .count() as u32
 }

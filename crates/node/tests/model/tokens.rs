@@ -51,7 +51,8 @@ fn revives(fenced: u32) -> bool {
 /// whether the recovery may go ahead and whether the old identity can then go on.
 fn outcomes(only_needed_tokens: bool, only_firm_fences: bool) -> Vec<(u32, bool, bool)> {
     let sets = || 0..1u32 << REPLICAS;
-    let fences = || sets().filter(|set| among(*set)(&STOPPED) && quorum().meets_every_commit(among(*set)));
+    let fences =
+        || sets().filter(|set| among(*set)(&STOPPED) && quorum().meets_every_commit(among(*set)));
     let outcome = move |answered: u32, fenced: u32| {
         let is_kept = !only_needed_tokens || is_needed(&quorum(), STOPPED, among(answered));
         let is_firm = !only_firm_fences || is_fence_firm(is_kept.then_some(LEADER), among(fenced));
@@ -65,7 +66,8 @@ fn outcomes(only_needed_tokens: bool, only_firm_fences: bool) -> Vec<(u32, bool,
 #[test]
 fn an_image_with_a_token_never_revives_an_identity_that_a_recovery_ended() {
     let forks = |(_, recovers, revives): &(u32, bool, bool)| *recovers && *revives;
-    let is_refused_needlessly = |(answered, recovers, _): &(u32, bool, bool)| answered.count_ones() > 4 && !recovers;
+    let is_refused_needlessly =
+        |(answered, recovers, _): &(u32, bool, bool)| answered.count_ones() > 4 && !recovers;
     let sound = outcomes(true, true);
     assert!(!sound.iter().any(forks) && !sound.iter().any(is_refused_needlessly));
     assert!(outcomes(true, false).iter().any(forks));

@@ -147,17 +147,23 @@ fn image_a_stopped_follower(seed: u64, cut_off_first: bool) -> (bool, bool) {
     world.stop_cleanly(imaged);
     let machine = &world.machines[imaged];
     let image = (machine.disk.backup(), machine.vault.image(), world.anchor());
-    stalled.iter().for_each(|place| world.machines[*place].pause());
+    stalled
+        .iter()
+        .for_each(|place| world.machines[*place].pause());
     world.net.heal();
     world.start([imaged]);
     world.run_for(SECOND);
-    let onto = ranks[3..].iter().map(|place| world.machines[*place].member.clone());
+    let onto = ranks[3..]
+        .iter()
+        .map(|place| world.machines[*place].member.clone());
     let onto = onto.collect();
     let recovered = world.recover(|plan| {
         (plan.attestation.disks_intact, plan.replicas) = (true, Some(onto));
     });
 
-    ranks[4..].iter().for_each(|place| world.machines[*place].lose_power());
+    ranks[4..]
+        .iter()
+        .for_each(|place| world.machines[*place].lose_power());
     let machine = &mut world.machines[imaged];
     machine.swap_disk(image.0);
     machine.vault = image.1.into();

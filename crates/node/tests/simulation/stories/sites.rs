@@ -248,7 +248,10 @@ fn another_site_leads_within_half_a_second_of_the_leaders_going_dark() {
     for_seeds(SEEDS, |seed| {
         let mut world = four_sites(seed);
         let leader = world.by_rank()[0];
-        let (_, dark) = SITES.into_iter().find(|(_, site)| site.contains(&leader)).unwrap();
+        let (_, dark) = SITES
+            .into_iter()
+            .find(|(_, site)| site.contains(&leader))
+            .unwrap();
         dark.for_each(|place| world.machines[place].pause());
         let is_led = world.run_until(SECOND / 2, |world| world.leader().is_some());
         assert!(is_led, "{}", world.describe());
