@@ -6,6 +6,8 @@ tests:
   - name: a healthy service raises nothing
     interval: 1m
     input_series:
+      - series: kedge_can_commit{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
       - series: kedge_leader{job="kedge", role="replica", instance="r1"}
         values: 1+0x60
       - series: kedge_voters{job="kedge", role="replica", instance="r1"}
@@ -32,6 +34,8 @@ tests:
   - name: no snapshot verifies, and history has too few copies
     interval: 1m
     input_series:
+      - series: kedge_can_commit{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
       - series: kedge_leader{job="kedge", role="replica", instance="r1"}
         values: 1+0x60
       - series: kedge_voters{job="kedge", role="replica", instance="r1"}
@@ -62,6 +66,8 @@ tests:
   - name: the leader has closed
     interval: 1m
     input_series:
+      - series: kedge_can_commit{job="kedge", role="replica", instance="r1"}
+        values: 0+0x60
       - series: kedge_leader{job="kedge", role="replica", instance="r1"}
         values: 1+0x60
       - series: kedge_voters{job="kedge", role="replica", instance="r1"}
@@ -86,6 +92,8 @@ tests:
   - name: the archive refuses, while the leader refills its history
     interval: 1m
     input_series:
+      - series: kedge_can_commit{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
       - series: kedge_leader{job="kedge", role="replica", instance="r1"}
         values: 1+0x60
       - series: kedge_open{job="kedge", role="replica", instance="r1"}
@@ -107,4 +115,48 @@ tests:
           - labels: '{alertname="KedgeArchiveLags"}'
             value: 1
           - labels: '{alertname="KedgeNodeNotOpen"}'
+            value: 1
+
+  - name: the leader has lost its majority, and still says that it leads
+    interval: 1m
+    input_series:
+      - series: kedge_leader{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_open{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_can_commit{job="kedge", role="replica", instance="r1"}
+        values: 0+0x60
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - labels: '{alertname="KedgeServiceClosed"}'
+            value: 1
+
+  - name: a spare that lags makes up for no missing replica
+    interval: 1m
+    input_series:
+      - series: kedge_can_commit{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_voters{job="kedge", role="replica", instance="r1"}
+        values: 3+0x60
+      - series: kedge_epoch{job="kedge", role="replica", instance="r1"}
+        values: 2+0x60
+      - series: kedge_open{job="kedge", role="replica", instance="r1"}
+        values: 1+0x60
+      - series: kedge_open{job="kedge", role="replica", instance="r2"}
+        values: 1+0x60
+      - series: kedge_open{job="kedge", role="replica", instance="s1"}
+        values: 1+0x60
+      - series: kedge_spare{job="kedge", role="replica", instance="s1"}
+        values: 1+0x60
+      - series: kedge_epoch{job="kedge", role="replica", instance="s1"}
+        values: 1+0x60
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - labels: '{alertname="KedgeTooFewDisksToRecover"}'
+            value: 1
+          - labels: '{alertname="KedgeSpareIsNotWarm"}'
             value: 1

@@ -3,19 +3,20 @@ groups:
   - name: kedge
     rules:
       - alert: KedgeServiceClosed
-        expr: absent(kedge_leader{job="kedge"} * (kedge_open{job="kedge"} == 1 or kedge_refilling{job="kedge"} == 1) == 1)
+        # A leader that has lost its majority still says that it leads, and is open.
+        expr: absent(kedge_can_commit{job="kedge", role!="mirror"} == 1)
         for: 30s
         labels:
           severity: page
         annotations:
-          summary: No leader takes payments.
+          summary: No replica can commit a payment.
           action: Run `kedge status`. After a recovery, give Prometheus the new service.pem.
 
       - alert: KedgeTooFewDisksToRecover
         # A restart or recovery without an operator's word needs one more than a majority, or all.
         expr: >
-          sum({__name__=~"kedge_(open|refilling)", job="kedge", role="replica"}) < floor(max(kedge_voters{job="kedge"}) / 2) + 2
-          and sum({__name__=~"kedge_(open|refilling)", job="kedge", role="replica"}) < max(kedge_voters{job="kedge"})
+          sum({__name__=~"kedge_(open|refilling)", job="kedge", role="replica"} unless on(instance) kedge_spare == 1) < floor(max(kedge_voters{job="kedge"}) / 2) + 2
+          and sum({__name__=~"kedge_(open|refilling)", job="kedge", role="replica"} unless on(instance) kedge_spare == 1) < max(kedge_voters{job="kedge"})
         for: 2m
         labels:
           severity: page
@@ -30,6 +31,21 @@ groups:
           severity: ticket
         annotations:
           summary: "{{ $labels.instance }} is down, or has not caught up."
+          action: Run `kedge status`, and read that node's log.
+
+      - alert: KedgeSpareIsNotWarm
+        # A minute of payments at 30,000 a second. A spare that is down raises KedgeNodeNotOpen.
+        expr: >
+          kedge_spare{job="kedge"} == 1 and on(instance) (
+            kedge_history_complete{job="kedge"} == 0
+            or kedge_commit_seqno{job="kedge"} < scalar(max(kedge_commit_seqno{job="kedge"})) - 1800000
+            or kedge_epoch{job="kedge"} < scalar(max(kedge_epoch{job="kedge"}))
+          )
+        for: 10m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "The spare {{ $labels.instance }} is behind, or lacks history, so a recovery onto it would be slow."
           action: Run `kedge status`, and read that node's log.
 
       - alert: KedgeNoSnapshotVerifies
@@ -58,7 +74,7 @@ groups:
 
       - alert: KedgeHistoryHasTooFewCopies
         expr: >
-          sum(kedge_history_complete{job="kedge", role="replica"})
+          sum(kedge_history_complete{job="kedge", role="replica"} unless on(instance) kedge_spare == 1)
           < floor(max(kedge_voters{job="kedge"}) / 2) + 1
         for: 30m
         labels:
@@ -73,8 +89,8 @@ groups:
         labels:
           severity: page
         annotations:
-          summary: "{{ $labels.instance }} cannot use the archive, so new payments may be on the replicas only."
-          action: Read `alarms` in `kedge status --json`. Check the mount or the bucket, and the credentials.
+          summary: "{{ $labels.instance }} cannot use the archive, has none set, or shares it with another history."
+          action: Read `alarms` in `kedge status --json`, which says which, and what to do.
 
       - alert: KedgeArchiveLags
         # A minute of payments at 30,000 a second. Normally they wait 8 s at most.
@@ -92,8 +108,8 @@ groups:
         labels:
           severity: ticket
         annotations:
-          summary: "{{ $labels.instance }} found damage in its own memory or disk."
-          action: Read `alarms` in `kedge status --json`, and test that machine's hardware.
+          summary: "{{ $labels.instance }} found a fault in its memory, its disk, its clock or the archive."
+          action: Read `alarms` in `kedge status --json`.
 
       - alert: KedgeLeaderKeepsChanging
         expr: max(changes(kedge_term{job="kedge", role="replica"}[10m])) > 5

@@ -1,4 +1,5 @@
 # Scrapes a Kedge service. The alert rules tell replicas from mirrors by the label `role`.
+# List spares among the replicas: a recovery can promote one, so each says itself which it is.
 rule_files:
   - alerts.yml
 

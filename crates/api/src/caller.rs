@@ -7,6 +7,7 @@ use axum::http::request::Parts;
 use kedge_books::Principal;
 use kedge_protocol::Refusal;
 use kedge_trust::{Code, Fingerprint};
+use tokio_util::sync::CancellationToken;
 
 use super::Api;
 use super::error::ApiError;
@@ -34,7 +35,12 @@ pub(super) struct Caller {
     pub(super) key: Fingerprint,
     pub(super) principal: Principal,
     room: Portion,
+    hung_up: Option<HungUp>,
 }
+
+/// Fires when the caller of a read no longer waits for the reply.
+#[derive(Clone, Default)]
+pub(super) struct HungUp(pub(super) CancellationToken);
 
 impl FromRequestParts<Arc<Api>> for Caller {
     type Rejection = ApiError;
@@ -47,11 +53,23 @@ impl FromRequestParts<Arc<Api>> for Caller {
             key,
             principal,
             room: room.ok_or_else(over_share)?,
+            hung_up: request.extensions.remove(),
         })
     }
 }
 
 impl Caller {
+    /// Waits for something that has begun no work, for as long as the caller does.
+    pub(super) async fn unless_gone<T>(
+        &self,
+        wait: impl Future<Output = T>,
+    ) -> Result<T, ApiError> {
+        match &self.hung_up {
+            Some(HungUp(gone)) => gone.run_until_cancelled(wait).await.ok_or_else(over_share),
+            None => Ok(wait.await),
+        }
+    }
+
     /// Gives back what was reserved.
     pub(super) fn release(&mut self) {
         self.room.empty();

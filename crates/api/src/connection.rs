@@ -31,7 +31,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-use super::caller::ProvenKey;
+use super::caller::{HungUp, ProvenKey};
 use super::error::ApiError;
 use super::shares::{Holder, Portion};
 use super::{Api, body};
@@ -64,6 +64,15 @@ pub(super) struct Admitted {
     request: Request<Body>,
     room: Portion,
     is_refused: bool,
+}
+
+impl Admitted {
+    /// For a read, the way to tell its handler that the caller has gone.
+    pub(super) fn on_hanging_up(&mut self) -> Option<HungUp> {
+        let hung_up = (self.request.method() == Method::GET).then(HungUp::default)?;
+        self.request.extensions_mut().insert(hung_up.clone());
+        Some(hung_up)
+    }
 }
 
 /// A reply's body, which keeps its request's room taken.

@@ -163,13 +163,17 @@ fn begin(
 /// An error here means that the caller has reset the stream or gone.
 async fn exchange(
     connection: Arc<Connection>,
-    admitted: Admitted,
+    mut admitted: Admitted,
     mut wanted: Option<Arc<AtomicBool>>,
     mut respond: SendResponse<Outgoing>,
     abandoned: Abandoned,
 ) -> Result<(), h2::Error> {
+    let mut hung_up = admitted.on_hanging_up();
     let mut answer = pin!(connection.answer(admitted));
     let reply = poll_fn(|context| {
+        if let Some(hung_up) = hung_up.take_if(|_| respond.poll_reset(context).is_ready()) {
+            hung_up.0.cancel();
+        }
         let reply = answer.as_mut().poll(context);
         if reply.is_pending() && wanted.take_if(|wanted| wanted.load(Relaxed)).is_some() {
             let mut go_on = Response::new(());

@@ -13,6 +13,7 @@ mod descriptors;
 mod error;
 pub mod feed;
 mod flat_schemas;
+mod feeds;
 mod health;
 mod http1;
 mod http2;
@@ -23,7 +24,6 @@ mod pages;
 mod parameters;
 pub mod query;
 mod reads;
-mod rounds;
 mod routes;
 pub mod service;
 mod shares;
@@ -34,6 +34,9 @@ mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kedge_books::Principal;
+use kedge_protocol::Refusal;
+use kedge_trust::Format;
 use kedge_wire::{Role, Status};
 use tokio::time::timeout;
 
@@ -41,8 +44,9 @@ pub use claims::Claims;
 pub use listener::serve;
 pub use routes::openapi;
 
+use self::feeds::Feeds;
 use self::metrics::Metrics;
-use self::rounds::Rounds;
+use self::query::{Answer, Query};
 use self::service::Service;
 use self::shares::Shares;
 use self::turns::Turns;
@@ -61,7 +65,8 @@ struct Api {
     memory: Shares,
     refusals: Shares,
     history_reads: Turns,
-    feeds: Rounds,
+    urgent_reads: Turns,
+    feeds: Feeds,
     metrics: Metrics,
 }
 
@@ -73,9 +78,21 @@ impl Api {
             memory: Shares::new(MEMORY),
             refusals: Shares::new(REFUSALS),
             history_reads: Turns::default(),
-            feeds: Rounds::new(),
+            urgent_reads: Turns::default(),
+            feeds: Feeds::default(),
             metrics: Metrics::new(),
         }
+    }
+
+    /// A mirror passes queries on, and no replica must get one that its release does not know.
+    async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
+        let is_upgraded = || self.service.status().storage_format >= Some(Format::V3.into());
+        if self.read_only && query.came_with_format_3() && !is_upgraded() {
+            let message =
+                "a mirror answers this only once every replica is upgraded; ask a replica";
+            return Err(Refusal::catching_up(message));
+        }
+        self.service.query(caller, query).await
     }
 
     /// The node's status, with `can_commit` found out afresh.

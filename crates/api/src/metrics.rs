@@ -30,6 +30,7 @@ pub(super) struct Metrics {
     registry: Registry,
     requests: Family<Labels, Histogram, fn() -> Histogram>,
     pub(super) payments: Counter,
+    pub(super) history_reads: Counter,
 }
 
 impl Metrics {
@@ -49,7 +50,14 @@ impl Metrics {
             "Payments acknowledged by this node",
             payments.clone(),
         );
+        let history_reads = Counter::default();
+        registry.register(
+            "history_reads",
+            "Reads of history made for callers",
+            history_reads.clone(),
+        );
         Self {
+            history_reads,
             registry,
             requests,
             payments,
@@ -103,6 +111,7 @@ fn status_registry(status: &Status, request_bytes: usize) -> Registry {
             "1 on the leader",
             (status.role == Role::Leader).into(),
         ),
+        ("spare", "1 on a spare", (status.role == Role::Spare).into()),
         (
             "epoch",
             "The epoch of the node's identity",

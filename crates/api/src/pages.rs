@@ -6,12 +6,13 @@ use std::time::Duration;
 use axum::extract::State;
 use kedge_trust::Seqno;
 use kedge_wire::{MAX_WAIT_SECONDS, Page, PageParameters};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::Api;
 use super::caller::Caller;
 use super::error::ApiError;
-use super::query::{Answer, Filter, HistoryQuery, PageQuery, Query, Start};
+use super::feeds::Feed;
+use super::query::{Answer, Filter, HistoryQuery, Interest, PageQuery, Query, Start, only_bank};
 use super::reads::{JSON, Parameters, Reply, ask, page_size, reply};
 
 /// A page of the transactions that the caller may see, in ledger order.
@@ -22,27 +23,49 @@ pub(super) async fn transactions(
     mut caller: Caller,
     parameters: Parameters<PageParameters>,
 ) -> Reply {
-    let parameters = parameters?.0;
-    let wait = wait(parameters.wait)?;
+    let mut parameters = parameters?.0;
+    let (wait, reference) = (wait(parameters.wait)?, parameters.reference.take());
+    if reference.as_ref().is_some_and(String::is_empty) {
+        return Err(ApiError::malformed(
+            "reference is empty; give the text to look for",
+        ));
+    }
     let (deadline, mut page) = (Instant::now() + wait, page_query(parameters)?);
+    let interest = Interest::of(only_bank(&caller.principal)?, &page, reference.as_deref());
+    let feed = (!wait.is_zero()).then(|| Feed::new(&api, interest));
+    if feed.is_some() {
+        api.feeds.next_round().await;
+    }
     loop {
-        if !wait.is_zero() {
-            sleep_until(api.feeds.next()).await;
-        }
-        let query = Query::History(HistoryQuery::Page(page.clone()));
-        let answer = ask(&api, &mut caller, query).await?;
-        let Answer::Checkpointed {
-            nothing_yet: Some(cursor),
-            ..
-        } = answer
+        let query = match reference.clone() {
+            Some(text) => HistoryQuery::Referenced(page.clone(), text),
+            None => HistoryQuery::Page(page.clone()),
+        };
+        let answer = ask(&api, &mut caller, Query::History(query)).await?;
+        let (
+            Answer::Checkpointed {
+                nothing_yet: Some(cursor),
+                checkpoint,
+                ..
+            },
+            Some(feed),
+        ) = (&answer, &feed)
         else {
             return reply(JSON, answer);
         };
-        let more = api.service.committed_beyond(cursor.position());
-        if Instant::now() >= deadline || timeout_at(deadline, more).await.is_err() {
+        if Instant::now() >= deadline {
             return reply(JSON, answer);
         }
-        page.start = Start::Cursor(cursor);
+        let more = async {
+            match checkpoint.is_some_and(|end| cursor.position() >= end.seqno) {
+                true => feed.woken().await,
+                // The page stopped short of the ledger's end, or cannot say where that is.
+                false => api.service.committed_beyond(cursor.position()).await,
+            }
+        };
+        // At the deadline it reads once more, so that the cursor it gives is current.
+        let _ = caller.unless_gone(timeout_at(deadline, more)).await?;
+        page.start = Start::Cursor(*cursor);
     }
 }
 

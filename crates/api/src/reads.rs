@@ -225,24 +225,28 @@ pub(super) fn with_checkpoint(
 
 /// Asks the node, within the caller's share of memory and of its time.
 pub(super) async fn ask(api: &Api, caller: &mut Caller, query: Query) -> Result<Answer, ApiError> {
-    if !matches!(
-        query,
-        Query::History(HistoryQuery::Recoveries | HistoryQuery::Checkpoint(_))
-    ) {
+    if !matches!(&query, Query::History(query) if query.is_urgent()) {
         only_bank(&caller.principal)?;
     }
     let items = match &query {
-        Query::History(HistoryQuery::Page(page)) => Some(page.limit),
+        Query::History(query) => Some(query.page().map_or(0, |page| page.limit)),
         Query::State(StateQuery::Accounts { limit, .. }) => Some(*limit),
-        Query::History(_) => Some(0),
         Query::State(_) => None,
     };
     let mut _turn = None;
     if let Some(items) = items {
-        _turn = Some(api.history_reads.wait(&caller.principal).await?);
+        // What a bank needs before it can pay does not queue behind its statements.
+        let is_urgent = matches!(&query, Query::History(query) if query.is_urgent());
+        let turns = if is_urgent {
+            &api.urgent_reads
+        } else {
+            &api.history_reads
+        };
+        _turn = Some(caller.unless_gone(turns.wait(&caller.principal)).await??);
+        api.metrics.history_reads.inc();
         caller.reserve(HISTORY_READ_BYTES + items * TRANSACTION_BYTES)?;
     }
-    let answer = api.service.query(caller.principal.clone(), query).await;
+    let answer = api.query(caller.principal.clone(), query).await;
     caller.release();
     // Even a refusal says something about the books.
     caller.confirm(api)?;

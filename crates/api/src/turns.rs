@@ -1,14 +1,16 @@
 //! Limits how many reads of history each caller has under way.
 //!
-//! Such a read takes a thread, and may take a disk, for milliseconds. Without a limit, one bank
-//! that polls hard would take every core from the payments.
+//! All such reads share one budget of processor time. Without a limit, one bank that polls hard
+//! would take all of it from the others.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Principal;
+use kedge_history::budget::give_way;
 use kedge_protocol::Refusal;
+use kedge_tasks::in_background;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -37,4 +39,11 @@ impl Turns {
             .and_then(Result::ok)
             .ok_or_else(Refusal::overloaded)
     }
+}
+
+/// Runs blocking work at a low priority, and gives its result once the budget has paid for it.
+pub(super) async fn under_budget<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    in_background(|| (work(), give_way()).0).await
 }

@@ -253,6 +253,7 @@ pub enum Mention<'a> {
         from: &'a [u8],
         to: &'a [u8],
         moved: i64,
+        reference: &'a [u8],
     },
     Opening(&'a [u8]),
     Change(RecordedAccountChange),
@@ -268,6 +269,7 @@ pub fn mention(leaf: &[u8]) -> Option<Mention<'_>> {
             Some(Mention::Payment {
                 from: order.from,
                 to: order.to,
+                reference: order.reference,
                 moved: if outcome == Outcome::Settled {
                     order.amount
                 } else {

@@ -145,6 +145,7 @@ fn serves_only_the_true_history(disk: Arc<MemoryDisk>) {
         let _ = history.sidecar(seqno);
     }
     let settings = Settings {
+        is_first_epoch: true,
         id: ReplicaId(0),
         disk_budget: None,
         counts: true,

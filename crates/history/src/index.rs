@@ -1,4 +1,4 @@
-//! Where in the ledger each account occurs.
+//! Where in the ledger each account, and each reference, occurs.
 //!
 //! The ledger is divided into *runs* of tiles, and runs into a tree of fixed fan-out. Each whole
 //! node has a file that says, for a hash of an account's id, which of its children mention it. So
@@ -8,7 +8,7 @@
 //! - The index only says where to look. What is returned is read from verified leaves, so a false
 //!   index can add nothing.
 //! - It is made only from verified leaves, and each bucket of it carries a code that only this node
-//!   can compute, over its place and the identity that wrote those seqnos. A bucket that fails is
+//!   can compute, over its place and the ledger's root where it ends. A bucket that fails is
 //!   taken to say "anywhere", so a false, old or missing one can hide nothing.
 
 mod build;
@@ -16,14 +16,17 @@ mod file;
 mod search;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use kedge_books::{Mention, TILE, mention};
 use kedge_store::Disk;
-use kedge_trust::Seqno;
+use kedge_trust::{Hash, Seqno};
+use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
+use xxhash_rust::xxh3::xxh3_64_with_secret;
 
 pub(crate) use search::Search;
 
@@ -31,6 +34,9 @@ use crate::Worker;
 
 /// Enough for 10^11 transactions under one node. A longer ledger has several.
 const LEVELS: u8 = 6;
+/// References do not repeat as accounts do, so above 33 million transactions they would fill a node.
+const REFERENCE_LEVELS: u8 = 3;
+const ROOTS_KEPT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
 /// The size of the tree's nodes, as powers of two.
 #[derive(Clone, Copy, Debug)]
@@ -56,7 +62,14 @@ impl Default for Shape {
 pub struct AccountIndex(Arc<Shared>);
 
 struct Shared {
+    /// Keys the buckets' codes.
     secret: [u8; 32],
+    /// Keys the hashes of what is looked for.
+    hash_secret: [u8; 192],
+    /// The ledger's root after so many tiles.
+    roots: Mutex<LruCache<u64, Hash>>,
+    /// Why the disk took no file, until it takes one.
+    write_failure: Mutex<Option<String>>,
     shape: Shape,
     recent: RwLock<Recent>,
     /// Nodes that a reader could not use, each with the bucket that it wanted.
@@ -73,10 +86,11 @@ struct Shared {
 struct Recent {
     /// The tiles that `postings` cover, from the start of a run.
     tiles: Range<u64>,
+    /// In the order of their tiles.
     postings: Vec<Posting>,
 }
 
-/// A hash of what is looked for. Two that collide cost a wasted read.
+/// A hash of what is looked for. Two that collide cost a wasted read. It is odd for a reference.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Key(u32);
 
@@ -90,6 +104,8 @@ pub(crate) enum Topic {
     Payments,
     /// Opens it, or changes its limit.
     Terms,
+    /// Not of an account: the text that a payment carries.
+    References,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -102,8 +118,14 @@ struct Node {
 impl AccountIndex {
     /// `secret` must be this node's alone, and the same at each start. Reads and writes nothing yet.
     pub fn new(secret: [u8; 32], shape: Shape) -> Self {
+        let mut hash_secret = [0; _];
+        let mut hasher = blake3::Hasher::new_derive_key("kedge account index 2 keys");
+        hasher.update(&secret).finalize_xof().fill(&mut hash_secret);
         Self(Arc::new(Shared {
-            secret,
+            secret: blake3::derive_key("kedge account index 2", &secret),
+            hash_secret,
+            roots: Mutex::new(LruCache::new(ROOTS_KEPT)),
+            write_failure: Mutex::default(),
             shape,
             recent: RwLock::default(),
             missed: Mutex::default(),
@@ -124,6 +146,15 @@ impl AccountIndex {
         self.0.is_complete.load(Ordering::Relaxed)
     }
 
+    /// Why the index is not being made, and what the operator can do.
+    pub fn alarm(&self) -> Option<String> {
+        let failure = self.0.write_failure.lock().clone()?;
+        Some(format!(
+            "the index of accounts cannot be written, so statements are slow: {failure}. Free or \
+             mend this disk"
+        ))
+    }
+
     /// The worker that writes the index to `disk`. Under a budget it keeps the files of only the
     /// newest runs, which are most of its bytes.
     pub fn worker(&self, disk: Arc<dyn Disk>, disk_budget: Option<u64>) -> Box<dyn Worker> {
@@ -134,21 +165,42 @@ impl AccountIndex {
 impl Shared {
     /// Keyed, so that nobody can choose ids that fill one bucket.
     fn key(&self, topic: Topic, id: &[u8]) -> Key {
-        let hash = blake3::keyed_hash(&self.secret, id);
-        Key(u32::from_le_bytes(
-            hash.as_bytes().as_chunks().0[topic as usize],
-        ))
+        let hash = xxh3_64_with_secret(id, &self.hash_secret);
+        Key(match topic {
+            Topic::Payments => hash as u32 & !1,
+            Topic::Terms => (hash >> 32) as u32 & !1,
+            Topic::References => hash as u32 | 1,
+        })
     }
 
     fn each_key(&self, leaf: &[u8], mut found: impl FnMut(Key)) {
         match mention(leaf) {
-            Some(Mention::Payment { from, to, .. }) => {
+            Some(Mention::Payment {
+                from,
+                to,
+                reference,
+                ..
+            }) => {
+                if !reference.is_empty() {
+                    found(self.key(Topic::References, reference));
+                }
                 found(self.key(Topic::Payments, from));
                 found(self.key(Topic::Payments, to));
             }
             Some(Mention::Opening(id)) => found(self.key(Topic::Terms, id)),
             Some(Mention::Change(change)) => found(self.key(Topic::Terms, change.id.as_bytes())),
             None => {}
+        }
+    }
+}
+
+impl Key {
+    /// The nodes below this level hold it.
+    fn levels(self) -> u8 {
+        if self.0 & 1 == 1 {
+            REFERENCE_LEVELS
+        } else {
+            LEVELS
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Both read sealed segments through `kedge-ledger`, and so believe only what hashes to the
 //! committed root. All calls block.
 
+pub mod budget;
 mod index;
 mod maintenance;
 mod seqnos;
@@ -11,7 +12,8 @@ mod view;
 pub use index::{AccountIndex, Shape};
 pub use kedge_ledger::Error;
 pub use maintenance::{
-    Arrival, Coverage, Holdings, Maintenance, MaintenanceStatus, Pace, Peer, Settings, Worker,
+    Arrival, Coverage, FORMER_ARCHIVE, Holdings, Maintenance, MaintenanceStatus, Pace, Peer,
+    Settings, Worker,
 };
 pub use seqnos::Seqnos;
-pub use view::{Consistency, History, Page, Past, Present, Vetted};
+pub use view::{Consistency, History, Page, Past, Present, Subject, Vetted};

@@ -18,11 +18,14 @@
 
 mod archive;
 mod backlog;
+mod census;
 mod check;
 mod disk;
+mod former;
 mod inventory;
 mod recognise;
 mod released;
+mod rivals;
 mod scrub;
 mod snapshots;
 mod start;
@@ -33,14 +36,16 @@ mod upload;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_store::{FileSource, ReplicaId};
+use kedge_store::{FileSource, ReplicaId, write_note};
 use kedge_trust::{Evidence, Seqno};
 use parking_lot::Mutex;
 
+pub use former::FORMER_ARCHIVE;
 pub use inventory::{Arrival, Holdings};
 pub use status::{Coverage, MaintenanceStatus};
 
 use crate::{AccountIndex, History};
+use inventory::{Inventory, NOTE};
 use released::Releasable;
 use state::{ArchiveState, Recognition, State};
 
@@ -52,6 +57,8 @@ pub struct Settings {
     pub disk_budget: Option<u64>,
     /// Whether the disk counted for this identity when the engine started.
     pub counts: bool,
+    /// Whether the ledger has had no recovery, so that a disk which counts has seen all of it.
+    pub is_first_epoch: bool,
 }
 
 /// Another replica.
@@ -92,6 +99,8 @@ pub enum Pace {
 pub struct Maintenance {
     state: Arc<Mutex<State>>,
     disk: Arc<Releasable>,
+    /// What the note holds. Held while it is written, so that notes land in order.
+    saved: Arc<Mutex<Option<Inventory>>>,
 }
 
 impl Maintenance {
@@ -100,6 +109,7 @@ impl Maintenance {
         Self {
             state: Arc::new(Mutex::new(State::new(history, settings))),
             disk: Arc::new(Releasable::new(history.disk().clone())),
+            saved: Arc::default(),
         }
     }
 
@@ -112,8 +122,17 @@ impl Maintenance {
                 workers.push(Box::new(upload::Uploader::new(guarded.clone())));
             }
             workers.push(Box::new(archive::ArchiveWorker::new(guarded)));
+        } else if !history.chain().is_drill() {
+            workers.push(Box::new(former::Inquirer(self.clone())));
         }
         workers
+    }
+
+    /// A worker that only uploads the end of the log, for when the others have stopped.
+    pub fn last_uploader(&self, history: &History) -> Option<Box<dyn Worker>> {
+        let archive = history.archive().filter(|_| !history.chain().is_drill())?;
+        let guarded = recognise::GuardedArchive::new(self, archive);
+        Some(Box::new(upload::Uploader::new(guarded)))
     }
 
     /// The worker that makes `index`. It lets go of the disk with the others.
@@ -135,6 +154,16 @@ impl Maintenance {
         let files = peers.iter().map(|peer| peer.files.clone()).collect();
         history.set_sources(files, state.archive.as_ref().is_some_and(is_failing));
         state.hear(peers, leader, now);
+    }
+
+    /// Whether a worker waits for [`Self::confirm`].
+    pub fn wants_confirmation(&self) -> bool {
+        self.state.lock().wants_confirmation
+    }
+
+    /// Notes that a majority, asked at `asked_at`, confirmed that nothing after `seqno` was committed.
+    pub fn confirm(&self, asked_at: Duration, seqno: Seqno) {
+        self.state.lock().confirmed = Some((asked_at, seqno));
     }
 
     /// Notes the newest snapshot that this replica has published or verified.
@@ -160,5 +189,16 @@ impl Maintenance {
     /// peer, so a step in flight may simply be abandoned.
     pub fn release_disk(&self) {
         self.disk.release();
+    }
+
+    /// Makes the note hold all that was known at the call.
+    fn save(&self) -> kedge_store::Result<()> {
+        let mut saved = self.saved.lock();
+        let inventory = self.state.lock().inventory.clone();
+        if saved.as_ref() != Some(&inventory) {
+            write_note(&*self.disk, NOTE, &inventory)?;
+            *saved = Some(inventory);
+        }
+        Ok(())
     }
 }

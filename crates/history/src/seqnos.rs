@@ -1,7 +1,7 @@
 //! Sets of seqnos, kept as ranges: whole histories take a few words, however long they are.
 
 use std::fmt;
-use std::ops::{BitAnd, BitOr, Range, RangeInclusive, Sub};
+use std::ops::{BitAnd, BitOr, BitOrAssign, Range, RangeInclusive, Sub, SubAssign};
 
 use kedge_trust::Seqno;
 use rangemap::RangeSet;
@@ -92,11 +92,26 @@ impl From<Seqnos> for Vec<Range<u64>> {
     }
 }
 
+impl BitOrAssign<&Seqnos> for Seqnos {
+    fn bitor_assign(&mut self, other: &Self) {
+        self.0.extend(other.0.iter().cloned());
+    }
+}
+
+impl SubAssign<&Seqnos> for Seqnos {
+    fn sub_assign(&mut self, other: &Self) {
+        other
+            .0
+            .iter()
+            .for_each(|range| self.0.remove(range.clone()));
+    }
+}
+
 impl BitOr<&Seqnos> for Seqnos {
     type Output = Self;
 
     fn bitor(mut self, other: &Self) -> Self {
-        self.0.extend(other.0.iter().cloned());
+        self |= other;
         self
     }
 }
@@ -113,10 +128,7 @@ impl Sub<&Seqnos> for Seqnos {
     type Output = Self;
 
     fn sub(mut self, other: &Self) -> Self {
-        other
-            .0
-            .iter()
-            .for_each(|range| self.0.remove(range.clone()));
+        self -= other;
         self
     }
 }

@@ -9,23 +9,26 @@
 mod blocks;
 mod consistency;
 mod page;
+mod past;
 mod select;
 mod statement;
+mod times;
 mod vetted;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kedge_books::Signer;
+use kedge_books::{Signer, TILE};
 use kedge_ledger::{Reader, Tree};
 use kedge_store::{Archive, Disk, FileSource, OpenPart};
-use kedge_trust::merkle::{self, Frontier, Nodes};
+use kedge_trust::merkle::{self, CompactRange, Frontier, Nodes};
 use kedge_trust::{Chain, Hash, Link, Receipt, Seqno, Sidecar};
 use parking_lot::RwLock;
 
 pub use consistency::Consistency;
 pub use page::Page;
-pub use statement::{Past, Present};
+pub use past::{Past, Present};
+pub use statement::Subject;
 pub use vetted::Vetted;
 
 use crate::Error;
@@ -168,6 +171,31 @@ impl History {
     /// Every link back to genesis, oldest first.
     pub fn links(&self) -> Result<Vec<Link>, Error> {
         self.reader().links_since(self.chain(), Seqno(1))
+    }
+
+    /// The root of the tree of the first `tiles` whole tiles.
+    pub(crate) fn root_of_tiles(&self, tiles: u64) -> Result<Hash, Error> {
+        let last = Seqno(tiles * TILE);
+        let grown = |start: &Frontier, tiles: &mut dyn Iterator<Item = &CompactRange>| {
+            let mut tree = start.clone();
+            for tile in tiles.take_while(|tile| tile.end() <= last.0) {
+                tree.append(tile).expect("the tiles are verified");
+            }
+            tree.root()
+        };
+        if let Some(part) = self.in_memory(last) {
+            return Ok(grown(&part.head().start, &mut part.tiles()));
+        }
+        let (reader, top) = (self.reader(), self.sealed_top());
+        let segment = reader.segment(&top, last)?;
+        let index = reader.index(&segment)?;
+        Ok(grown(segment.start().frontier(), &mut index.tiles.iter()))
+    }
+
+    /// The open part or a segment that was just sealed, if `seqno` is in one.
+    pub(crate) fn in_memory(&self, seqno: Seqno) -> Option<Arc<OpenPart>> {
+        let open = self.open_at(seqno).map(|_| self.open.clone());
+        open.or_else(|| self.vetted().in_hand(seqno))
     }
 
     pub(crate) fn reader(&self) -> Reader {

@@ -327,6 +327,7 @@ impl SealerTask {
         let segment = OwnSegment::new(file, cut.segment().entries_from(Index(0)));
         let vetted = self.seal_progress.borrow().vetted.clone();
         vetted.add_own(cut.name(), cut.segment().stripes());
+        vetted.keep_in_hand(cut.segment());
         self.report();
         // Last, since the window must hold all that follows the open part's head.
         (self.around.window.write()).seal(closing.id, seqno, segment);

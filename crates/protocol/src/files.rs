@@ -64,7 +64,7 @@ pub fn if_shared<T>(
     name: &str,
     read: impl FnOnce() -> io::Result<T>,
 ) -> Result<Option<T>, Refusal> {
-    if ![HighWaterMark::FILE, COMMIT].contains(&name) {
+    if ![HighWaterMark::FILE, COMMIT, kedge_history::FORMER_ARCHIVE].contains(&name) {
         check_folder(folder_of(name))?;
     }
     match read() {

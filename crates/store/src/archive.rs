@@ -5,6 +5,7 @@
 //! and a reader never sees part of one.
 
 mod credentials;
+mod failure;
 mod gateway;
 mod marker;
 mod s3;
@@ -15,6 +16,7 @@ use std::{io, ops::Range, path::PathBuf, sync::Arc};
 use bytes::Bytes;
 
 pub use credentials::Credentials;
+pub(crate) use failure::IN_COLD_STORAGE;
 pub use marker::Marker;
 pub use settings::S3Settings;
 

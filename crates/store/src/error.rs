@@ -38,6 +38,11 @@ impl Error {
     pub fn is_not_found(&self) -> bool {
         matches!(self, Self::Io { source, .. } if source.kind() == io::ErrorKind::NotFound)
     }
+
+    /// Whether the file exists, but in a storage class from which it must first be restored.
+    pub fn is_cold(&self) -> bool {
+        matches!(self, Self::Io { source, .. } if source.kind() == crate::archive::IN_COLD_STORAGE)
+    }
 }
 
 impl From<Error> for io::Error {

@@ -46,7 +46,8 @@ pub use frame::FrameError;
 pub use image::{Extent, Fetched, Image};
 pub use log::Log;
 pub use note::{
-    HighWaterMark, check_note, read_doubled_note, read_note, write_doubled_note, write_note,
+    HighWaterMark, check_note, encode_note, read_doubled_note, read_note, write_doubled_note,
+    write_note,
 };
 pub use sealer::Sealer;
 pub use segment::{

@@ -14,9 +14,14 @@ use crate::{
 /// No note is longer, so no more of a damaged one is read.
 const LONGEST_NOTE: u64 = 16 << 20;
 
+/// The file that holds `note`.
+pub fn encode_note<T: Serialize>(note: &T) -> Bytes {
+    frame::of_value(Kind::Note, note).into()
+}
+
 /// Durably replaces the note `name`.
 pub fn write_note<T: Serialize>(disk: &dyn Disk, name: &str, note: &T) -> Result<()> {
-    write_atomic(disk, name, &frame::of_value(Kind::Note, note))
+    write_atomic(disk, name, &encode_note(note))
 }
 
 /// Reads the note `name`, if there is one. A damaged note is an error, never `None`.

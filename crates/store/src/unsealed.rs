@@ -92,9 +92,14 @@ impl UnsealedName {
         (parsed.to_string() == name).then_some(parsed)
     }
 
+    /// A text that sorts just before every run of an identity.
+    pub fn before(epoch: Epoch, identity: Prefix) -> String {
+        format!("{UNSEALED}/{:016x}-{identity}", !epoch.0)
+    }
+
     /// A text that sorts just after every run of this one's identity.
     pub fn past_identity(&self) -> String {
-        format!("{UNSEALED}/{:016x}-{}z", !self.epoch.0, self.identity)
+        Self::before(self.epoch, self.identity) + "z"
     }
 }
 

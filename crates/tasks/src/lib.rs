@@ -10,7 +10,7 @@ use std::num::NonZero;
 use std::sync::LazyLock;
 
 use kedge_protocol::Refusal;
-use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio::sync::{mpsc, oneshot};
 
 /// The cores that this process may use. They are counted once, since that reads the kernel's files.
@@ -40,25 +40,28 @@ pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stati
     }
 }
 
-/// Like [`offload`], on a thread of its own that, with any that it starts, gives way to all other
-/// work. It shares no queue, so work that hangs and is abandoned holds up nothing.
+/// Like [`offload`], on a thread that, with any that it starts, gives way to all other work. There
+/// are threads enough that work which hangs and is abandoned holds up nothing.
 pub async fn in_background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+        let mut threads = Builder::new_current_thread();
+        threads.thread_name("background").on_thread_start(|| {
+            // Only on Linux does this affect one thread rather than the process.
+            if cfg!(target_os = "linux") {
+                let _ = rustix::process::nice(10);
+            }
+        });
+        threads.build().expect("it starts nothing yet")
+    });
     let runtime = Handle::current();
     if runtime.runtime_flavor() == RuntimeFlavor::CurrentThread {
         return offload(work).await;
     }
-    let (done, result) = oneshot::channel();
-    let thread = std::thread::Builder::new().name("background".into());
-    let spawned = thread.spawn(move || {
-        // Only on Linux does this affect one thread rather than the process.
-        if cfg!(target_os = "linux") {
-            let _ = rustix::process::nice(10);
-        }
+    let done = THREADS.spawn_blocking(move || {
         let _context = runtime.enter();
-        drop(done.send(work()));
+        work()
     });
-    spawned.expect("the system can start a thread");
-    result.await.expect("background work does not panic")
+    done.await.expect("background work does not panic")
 }
 
 /// Lets a simulation say how long blocking work takes, so that other tasks get to run meanwhile.

@@ -21,7 +21,9 @@ pub struct PageParameters {
     pub limit: Option<usize>,
     /// Only those that name this account, which must be one that the caller may read.
     pub account: Option<String>,
-    /// Only those of this time or later. One that has no time counts as earlier than any.
+    /// Only payments with exactly this reference.
+    pub reference: Option<String>,
+    /// Only those of this time or later.
     #[serde(default, deserialize_with = "time")]
     #[param(value_type = Option<String>, format = DateTime)]
     pub since: Option<Time>,

@@ -178,6 +178,20 @@ pub struct Page {
     pub next: Option<Seqno>,
     /// The place after this page, even at the end. Unlike `next`, it tells if what was read is lost.
     pub cursor: String,
+    /// For the operator or an auditor who gave `from`: the accepted losses before it. Whatever it
+    /// read beyond one of them, before that recovery, is no longer in the ledger.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub losses: Vec<PassedLoss>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PassedLoss {
+    /// The last seqno kept.
+    #[schema(value_type = u64)]
+    pub after: Seqno,
+    /// The epoch that began there.
+    #[schema(value_type = u64)]
+    pub epoch: Epoch,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -1,5 +1,6 @@
 //! The signed checkpoint, with a proof that it holds an earlier one.
 
+use bytes::Bytes;
 use kedge_history::Consistency;
 use kedge_protocol::Refusal;
 use kedge_trust::{Checkpoint, Code, Format, Hash, Seqno};
@@ -17,11 +18,11 @@ impl Ledger {
             signed: signed.into(),
             proof: from.map_or(Ok(Vec::new()), |from| self.proof(from))?,
         });
-        Ok(Answer::Checkpointed {
-            body,
-            checkpoint: self.checkpoint_to_keep(),
-            nothing_yet: None,
-        })
+        Ok(self.answer_with(body))
+    }
+
+    pub(super) fn answer_with(&self, body: Bytes) -> Answer {
+        Answer::new(body, self.checkpoint_to_keep())
     }
 
     /// `None` in format 1, from which no proof is given.

@@ -5,15 +5,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_books::{Directory, Limit, Principal, Signer, Transaction, View, changes_bank, parties};
-use kedge_history::{AccountIndex, History, Past, Present};
+use kedge_history::{AccountIndex, History, Past, Present, Subject};
 use kedge_protocol::Refusal;
+use kedge_tasks::offload;
 use kedge_trust::{Chain, Code, Epoch, Format, Link, Seqno, Time, leaf};
-use kedge_wire::{Account, Kinds, MAX_PAGE, Page, Recoveries, Recovery};
+use kedge_wire::{Account, Kinds, MAX_PAGE, Page, PassedLoss, Recoveries, Recovery};
 
 use super::cursor::{Lineage, Loss};
 use super::{
-    Answer, Filter, HistoryQuery, Moment, PageQuery, Start, json, not_found, only_bank, state,
+    Answer, Filter, HistoryQuery, Moment, News, PageQuery, Start, forbidden, json, not_found,
+    only_bank, state,
 };
+use crate::turns::under_budget;
 
 /// What a replica reads history with, at or after one commit point.
 pub struct Ledger {
@@ -22,6 +25,8 @@ pub struct Ledger {
     pub chain: Arc<Chain>,
     pub index: AccountIndex,
     pub committed: Committed,
+    /// By this replica's own clock.
+    pub now: Time,
 }
 
 /// What a query needs of the committed state.
@@ -37,9 +42,8 @@ impl Committed {
     /// Refuses a query about an account that the caller may not read.
     pub fn read(view: &View, caller: &Principal, query: &HistoryQuery) -> Result<Self, Refusal> {
         let id = match query {
-            HistoryQuery::Page(page) => page.filter.account.as_ref(),
             HistoryQuery::PastAccount(id, _) => Some(id),
-            _ => None,
+            _ => query.page().and_then(|page| page.filter.account.as_ref()),
         };
         let account = id.map(|id| state::account(view, only_bank(caller)?, id));
         let account = account.transpose()?;
@@ -53,13 +57,25 @@ impl Committed {
 }
 
 impl Ledger {
-    /// Blocks while it reads.
-    pub fn answer(&self, caller: &Principal, query: HistoryQuery) -> Result<Answer, Refusal> {
+    /// Reads off the async threads, and but for what is urgent, under the budget.
+    pub async fn answer(self, caller: Principal, query: HistoryQuery) -> Result<Answer, Refusal> {
+        match query.is_urgent() {
+            true => offload(move || self.read(&caller, query)).await,
+            false => under_budget(move || self.read(&caller, query)).await,
+        }
+    }
+
+    fn read(&self, caller: &Principal, query: HistoryQuery) -> Result<Answer, Refusal> {
         let (history, reader) = (&self.history, only_bank(caller));
         let (seqno, body) = match query {
             HistoryQuery::Recoveries => return self.recoveries(reader.unwrap_or_default()),
             HistoryQuery::Checkpoint(from) => return self.checkpoint(from),
-            HistoryQuery::Page(page) => return self.page(reader?, &page),
+            HistoryQuery::Page(page) => return self.page(reader?, &page, None),
+            HistoryQuery::Referenced(page, text) => return self.page(reader?, &page, Some(&text)),
+            HistoryQuery::News(_) if reader.clone()?.is_some() => {
+                return Err(forbidden(caller, "nodes"));
+            }
+            HistoryQuery::News(seen) => return Ok(Answer::News(News::after(history, seen))),
             HistoryQuery::PastAccount(_, moment) => return self.past_account(moment),
             HistoryQuery::Transaction(seqno) => {
                 let (reader, leaf) = (reader?, history.leaf(seqno).map_err(unreadable)?);
@@ -75,7 +91,7 @@ impl Ledger {
             }
             HistoryQuery::Sidecar(seqno) => (seqno, self.sidecar(reader?, seqno)?),
         };
-        body.map(Answer::Body)
+        body.map(|body| self.answer_with(body))
             .ok_or_else(|| not_found(format_args!("transaction {seqno}")))
     }
 
@@ -88,18 +104,23 @@ impl Ledger {
         Ok(sidecar.map(|sidecar| sidecar.to_bytes().into()))
     }
 
-    fn page(&self, reader: Option<&str>, query: &PageQuery) -> Result<Answer, Refusal> {
+    fn page(
+        &self,
+        reader: Option<&str>,
+        query: &PageQuery,
+        reference: Option<&str>,
+    ) -> Result<Answer, Refusal> {
         let from = match self.start(reader, query.start)? {
             Ok(from) => from,
             Err(loss) => return Ok(Answer::HistoryLost(loss)),
         };
         let Filter { since, until, .. } = query.filter;
-        let first_at = |time: Time, from| self.history.first_at(time, from).map_err(unreadable);
-        let from = since.map_or(Ok(from), |since| first_at(since, from))?;
+        let losses = self.losses_before(reader, query.start)?;
+        let from = since.map_or(Ok(from), |since| self.first_at(since, from))?;
         let (ledger_end, limit) = (self.history.seqno().next(), query.limit.min(MAX_PAGE));
-        let end = until.map_or(Ok(ledger_end.max(from)), |until| first_at(until, from))?;
+        let end = until.map_or(Ok(ledger_end.max(from)), |until| self.first_at(until, from))?;
         let page = self
-            .select(reader, &query.filter, from..end, limit)
+            .select(reader, (&query.filter, reference), from..end, limit)
             .map_err(unreadable)?;
         let transactions = page.leaves.iter().map(|leaf| Transaction::decode(leaf));
         let next = page.next.unwrap_or(end);
@@ -109,6 +130,7 @@ impl Ledger {
             transactions: transactions.collect::<Result<_, _>>().map_err(unreadable)?,
             next: page.next,
             cursor: cursor.to_string(),
+            losses,
         });
         Ok(Answer::Checkpointed {
             body,
@@ -120,31 +142,35 @@ impl Ledger {
     fn select(
         &self,
         reader: Option<&str>,
-        filter: &Filter,
+        (filter, reference): (&Filter, Option<&str>),
         seqnos: Range<Seqno>,
         limit: usize,
     ) -> Result<kedge_history::Page, kedge_history::Error> {
-        let account = filter.account.as_deref().map(|id| (&self.index, id));
-        let usual = if reader.is_none() && account.is_none() {
+        let account = filter.account.as_deref().map(Subject::Account);
+        let subject = reference.map(Subject::Reference).or(account);
+        let usual = if reader.is_none() && subject.is_none() {
             Kinds::All
         } else {
             Kinds::Payments
         };
         let kinds = filter.kinds.unwrap_or(usual);
-        if account.is_none() && kinds == usual && !seqnos.is_empty() {
+        if subject.is_none() && kinds == usual && !seqnos.is_empty() {
             let mut page = self.history.page(seqnos.start, limit, reader)?;
             page.leaves
                 .retain(|leaf| leaf::seqno(leaf) < Some(seqnos.end));
             page.next.take_if(|next| *next >= seqnos.end);
             return Ok(page);
         }
-        let wanted = |leaf: &[u8]| match kinds {
+        let is_shown = |leaf: &[u8]| match kinds {
             Kinds::All => may_read(reader, leaf),
             Kinds::Payments => parties(leaf).is_some() && may_prove(reader, leaf),
         };
+        let wanted =
+            |leaf: &[u8]| is_shown(leaf) && account.is_none_or(|account| account.is_in(leaf));
+        let subject = subject.map(|subject| (&self.index, subject));
         let last = Seqno(seqnos.end.0.saturating_sub(1));
         self.history
-            .search(seqnos.start..=last, limit, account, wanted)
+            .search(seqnos.start..=last, limit, subject, wanted)
     }
 
     fn past_account(&self, moment: Moment) -> Result<Answer, Refusal> {
@@ -156,7 +182,7 @@ impl Ledger {
             }
             Moment::After(seqno) => seqno,
             Moment::Before(time) => {
-                let first = self.history.first_at(time, Seqno(1)).map_err(unreadable)?;
+                let first = self.first_at(time, Seqno(1))?;
                 Seqno(first.index()).min(now.as_of)
             }
         };
@@ -175,13 +201,13 @@ impl Ledger {
             .past(&self.index, &present, as_of)
             .map_err(unreadable)?
         {
-            Past::Open { balance, limit } => Ok(Answer::json(&Account {
+            Past::Open { balance, limit } => Ok(self.answer_with(json(&Account {
                 credit_limit: limit.credit_limit,
                 frozen: limit.frozen,
                 balance,
                 as_of,
                 ..now
-            })),
+            }))),
             Past::NotYetOpen => {
                 let message = format!("the account {:?} was opened after seqno {as_of}", now.id);
                 Err(Refusal::new(Code::NotFound, message))
@@ -211,6 +237,22 @@ impl Ledger {
         })
     }
 
+    /// The losses that the operator or an auditor skips by starting at a seqno. They have no way to
+    /// acknowledge one, so they are told with each such page, and not refused as a bank is.
+    fn losses_before(
+        &self,
+        reader: Option<&str>,
+        start: Start,
+    ) -> Result<Vec<PassedLoss>, Refusal> {
+        let (Start::From(from @ Seqno(2..)), None) = (start, reader) else {
+            return Ok(Vec::new());
+        };
+        let links = self.links_back_to(Epoch(0))?;
+        let passed =
+            |Loss { after, epoch }| (from > after.next()).then_some(PassedLoss { after, epoch });
+        Ok(self.lineage(&links).losses().filter_map(passed).collect())
+    }
+
     fn recoveries(&self, bank: Option<&str>) -> Result<Answer, Refusal> {
         let recovery = |link: &Link| {
             let claims = link.claims();
@@ -231,7 +273,7 @@ impl Ledger {
             }
         };
         let recoveries = self.links_back_to(Epoch(0))?.iter().map(recovery).collect();
-        Ok(Answer::json(&Recoveries { recoveries }))
+        Ok(self.answer_with(json(&Recoveries { recoveries })))
     }
 
     /// The links since `epoch` at least. A restore may have left the oldest unread.
@@ -261,7 +303,7 @@ fn may_read(reader: Option<&str>, leaf: &[u8]) -> bool {
     may_prove(reader, leaf) || reader.is_some_and(|bank| changes_bank(leaf, bank))
 }
 
-fn unreadable(cause: impl std::fmt::Display) -> Refusal {
+pub(super) fn unreadable(cause: impl std::fmt::Display) -> Refusal {
     let message =
         format!("this node cannot read that part of the ledger now, but another may: {cause}");
     Refusal::catching_up(message)

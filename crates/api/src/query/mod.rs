@@ -8,7 +8,9 @@
 mod checkpoint;
 mod cursor;
 mod history;
+mod news;
 mod state;
+mod times;
 
 use bytes::Bytes;
 use kedge_books::Principal;
@@ -19,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::cursor::{Cursor, Loss};
 pub use self::history::{Committed, Ledger};
+pub use self::news::{Interest, News};
 pub use self::state::{ReadState, from_state};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +51,24 @@ pub enum HistoryQuery {
     Recoveries,
     /// With a proof from this size.
     Checkpoint(Option<Seqno>),
+    /// A page of the payments with this reference.
+    Referenced(PageQuery, String),
+    /// What all after this seqno touched.
+    News(Seqno),
+}
+
+impl HistoryQuery {
+    pub fn page(&self) -> Option<&PageQuery> {
+        match self {
+            Self::Page(page) | Self::Referenced(page, _) => Some(page),
+            _ => None,
+        }
+    }
+
+    /// Whether a bank must have the answer before it can pay, so that it waits for no budget.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Self::Recoveries | Self::Checkpoint(_))
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +100,13 @@ pub enum Start {
 }
 
 impl Query {
+    pub(crate) fn came_with_format_3(&self) -> bool {
+        matches!(
+            self,
+            Self::History(HistoryQuery::Referenced(..) | HistoryQuery::News(_))
+        )
+    }
+
     /// A page of all that the caller sees by default.
     pub fn page(from: Seqno, limit: usize) -> Self {
         let (start, filter) = (Start::From(from), Filter::default());
@@ -92,26 +120,33 @@ impl Query {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    /// The body of the HTTP reply.
+    /// What a replica of release 0.2.0 gives a mirror for most reads.
     Body(Bytes),
     Checkpointed {
+        /// That of the HTTP reply.
         body: Bytes,
         checkpoint: Option<Checkpoint>,
         /// Set for a page that holds nothing, though a later one from this cursor may.
         nothing_yet: Option<Cursor>,
     },
     HistoryLost(Loss),
+    News(News),
 }
 
 impl Answer {
-    fn json(body: &impl Serialize) -> Self {
-        Self::Body(json(body))
+    /// `checkpoint` covers all that `body` shows.
+    fn new(body: Bytes, checkpoint: Option<Checkpoint>) -> Self {
+        Self::Checkpointed {
+            body,
+            checkpoint,
+            nothing_yet: None,
+        }
     }
 
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         match self {
             Self::Checkpointed { checkpoint, .. } => *checkpoint,
-            Self::Body(_) | Self::HistoryLost(_) => None,
+            Self::Body(_) | Self::HistoryLost(_) | Self::News(_) => None,
         }
     }
 
@@ -119,6 +154,7 @@ impl Answer {
         match self {
             Self::Body(body) | Self::Checkpointed { body, .. } => Ok(body),
             Self::HistoryLost(loss) => Err(loss),
+            Self::News(_) => Ok(Bytes::new()),
         }
     }
 }

@@ -4,8 +4,9 @@ use kedge_books::{Principal, View};
 use kedge_protocol::Refusal;
 use kedge_tasks::offload;
 use kedge_wire::{Account, Accounts, ChannelPosition, Channels, Listing, MAX_PAGE, NamedChannel};
+use serde::Serialize;
 
-use super::{Answer, StateQuery, forbidden, not_found, only_bank};
+use super::{Answer, StateQuery, forbidden, json, not_found, only_bank};
 
 /// A node's committed state. Payments wait while it is read, so each read is short.
 pub trait ReadState: Sync {
@@ -18,31 +19,41 @@ pub async fn from_state(
     caller: &Principal,
     query: StateQuery,
 ) -> Result<Answer, Refusal> {
-    Ok(match (query, only_bank(caller)?) {
-        (StateQuery::Account(id), reader) => {
-            Answer::json(&state.read(|view| account(view, reader, &id)).await?)
-        }
+    match (query, only_bank(caller)?) {
+        (StateQuery::Account(id), reader) => answer(state, |view| account(view, reader, &id)).await,
         (StateQuery::Accounts { after, limit }, reader) => {
-            Answer::json(&accounts(state, reader, after, limit.min(MAX_PAGE)).await?)
+            accounts(state, reader, after, limit.min(MAX_PAGE)).await
         }
-        (StateQuery::Channel(name), Some(bank)) => Answer::json(&ChannelPosition {
-            sequence: state.read(|view| view.channel(bank, &name)).await,
-        }),
-        (StateQuery::Channels, Some(bank)) => {
-            let channels = state.read(|view| view.channels(bank)).await.into_iter();
-            let channels = channels.map(|(channel, sequence)| NamedChannel { channel, sequence });
-            Answer::json(&Channels {
-                channels: channels.collect(),
+        (StateQuery::Channel(name), Some(bank)) => {
+            answer(state, |view| {
+                Ok(ChannelPosition {
+                    sequence: view.channel(bank, &name),
+                })
             })
+            .await
         }
-        (StateQuery::Channel(_) | StateQuery::Channels, None) => {
-            return Err(forbidden(caller, "banks"));
+        (StateQuery::Channels, Some(bank)) => {
+            let named = |(channel, sequence)| NamedChannel { channel, sequence };
+            let all = |view: &View| view.channels(bank).into_iter().map(named).collect();
+            answer(state, |view| {
+                Ok(Channels {
+                    channels: all(view),
+                })
+            })
+            .await
         }
-        (StateQuery::Directory, None) => Answer::json(&state.read(listing).await),
-        (StateQuery::Directory, Some(_)) => {
-            return Err(forbidden(caller, "auditors and the operator"));
-        }
-    })
+        (StateQuery::Channel(_) | StateQuery::Channels, None) => Err(forbidden(caller, "banks")),
+        (StateQuery::Directory, None) => answer(state, |view| Ok(listing(view))).await,
+        (StateQuery::Directory, Some(_)) => Err(forbidden(caller, "auditors and the operator")),
+    }
+}
+
+async fn answer<T: Serialize + Send>(
+    state: &impl ReadState,
+    read: impl FnOnce(&View) -> Result<T, Refusal> + Send,
+) -> Result<Answer, Refusal> {
+    let (body, checkpoint) = state.read(|view| (read(view), view.checkpoint())).await;
+    Ok(Answer::new(json(&body?), checkpoint))
 }
 
 pub(super) fn account(view: &View, reader: Option<&str>, id: &str) -> Result<Account, Refusal> {
@@ -65,7 +76,7 @@ async fn accounts(
     reader: Option<&str>,
     after: String,
     limit: usize,
-) -> Result<Accounts, Refusal> {
+) -> Result<Answer, Refusal> {
     let (all, bank) = (
         state.read(|view| view.account_ids()).await,
         reader.map(String::from),
@@ -73,12 +84,14 @@ async fn accounts(
     let mut ids = offload(move || all.after(bank.as_deref(), &after, limit + 1)).await;
     let is_last = ids.len() <= limit;
     ids.truncate(limit);
-    let read = |view: &View| ids.iter().map(|id| account(view, reader, id)).collect();
-    let accounts: Result<_, _> = state.read(read).await;
-    Ok(Accounts {
-        accounts: accounts?,
-        next: ids.pop().filter(|_| !is_last),
-    })
+    let read = |view: &View| {
+        let accounts = ids.iter().map(|id| account(view, reader, id));
+        Ok(Accounts {
+            accounts: accounts.collect::<Result<_, _>>()?,
+            next: ids.last().filter(|_| !is_last).cloned(),
+        })
+    };
+    answer(state, read).await
 }
 
 fn listing(view: &View) -> Listing {

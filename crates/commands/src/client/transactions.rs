@@ -47,6 +47,7 @@ impl Transactions {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
         let (client, limit) = (self.connection.client()?, usize::from(self.limit));
         let mut which = PageParameters {
+            reference: None,
             from: self.from.map(Seqno),
             cursor: self.cursor,
             limit: Some(limit),

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use kedge_books::TILE;
 use kedge_store::{Disk, ThrottledDisk};
+use kedge_trust::Seqno;
 
 use super::file::{BUCKETS, NodeFile};
 use super::{LEVELS, Node, Posting, Recent, Shared, seqnos_of, tile_of};
@@ -23,7 +24,7 @@ const FIRST_DELAY: Duration = Duration::from_secs(10);
 /// How long to leave a part of the ledger that could not be read, or a disk that took no file.
 const RETRY_GAP: Duration = Duration::from_secs(30);
 /// What the budget must have for each run's file that is kept: eight times the largest.
-const BUDGET_PER_RUN: u64 = 8 << 20;
+const BUDGET_PER_RUN: u64 = 12 << 20;
 
 pub(super) struct Builder {
     shared: Arc<Shared>,
@@ -53,21 +54,26 @@ struct Task {
 enum Failure {
     /// That bucket of a child does not verify.
     Child(Node, usize),
-    Other(String),
+    Read(Error),
+    Write(io::Error),
 }
 
 impl Worker for Builder {
     fn step(&mut self, history: &History, now: Duration) -> Pace {
-        let is_wanted = self.is_urgent();
-        if now < FIRST_DELAY && !is_wanted {
-            return Pace::Idle;
-        }
-        if now >= self.follow_after {
+        let is_wanted = self.shared.is_wanted.load(Ordering::Relaxed);
+        let is_early = now < FIRST_DELAY && !is_wanted;
+        // What is in hand would otherwise have to be read.
+        let has_in_hand = history.in_memory(history.sealed_top().seqno()).is_some();
+        if now >= self.follow_after && (!is_early || has_in_hand) {
             match self.follow(history) {
                 Ok(true) => return Pace::Hurry,
                 Ok(false) => {}
+                Err(failure @ Failure::Write(_)) => self.put_off(failure, now),
                 Err(failure) => self.follow_after = failure.retry_time(now),
             }
+        }
+        if is_early {
+            return Pace::Idle;
         }
         if self.tasks.is_empty() && now >= self.pass_after {
             self.begin_pass(history);
@@ -84,13 +90,9 @@ impl Worker for Builder {
             let first = shape.tiles(task.node).start;
             self.tasks
                 .retain(|above| !shape.tiles(above.node).contains(&first));
-            (self.passed, self.pass_after) = (None, failure.retry_time(now));
+            self.put_off(failure, now);
         }
         if is_wanted { Pace::Hurry } else { Pace::Yield }
-    }
-
-    fn is_urgent(&self) -> bool {
-        self.shared.is_wanted.load(Ordering::Relaxed)
     }
 }
 
@@ -109,36 +111,50 @@ impl Builder {
         }
     }
 
-    /// Takes the next stretch into the growing run, if it is whole yet.
+    /// Leaves the pass for a while. A disk that refused one file would refuse the rest too, each
+    /// after a run of the ledger had been read for it.
+    fn put_off(&mut self, failure: Failure, now: Duration) {
+        if let Failure::Write(error) = &failure {
+            self.tasks.clear();
+            *self.shared.write_failure.lock() = Some(error.to_string());
+        }
+        (self.passed, self.pass_after) = (None, failure.retry_time(now));
+    }
+
+    /// Takes whole stretches into the growing run, and writes it at its end. Gives whether it did.
     fn follow(&self, history: &History) -> Result<bool, Failure> {
         let (shared, whole) = (&*self.shared, history.seqno().0 / TILE);
         let (shape, mut covered) = (shared.shape, shared.recent.read().tiles.clone());
         let (mut run, newest) = (shape.node_over(covered.start, 0), shape.node_over(whole, 0));
-        if covered.is_empty() || run.position + 1 < newest.position {
+        let begin_at = |tile| {
+            let (tiles, postings) = (tile..tile, Vec::new());
+            *shared.recent.write() = Recent { tiles, postings };
+        };
+        let is_in_memory = history.in_memory(Seqno(covered.end * TILE + 1)).is_some();
+        if run < newest
+            && !is_in_memory
+            && (covered.is_empty() || run.position + 1 < newest.position)
+        {
             run = newest;
             covered = shape.tiles(run).start..shape.tiles(run).start;
-            *shared.recent.write() = Recent {
-                tiles: covered.clone(),
-                postings: Vec::new(),
-            };
+            begin_at(covered.start);
         }
         let run_end = shape.tiles(run).end;
-        let next = covered.end..run_end.min(covered.end + STRETCH);
-        if next.end > whole {
-            return Ok(false);
+        while covered.end < run_end {
+            history.vetted().let_go(Seqno(covered.end * TILE));
+            let next = covered.end..run_end.min(covered.end + STRETCH);
+            if next.end > whole {
+                return Ok(false);
+            }
+            let found = self.read(history, covered.start, next.clone())?;
+            let mut recent = shared.recent.write();
+            recent.postings.extend(found);
+            (recent.tiles.end, covered.end) = (next.end, next.end);
         }
-        let found = self.read(history, covered.start, next.clone())?;
-        let mut recent = shared.recent.write();
-        recent.postings.extend(found);
-        recent.tiles.end = next.end;
-        if next.end == run_end {
-            let postings = recent.postings.clone();
-            drop(recent);
-            let written = self.write_run(history, run, postings);
-            *shared.recent.write() = Recent::default();
-            written?;
-        }
-        Ok(true)
+        let postings = shared.recent.read().postings.clone();
+        let written = self.write_run(history, run, postings);
+        begin_at(run_end);
+        written.map(|()| true)
     }
 
     /// The postings of `tiles`, in the run that starts with the tile `first`.
@@ -154,8 +170,6 @@ impl Builder {
             self.shared.each_key(leaf, |key| postings.push((key, tile)));
             false
         })?;
-        postings.sort_unstable();
-        postings.dedup();
         Ok(postings)
     }
 
@@ -165,12 +179,15 @@ impl Builder {
         run: Node,
         postings: Vec<Posting>,
     ) -> Result<(), Failure> {
-        let mut buckets = vec![Vec::new(); BUCKETS];
+        let room = postings.len() / BUCKETS * 5 / 4;
+        let mut buckets = Vec::from_iter((0..BUCKETS).map(|_| Vec::with_capacity(room)));
         for posting in postings {
             buckets[posting.0.bucket()].push(posting);
         }
         let of_bucket = |bucket: usize| Ok(std::mem::take(&mut buckets[bucket]));
-        NodeFile::write(&self.shared, history, &self.disk, run, of_bucket)
+        NodeFile::write::<Failure>(&self.shared, history, &self.disk, run, of_bucket)?;
+        *self.shared.write_failure.lock() = None;
+        Ok(())
     }
 
     /// Takes on the nodes that readers missed and, if the ledger has grown, those that cover it.
@@ -183,7 +200,12 @@ impl Builder {
             self.remove(Node { level: 0, position });
         }
         let end = runs << shape.run_bits;
-        if self.is_urgent() || self.shared.is_at_hand.load(Ordering::Relaxed) {
+        let Shared {
+            is_wanted,
+            is_at_hand,
+            ..
+        } = &*self.shared;
+        if is_wanted.load(Ordering::Relaxed) || is_at_hand.load(Ordering::Relaxed) {
             self.first_tile = Some(0);
         }
         let mut tile = *self.first_tile.get_or_insert(end);
@@ -253,11 +275,13 @@ impl Builder {
             for (number, (child, file)) in (0..).zip(&children) {
                 let postings = file.postings(&self.disk, bucket);
                 let mut postings = postings.ok_or(Failure::Child(*child, bucket))?;
+                postings.retain(|(key, _)| node.level < key.levels());
                 postings.dedup_by_key(|(key, _)| *key);
                 merged.extend(postings.into_iter().map(|(key, _)| (key, number)));
             }
             Ok::<_, Failure>(merged)
         })?;
+        *shared.write_failure.lock() = None;
         let is_old = |child: &Node| child.level == 0 && Some(child.position) < self.oldest_kept;
         shared
             .shape
@@ -287,7 +311,10 @@ impl Failure {
     fn retry_time(self, now: Duration) -> Duration {
         match self {
             Self::Child(child, _) => tracing::warn!("{} does not read back", child.name()),
-            Self::Other(cause) => tracing::debug!("the index of accounts must wait: {cause}"),
+            Self::Read(cause) => tracing::debug!("the index of accounts must wait: {cause}"),
+            Self::Write(cause) => {
+                tracing::warn!("the index of accounts cannot be written: {cause}")
+            }
         }
         now + RETRY_GAP
     }
@@ -295,12 +322,12 @@ impl Failure {
 
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Self {
-        Self::Other(error.to_string())
+        Self::Write(error)
     }
 }
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self::Other(error.to_string())
+        Self::Read(error)
     }
 }

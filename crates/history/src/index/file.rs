@@ -7,10 +7,11 @@
 use std::io;
 
 use kedge_store::{Disk, FileSource};
-use kedge_trust::{Fingerprint, Link};
+use kedge_trust::Hash;
 
-use super::{Key, Node, Posting, Shared, seqnos_of};
-use crate::History;
+use super::{Key, Node, Posting, Shared};
+use crate::budget::give_way;
+use crate::{Error, History};
 
 const BUCKET_BITS: u32 = 10;
 pub(super) const BUCKETS: usize = 1 << BUCKET_BITS;
@@ -23,11 +24,12 @@ const LARGEST_BUCKET: u64 = 16 << 20;
 const WRITE_BYTES: usize = 256 << 10;
 const FILES_IN_A_FOLDER: u64 = 4096;
 
-/// A node of the history that one identity wrote, as this replica indexes it.
+/// A node of one history, as this replica indexes it.
 pub(super) struct NodeFile<'a> {
     shared: &'a Shared,
     node: Node,
-    writer: Fingerprint,
+    /// The ledger's, where the node ends.
+    root: Hash,
     ends: Vec<u64>,
 }
 
@@ -48,18 +50,20 @@ impl Node {
 }
 
 impl<'a> NodeFile<'a> {
-    /// After an accepted loss the same seqnos hold other transactions, but under another identity.
-    fn new(shared: &'a Shared, history: &History, node: Node) -> Self {
-        let (chain, last) = (history.chain(), *seqnos_of(shared.shape.tiles(node)).end());
-        let is_kept = |link: &&Link| link.claims().lost_after().is_none_or(|after| last <= after);
-        let successor = chain.links_since(last).iter().find(is_kept);
-        let writer = successor.map_or(chain.anchor(), |link| link.claims().previous);
-        Self {
+    /// Only a root tells histories apart. Two disks are rolled back, and a recovery goes on from
+    /// them; a third returns, with an index of other payments under the same identity and seqnos;
+    /// believed, it hides payments, and a past balance comes out wrong.
+    fn new(shared: &'a Shared, history: &History, node: Node) -> Result<Self, Error> {
+        let tiles = shared.shape.tiles(node).end;
+        let known = shared.roots.lock().get(&tiles).copied();
+        let root = known.map_or_else(|| history.root_of_tiles(tiles), Ok)?;
+        shared.roots.lock().put(tiles, root);
+        Ok(Self {
             shared,
             node,
-            writer: writer.fingerprint(),
+            root,
             ends: Vec::new(),
-        }
+        })
     }
 
     pub fn open(shared: &'a Shared, history: &History, node: Node) -> Option<Self> {
@@ -71,7 +75,7 @@ impl<'a> NodeFile<'a> {
             .map(|end| u64::from_le_bytes(*end));
         Some(Self {
             ends: ends.collect(),
-            ..Self::new(shared, history, node)
+            ..Self::new(shared, history, node).ok()?
         })
     }
 
@@ -95,14 +99,17 @@ impl<'a> NodeFile<'a> {
     }
 
     /// Writes the postings that `of_bucket` gives for each bucket in turn, in any order.
-    pub fn write<E: From<io::Error>>(
+    pub fn write<E: From<io::Error> + From<Error>>(
         shared: &'a Shared,
         history: &History,
         disk: &dyn Disk,
         node: Node,
         mut of_bucket: impl FnMut(usize) -> Result<Vec<Posting>, E>,
     ) -> Result<(), E> {
-        let (this, mut file) = (Self::new(shared, history, node), disk.create(&node.name())?);
+        let (this, mut file) = (
+            Self::new(shared, history, node)?,
+            disk.create(&node.name())?,
+        );
         let (mut unwritten, mut table, mut end) = (Vec::new(), Vec::new(), 0);
         for bucket in 0..BUCKETS {
             let packed = this.pack(of_bucket(bucket)?);
@@ -110,6 +117,7 @@ impl<'a> NodeFile<'a> {
             unwritten.extend(this.code(bucket, &packed));
             end += (packed.len() + CODE_BYTES) as u64;
             table.extend(end.to_le_bytes());
+            give_way();
             if unwritten.len() >= WRITE_BYTES {
                 file.append(&std::mem::take(&mut unwritten))?;
             }
@@ -133,10 +141,9 @@ impl<'a> NodeFile<'a> {
 
     fn code(&self, bucket: usize, packed: &[u8]) -> [u8; CODE_BYTES] {
         let (shape, node) = (self.shared.shape, self.node);
-        let key = blake3::derive_key("kedge account index 1", &self.shared.secret);
-        let mut hasher = blake3::Hasher::new_keyed(&key);
+        let mut hasher = blake3::Hasher::new_keyed(&self.shared.secret);
         hasher
-            .update(&self.writer.0)
+            .update(&self.root.0)
             .update(&[shape.run_bits, shape.fan_bits, node.level])
             .update(&node.position.to_le_bytes())
             .update(&(bucket as u64).to_le_bytes())

@@ -1,4 +1,4 @@
-//! From an account to the stretches of the ledger that may mention it.
+//! From an account or a reference to the stretches of the ledger that may mention it.
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
@@ -8,12 +8,14 @@ use kedge_books::TILE;
 use kedge_trust::Seqno;
 
 use super::file::NodeFile;
-use super::{AccountIndex, Key, LEVELS, Node, Shared, Topic, seqnos_of, tile_of};
+use super::{AccountIndex, Key, LEVELS, Node, Posting, Shared, Topic, seqnos_of, tile_of};
 use crate::History;
 
 /// The most tiles in one stretch.
 const STRETCH: u64 = 32;
 const MOST_MISSED: usize = 64;
+/// A reader that has had to read this many runs blind has the index made, wherever the ledger is.
+const BLIND_RUNS: u64 = 2;
 
 /// The children of a node that may mention the account. `None` if the index cannot say.
 type Children = Option<BTreeSet<u16>>;
@@ -26,20 +28,39 @@ pub(crate) struct Search<'a> {
     recent: (Range<u64>, BTreeSet<u16>),
     /// The node last read at each level.
     read: [Option<(Node, Children)>; LEVELS as usize],
+    /// The nodes that could not be used, each with the bucket that was wanted.
+    missed: Vec<(Node, usize)>,
+    /// How many tiles it has given out only because the index could not say.
+    blind: u64,
 }
 
 impl<'a> Search<'a> {
-    pub fn new(index: &'a AccountIndex, history: &'a History, id: &str, topics: &[Topic]) -> Self {
+    /// It is asked about no seqno before `from`.
+    pub fn new(
+        index: &'a AccountIndex,
+        history: &'a History,
+        (text, topics): (&str, &[Topic]),
+        from: Seqno,
+    ) -> Self {
         let shared = &*index.0;
-        let keys = Vec::from_iter(topics.iter().map(|topic| shared.key(*topic, id.as_bytes())));
+        let keys = Vec::from_iter(
+            topics
+                .iter()
+                .map(|topic| shared.key(*topic, text.as_bytes())),
+        );
         let recent = shared.recent.read();
-        let found = recent.postings.iter().filter(|(key, _)| keys.contains(key));
+        let is_earlier =
+            |(_, tile): &Posting| recent.tiles.start + u64::from(*tile) < tile_of(from);
+        let later = &recent.postings[recent.postings.partition_point(is_earlier)..];
+        let found = later.iter().filter(|(key, _)| keys.contains(key));
         Self {
             recent: (recent.tiles.clone(), found.map(|(_, tile)| *tile).collect()),
             shared,
             history,
             keys,
             read: Default::default(),
+            missed: Vec::new(),
+            blind: 0,
         }
     }
 
@@ -75,8 +96,8 @@ impl<'a> Search<'a> {
             let next = found.range((tile - covered.start) as u16..).next();
             return next.map_or(covered.end, |next| covered.start + u64::from(*next));
         }
-        let shape = self.shared.shape;
-        for level in (0..LEVELS).rev() {
+        let (shape, mut is_blind) = (self.shared.shape, true);
+        for level in (0..self.keys[0].levels()).rev() {
             let node = shape.node_over(tile, level);
             let (tiles, bits) = (
                 shape.tiles(node),
@@ -87,46 +108,55 @@ impl<'a> Search<'a> {
             };
             let own = ((tile - tiles.start) >> bits) as u16;
             match children.range(own..).next() {
-                Some(&next) if next == own => {}
+                Some(&next) if next == own => is_blind = level > 0,
                 Some(&next) => return tiles.start + (u64::from(next) << bits),
                 None => return tiles.end,
             }
         }
-        if tile > self.recent.0.end + 2 * STRETCH {
-            self.shared.is_wanted.store(true, Ordering::Relaxed);
-        }
+        self.blind +=
+            u64::from(is_blind && self.history.in_memory(Seqno(tile * TILE + 1)).is_none());
         tile
     }
 
     fn children(&mut self, node: Node) -> &Children {
-        let (shared, history, keys) = (self.shared, self.history, &self.keys);
-        let read = &mut self.read[usize::from(node.level)];
-        read.take_if(|(known, _)| *known != node);
-        &read
-            .get_or_insert_with(|| (node, look_up(shared, history, node, keys)))
-            .1
+        let level = usize::from(node.level);
+        let known = self.read[level].take().filter(|(known, _)| *known == node);
+        let read = known.unwrap_or_else(|| (node, self.look_up(node)));
+        &self.read[level].insert(read).1
+    }
+
+    fn look_up(&mut self, node: Node) -> Children {
+        let (shared, history) = (self.shared, self.history);
+        if *seqnos_of(shared.shape.tiles(node)).end() > history.seqno() {
+            return None;
+        }
+        let (file, mut children) = (NodeFile::open(shared, history, node), BTreeSet::new());
+        for key in &self.keys {
+            let postings = file
+                .as_ref()
+                .and_then(|file| file.postings(&**history.disk(), key.bucket()));
+            let Some(postings) = postings else {
+                self.missed.push((node, key.bucket()));
+                return None;
+            };
+            let own = postings.into_iter().filter(|(found, _)| found == key);
+            children.extend(own.map(|(_, child)| child));
+        }
+        Some(children)
     }
 }
 
-fn look_up(shared: &Shared, history: &History, node: Node, keys: &[Key]) -> Children {
-    if *seqnos_of(shared.shape.tiles(node)).end() > history.seqno() {
-        return None;
-    }
-    let (file, mut children) = (NodeFile::open(shared, history, node), BTreeSet::new());
-    for key in keys {
-        let postings = file
-            .as_ref()
-            .and_then(|file| file.postings(&**history.disk(), key.bucket()));
-        let Some(postings) = postings else {
+/// Tells the worker what was missed, unless mending it would fetch the archive for one short read.
+impl Drop for Search<'_> {
+    fn drop(&mut self) {
+        let shared = self.shared;
+        let is_long = self.blind >= BLIND_RUNS << shared.shape.run_bits;
+        let is_cheap = shared.is_at_hand.load(Ordering::Relaxed);
+        if is_long || (is_cheap && (self.blind > 0 || !self.missed.is_empty())) {
             let mut missed = shared.missed.lock();
-            if missed.len() < MOST_MISSED {
-                missed.insert(node, key.bucket());
-            }
+            let room = MOST_MISSED.saturating_sub(missed.len());
+            missed.extend(self.missed.drain(..).take(room));
             shared.is_wanted.store(true, Ordering::Relaxed);
-            return None;
-        };
-        let own = postings.into_iter().filter(|(found, _)| found == key);
-        children.extend(own.map(|(_, child)| child));
+        }
     }
-    Some(children)
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kedge_ledger::{Reader, Window, prefetch};
-use kedge_store::{Disk, InFile, LEDGER, snapshot};
+use kedge_store::{Disk, InFile, LEDGER, SegmentName, snapshot};
 use kedge_trust::Seqno;
 
 use super::backlog::{Backlog, Batch, Wanted};
@@ -44,6 +44,7 @@ pub(super) struct ArchiveWorker {
     backlogs: [Backlog; JOBS.len()],
     scrub: Scrub,
     snapshots: Snapshots,
+    next_census: Duration,
     /// The archive's last failure, while it rests or keeps failing.
     failure: Option<(String, Duration)>,
 }
@@ -52,7 +53,7 @@ impl Worker for ArchiveWorker {
     fn step(&mut self, history: &History, now: Duration) -> Pace {
         let is_ready = {
             let mut state = self.archive.state();
-            let is_ready = state.has_started
+            let is_ready = state.disk.work.is_listed
                 && state.peers.is_some()
                 && state.archive().recognition == Recognition::Recognised;
             state.archive().work.is_scrubbing &= is_ready;
@@ -71,6 +72,12 @@ impl Worker for ArchiveWorker {
             self.snapshots.tend(&self.archive, history, now);
         }
         self.failure = None;
+        if !is_drill && now >= self.next_census {
+            match self.archive.count() {
+                Ok(gap) => self.next_census = now + gap,
+                Err(error) => self.failure = Some((super::recognise::cause(&error), now)),
+            }
+        }
         let mut jobs = JOBS
             .into_iter()
             .filter(|job| !is_drill || *job == Job::Lean);
@@ -96,6 +103,7 @@ impl ArchiveWorker {
             backlogs: Default::default(),
             scrub: Scrub::new(),
             snapshots: Snapshots::default(),
+            next_census: Duration::ZERO,
             failure: None,
         }
     }
@@ -103,7 +111,7 @@ impl ArchiveWorker {
     fn work_at(&mut self, job: Job, history: &History, now: Duration) -> Option<Pace> {
         let (wanted, reader) = (self.wanted(job, history, now), history.reader());
         let (share, batch) = match job {
-            Job::Fill => (self.archive.state().turn(), BATCH),
+            Job::Doubted | Job::Fill => (self.archive.state().turn(), BATCH),
             Job::Scrub => ((0, 1), scrub::BATCH),
             _ => ((0, 1), BATCH),
         };
@@ -161,7 +169,11 @@ impl ArchiveWorker {
             Job::Lean if state.may_lean() => state.disk.absent.clone() - &own.leaned_on,
             Job::Lean => Seqnos::default(),
             Job::Drop if state.is_over_budget() => {
-                let local = state.inventory.disk.verified.clone() & &own.archived;
+                // Only up to the newest known upload would an older copy of the archive be noticed.
+                let newest = own.known.as_ref().and_then(|known| known.newest.as_ref());
+                let guarded = Seqnos::up_to(newest.map_or(Seqno(0), |newest| newest.reach.sealed));
+                let local = (guarded & &state.inventory.disk.verified & &own.archived)
+                    - &state.archive().cold;
                 drop(guard);
                 // The segment that ends at the newest snapshot's cut stays, with all after it.
                 let snapshots = snapshot::list(&**history.disk()).unwrap_or_default();
@@ -212,7 +224,7 @@ impl ArchiveWorker {
             match (examine_own(history, wanted)?, &found) {
                 (Found::Good(own), Found::Good(theirs)) if own != theirs => found = Found::Damaged,
                 (Found::Good(_) | Found::Absent, _) => {}
-                (Found::Damaged, _) => {
+                (Found::Damaged | Found::Cold, _) => {
                     history.vetted().doubt(name);
                     return Err(wanted
                         .segment
@@ -220,6 +232,7 @@ impl ArchiveWorker {
                 }
             }
         }
+        let is_cold = matches!(found, Found::Cold);
         let mended = self.archive.mend(history, reader, wanted, found);
         let mut state = self.archive.state();
         if !matches!(mended, Err(Error::Storage { .. })) {
@@ -233,40 +246,57 @@ impl ArchiveWorker {
                 was_good,
             );
         }
+        if is_cold && matches!(job, Job::Lean | Job::Drop) {
+            let places = "the archive, other than in cold storage".into();
+            return Err(Error::NotHeld {
+                seqno: name.first(),
+                places,
+            });
+        }
         mended.map(drop)
     }
 
     /// Lets the archive's copies of `segments`, which were just verified, stand in for the disk's.
+    ///
+    /// A drop is noted before it is made. Otherwise the replica restarts with a note from before its
+    /// last uploads, takes an older copy of the archive for the real one, and goes on dropping.
     fn lean_on(&self, job: Job, history: &History, segments: &[&Wanted]) -> Result<(), Error> {
         if !history.chain().is_drill() {
             self.archive.confirm()?;
         }
-        let disk = &*self.archive.maintenance.disk;
+        let (maintenance, mut dropped) = (&self.archive.maintenance, Vec::new());
+        let mut state = self.archive.state();
         for wanted in segments {
             if job == Job::Drop {
-                if !self.archive.state().is_over_budget() {
+                if !state.is_over_budget() {
                     break;
                 }
-                let name = wanted.segment.name().to_string();
-                match disk.remove(&name).in_file(&name) {
-                    Err(error) if !error.is_not_found() => return Err(Error::storage(disk, error)),
-                    _ => {}
-                }
-            }
-            let mut state = self.archive.state();
-            if job == Job::Drop {
                 state.remove_local(wanted.seqnos(), wanted.segment.length());
                 state.disk.absent.insert(wanted.seqnos());
+                dropped.push(wanted.segment.name());
             }
             state.inventory.archive.leaned_on.insert(wanted.seqnos());
         }
-        match job {
-            Job::Drop => disk
-                .sync_folder(LEDGER)
-                .in_file(LEDGER)
-                .map_err(|error| Error::storage(disk, error)),
-            _ => Ok(()),
+        drop(state);
+        if dropped.is_empty() {
+            return Ok(());
         }
+        let disk = &*maintenance.disk;
+        let remove = |name: String| match disk.remove(&name).in_file(&name) {
+            Err(error) if !error.is_not_found() => Err(error),
+            _ => Ok(()),
+        };
+        let made = (maintenance.save())
+            .and_then(|()| {
+                dropped
+                    .iter()
+                    .map(SegmentName::to_string)
+                    .try_for_each(remove)
+            })
+            .and_then(|()| disk.sync_folder(LEDGER).in_file(LEDGER));
+        // A new listing finds whatever has stayed.
+        self.archive.state().disk.work.is_listed &= made.is_ok();
+        made.map_err(|error| Error::storage(disk, error))
     }
 }
 

@@ -13,6 +13,7 @@ use kedge_trust::merkle::{CompactRange, Frontier};
 use kedge_trust::{BlockHeader, Chain, Evidence, Hash, Seqno};
 
 use super::backlog::Wanted;
+use crate::budget::give_way;
 use crate::{Error, History};
 
 /// Where a copy goes wrong, and how.
@@ -23,6 +24,8 @@ pub(super) enum Found {
     Good(Bytes),
     Damaged,
     Absent,
+    /// It is there, in a storage class that cannot be read.
+    Cold,
 }
 
 /// Reads and checks the copy on `source`. An error is a failure to read.
@@ -35,6 +38,7 @@ pub(super) fn examine(
     match read_checked(history, wanted, &SegmentCopy { source, name }) {
         Ok(bytes) => Ok(Found::Good(bytes)),
         Err(error) if error.is_absent() => Ok(Found::Absent),
+        Err(Error::Storage { cause, .. }) if cause.is_cold() => Ok(Found::Cold),
         Err(error @ Error::Storage { .. }) => Err(error),
         Err(error) => {
             tracing::warn!("{error}");
@@ -109,6 +113,7 @@ fn check_blocks(sealed: &Sealed, parts: &Parts) -> Result<(), Fault> {
             "its log entries are out of order",
         )?;
         let Some(block) = entry.block() else { continue };
+        give_way();
         require(block.first == next, next, "its blocks are out of order")?;
         block
             .leaf_hashes()

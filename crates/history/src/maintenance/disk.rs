@@ -6,14 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kedge_ledger::{Reader, SegmentCopy, Window, prefetch};
-use kedge_store::{
-    Disk, FileSource, Sealed, SegmentFile, SegmentName, ThrottledDisk, write_all_atomic, write_note,
-};
+use kedge_store::{Disk, FileSource, Sealed, SegmentName, ThrottledDisk, write_all_atomic};
 use kedge_trust::Seqno;
 
 use super::backlog::{Backlog, Batch, Wanted};
 use super::check::{Found, examine_own, fetch};
-use super::inventory::{Arrival, Inventory, NOTE};
+use super::inventory::Arrival;
 use super::scrub::{self, Scrub};
 use super::state::{ArchiveState, Recognition, State, seqnos_of};
 use super::{Maintenance, Pace, Worker};
@@ -38,8 +36,8 @@ pub(super) struct DiskWorker {
     scrub: Scrub,
     /// Whether the last batch of missing segments was on the disk, and needed only verifying.
     was_here: bool,
-    has_listed: bool,
-    saved: Option<(Inventory, Duration)>,
+    /// The arrival that was last noted, and when.
+    saved: Option<(Arrival, Duration)>,
 }
 
 /// How a missing segment was come by.
@@ -61,6 +59,12 @@ impl Worker for DiskWorker {
             return Pace::Hurry;
         }
         self.read_back(history);
+        let is_listed = self.maintenance.state.lock().disk.work.is_listed;
+        if !is_listed && let Err(error) = self.maintenance.count_disk(history) {
+            let problem = format!("this disk's segments cannot be listed: {error}");
+            self.maintenance.state.lock().disk.work.problem = Some(problem);
+            return Pace::Idle;
+        }
         self.maintenance.state.lock().take_doubts(history);
         let reader = self.reader(history, now);
         let pace = (self.check_doubted(history, &reader, now))
@@ -95,7 +99,6 @@ impl DiskWorker {
             scrubbed: Backlog::default(),
             scrub: Scrub::new(),
             was_here: true,
-            has_listed: false,
             saved: None,
         }
     }
@@ -180,11 +183,12 @@ impl DiskWorker {
         let is_good = matches!(found, Ok(Found::Good(_)));
         let mut state = self.maintenance.state.lock();
         state.disk.work.doubted.remove(wanted.seqnos());
-        if !is_good {
+        // Under a budget it may have been dropped since it was chosen.
+        if !is_good && state.inventory.disk.verified.meets(wanted.seqnos()) {
             state.remove_local(wanted.seqnos(), wanted.segment.length());
             state.disk.damaged.insert(wanted.seqnos());
         }
-        is_good
+        is_good || !state.disk.damaged.meets(wanted.seqnos())
     }
 
     /// Copies that cannot even be proved count no more either.
@@ -197,7 +201,6 @@ impl DiskWorker {
     }
 
     fn obtain(&mut self, history: &History, reader: &Reader, now: Duration) -> Option<Pace> {
-        self.list_once(history);
         let (wanted, must_fetch) = self.maintenance.state.lock().wanted_on_disk(now)?;
         let batch = if self.was_here { scrub::BATCH } else { REFILL };
         let batch = self
@@ -215,7 +218,7 @@ impl DiskWorker {
                 }
                 Ok(Found::Absent) => false,
                 // An unreadable sector is damage too.
-                Ok(Found::Damaged) | Err(_) => true,
+                Ok(Found::Damaged | Found::Cold) | Err(_) => true,
             };
             let donors = {
                 let mut state = maintenance.state.lock();
@@ -309,37 +312,16 @@ impl DiskWorker {
         }
     }
 
-    /// Under a budget, a disk with no note learns from one listing which segments it lacks, rather
-    /// than from each one's summary in the archive.
-    fn list_once(&mut self, history: &History) {
-        let unnoted = {
-            let state = self.maintenance.state.lock();
-            let unnoted = state.sealed()
-                - &state.inventory.disk.verified
-                - &state.inventory.archive.leaned_on;
-            let is_new = unnoted.contains(Seqno(1)) || state.inventory.arrival != Arrival::Whole;
-            Some(unnoted).filter(|_| state.may_lean() && is_new)
-        };
-        if let Some(mut absent) = unnoted.filter(|_| !self.has_listed) {
-            for file in SegmentFile::list(&**history.disk()).unwrap_or_default() {
-                absent.remove(seqnos_of(file.name));
-            }
-            self.maintenance.state.lock().disk.absent = absent;
-        }
-        self.has_listed = true;
-    }
-
     fn save(&mut self, now: Duration) {
-        let inventory = self.maintenance.state.lock().inventory.clone();
-        let is_due = |(saved, at): &(Inventory, Duration)| {
-            saved.arrival != inventory.arrival
-                || (*saved != inventory && now >= *at + SAVE_INTERVAL)
-        };
-        if self.saved.as_ref().is_none_or(is_due) {
-            if let Err(error) = write_note(&*self.maintenance.disk, NOTE, &inventory) {
+        let arrival = self.maintenance.state.lock().inventory.arrival;
+        if self
+            .saved
+            .is_none_or(|(saved, at)| saved != arrival || now >= at + SAVE_INTERVAL)
+        {
+            if let Err(error) = self.maintenance.save() {
                 tracing::debug!("what was verified is not noted: {error}");
             }
-            self.saved = Some((inventory, now));
+            self.saved = Some((arrival, now));
         }
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kedge_ledger::Reader;
-use kedge_store::{Archive, FileSource, LEDGER, Marker, SegmentName};
+use kedge_store::{Archive, FileSource, InFile, LEDGER, Marker, SegmentName};
 use kedge_trust::Seqno;
 use parking_lot::MutexGuard;
 
@@ -53,6 +53,9 @@ impl GuardedArchive {
         if is_recognised && let Err(error) = self.archive.note_in(&*self.maintenance.disk) {
             tracing::debug!("the archive's place is not noted: {error}");
         }
+        if is_recognised {
+            self.maintenance.remember_archive(self.archive.label());
+        }
         let mut state = self.state();
         state.archive().has_answered = true;
         (state.archive().recognition, state.archive().asked_at) = (recognition.clone(), None);
@@ -78,7 +81,19 @@ impl GuardedArchive {
             let inventory = &self.state().inventory;
             (inventory.owner.0, inventory.archive.known.clone())
         };
+        let mut is_cold = false;
         let marker = match Marker::read(&self.archive) {
+            // The newest uploads then show whose it is, and it is written afresh.
+            Err(error)
+                if error.is_cold()
+                    && let Some(Known {
+                        generation,
+                        newest: Some(_),
+                    }) = known =>
+            {
+                is_cold = true;
+                Marker { ledger, generation }
+            }
             Ok(Some(marker)) => marker,
             Ok(None) if known.is_none() => return Ok(None),
             Ok(None) => return refused(NO_MARKER.into()),
@@ -120,25 +135,23 @@ impl GuardedArchive {
             }
             Some(_) => {}
         }
+        if is_cold {
+            self.mark(marker)?;
+        }
         Ok(Some(Recognition::Recognised))
     }
 
     /// Marks a place that has no marker, if it is sure to be the archive.
     fn adopt(&self, history: &History) -> Result<Recognition, Error> {
-        let (ledger, was_used) = {
+        let (ledger, was_used, witnesses) = {
             let mut state = self.state();
-            let answered = state
-                .members()
-                .filter(|peer| peer.holdings.is_some())
-                .count();
-            // An emptied disk has forgotten the archive, so a majority must never have seen one.
-            if state.peers.is_none() || 2 * (answered + 1) <= state.members().count() + 1 {
-                return Ok(Recognition::Unknown);
-            }
             let was_used =
                 state.archive().was_used || state.sharers().any(|(_, theirs)| theirs.was_used);
-            (state.inventory.owner.0, was_used)
+            (state.inventory.owner.0, was_used, state.witnesses())
         };
+        if witnesses == Witnesses::Unheard {
+            return Ok(Recognition::Unknown);
+        }
         let names = self.archive.list_after(LEDGER, "", TRIED_SEGMENTS);
         let names = names.map_err(|error| self.failed(LEDGER, error))?;
         let names: Vec<_> = names
@@ -154,6 +167,12 @@ impl GuardedArchive {
         } else if was_used {
             let why = "it is empty and has no marker, although segments were sealed for it";
             return Ok(Recognition::Refused(why.into()));
+        } else if witnesses == Witnesses::Newcomer {
+            let why = "it is empty and has no marker, and this disk is too new to know that the \
+                       ledger never had one";
+            return Ok(Recognition::Refused(why.into()));
+        } else if witnesses == Witnesses::TooFew {
+            return Ok(Recognition::Unknown);
         } else if !holds_the_beginning(history) {
             // A replica that is fetching its history leaves the choice to those that have theirs.
             let why = "it is empty and has no marker, and this disk lacks the oldest segments";
@@ -166,14 +185,13 @@ impl GuardedArchive {
         if let Some(recognition) = self.recognise()? {
             return Ok(recognition);
         }
-        let marker = Marker {
-            ledger,
-            generation: 0,
-        };
-        marker
-            .write(&self.archive)
-            .map_err(|error| Error::storage(&*self.archive, error))?;
+        let generation = 0;
+        self.mark(Marker { ledger, generation })?;
         Ok(self.recognise()?.unwrap_or_default())
+    }
+
+    fn mark(&self, marker: Marker) -> Result<(), Error> {
+        (marker.write(&self.archive)).map_err(|error| Error::storage(&*self.archive, error))
     }
 
     fn serves_one_of(&self, history: &History, names: &[SegmentName]) -> Result<bool, Error> {
@@ -191,14 +209,20 @@ impl GuardedArchive {
     }
 
     pub fn has(&self, name: &str) -> Result<bool, Error> {
-        Ok(self.read(name, 0)?.is_some())
+        match self.archive.read(name, 0..1).in_file(name) {
+            Err(error) if error.is_not_found() => Ok(false),
+            Err(error) if !error.is_cold() => Err(Error::storage(&*self.archive, error)),
+            _ => Ok(true),
+        }
     }
 
-    /// The file's first `length` bytes, and one more if it is longer.
+    /// The file's first `length` bytes, and one more if it is longer. `None` if it is absent or cold.
     pub fn read(&self, name: &str, length: usize) -> Result<Option<Bytes>, Error> {
-        match self.archive.read(name, 0..length as u64 + 1) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            read => read.map(Some).map_err(|error| self.failed(name, error)),
+        match self.archive.read(name, 0..length as u64 + 1).in_file(name) {
+            Err(error) if error.is_not_found() || error.is_cold() => Ok(None),
+            read => read
+                .map(Some)
+                .map_err(|error| Error::storage(&*self.archive, error)),
         }
     }
 
@@ -234,7 +258,8 @@ impl GuardedArchive {
         found: Found,
     ) -> Result<bool, Error> {
         let (seqnos, name) = (wanted.seqnos(), wanted.segment.name());
-        let was_good = matches!(found, Found::Good(_));
+        // Uploading a cold copy again would only fight the rule that moved it.
+        let was_good = matches!(found, Found::Good(_) | Found::Cold);
         if !was_good {
             let (is_repair, sources) = {
                 let mut state = self.state();
@@ -261,14 +286,53 @@ impl GuardedArchive {
             }
         }
         let mut state = self.state();
-        state.archive().lost.remove(seqnos.clone());
+        let archive = state.archive();
+        archive.lost.remove(seqnos.clone());
+        if let Found::Cold = found {
+            archive.cold.insert(seqnos.clone());
+            state.inventory.archive.leaned_on.remove(seqnos.clone());
+        } else if archive.cold.meets(seqnos.clone()) {
+            archive.work.doubted |= &std::mem::take(&mut archive.cold);
+        }
         state.inventory.archive.archived.insert(seqnos);
         Ok(was_good)
     }
 
-    fn failed(&self, name: &str, error: io::Error) -> Error {
+    pub fn failed(&self, name: &str, error: io::Error) -> Error {
         let (file, source) = (name.to_owned(), error);
         Error::storage(&*self.archive, kedge_store::Error::Io { file, source })
+    }
+}
+
+/// Who can say that the ledger has never had an archive at this place.
+#[derive(PartialEq, Eq)]
+enum Witnesses {
+    /// No majority has answered yet.
+    Unheard,
+    /// Not this replica, whose disk came empty or with a recovery.
+    Newcomer,
+    TooFew,
+    Majority,
+}
+
+impl State {
+    /// A peer that may have missed the archive says that it is not working at it.
+    fn witnesses(&self) -> Witnesses {
+        let majority = kedge_trust::majority(self.members().count() + 1);
+        let answered = 1 + self
+            .members()
+            .filter(|peer| peer.holdings.is_some())
+            .count();
+        let unsure = self
+            .sharers()
+            .filter(|(_, theirs)| !theirs.is_working)
+            .count();
+        match () {
+            () if self.peers.is_none() || answered < majority => Witnesses::Unheard,
+            () if self.may_have_missed_the_archive() => Witnesses::Newcomer,
+            () if answered - unsure < majority => Witnesses::TooFew,
+            () => Witnesses::Majority,
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use kedge_trust::Seqno;
 
 use super::inventory::{Arrival, Inventory, NOTE};
 use super::state::State;
-use super::{Maintenance, Settings};
+use super::{Maintenance, Settings, former};
 use crate::History;
 
 impl Maintenance {
@@ -14,7 +14,17 @@ impl Maintenance {
             let state = self.state.lock();
             (state.inventory.clone(), state.settings)
         };
-        let inventory = recall(history, fresh, settings);
+        let note = read_note::<Inventory>(&**history.disk(), NOTE)
+            .inspect_err(|error| tracing::warn!("all history will be verified again: {error}"));
+        let note = note.ok().flatten().filter(|note| note.owner == fresh.owner);
+        let is_newcomer = note.is_none() && !(settings.counts && settings.is_first_epoch);
+        let inventory = recall(history, note, fresh, settings);
+        if !history.chain().is_drill() {
+            self.state.lock().former_archive = former::recall(&**history.disk());
+            if is_newcomer && history.archive().is_some() {
+                self.remember_archive(inventory.archive.place.clone());
+            }
+        }
         let noted_place = Archive::noted_in(&**history.disk());
         let was_used = noted_place
             .is_some_and(|place| place.as_os_str() == &*inventory.archive.place)
@@ -28,16 +38,15 @@ impl Maintenance {
     }
 }
 
-fn recall(history: &History, mut inventory: Inventory, settings: Settings) -> Inventory {
+fn recall(
+    history: &History,
+    note: Option<Inventory>,
+    mut inventory: Inventory,
+    settings: Settings,
+) -> Inventory {
     let (disk, top) = (history.disk(), history.sealed_top());
     let local = history.reader().over(vec![disk.clone()]);
     inventory.tree = (top.seqno(), top.frontier().root());
-    let note = read_note::<Inventory>(&**disk, NOTE)
-        .inspect_err(|error| tracing::warn!("all history will be verified again: {error}"));
-    let note = note
-        .ok()
-        .flatten()
-        .filter(|note| note.owner == inventory.owner);
     let (mut arrival, mut noted_to) = (Arrival::Whole, None);
     if let Some(note) = note {
         let (size, root) = note.tree;

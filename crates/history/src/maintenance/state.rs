@@ -35,6 +35,13 @@ pub(super) struct State {
     pub snapshot: Option<Evidence>,
     /// Damaged copies replaced since the start.
     pub repaired: u64,
+    /// Where the ledger has had an archive, for all that this disk knows.
+    pub former_archive: Option<String>,
+    /// Those that have yet to be asked about that.
+    pub former_members: Vec<Arc<dyn FileSource>>,
+    /// When a majority was last asked for the commit point, and what it confirmed.
+    pub confirmed: Option<(Duration, Seqno)>,
+    pub wants_confirmation: bool,
     pub disk: DiskState,
     /// `None` if there is no archive.
     pub archive: Option<ArchiveState>,
@@ -64,6 +71,10 @@ pub(super) struct ArchiveState {
     pub snapshot_failure: Option<String>,
     pub was_used: bool,
     pub lost: Seqnos,
+    /// What is there, but cannot be read.
+    pub cold: Seqnos,
+    /// Whether another history has been written there.
+    pub has_rival: bool,
     pub reach: Option<Reach>,
 }
 
@@ -78,6 +89,8 @@ pub(super) struct Progress {
     pub is_scrubbing: bool,
     /// Whether the sample that follows each start has been checked.
     pub is_sampled: bool,
+    /// Whether the place has been listed since the start.
+    pub is_listed: bool,
 }
 
 /// What the last look at the archive's marker found.
@@ -138,9 +151,17 @@ impl State {
             noted_at: Duration::ZERO,
             snapshot: None,
             repaired: 0,
+            former_archive: None,
+            former_members: Vec::new(),
+            confirmed: None,
+            wants_confirmation: false,
             disk: DiskState::default(),
             archive: archive.map(|_| ArchiveState {
                 has_answered: recognition == Recognition::Recognised,
+                work: Progress {
+                    is_listed: history.chain().is_drill(),
+                    ..Default::default()
+                },
                 recognition,
                 ..Default::default()
             }),
@@ -170,10 +191,22 @@ impl State {
     /// The sealed history of which this replica has verified no copy that counts.
     pub fn missing(&self) -> Seqnos {
         let missing = self.sealed() - &self.inventory.disk.verified;
-        match self.may_lean() && self.archive.as_ref().is_some_and(ArchiveState::counts) {
-            true => missing - &self.inventory.archive.leaned_on,
-            false => missing,
+        match self
+            .archive
+            .as_ref()
+            .filter(|archive| self.may_lean() && archive.counts())
+        {
+            Some(archive) => {
+                missing - &(self.inventory.archive.leaned_on.clone() - &archive.work.doubted)
+            }
+            None => missing,
         }
+    }
+
+    /// Whether an empty place may hide an archive that this disk never saw.
+    pub fn may_have_missed_the_archive(&self) -> bool {
+        let own = &self.inventory.archive;
+        own.known.is_none() && self.former_archive.as_ref() == Some(&own.place)
     }
 
     /// What is missing, and has not yet been sought in vain.
@@ -288,6 +321,10 @@ impl State {
     }
 
     pub fn hear(&mut self, peers: Vec<Peer>, leader: Option<ReplicaId>, now: Duration) {
+        if self.peers.is_none() && self.archive.is_none() {
+            let former = peers.iter().filter(|peer| !peer.is_member);
+            self.former_members = former.map(|peer| peer.files.clone()).collect();
+        }
         (self.peers, self.leader) = (Some(peers), leader);
         if now >= self.noted_at + NEWS_DELAY {
             (self.recent_tops, self.noted_at) = ([self.recent_tops[1], self.inventory.tree.0], now);
@@ -342,7 +379,8 @@ impl State {
             is_working: matches!(
                 archive.recognition,
                 Recognition::Unknown | Recognition::Recognised
-            ) && archive.upload_failure.is_none(),
+            ) && archive.upload_failure.is_none()
+                && !self.may_have_missed_the_archive(),
             archived: own.archived.clone(),
             lost: archive.lost.clone(),
             reach: archive.reach,

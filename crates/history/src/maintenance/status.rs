@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kedge_trust::Seqno;
 
+use super::FORMER_ARCHIVE;
 use super::inventory::Arrival;
 use super::state::{Recognition, State};
 use crate::seqnos::Seqnos;
@@ -53,7 +54,6 @@ impl State {
             return MaintenanceStatus::default();
         }
         let (missing, archive) = (self.missing(), self.archive.as_ref());
-        let archive_problem = archive.and_then(|archive| archive.work.problem.clone());
         MaintenanceStatus {
             arrival: Some(self.inventory.arrival),
             coverage: self.coverage(&missing),
@@ -68,7 +68,7 @@ impl State {
             repaired: self.repaired,
             archive_alarm: self.archive_alarm(now),
             damage_alarm: self.damage_alarm(),
-            problem: self.disk.work.problem.clone().or(archive_problem),
+            problem: self.problem(),
             missing,
         }
     }
@@ -78,7 +78,12 @@ impl State {
             let theirs = peer.holdings.as_ref().filter(|theirs| !theirs.is_verifying);
             theirs.is_some_and(|theirs| (missing.clone() & &theirs.on_disk).is_empty())
         };
-        if !self.disk.work.is_sampled {
+        let awaits_listing = self.archive.as_ref().is_some_and(|archive| {
+            archive.recognition == Recognition::Recognised && !archive.work.is_listed
+        });
+        if !self.disk.work.is_sampled
+            || (awaits_listing && !self.inventory.archive.leaned_on.is_empty())
+        {
             Coverage::Partial
         } else if missing.is_empty() {
             Coverage::Complete
@@ -109,7 +114,10 @@ impl State {
     }
 
     fn copies(&self) -> u64 {
-        let (sealed, archived) = (Seqnos::up_to(self.recent_tops[0]), self.in_archive());
+        let (sealed, mut archived) = (Seqnos::up_to(self.recent_tops[0]), self.in_archive());
+        self.archive
+            .iter()
+            .for_each(|archive| archived -= &archive.cold);
         let theirs = self
             .members()
             .filter_map(|peer| Some(&peer.holdings.as_ref()?.on_disk));
@@ -141,7 +149,15 @@ impl State {
     }
 
     fn archive_alarm(&self, now: Duration) -> Option<String> {
-        let (archive, place) = (self.archive.as_ref()?, &self.inventory.archive.place);
+        let (Some(archive), place) = (&self.archive, &self.inventory.archive.place) else {
+            return self.former_archive.as_ref().map(|place| {
+                format!(
+                    "this ledger has had the archive {place}, and this node has none set. Set \
+                     `archive` in its node.toml. To do without one, delete {FORMER_ARCHIVE} from \
+                     every node's data directory. Then restart it"
+                )
+            });
+        };
         let failure = match archive.recognition(now) {
             Recognition::Refused(why) => {
                 return Some(format!(
@@ -150,6 +166,14 @@ impl State {
                 ));
             }
             Recognition::Failing(why) => why,
+            _ if archive.has_rival => {
+                return Some(format!(
+                    "another history of this ledger has been written to the archive {place}: by \
+                     copies of the replicas, by another recovery, or before every disk was rolled \
+                     back. Find out which is the real service, and stop the other or give it an \
+                     archive of its own. Then run `kedge archive init`"
+                ));
+            }
             Recognition::Unknown | Recognition::Recognised => [
                 &archive.upload_failure,
                 &archive.fill_failure,
@@ -159,21 +183,41 @@ impl State {
             .find_map(Clone::clone)?,
         };
         Some(format!(
-            "the archive {place} is failing, so new payments are on the replicas only: {failure}. \
-             Check it, and this replica's credentials for it"
+            "the archive {place} is failing, so new payments are on the replicas only: {failure}"
         ))
     }
 
     fn damage_alarm(&self) -> Option<String> {
         let mut beyond_repair = self.disk.damaged.clone() & &self.disk.work.failed;
         if let Some(archive) = &self.archive {
-            beyond_repair = beyond_repair | &archive.lost;
+            beyond_repair |= &archive.lost;
         }
+        let cold = self.archive.as_ref().map(|archive| &archive.cold);
+        if let Some(cold) =
+            cold.filter(|cold| (beyond_repair.clone() - cold).is_empty() && !cold.is_empty())
+        {
+            return Some(format!(
+                "the archive's segments with seqnos {cold} are in cold storage, where they count as \
+                 no copy and no recovery can read them. Uploads go on. Restore them, and exempt the \
+                 archive from the rule that moved them"
+            ));
+        }
+        let problem = self.problem().map(|problem| format!(" (last: {problem})"));
         (!beyond_repair.is_empty()).then(|| {
             format!(
                 "the segments with seqnos {beyond_repair} are damaged or missing, and no good copy \
-                 is at hand; put one back from a backup"
+                 is at hand; put one back from a backup{}",
+                problem.unwrap_or_default()
             )
         })
+    }
+
+    fn problem(&self) -> Option<String> {
+        let in_archive = self.archive.as_ref().map(|archive| &archive.work.problem);
+        self.disk
+            .work
+            .problem
+            .clone()
+            .or_else(|| in_archive?.clone())
     }
 }

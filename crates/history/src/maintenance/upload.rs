@@ -12,6 +12,7 @@ use kedge_store::{Index, Unsealed};
 use super::backlog::with_evidence;
 use super::inventory::{Known, Reach, Upload};
 use super::recognise::{GuardedArchive, cause};
+use super::rivals::Rivals;
 use super::state::{Recognition, State};
 use super::{Pace, Worker};
 use crate::{Error, History};
@@ -34,6 +35,7 @@ pub(super) struct Uploader {
     /// How far the archive reaches, how much it holds, and since when, while it lacks a segment.
     stalled: Option<((Option<Reach>, u64), Duration)>,
     runs: Runs,
+    rivals: Rivals,
 }
 
 impl Worker for Uploader {
@@ -41,14 +43,22 @@ impl Worker for Uploader {
         if !self.archive.state().has_started {
             return Pace::Idle;
         }
+        let mut looked = Ok(());
         if now >= self.next_look {
+            let recognition = self.archive.look(history, now);
+            if recognition == Recognition::Recognised {
+                looked = self.rivals.look(&self.archive, history, now);
+            }
             self.next_look = now
-                + match self.archive.look(history, now) {
-                    Recognition::Recognised | Recognition::Refused(_) => LOOK_INTERVAL,
-                    Recognition::Failing(_) => RETRY_INTERVAL,
+                + match recognition {
+                    Recognition::Recognised => LOOK_INTERVAL,
+                    Recognition::Refused(_) | Recognition::Failing(_) => RETRY_INTERVAL,
                     // It waits to hear from its peers.
                     Recognition::Unknown => RETRY_INTERVAL.min(now / 2),
                 };
+        }
+        if let Err(error) = looked.and(self.rivals.judge(&self.archive, history)) {
+            tracing::debug!("the archive was not searched for another history: {error}");
         }
         let Some(with_entries) = self.due(history, now).filter(|_| now >= self.retry_at) else {
             return Pace::Idle;
@@ -75,6 +85,7 @@ impl Uploader {
             waiting: None,
             stalled: None,
             runs: Runs::default(),
+            rivals: Rivals::default(),
         }
     }
 
@@ -133,6 +144,8 @@ impl Uploader {
             segment: newest.map(|segment| segment.name().to_string()),
         };
         note(&mut self.archive.state(), upload);
+        // If this fails, the disk's worker tries again.
+        let _ = self.archive.maintenance.save();
         Ok(())
     }
 

@@ -13,6 +13,7 @@ use kedge_trust::Seqno;
 
 use super::History;
 use crate::Error;
+use crate::budget::give_way;
 
 /// A page stops once it has examined this many bytes of the ledger.
 const WORK_BYTES: u64 = 64 << 20;
@@ -89,6 +90,7 @@ impl Scan<'_> {
                     .zip(block.leaves())
                     .for_each(|(seqno, leaf)| self.offer(Seqno(seqno), &leaf));
             }
+            give_way();
             if self.is_done() {
                 return;
             }
@@ -117,6 +119,7 @@ impl Scan<'_> {
             (run.start().0..)
                 .zip(excerpt.leaves(&run))
                 .for_each(|(seqno, leaf)| self.offer(Seqno(seqno), leaf));
+            give_way();
         }
         Ok(())
     }

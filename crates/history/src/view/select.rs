@@ -1,25 +1,36 @@
-//! Reading a stretch of the ledger, and finding a time in it.
+//! Reading a stretch of the ledger.
 
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use kedge_books::{Block, Transaction};
-use kedge_trust::{Seqno, Time};
+use kedge_books::Block;
+use kedge_trust::Seqno;
 
 use super::History;
 use crate::Error;
+use crate::budget::give_way;
 
 impl History {
     /// Shows `wanted` each transaction of `seqnos` in order, and returns the leaves that it accepts.
     /// What it is shown has the leaf's header and body, but may lack its trailer.
-    pub(crate) fn select(
+    pub fn select(
         &self,
         seqnos: RangeInclusive<Seqno>,
         mut wanted: impl FnMut(Seqno, &[u8]) -> bool,
     ) -> Result<Vec<Bytes>, Error> {
         let (mut next, last) = seqnos.into_inner();
         let mut leaves = Vec::new();
-        while next <= last && self.open_at(next).is_none() {
+        while next <= last {
+            if let Some(part) = self.in_memory(next) {
+                for block in part
+                    .blocks_from(next)
+                    .take_while(|block| block.first <= last)
+                {
+                    select_in(block, next..=last, &mut wanted, &mut leaves);
+                }
+                next = part.seqno().next();
+                continue;
+            }
             let reader = self.reader();
             let segment = reader.segment(&self.sealed_top(), next)?;
             let part = next..=last.min(segment.last());
@@ -30,36 +41,8 @@ impl History {
             leaves.extend(accepted.map(|(_, leaf)| Bytes::copy_from_slice(leaf)));
             next = part.end().next();
         }
-        if next <= last {
-            let blocks = self.open().blocks_from(next);
-            for block in blocks.take_while(|block| block.first <= last) {
-                select_in(block, next..=last, &mut wanted, &mut leaves);
-            }
-        }
+        give_way();
         Ok(leaves)
-    }
-
-    /// The first seqno from `from` on whose time is `time` or later, which may be one past the end.
-    /// A transaction that has no time counts as earlier than any.
-    pub fn first_at(&self, time: Time, from: Seqno) -> Result<Seqno, Error> {
-        let is_earlier = |seqno: u64| {
-            let leaves = self.select(Seqno(seqno)..=Seqno(seqno), |_, _| true)?;
-            let recorded = leaves
-                .first()
-                .and_then(|leaf| Transaction::decode(leaf).ok()?.time);
-            Ok::<_, Error>(recorded < Some(time))
-        };
-        // Back from the end in growing steps, so that a recent time needs no old segment.
-        let (mut low, mut high, mut step) = (from.0, self.seqno().0 + 1, 1);
-        while low < high {
-            let probe = high.saturating_sub(step).max(low + (high - low) / 2);
-            match is_earlier(probe)? {
-                true => low = probe + 1,
-                false => high = probe,
-            }
-            step = step.saturating_mul(16);
-        }
-        Ok(Seqno(low))
     }
 }
 

@@ -1,67 +1,79 @@
-//! One account's part of the ledger: its transactions, and how it stood at a past seqno.
-//!
-//! A past balance is a known later one less what moved in between. The proved delta of the segment
-//! in which the account next moved gives such a balance, so at most one segment is read.
+//! Pages of the transactions that name one account, or carry one reference.
 
 use std::ops::RangeInclusive;
 
-use kedge_books::{Limit, Mention, mention};
-use kedge_ledger::ProvenSegment;
-use kedge_trust::Seqno;
-use rayon::prelude::*;
+use kedge_books::{Mention, mention};
+use kedge_ledger::{Window, prefetch};
+use kedge_trust::{Seqno, leaf};
 
 use super::{History, Page};
 use crate::index::{Search, Topic};
 use crate::{AccountIndex, Error};
 
 /// The most transactions in one read.
-const STRETCH: u64 = 8192;
+pub(super) const STRETCH: u64 = 8192;
 /// Work is counted in transactions read. This is what each read counts for besides.
 const READ_WORK: u64 = 512;
 /// A page that holds something ends after this much work, and an empty one after the next.
 const PAGE_WORK: u64 = 1 << 16;
 const EMPTY_PAGE_WORK: u64 = 1 << 19;
-/// More than a past account needs with an index, even in the largest segments.
-const PAST_WORK: u64 = 1 << 22;
-/// A busy account is in every tile, and verifying half a segment takes one thread too long.
-const THREADS: usize = 3;
+/// An object store takes milliseconds for each read, so a long search makes several at once.
+const READS_AT_ONCE: usize = 8;
 
-/// An account as it stands at `seqno`.
-pub struct Present<'a> {
-    pub id: &'a str,
-    /// Its place in the order of opening.
-    pub number: usize,
-    pub balance: i64,
-    pub limit: Limit,
-    pub seqno: Seqno,
+/// What the index can find.
+#[derive(Clone, Copy, Debug)]
+pub enum Subject<'a> {
+    Account(&'a str),
+    Reference(&'a str),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Past {
-    Open {
-        balance: i64,
-        limit: Limit,
-    },
-    NotYetOpen,
-    /// Too much would have to be read, until the index has been made.
-    Unindexed,
+impl Subject<'_> {
+    pub fn is_in(self, leaf: &[u8]) -> bool {
+        match (self, mention(leaf)) {
+            (Self::Account(id), Some(Mention::Payment { from, to, .. })) => {
+                [from, to].contains(&id.as_bytes())
+            }
+            (Self::Account(id), Some(Mention::Opening(opened))) => opened == id.as_bytes(),
+            (Self::Account(id), Some(Mention::Change(change))) => change.id == id,
+            (Self::Reference(text), Some(Mention::Payment { reference, .. })) => {
+                reference == text.as_bytes()
+            }
+            _ => false,
+        }
+    }
 }
 
 impl History {
-    /// Up to `limit` of the transactions in `seqnos` that are `wanted`, among those that name
-    /// `account` if one is given. `next` is `None` at the end of `seqnos`.
+    /// Up to `limit` of the transactions in `seqnos` that are `wanted`, among those of `subject` if
+    /// one is given. `next` is `None` at the end of `seqnos`.
     pub fn search(
         &self,
         seqnos: RangeInclusive<Seqno>,
         limit: usize,
-        account: Option<(&AccountIndex, &str)>,
-        wanted: impl Fn(&[u8]) -> bool,
+        subject: Option<(&AccountIndex, Subject)>,
+        wanted: impl Fn(&[u8]) -> bool + Sync,
     ) -> Result<Page, Error> {
         let (mut next, last) = (*seqnos.start(), self.seqno().min(*seqnos.end()));
-        let topics = [Topic::Payments, Topic::Terms];
-        let mut search = account.map(|(index, id)| Search::new(index, self, id, &topics));
-        let (mut leaves, mut work) = (Vec::new(), 0);
-        while leaves.len() < limit
+        let mut search = subject.map(|(index, subject)| {
+            let (text, topics): (_, &[_]) = match subject {
+                Subject::Account(id) => (id, &[Topic::Payments, Topic::Terms]),
+                Subject::Reference(text) => (text, &[Topic::References]),
+            };
+            Search::new(index, self, (text, topics), next)
+        });
+        let is_taken =
+            |leaf: &[u8]| subject.is_none_or(|(_, subject)| subject.is_in(leaf)) && wanted(leaf);
+        let read = |stretch: RangeInclusive<Seqno>| {
+            let mut taken = 0;
+            self.select(stretch, |_, leaf| {
+                taken < limit && is_taken(leaf) && {
+                    taken += 1;
+                    true
+                }
+            })
+        };
+        let (mut leaves, mut work, mut reads) = (Vec::new(), 0, 1);
+        while next <= last
             && work
                 < if leaves.is_empty() {
                     EMPTY_PAGE_WORK
@@ -69,216 +81,67 @@ impl History {
                     PAGE_WORK
                 }
         {
-            let stretch = match &mut search {
-                Some(search) => search.first_in(next..=last),
-                None => (next <= last).then(|| next..=last.min(Seqno(next.0 + STRETCH - 1))),
-            };
-            let Some(stretch) = stretch else {
-                return Ok(Page { leaves, next: None });
-            };
-            work += work_of(&stretch);
-            let mut room = limit - leaves.len();
-            leaves.extend(self.select(stretch, |seqno, leaf| {
-                if room == 0 {
-                    return false;
-                }
-                next = seqno.next();
-                let is_taken = account.is_none_or(|(_, id)| names(leaf, id)) && wanted(leaf);
-                room -= usize::from(is_taken);
-                is_taken
-            })?);
+            let mut stretches = Vec::new();
+            while next <= last && stretches.len() < reads {
+                let stretch = match &mut search {
+                    Some(search) => search.first_in(next..=last),
+                    None => Some(next..=last.min(Seqno(next.0 + STRETCH - 1))),
+                };
+                next = stretch
+                    .as_ref()
+                    .map_or(last, |stretch| *stretch.end())
+                    .next();
+                stretches.extend(stretch);
+            }
+            work += stretches.iter().map(work_of).sum::<u64>();
+            self.read_each(&stretches, read, |found| {
+                leaves.extend(found);
+                leaves.len() < limit
+            })?;
+            if leaves.len() >= limit {
+                leaves.truncate(limit);
+                let given = leaves.last().and_then(|leaf| leaf::seqno(leaf));
+                next = given.map_or(*seqnos.start(), Seqno::next);
+                break;
+            }
+            reads = READS_AT_ONCE.min(2 * reads);
         }
         let next = (next <= last).then_some(next);
         Ok(Page { leaves, next })
     }
 
-    /// The account as it stood after the transaction `as_of`, which is no later than `present`.
-    pub fn past(
+    /// Reads several stretches at once, and gives each result in order to `take` until it says no.
+    pub(super) fn read_each<T: Send>(
         &self,
-        index: &AccountIndex,
-        present: &Present,
-        as_of: Seqno,
-    ) -> Result<Past, Error> {
-        let mut reckoning = Reckoning {
-            history: self,
-            index,
-            present,
-            work: 0,
-        };
-        let past = reckoning.limit(as_of).and_then(|limit| match limit {
-            Some(limit) => Ok(Past::Open {
-                balance: reckoning.balance(as_of)?,
-                limit,
-            }),
-            None => Ok(Past::NotYetOpen),
-        });
-        past.or_else(|stop| match stop {
-            Stop::Unindexed => Ok(Past::Unindexed),
-            Stop::Unreadable(error) => Err(error),
-        })
-    }
-}
-
-struct Reckoning<'a> {
-    history: &'a History,
-    index: &'a AccountIndex,
-    present: &'a Present<'a>,
-    work: u64,
-}
-
-enum Stop {
-    Unindexed,
-    Unreadable(Error),
-}
-
-impl From<Error> for Stop {
-    fn from(error: Error) -> Self {
-        Self::Unreadable(error)
-    }
-}
-
-impl<'a> Reckoning<'a> {
-    /// What the next change after `as_of` replaced. `None` if the account was opened after it.
-    fn limit(&mut self, as_of: Seqno) -> Result<Option<Limit>, Stop> {
-        let Present { id, seqno: end, .. } = *self.present;
-        let (mut search, mut next, mut found) = (self.search(Topic::Terms), as_of.next(), None);
-        while found.is_none()
-            && let Some(stretch) = search.first_in(next..=end)
-        {
-            self.count(&stretch)?;
-            next = stretch.end().next();
-            self.read(stretch, |mention| match mention {
-                Mention::Opening(opened) if opened == id.as_bytes() => {
-                    _ = found.get_or_insert(None)
-                }
-                Mention::Change(change) if change.id == id => {
-                    _ = found.get_or_insert(Some(change.before))
-                }
-                _ => {}
-            })?;
-        }
-        Ok(found.unwrap_or(Some(self.present.limit)))
-    }
-
-    /// Sums wrap, which is exact because every true balance fits.
-    fn balance(&mut self, as_of: Seqno) -> Result<i64, Stop> {
-        let (mut search, end) = (self.search(Topic::Payments), self.present.seqno);
-        let (mut next, mut moved) = (as_of.next(), 0i64);
-        while let Some(stretch) = search.first_in(next..=end) {
-            let first = *stretch.start();
-            let segment = self
-                .sealed_at(first)?
-                .filter(|segment| segment.last() <= end);
-            let Some(segment) = segment else {
-                moved = moved.wrapping_add(self.net(&mut search, first..=end)?);
-                break;
-            };
-            let is_nearer_its_start = as_of >= segment.first()
-                && as_of.0 - segment.first().0 < segment.last().0 - first.0;
-            if is_nearer_its_start && let Some(before) = self.balance_before(&segment) {
-                return Ok(before.wrapping_add(self.net(&mut search, segment.first()..=as_of)?));
-            }
-            let net = self.net(&mut search, first..=segment.last())?;
-            (next, moved) = (segment.last().next(), moved.wrapping_add(net));
-            if net != 0
-                && let Some(after) = self.balance_after(&segment)
-            {
-                return Ok(after.wrapping_sub(moved));
-            }
-        }
-        Ok(self.present.balance.wrapping_sub(moved))
-    }
-
-    /// The balance at the segment's end, if it changed there and the delta that says so is sound.
-    fn balance_after(&self, segment: &ProvenSegment) -> Option<i64> {
-        let following = self.sealed_at(segment.last().next()).ok()??;
-        self.balance_in(segment, &following)
-    }
-
-    fn balance_before(&self, segment: &ProvenSegment) -> Option<i64> {
-        let before = self.sealed_at(Seqno(segment.first().0 - 1)).ok()??;
-        self.balance_in(&before, segment)
-    }
-
-    fn balance_in(&self, segment: &ProvenSegment, following: &ProvenSegment) -> Option<i64> {
-        let mut records = following.evidence().into_iter();
-        let evidence = records.find(|evidence| evidence.seqno == segment.last())?;
-        let delta = self.history.reader().delta(segment, &evidence).ok()?;
-        delta.balance(self.present.number)
-    }
-
-    /// `None` for a seqno in no sealed segment.
-    fn sealed_at(&self, seqno: Seqno) -> Result<Option<ProvenSegment>, Error> {
-        let top = self.history.sealed_top();
-        let is_sealed = (Seqno(1)..=top.seqno()).contains(&seqno);
-        is_sealed
-            .then(|| self.history.reader().segment(&top, seqno))
-            .transpose()
-    }
-
-    /// What the account received in `seqnos`, less what it paid.
-    fn net(&mut self, search: &mut Search, seqnos: RangeInclusive<Seqno>) -> Result<i64, Stop> {
-        let ((mut next, last), mut stretches) = (seqnos.into_inner(), Vec::new());
-        while let Some(stretch) = search.first_in(next..=last) {
-            self.count(&stretch)?;
-            next = stretch.end().next();
-            stretches.push(stretch);
-        }
-        let id = self.present.id.as_bytes();
-        let net_of = |stretches: &[RangeInclusive<Seqno>]| {
-            let mut net = 0i64;
-            for stretch in stretches {
-                self.read(stretch.clone(), |mention| {
-                    if let Mention::Payment { from, to, moved } = mention {
-                        net =
-                            net.wrapping_add(moved * (i64::from(to == id) - i64::from(from == id)));
-                    }
-                })?;
-            }
-            Ok::<_, Error>(net)
-        };
-        if stretches.len() <= 2 {
-            return Ok(net_of(&stretches)?);
-        }
-        let shares = stretches.par_chunks(stretches.len().div_ceil(THREADS));
-        Ok(shares
-            .map(net_of)
-            .try_reduce(|| 0, |a, b| Ok(a.wrapping_add(b)))?)
-    }
-
-    fn count(&mut self, stretch: &RangeInclusive<Seqno>) -> Result<(), Stop> {
-        self.work += work_of(stretch);
-        (self.work <= PAST_WORK)
-            .then_some(())
-            .ok_or(Stop::Unindexed)
-    }
-
-    fn read(
-        &self,
-        stretch: RangeInclusive<Seqno>,
-        mut note: impl FnMut(Mention),
+        stretches: &[RangeInclusive<Seqno>],
+        read: impl Fn(RangeInclusive<Seqno>) -> Result<T, Error> + Sync,
+        mut take: impl FnMut(T) -> bool,
     ) -> Result<(), Error> {
-        let noted = self.history.select(stretch, |_, leaf| {
-            mention(leaf).map(&mut note);
-            false
-        });
-        noted.map(drop)
-    }
-
-    fn search(&self, topic: Topic) -> Search<'a> {
-        Search::new(self.index, self.history, self.present.id, &[topic])
+        let read = |stretch: &RangeInclusive<Seqno>| read(stretch.clone());
+        let mut take_all = |results: &mut dyn Iterator<Item = Result<T, Error>>| {
+            for result in results {
+                if !take(result?) {
+                    break;
+                }
+            }
+            Ok(())
+        };
+        match stretches
+            .first()
+            .is_none_or(|first| self.open_at(*first.start()).is_some())
+        {
+            true => take_all(&mut stretches.iter().map(read)),
+            false => prefetch(
+                stretches,
+                Window::new(READS_AT_ONCE, u64::MAX),
+                |_| 0,
+                read,
+                take_all,
+            ),
+        }
     }
 }
 
-fn work_of(stretch: &RangeInclusive<Seqno>) -> u64 {
+pub(super) fn work_of(stretch: &RangeInclusive<Seqno>) -> u64 {
     READ_WORK + stretch.end().0 - stretch.start().0
-}
-
-fn names(leaf: &[u8], id: &str) -> bool {
-    match mention(leaf) {
-        Some(Mention::Payment { from, to, .. }) => [from, to].contains(&id.as_bytes()),
-        Some(Mention::Opening(opened)) => opened == id.as_bytes(),
-        Some(Mention::Change(change)) => change.id == id,
-        None => false,
-    }
 }

@@ -4,14 +4,16 @@ use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
-use kedge_store::{SegmentName, Stripes};
-use kedge_trust::Hash;
+use kedge_store::{OpenPart, SegmentName, Stripes};
+use kedge_trust::{Hash, Seqno};
 use lru::LruCache;
 use parking_lot::Mutex;
 
 /// A few megabytes.
 const INDEXES_KEPT: NonZeroUsize = NonZeroUsize::new(32 << 10).unwrap();
 const NAMES_KEPT: usize = 1024;
+/// About a second of payments at the peak.
+const BYTES_IN_HAND: u64 = 256 << 20;
 
 /// Segments that were checked whole, sealed here, or failed a read. Clones share the record.
 #[derive(Clone)]
@@ -23,6 +25,8 @@ struct Record {
     /// Those sealed here that maintenance has not come to yet, oldest first.
     fresh: VecDeque<SegmentName>,
     doubted: Vec<SegmentName>,
+    /// Those sealed here that the index has not come to yet, oldest first.
+    in_hand: VecDeque<Arc<OpenPart>>,
 }
 
 impl Default for Vetted {
@@ -34,6 +38,7 @@ impl Default for Vetted {
             stripes,
             fresh: VecDeque::new(),
             doubted: Vec::new(),
+            in_hand: VecDeque::new(),
         })))
     }
 }
@@ -45,6 +50,33 @@ impl Vetted {
         self.add(name, stripes);
         let fresh = &mut self.0.lock().fresh;
         fresh.extend(Some(name).filter(|_| fresh.len() < NAMES_KEPT));
+    }
+
+    /// Keeps a segment that was just sealed in memory until it has been indexed, which then needs no
+    /// read and no hash.
+    pub fn keep_in_hand(&self, segment: &OpenPart) {
+        let segment = Arc::new(segment.clone());
+        let in_hand = &mut self.0.lock().in_hand;
+        in_hand.push_back(segment);
+        while in_hand.len() > NAMES_KEPT
+            || in_hand.iter().map(|part| part.body().end).sum::<u64>() > BYTES_IN_HAND
+        {
+            in_hand.pop_front();
+        }
+    }
+
+    pub(crate) fn in_hand(&self, seqno: Seqno) -> Option<Arc<OpenPart>> {
+        let in_hand = &self.0.lock().in_hand;
+        let part = in_hand.get(in_hand.partition_point(|part| part.seqno() < seqno));
+        part.filter(|part| part.head().first() <= seqno).cloned()
+    }
+
+    /// Lets go of the segments that end by `seqno`. They are freed once the lock is released.
+    pub(crate) fn let_go(&self, seqno: Seqno) {
+        let mut record = self.0.lock();
+        let done = record.in_hand.partition_point(|part| part.seqno() <= seqno);
+        let done = Vec::from_iter(record.in_hand.drain(..done));
+        drop((record, done));
     }
 
     /// Has maintenance check the disk's copy of a segment soon, since it failed a read.

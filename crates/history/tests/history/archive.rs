@@ -14,11 +14,11 @@ use kedge_trust::LedgerId;
 use crate::fixture::{FORGERY, LEDGER, Probe, all_pages};
 use crate::rig::{Rig, has_snapshot_at, run_together};
 
-fn marker_of(archive: &Arc<Probe>) -> Option<Marker> {
+pub fn marker_of(archive: &Arc<Probe>) -> Option<Marker> {
     Marker::read(&Archive::on_disk(archive.clone())).unwrap()
 }
 
-fn mark(archive: &Arc<Probe>, ledger: u8, generation: u64) {
+pub fn mark(archive: &Arc<Probe>, ledger: u8, generation: u64) {
     let marker = Marker {
         ledger: LedgerId([ledger; 16]),
         generation,
@@ -26,7 +26,7 @@ fn mark(archive: &Arc<Probe>, ledger: u8, generation: u64) {
     marker.write(&Archive::on_disk(archive.clone())).unwrap();
 }
 
-fn all_files(place: &Probe) -> Vec<(String, u64)> {
+pub fn all_files(place: &Probe) -> Vec<(String, u64)> {
     ["", "ledger", UNSEALED]
         .map(|folder| place.list(folder).unwrap())
         .concat()
@@ -34,7 +34,7 @@ fn all_files(place: &Probe) -> Vec<(String, u64)> {
 
 /// Runs a replica whose budget would have it drop most of `disk`, and requires that nothing moves.
 #[track_caller]
-fn is_refused(disk: &Arc<Probe>, archive: &Arc<Probe>, why: &str) -> Rig {
+pub fn is_refused(disk: &Arc<Probe>, archive: &Arc<Probe>, why: &str) -> Rig {
     has_snapshot_at(disk, 30);
     let (before, mut rig) = (
         (disk.files(), all_files(archive)),
@@ -54,7 +54,7 @@ fn is_refused(disk: &Arc<Probe>, archive: &Arc<Probe>, why: &str) -> Rig {
 }
 
 /// A disk that has filled an archive.
-fn disk_and_its_archive() -> (Arc<Probe>, Arc<Probe>) {
+pub fn disk_and_its_archive() -> (Arc<Probe>, Arc<Probe>) {
     let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|_| false));
     let status = Rig::new(&disk, Some(&archive), None).settle();
     assert_eq!(
@@ -231,6 +231,38 @@ fn replicas_share_the_uploads_and_cover_for_one_that_cannot() {
         archive.take_bytes_read() < 3 * size,
         "each replica read it all"
     );
+}
+
+#[test]
+fn replicas_take_turns_to_upload_and_cover_for_one_that_is_down() {
+    let uploads = |archive: &Probe| archive.created.load(Ordering::Relaxed) as usize;
+    let seven_on = |archive: &Arc<Probe>| {
+        let rig = |id| {
+            let disk = LEDGER.disk(|_| true);
+            let mut rig = Rig::of(id, &disk, LEDGER.history(&disk, Some(archive)), None);
+            rig.step_the_disks_worker();
+            rig
+        };
+        Vec::from_iter((0..7).map(rig))
+    };
+    let archive = LEDGER.disk(|_| false);
+    run_together(&mut seven_on(&archive), Duration::from_secs(10));
+    assert!(archive.files() == LEDGER.files);
+    assert_eq!(uploads(&archive), LEDGER.files.len());
+
+    // The others all say that they work, and do nothing.
+    let archive = LEDGER.disk(|_| false);
+    let mut others = seven_on(&archive);
+    let mut third = others.remove(2);
+    let mut run_until = |seconds| {
+        while third.now < Duration::from_secs(seconds) {
+            third.step(others.iter().map(Rig::as_peer).collect());
+        }
+    };
+    run_until(4);
+    assert_eq!(uploads(&archive), 0);
+    run_until(30);
+    assert!(archive.files() == LEDGER.files);
 }
 
 #[test]

@@ -25,6 +25,8 @@ pub const BANKS: [&str; 3] = ["busy", "steady", "rare"];
 pub static LEDGER: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(1));
 /// The same seqnos under the same keys, with other payments: what a thief of those keys can write.
 pub static FORGERY: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(2));
+/// The same again, but the rare bank pays in other rounds: a branch that a rollback left behind.
+pub static BRANCH: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(3));
 
 pub fn signer(epoch: u64) -> Signer {
     Signer {
@@ -133,7 +135,7 @@ fn membership() -> Membership {
 /// Mostly from the busy bank to itself or the steady one; the rare bank takes part now and then.
 fn payments(round: u64, seed: u64) -> Request {
     let random = &mut StdRng::seed_from_u64(round);
-    let sender = if round % 97 == 96 {
+    let sender = if round % 97 == if seed == 3 { 40 } else { 96 } {
         "rare"
     } else {
         BANKS[usize::from(round.is_multiple_of(5))]
@@ -213,6 +215,7 @@ impl Ledger {
             disk: MemoryDisk::new(0),
             down: AtomicBool::new(false),
             read: AtomicU64::new(0),
+            created: AtomicU64::new(0),
         };
         for (_, (name, bytes)) in self
             .files
@@ -281,6 +284,8 @@ pub struct Probe {
     pub disk: MemoryDisk,
     pub down: AtomicBool,
     read: AtomicU64,
+    /// How many segments' files have been begun.
+    pub created: AtomicU64,
 }
 
 impl Probe {
@@ -320,6 +325,8 @@ impl FileSource for Probe {
 
 impl Disk for Probe {
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        let is_segment = name.starts_with("ledger/");
+        self.created.fetch_add(is_segment.into(), Ordering::Relaxed);
         self.up()?.create(name)
     }
 

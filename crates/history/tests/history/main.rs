@@ -3,6 +3,7 @@
 mod archive;
 mod fixture;
 mod maintenance;
+mod mishaps;
 mod reads;
 mod rig;
 mod statements;

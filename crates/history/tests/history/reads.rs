@@ -173,10 +173,8 @@ fn an_archive_that_is_down_fails_only_the_reads_that_need_it() {
             .is_some()
     );
     let refusal = history.leaf(Seqno(1)).unwrap_err().to_string();
-    // The way to a seqno leads through later segments, so the first of those that is away is named.
-    let names = |seqno| refusal.contains(&format!("holds seqno {seqno} "));
     assert!(
-        (1..=LEDGER.sealed(9).last().0).any(names) && refusal.contains("it is down"),
+        refusal.contains("seqno 1 ") && refusal.contains("it is down"),
         "{refusal}"
     );
 }

@@ -33,7 +33,23 @@ impl Rig {
             id: ReplicaId(id),
             disk_budget,
             counts: true,
+            is_first_epoch: true,
         };
+        Self::with(settings, disk, history)
+    }
+
+    /// A replica whose disk was replaced.
+    pub fn emptied(id: u64, disk: &Arc<Probe>, archive: &Arc<Probe>) -> Self {
+        let settings = Settings {
+            id: ReplicaId(id),
+            disk_budget: None,
+            counts: false,
+            is_first_epoch: true,
+        };
+        Self::with(settings, disk, LEDGER.history(disk, Some(archive)))
+    }
+
+    fn with(settings: Settings, disk: &Arc<Probe>, history: History) -> Self {
         let maintenance = Maintenance::new(&history, settings);
         Self {
             workers: maintenance.workers(&history),
@@ -57,6 +73,7 @@ impl Rig {
         let peers = members.into_iter().chain(self.donors.iter().map(donor));
         self.maintenance
             .hear(&self.history, peers.collect(), None, self.now);
+        self.maintenance.confirm(self.now, self.history.seqno());
         let paces = self
             .workers
             .iter_mut()
@@ -92,7 +109,7 @@ impl Rig {
         self.status().coverage == Coverage::Complete
     }
 
-    fn as_peer(&self) -> Peer {
+    pub fn as_peer(&self) -> Peer {
         Peer {
             id: self.id,
             files: self.disk.clone(),

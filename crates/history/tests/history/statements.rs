@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kedge_books::{Detail, Limit, Outcome, Transaction};
-use kedge_history::{AccountIndex, History, Pace, Past, Present, Shape, Vetted};
+use kedge_history::{AccountIndex, History, Pace, Past, Present, Shape, Subject, Vetted};
 use kedge_store::{Disk, FileSource, write_atomic};
 use kedge_trust::{Chain, Seqno};
 use rand::prelude::*;
 
-use crate::fixture::{FORGERY, LEDGER, Ledger, Probe, anchor};
+use crate::fixture::{BRANCH, FORGERY, LEDGER, Ledger, Probe, anchor};
 
 /// Runs of 512 transactions under nodes of four, so the ledger has four levels.
 const SHAPE: Shape = Shape {
@@ -64,7 +64,12 @@ impl Indexed {
             let seqnos = from..=self.history.seqno();
             let page = self
                 .history
-                .search(seqnos, limit, Some((&self.index, id)), |_| true)
+                .search(
+                    seqnos,
+                    limit,
+                    Some((&self.index, Subject::Account(id))),
+                    |_| true,
+                )
                 .unwrap();
             assert!(page.leaves.len() <= limit && page.next.is_none_or(|next| next > from));
             all.extend(page.leaves);
@@ -217,4 +222,59 @@ fn under_a_budget_only_the_newest_runs_keep_their_files() {
     let runs = indexed.disk.list("index/0-0").unwrap().len();
     assert!((1..=8).contains(&runs), "{runs}");
     assert!(indexed.disk.length("index/3-0/0.accounts").is_ok());
+}
+
+#[test]
+fn the_index_of_a_lost_branch_of_the_same_identity_hides_nothing() {
+    let (lost, indexed) = (Indexed::new(&BRANCH, 1), Indexed::new(&LEDGER, 1));
+    lost.build(None);
+    for (name, bytes) in lost.files() {
+        write_atomic(&*indexed.disk, &name, &bytes).unwrap();
+    }
+    indexed.agrees_with_a_plain_scan(0);
+}
+
+#[test]
+fn a_disk_that_takes_no_index_raises_an_alarm_and_the_ledger_is_not_read_in_vain() {
+    let indexed = Indexed::new(&LEDGER, 1);
+    indexed.transactions("rare0", 10_000);
+    let whole = indexed.disk.take_bytes_read();
+    let full = LEDGER.disk(|_| false);
+    full.down.store(true, std::sync::atomic::Ordering::Relaxed);
+    let mut worker = indexed.index.worker(full, None);
+    for minute in 1..4 {
+        let now = Duration::from_secs(60 * minute);
+        while worker.step(&indexed.history, now) != Pace::Idle {}
+    }
+    let read = indexed.disk.take_bytes_read();
+    assert!(read < whole / 4, "{read} of {whole} bytes");
+    assert!(indexed.index.alarm().is_some());
+    indexed.build(None);
+    assert_eq!(indexed.index.alarm(), None);
+}
+
+#[test]
+fn a_reference_is_found_with_no_index_and_cheaply_with_one() {
+    let (indexed, text) = (Indexed::new(&LEDGER, 1), "x".repeat(148));
+    let carries_it = |leaf: &&Bytes| {
+        let transaction = Transaction::decode(leaf).unwrap();
+        transaction
+            .payment()
+            .is_some_and(|paid| paid.reference == text)
+    };
+    let due = Vec::from_iter(LEDGER.leaves.iter().filter(carries_it).cloned());
+    let cost = || {
+        indexed.disk.take_bytes_read();
+        let subject = Some((&indexed.index, Subject::Reference(&text)));
+        let all = Seqno(1)..=indexed.history.seqno();
+        let page = indexed
+            .history
+            .search(all, 1000, subject, |_| true)
+            .unwrap();
+        assert!(!due.is_empty() && page.leaves == due && page.next.is_none());
+        indexed.disk.take_bytes_read()
+    };
+    let scanning = cost();
+    indexed.build(None);
+    assert!(cost() < scanning / 4, "{} against {scanning}", cost());
 }

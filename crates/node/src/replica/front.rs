@@ -11,9 +11,9 @@ use kedge_peer::{self as peer, Stream};
 use kedge_protocol as protocol;
 use kedge_protocol::Refusal;
 use kedge_restore::Phase;
-use kedge_tasks::offload;
 use kedge_trust::{Code, Fingerprint, Lineage, Seqno};
 
+use super::maintenance::describe_archive;
 use super::{Replica, Running};
 use crate::engine::Engine;
 
@@ -38,9 +38,10 @@ impl Running {
                     index: self.maintenance.index(),
                     signer: core.signer().ok_or_else(Refusal::no_leader)?.clone(),
                     chain: core.chain.clone(),
+                    now: (core.host.setup.clock)(),
                     committed,
                 };
-                offload(move || ledger.answer(&caller, query)).await
+                ledger.answer(caller, query).await
             }
         }
     }
@@ -151,8 +152,9 @@ impl Service for Replica {
         {
             *message = format!("{why}. Otherwise, {message}");
         }
-        if let Some(running) = self.running() {
-            running.maintenance.describe(&mut status);
+        match self.running() {
+            Some(running) => running.maintenance.describe(&mut status),
+            None => describe_archive(self.last_maintenance.lock().clone(), &mut status),
         }
         status
     }

@@ -2,14 +2,14 @@
 
 mod peers;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
 use kedge_api::service::{Progress, Readiness, Status};
 use kedge_history::{
     AccountIndex, Coverage, History, Holdings, Maintenance, MaintenanceStatus, Pace, Settings,
-    Shape, Worker,
+    Shape, Worker, budget,
 };
 use kedge_local::SealProgress;
 use kedge_protocol::Refusal;
@@ -17,7 +17,8 @@ use kedge_restore::{Sources, own_log, write_sidecars};
 use kedge_rules::history::may_say_open;
 use kedge_store::ReplicaId;
 use kedge_tasks::{in_background, offload};
-use kedge_trust::{Chain, Seqno};
+use kedge_trust::{Chain, Seqno, Time};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -32,11 +33,16 @@ const IDLE: Duration = Duration::from_millis(250);
 /// While payments flow, a scrub rests this many times as long as it has worked.
 const BUSY_REST: u32 = 3;
 const LONGEST_REST: Duration = Duration::from_secs(2);
+/// A recovery that goes well has started the next engine by then, which uploads for both.
+const LAST_UPLOAD_GAP: Duration = Duration::from_secs(2);
+/// How far the ledger's time may be ahead of this node's clock with no alarm.
+const TIME_AHEAD_MILLIS: u64 = 60_000;
 /// Sidecars only save time at the next recovery, so they wait until payments have got going.
 const SIDECARS_DELAY: Duration = Duration::from_millis(500);
 
 pub struct MaintenanceHandle {
     shared: Arc<Shared>,
+    replica: Weak<Replica>,
     stopping: CancellationToken,
     task: TaskTracker,
 }
@@ -49,6 +55,8 @@ struct Shared {
     seal_progress: watch::Receiver<SealProgress>,
     status: watch::Sender<MaintenanceStatus>,
     began: Instant,
+    /// Set while the ledger's time is well ahead of this node's clock.
+    time_alarm: Mutex<Option<String>>,
 }
 
 impl MaintenanceHandle {
@@ -67,6 +75,7 @@ impl MaintenanceHandle {
             id: host.id,
             disk_budget: setup.disk_budget,
             counts: engine.log_summary().counts,
+            is_first_epoch: engine.core.chain.links().is_empty(),
         };
         let shared = Arc::new(Shared {
             maintenance: Maintenance::new(&history, settings),
@@ -75,6 +84,7 @@ impl MaintenanceHandle {
             seal_progress,
             status: watch::Sender::default(),
             began: Instant::now(),
+            time_alarm: Mutex::default(),
         });
         let (stopping, task) = (CancellationToken::new(), TaskTracker::new());
         let maintenance = MaintenanceTask {
@@ -91,6 +101,7 @@ impl MaintenanceHandle {
         task.close();
         Self {
             shared,
+            replica: Arc::downgrade(replica),
             stopping,
             task,
         }
@@ -132,12 +143,12 @@ impl MaintenanceHandle {
         status.index_complete = self.shared.index.is_complete();
         status.history_complete =
             own.coverage == Coverage::Complete && status.state == Readiness::Open;
-        (status.history_copies, status.unarchived) = (own.copies, own.unarchived);
-        status.opening_archived = own.opening_archived;
-        status.archive_failing = own.archive_alarm.is_some();
+        status.history_copies = own.copies;
+        describe_archive(own.clone(), status);
+        let time_alarm = self.shared.time_alarm.lock().clone();
         status
             .alarms
-            .extend(own.damage_alarm.into_iter().chain(own.archive_alarm));
+            .extend(time_alarm.into_iter().chain(self.shared.index.alarm()));
         let progress = |phase: &str, done, total| Progress {
             phase: phase.into(),
             done,
@@ -174,17 +185,73 @@ impl MaintenanceHandle {
         status.message = Some(message);
     }
 
-    /// Returns once shared no longer touches the ledger's files. A step in flight is abandoned, so
+    /// Returns once maintenance no longer touches the ledger's files. A step in flight is abandoned, so
     /// that a fence never waits for the archive.
     pub async fn stop(&self) {
         self.stopping.cancel();
         self.task.wait().await;
         let maintenance = self.shared.maintenance.clone();
         offload(move || maintenance.release_disk()).await;
+        if let Some(replica) = self.replica.upgrade() {
+            let stopping = replica.stopping.clone();
+            let uploading = self.shared.clone().upload_the_end(replica);
+            tokio::spawn(stopping.run_until_cancelled_owned(uploading));
+        }
     }
 }
 
+/// Adds what is known of the archive and of damage, which holds whether or not an engine runs.
+pub(super) fn describe_archive(own: MaintenanceStatus, status: &mut Status) {
+    (status.unarchived, status.opening_archived) = (own.unarchived, own.opening_archived);
+    status.archive_failing = own.archive_alarm.is_some();
+    status
+        .alarms
+        .extend(own.damage_alarm.into_iter().chain(own.archive_alarm));
+}
+
 impl Shared {
+    /// Brings the archive level with what had committed, unless another engine starts first.
+    ///
+    /// Without this: a recovery fences the replicas and then refuses; the last seconds of payments
+    /// never reach the archive, though nothing says so; and the disks are lost that night.
+    async fn upload_the_end(self: Arc<Self>, replica: Arc<Replica>) {
+        let history = self.history();
+        let mut uploader = self.maintenance.last_uploader(&history);
+        loop {
+            let status = self
+                .maintenance
+                .status(history.seqno(), self.began.elapsed());
+            let is_level = status.unarchived == 0;
+            *replica.last_maintenance.lock() = status;
+            sleep(LAST_UPLOAD_GAP).await;
+            let Some(mut worker) = uploader.filter(|_| !is_level && replica.running().is_none())
+            else {
+                return;
+            };
+            let (history, now) = (history.clone(), self.began.elapsed());
+            uploader = Some(in_background(move || (worker.step(&history, now), worker).1).await);
+        }
+    }
+
+    /// Times never decrease, so after one payment under clocks that were a year ahead, all the next
+    /// year's would carry that instant.
+    fn watch_the_time(&self, clock: Time) {
+        let Some(latest) = self.history().latest_time() else {
+            return;
+        };
+        let alarm = (latest.millis() > clock.millis() + TIME_AHEAD_MILLIS).then(|| {
+            format!(
+                "the ledger's time, {latest}, is ahead of this node's clock. If that clock is wrong, \
+                 set it. Otherwise most clocks were once ahead: every payment is dated {latest} \
+                 until then, so banks must reconcile by seqno"
+            )
+        });
+        let before = std::mem::replace(&mut *self.time_alarm.lock(), alarm.clone());
+        if let (Some(alarm), None) = (alarm, before) {
+            tracing::error!("alarm: {alarm}");
+        }
+    }
+
     fn history(&self) -> History {
         let open = self.seal_progress.borrow().open.clone();
         self.history.at(open)
@@ -208,7 +275,7 @@ impl MaintenanceTask {
         let mut workers = maintenance.workers(history);
         workers.push(maintenance.indexer(index, self.replica.host.setup.disk_budget));
         let working = join_all(workers.into_iter().map(|worker| self.work(worker)));
-        tokio::join!(biased; self.listen(peers), working, self.refresh_sidecars());
+        tokio::join!(biased; self.listen(peers), working, self.confirm_on_demand(), self.refresh_sidecars());
     }
 
     async fn work(&self, mut worker: Box<dyn Worker>) {
@@ -241,6 +308,21 @@ impl MaintenanceTask {
         }
     }
 
+    async fn confirm_on_demand(&self) {
+        let Shared {
+            maintenance, began, ..
+        } = &*self.shared;
+        loop {
+            sleep(IDLE).await;
+            let asked_at = began.elapsed();
+            if maintenance.wants_confirmation()
+                && let Ok(applied) = self.engine.catch_up().await
+            {
+                maintenance.confirm(asked_at, applied.seqno);
+            }
+        }
+    }
+
     /// Tells maintenance who the peers are and what they hold.
     async fn listen(&self, mut peers: Peers) {
         // After a recovery onto new machines, only replicas that no longer vote hold early history.
@@ -254,7 +336,14 @@ impl MaintenanceTask {
             began,
             ..
         } = &*self.shared;
+        let mut committed = history.seqno();
         loop {
+            let before = std::mem::replace(&mut committed, seal_progress.borrow().seqno);
+            if before < committed {
+                budget::note_payments();
+            }
+            self.shared
+                .watch_the_time((self.replica.host.setup.clock)());
             let is_complete = status.borrow().coverage == Coverage::Complete;
             let heard = peers.update(
                 self.engine.membership().members,
@@ -297,7 +386,7 @@ impl MaintenanceTask {
         if now.repaired > before.repaired {
             self.replica
                 .host
-                .alarm("a sealed segment was damaged, and has been repaired".into());
+                .alarm("a sealed segment was damaged or missing, on this disk or in the archive, and has been repaired".into());
         }
         for (now, before) in [
             (now.archive_alarm, before.archive_alarm),

@@ -99,6 +99,8 @@ pub struct Replica {
     ledger: LocalLedger,
     lasting: Mutex<Lasting>,
     claims: kedge_api::Claims,
+    /// How history stands, since the last engine ended.
+    last_maintenance: Mutex<kedge_history::MaintenanceStatus>,
     orders: mpsc::Sender<Order>,
     /// What the supervisor is doing.
     job: Mutex<SupervisorJob>,
@@ -127,6 +129,7 @@ impl Replica {
             installed: Mutex::default(),
             searches: Default::default(),
             replay_status: Arc::default(),
+            last_maintenance: Mutex::default(),
             archive_cache: Mutex::default(),
             admission: Default::default(),
             approval: Mutex::default(),

@@ -20,7 +20,7 @@ use object_store::{
 };
 use parking_lot::Mutex;
 
-use super::{S3Settings, credentials::Provider};
+use super::{S3Settings, credentials::Provider, failure::to_io};
 
 /// How long a gateway that failed is tried only after the others.
 pub(super) const SHUNNED_FOR: Duration = Duration::from_secs(30);
@@ -69,7 +69,7 @@ impl Gateway {
             builder = builder.with_endpoint(endpoint);
         }
         Ok(Self {
-            store: builder.build().map_err(to_io)?,
+            store: builder.build().map_err(io::Error::other)?,
             stall: settings.stall,
             failed_at: Mutex::new(None),
         })
@@ -179,14 +179,4 @@ async fn within<T>(
             format!("it was silent for {limit:?}"),
         )),
     }
-}
-
-fn to_io(error: object_store::Error) -> io::Error {
-    use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
-    let kind = match error {
-        NotFound { .. } => ErrorKind::NotFound,
-        PermissionDenied { .. } | Unauthenticated { .. } => ErrorKind::PermissionDenied,
-        _ => ErrorKind::Other,
-    };
-    io::Error::new(kind, error)
 }

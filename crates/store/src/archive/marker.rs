@@ -6,8 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::Archive;
 use crate::{
     error::{InFile, Result},
-    frame::{self, Kind},
-    note::read_note,
+    note::{encode_note, read_note},
 };
 
 /// Says whose archive a place is. It is written once, at the place's first use.
@@ -28,7 +27,8 @@ impl Marker {
     }
 
     pub fn write(&self, archive: &Archive) -> Result<()> {
-        let bytes = frame::of_value(Kind::Note, self);
-        archive.put(Self::FILE, bytes.into()).in_file(Self::FILE)
+        archive
+            .put(Self::FILE, encode_note(self))
+            .in_file(Self::FILE)
     }
 }

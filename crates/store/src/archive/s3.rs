@@ -3,19 +3,21 @@
 use std::{
     io::{self, ErrorKind},
     ops::Range,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     sync::{Arc, LazyLock, mpsc},
     time::{Duration, Instant},
 };
 
 use backon::{BackoffBuilder, ExponentialBuilder};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
 use object_store::{GetRange, path::Path};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 use super::{
-    S3Settings, bad_location,
+    IN_COLD_STORAGE, S3Settings, bad_location,
+    failure::BUSY,
     gateway::{Gateway, SHUNNED_FOR},
 };
 use crate::source;
@@ -27,6 +29,7 @@ const ATTEMPTS: usize = 5;
 /// A listing is a search, and other sources may have what it looks for, so it gives up sooner.
 const LISTING_SILENCES: usize = 2;
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 
 /// The archive's own threads, so that a caller needs no runtime and may be inside another.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -43,9 +46,13 @@ pub(super) struct Bucket {
     location: String,
     prefix: String,
     gateways: Vec<Gateway>,
+    /// For how long a server that says it is busy is tried again.
+    patience: Duration,
     /// When a request last met nothing but silence. Those that follow it fail at once for a while,
     /// so that callers move on to other copies without each waiting as long.
     silent_at: Mutex<Option<Instant>>,
+    /// Whether the last request to end used up its patience. The next then get none, likewise.
+    is_overloaded: AtomicBool,
 }
 
 impl Bucket {
@@ -67,7 +74,9 @@ impl Bucket {
             location: location.to_owned(),
             prefix: prefix.trim_matches('/').to_owned(),
             gateways: gateways.collect::<io::Result<_>>()?,
+            patience: settings.stall,
             silent_at: Mutex::new(None),
+            is_overloaded: AtomicBool::new(false),
         })
     }
 
@@ -102,7 +111,15 @@ impl Bucket {
         let (bucket, path) = (self.clone(), self.path(folder)?);
         let objects = wait(async move {
             let list = |gateway| Gateway::list(gateway, &path, after.as_deref(), limit);
-            bucket.retry(&path, LISTING_SILENCES, list).await
+            let files = bucket.retry(&path, LISTING_SILENCES, list).await?;
+            if !files.is_empty() || bucket.gateways.len() == 1 {
+                return Ok(files);
+            }
+            let any = |gateway| async move {
+                let files = Some(list(gateway).await?).filter(|files| !files.is_empty());
+                files.ok_or(io::Error::from(ErrorKind::NotFound))
+            };
+            Ok(bucket.second_opinion(None, &any).await.unwrap_or(files))
         });
         let mut files: Vec<_> = objects?
             .iter()
@@ -187,42 +204,79 @@ impl Bucket {
         let [high, low, ..] = *hash.as_bytes();
         order.rotate_left(usize::from(u16::from_be_bytes([high, low])) % self.gateways.len());
         order.sort_by_cached_key(|gateway| gateway.is_shunned());
-        let (mut attempt, mut silences) = (0, 0);
+        let (began, mut attempt, mut silences) = (Instant::now(), 0, 0);
         let pauses = ExponentialBuilder::new().with_min_delay(FIRST_BACKOFF);
-        let mut pauses = pauses.with_max_times(ATTEMPTS - 1).build();
+        let pauses = pauses.with_max_delay(LONGEST_BACKOFF).without_max_times();
+        let mut pauses = pauses.build();
         loop {
             let gateway = order[attempt % order.len()];
             let error = match request(gateway).await {
-                Ok(reply) => return Ok(reply),
-                Err(error) => error,
-            };
-            attempt += 1;
-            if matches!(
-                error.kind(),
-                ErrorKind::NotFound | ErrorKind::PermissionDenied
-            ) {
-                return Err(error);
-            }
-            gateway.note_failure();
-            silences += usize::from(error.kind() == ErrorKind::TimedOut);
-            let Some(pause) = pauses.next().filter(|_| silences != most_silences) else {
-                if silences == most_silences {
-                    *self.silent_at.lock() = Some(Instant::now());
+                Err(error) if is_refusal(&error) => {
+                    self.is_overloaded.store(false, Relaxed);
+                    let second = self.second_opinion(Some(gateway), &request).await;
+                    return second.ok_or(error);
                 }
+                Err(error) => error,
+                reply => return reply.inspect(|_| self.is_overloaded.store(false, Relaxed)),
+            };
+            gateway.note_failure();
+            attempt += 1;
+            silences += usize::from(error.kind() == ErrorKind::TimedOut);
+            if silences == most_silences {
+                *self.silent_at.lock() = Some(Instant::now());
+            }
+            let is_busy = error.kind() == BUSY;
+            if is_busy && began.elapsed() >= self.patience {
+                self.is_overloaded.store(true, Relaxed);
+            }
+            let is_patient = is_busy && !self.is_overloaded.load(Relaxed);
+            if silences == most_silences || (attempt >= ATTEMPTS && !is_patient) {
                 let message = format!(
                     "the archive {} failed {attempt} times: {error}",
                     self.location
                 );
                 return Err(io::Error::new(error.kind(), message));
-            };
+            }
             tracing::debug!(%path, %error, "trying the archive again");
-            tokio::time::sleep(pause).await;
+            tokio::time::sleep(pauses.next().unwrap_or(LONGEST_BACKOFF)).await;
         }
+    }
+
+    /// The first reply of the gateways other than `refuser`, which may only have lost its way to
+    /// the bucket. Those that failed lately are left out, or each missing file would wait for them.
+    async fn second_opinion<'a, T, F>(
+        &'a self,
+        refuser: Option<&Gateway>,
+        request: &impl Fn(&'a Gateway) -> F,
+    ) -> Option<T>
+    where
+        F: Future<Output = io::Result<T>>,
+    {
+        let mut replies = FuturesUnordered::new();
+        for gateway in &self.gateways {
+            if refuser.is_none_or(|own| !std::ptr::eq(gateway, own)) && !gateway.is_shunned() {
+                replies.push(async move { (gateway, request(gateway).await) });
+            }
+        }
+        while let Some((gateway, reply)) = replies.next().await {
+            match reply {
+                Ok(reply) => return Some(reply),
+                Err(error) if is_refusal(&error) => {}
+                Err(_) => gateway.note_failure(),
+            }
+        }
+        None
     }
 
     fn path(&self, name: &str) -> io::Result<Path> {
         Path::parse(source::join(&self.prefix, name)).map_err(io::Error::other)
     }
+}
+
+/// Whether the gateway gave an answer that asking it again would not change.
+fn is_refusal(error: &io::Error) -> bool {
+    use ErrorKind::{InvalidInput, NotFound, PermissionDenied};
+    [NotFound, PermissionDenied, InvalidInput, IN_COLD_STORAGE].contains(&error.kind())
 }
 
 fn wait<T: Send + 'static>(

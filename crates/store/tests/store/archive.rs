@@ -219,6 +219,51 @@ fn a_gateway_that_is_down_is_passed_over() {
 }
 
 #[test]
+fn an_error_gives_the_servers_code_and_nothing_else_of_its_reply() {
+    for (status, code, kind) in [
+        (400, "ExpiredToken", ErrorKind::PermissionDenied),
+        (403, "SignatureDoesNotMatch", ErrorKind::PermissionDenied),
+        (403, "InvalidObjectState", ErrorKind::Unsupported),
+        (404, "NoSuchKey", ErrorKind::NotFound),
+        (404, "NoSuchBucket", ErrorKind::InvalidInput),
+        (503, "SlowDown", ErrorKind::ResourceBusy),
+    ] {
+        let server = Unruly::start(random_bytes(9), &[Mood::Refuses(status, code)]);
+        let archive = archive_on(&[&server], Duration::from_millis(500));
+        let error = archive.read(FILE, 0..9).unwrap_err();
+        assert_eq!(error.kind(), kind, "{error}");
+        for error in [error, archive.list("ledger").unwrap_err()] {
+            let text = format!("{error} {error:?}");
+            assert!(text.contains(code) && !text.contains("SECRET"), "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_server_that_asks_for_patience_gets_more_than_five_tries() {
+    let (file, mut moods) = (random_bytes(9), vec![Mood::Refuses(503, "SlowDown"); 10]);
+    moods.push(Mood::Honest);
+    let server = Unruly::start(file.clone(), &moods);
+    let archive = archive_on(&[&server], Duration::from_secs(60));
+    assert_eq!(archive.read(FILE, 0..9).unwrap(), file);
+}
+
+#[test]
+fn a_file_is_absent_only_if_no_gateway_has_it() {
+    let file = random_bytes(100);
+    let lacking = Unruly::start(file.clone(), &[Mood::Refuses(404, "NoSuchKey")]);
+    let honest = Unruly::start(file.clone(), &[Mood::Honest]);
+    let archive = archive_on(&[&lacking, &honest], Duration::from_secs(60));
+    for number in 0..20 {
+        let read = archive.read(&format!("ledger/{number}"), 0..100);
+        assert_eq!(read.unwrap(), file);
+    }
+    let archive = archive_on(&[&lacking, &lacking], Duration::from_secs(60));
+    let error = archive.read(FILE, 0..100).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::NotFound);
+}
+
+#[test]
 fn bad_settings_are_refused_by_name_before_any_request() {
     let refusal = |variables: &[(&str, &str)]| {
         let lookup = |name: &str| {

@@ -88,6 +88,17 @@ fn a_reader_of_lost_transactions_is_refused_until_it_has_gone_back() {
                 &format!("cursor={}", page["cursor"].as_str().unwrap()),
             ));
         }
+        let read = |query: &str| {
+            ok(service.get(
+                &service.cluster.operator(),
+                &format!("/v1/transactions?{query}"),
+            ))
+        };
+        assert_eq!(
+            read(&beyond)["losses"],
+            json!([{"after": after, "epoch": 1}])
+        );
+        assert_eq!(read(&format!("from={}", after + 1))["losses"], Value::Null);
         let node_key = Caller::new(
             &service.cluster.identity(),
             &mirror.data.with_file_name("node"),

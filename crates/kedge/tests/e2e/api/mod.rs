@@ -7,6 +7,7 @@ mod checkpoints;
 mod commands;
 mod contract;
 mod day;
+mod feeds;
 mod files;
 mod greedy;
 mod input;

@@ -145,10 +145,11 @@ fn statements_agree_with_a_plain_scan_across_recoveries_formats_and_a_damaged_in
             .choose_multiple(random, 4)
             .cloned(),
     );
-    let first = service.all(
+    let first = ok(service.get(
         &service.operator,
-        "kinds=payments&until=1971-01-01&limit=10000",
-    );
+        "/v1/transactions?kinds=payments&limit=10000",
+    ));
+    let first = first["transactions"].as_array().unwrap();
     let busy = first
         .iter()
         .find(|each| each["status"] == "settled")
@@ -168,6 +169,15 @@ fn statements_agree_with_a_plain_scan_across_recoveries_formats_and_a_damaged_in
     }
     let ledger = service.all(&service.operator, "limit=10000");
     assert!(ledger[500]["time"].is_null() && ledger[200_000]["time"].is_string());
+    for query in [
+        "transactions?since=2000-01-01",
+        "transactions?until=2000-01-01",
+        &format!("accounts/{busy}?at=2000-01-01"),
+    ] {
+        let reply = service.get(&service.operator, &format!("/v1/{query}"));
+        let error = refused(reply, 400, "bad_request").to_string();
+        assert!(error.contains("before the upgrade"), "{error}");
+    }
 
     let mut check = |service: &Service| {
         for account in &accounts {

@@ -1,6 +1,6 @@
 //! A small S3 bucket on loopback with Object Lock, which can expire a key, refuse uploads or hang.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
@@ -20,8 +20,9 @@ pub struct State {
     pub refuses_uploads: bool,
     pub hangs: bool,
     pub objects: BTreeMap<String, Vec<u8>>,
-    /// The prefixes that have been listed.
-    pub listed: Vec<String>,
+    pub refuses_to_list_segments: bool,
+    /// The objects that a rule has moved to cold storage.
+    pub cold: BTreeSet<String>,
     /// How often each range of each object has been asked for.
     pub read: BTreeMap<(String, String), usize>,
 }
@@ -75,7 +76,7 @@ fn serve(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
         (
             status,
             String::new(),
-            format!("<Error><Code>{code}</Code></Error>").into(),
+            format!("<Error><Code>{code}</Code><Token-0>SECRET</Token-0></Error>").into(),
         )
     };
     let (mut state, name) = (state.lock(), target.trim_start_matches("/bucket/"));
@@ -95,9 +96,14 @@ fn serve(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
             error(400, "InvalidRequest")
         }
         "PUT" => {
+            state.cold.remove(name);
             state.objects.insert(name.into(), body);
             (200, String::new(), Vec::new())
         }
+        _ if state.refuses_to_list_segments && target.contains("prefix=ledger/") => {
+            error(403, "AccessDenied")
+        }
+        "GET" if state.cold.contains(name) => error(403, "InvalidObjectState"),
         _ if target.contains("list-type=2") => state.list(&target),
         _ => {
             let range = header("range");
@@ -143,7 +149,7 @@ fn part_of(object: &[u8], range: Option<&str>) -> Reply {
 
 impl State {
     /// All in one page.
-    fn list(&mut self, target: &str) -> Reply {
+    fn list(&self, target: &str) -> Reply {
         let parameter = |name: &str| {
             target
                 .split(['?', '&'])
@@ -154,7 +160,6 @@ impl State {
             parameter("prefix="),
             parameter("start-after=").replace("%7E", "~"),
         );
-        self.listed.push(prefix.into());
         let is_listed = |name: &&String| {
             **name > after
                 && name

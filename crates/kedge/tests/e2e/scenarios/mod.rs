@@ -2,6 +2,7 @@
 
 mod approvals;
 mod archive;
+mod archive_mishaps;
 mod copies;
 mod counting;
 mod disks;

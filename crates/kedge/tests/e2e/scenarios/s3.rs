@@ -78,6 +78,7 @@ fn is_level(status: &Value) -> bool {
 
 fn is_alarmed(status: &Value, why: &str) -> bool {
     let alarms = status["alarms"].to_string();
+    assert!(!alarms.contains("SECRET"), "{alarms}");
     alarms.contains("s3://bucket")
         && alarms.contains(why)
         && status["unarchived"].as_u64() > Some(0)
@@ -131,12 +132,35 @@ fn a_restart_uploads_without_listing_the_archives_segments() {
             .then_some(())
     });
     site.command("down").ok();
-    site.bucket.state().listed.clear();
+    site.bucket.state().refuses_to_list_segments = true;
     site.command("up").ok();
     pay_past_a_snapshot(&site.cluster, &witness);
-    site.until_all("all is archived", is_level);
-    let listed = site.bucket.state().listed.clone();
-    assert!(!listed.contains(&"ledger/".into()), "{listed:?}");
+    site.until_all("all is archived", |status| {
+        status["unarchived"] == 0 && status["history_copies"] == 4
+    });
+}
+
+#[test]
+fn a_rule_that_moves_objects_to_cold_storage_is_named_and_stops_no_upload() {
+    let (site, witness) = Site::new();
+    site.command("down").ok();
+    let mut bucket = site.bucket.state();
+    bucket.cold = bucket.objects.keys().cloned().collect();
+    drop(bucket);
+    site.command("up").ok();
+    pay_past_a_snapshot(&site.cluster, &witness);
+    site.until_all("uploads go on", |status| {
+        status["unarchived"] == 0 && status["archive_failing"] == false
+    });
+    let is_named = |node| {
+        site.cluster.wait_open(node)["alarms"]
+            .to_string()
+            .contains("cold storage")
+    };
+    let replicas = site.cluster.replicas();
+    eventually("an alarm", || replicas.iter().any(is_named).then_some(()));
+    site.bucket.state().cold.clear();
+    site.until_all("it counts again", is_level);
 }
 
 #[test]

@@ -14,6 +14,8 @@ pub enum Mood {
     Slow,
     /// Answers 503.
     Busy,
+    /// Answers with this status and code, and quotes the request's token, as Amazon does.
+    Refuses(u16, &'static str),
     /// Never answers.
     Silent,
     /// Sends half, then nothing.
@@ -57,6 +59,15 @@ fn answer(mut stream: TcpStream, file: &[u8], mood: Mood) -> io::Result<()> {
         Mood::Busy => {
             return stream
                 .write_all(b"HTTP/1.1 503 Busy\r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
+        }
+        Mood::Refuses(status, code) => {
+            let body = format!("<Error><Code>{code}</Code><Token-0>FwoSECRET</Token-0></Error>");
+            let head = "connection: close\r\ncontent-length";
+            return write!(
+                stream,
+                "HTTP/1.1 {status} X\r\n{head}: {}\r\n\r\n{body}",
+                body.len()
+            );
         }
         Mood::Silent => return stream.read(&mut [0]).map(drop),
         Mood::SendsTooMuch => body.extend_from_slice(file),

@@ -1,0 +1,120 @@
+//! What a stretch of the ledger touched, by which a node knows which feeds to wake.
+//!
+//! It is only a hint. A feed that is woken runs its own query, under its own caller's rights.
+
+use kedge_books::{Mention, mention, parties};
+use kedge_history::History;
+use kedge_trust::{Seqno, Time, leaf};
+use kedge_wire::Kinds;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{PageQuery, Start};
+
+/// A longer stretch is taken to concern everyone.
+const MOST_TRANSACTIONS: u64 = 1 << 16;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct News {
+    /// The stretch's last transaction, and its time.
+    pub end: Seqno,
+    time: Option<Time>,
+    /// Sorted. `None` stands for all.
+    keys: Option<Vec<u32>>,
+}
+
+/// What a feed waits for.
+pub struct Interest {
+    /// `None` for any transaction.
+    key: Option<u32>,
+    /// Whether it also shows changes to keys and accounts.
+    has_changes: bool,
+    from: Seqno,
+    since: Option<Time>,
+    until: Option<Time>,
+}
+
+#[derive(Clone, Copy)]
+enum Topic {
+    Account,
+    Bank,
+    Reference,
+    Change,
+}
+
+impl Topic {
+    fn key(self, text: impl AsRef<[u8]>) -> u32 {
+        xxh3_64_with_seed(text.as_ref(), self as u64) as u32
+    }
+}
+
+impl News {
+    /// Of all after `seen`.
+    pub(super) fn after(history: &History, seen: Seqno) -> Self {
+        let (end, mut keys) = (history.seqno(), Vec::new());
+        let note = |_, leaf: &[u8]| {
+            if let Some(Mention::Payment {
+                from,
+                to,
+                reference,
+                ..
+            }) = mention(leaf)
+            {
+                keys.extend([from, to].map(|id| Topic::Account.key(id)));
+                keys.push(Topic::Reference.key(reference));
+                let banks = parties(leaf)
+                    .into_iter()
+                    .flat_map(|to| [Some(to.sender), to.payee]);
+                keys.extend(banks.flatten().map(|bank| Topic::Bank.key(bank)));
+            } else if leaf::kind(leaf) != Some(leaf::Kind::Evidence) {
+                keys.push(Topic::Change.key(""));
+            }
+            false
+        };
+        let is_short = (end.0.checked_sub(seen.0)).is_some_and(|count| count <= MOST_TRANSACTIONS);
+        let is_read = is_short && history.select(seen.next()..=end, note).is_ok();
+        keys.sort_unstable();
+        keys.dedup();
+        Self {
+            end,
+            time: history.time_of(end).ok().flatten(),
+            keys: is_read.then_some(keys),
+        }
+    }
+
+    pub fn may_concern(&self, feed: &Interest) -> bool {
+        let Some(keys) = &self.keys else {
+            return true;
+        };
+        let has = |key| keys.binary_search(&key).is_ok();
+        let has_come = |time: Time| self.time.is_none_or(|now| now >= time);
+        let is_touched =
+            feed.key.is_none_or(has) || (feed.has_changes && has(Topic::Change.key("")));
+        let has_begun = self.end >= feed.from && feed.since.is_none_or(has_come);
+        (has_begun && is_touched) || feed.until.is_some_and(has_come)
+    }
+}
+
+impl Interest {
+    /// That of a page for `bank`, or else for one who reads everything.
+    pub fn of(bank: Option<&str>, page: &PageQuery, reference: Option<&str>) -> Self {
+        let account = page
+            .filter
+            .account
+            .as_ref()
+            .map(|id| Topic::Account.key(id));
+        let reference = reference.map(|text| Topic::Reference.key(text));
+        Self {
+            key: reference
+                .or(account)
+                .or(bank.map(|name| Topic::Bank.key(name))),
+            has_changes: page.filter.kinds == Some(Kinds::All),
+            from: match page.start {
+                Start::From(from) => from,
+                Start::Cursor(cursor) => cursor.next,
+            },
+            since: page.filter.since,
+            until: page.filter.until,
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The one budget of processor time for all that is not a payment: reads of history, feeds,
+//! lineages, the index, refills and the scrub.
+//!
+//! A low priority alone does not keep payments quick, since a thread that has a core keeps it for
+//! milliseconds, and enough readers have them all. So while payments flow, such work pauses until
+//! what it has used is paid for. Time spent waiting for a disk or the archive costs nothing, so a
+//! read that hangs holds up no other.
+
+use std::cell::Cell;
+use std::num::NonZero;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustix::process::{getpid, getpriority_process};
+use rustix::time::{ClockId, clock_gettime};
+
+/// The budget is a quarter of the cores: at least one, and at most this.
+const MOST_CORES: u32 = 2;
+/// A thread pays once it has used this much.
+const INSTALMENT: Duration = Duration::from_millis(1);
+/// How much unused budget is saved up, so that a lone short read never pauses.
+const SAVINGS: Duration = Duration::from_millis(20);
+/// The budget holds for this long after a commit.
+const BUSY_FOR: Duration = Duration::from_secs(1);
+
+struct Budget {
+    cores: u32,
+    busy_until: Instant,
+    /// When all that has been used will have been paid for.
+    paid_at: Instant,
+}
+
+static BUDGET: LazyLock<Mutex<Budget>> = LazyLock::new(|| {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    Mutex::new(Budget::new(cores as u32, Instant::now()))
+});
+
+thread_local! {
+    /// The threads that work under the budget are those of a lower priority than their process,
+    /// which they pass on to any that they start.
+    static IS_BACKGROUND: bool =
+        getpriority_process(None).ok() > getpriority_process(Some(getpid())).ok();
+    static PAID: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// Says that the ledger has just grown.
+pub fn note_payments() {
+    BUDGET.lock().busy_until = Instant::now() + BUSY_FOR;
+}
+
+/// On a background thread, pays for the work since the last call. Call it every few milliseconds,
+/// with no lock held.
+pub fn give_way() {
+    if !IS_BACKGROUND.with(|is| *is) {
+        return;
+    }
+    let total = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let used = total.saturating_sub(PAID.get());
+    if used >= INSTALMENT {
+        PAID.set(total);
+        let pause = BUDGET.lock().charge(used, Instant::now());
+        std::thread::sleep(pause);
+    }
+}
+
+impl Budget {
+    fn new(cores: u32, now: Instant) -> Self {
+        Self {
+            cores: (cores / 4).clamp(1, MOST_CORES),
+            busy_until: now,
+            paid_at: now,
+        }
+    }
+
+    /// How long a thread must pause that has `used` so much.
+    fn charge(&mut self, used: Duration, now: Instant) -> Duration {
+        if now >= self.busy_until {
+            return Duration::ZERO;
+        }
+        let earliest = now.checked_sub(SAVINGS).unwrap_or(now);
+        self.paid_at = self.paid_at.max(earliest) + used / self.cores;
+        self.paid_at.saturating_duration_since(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_number_of_threads_get_the_budget_between_them_and_only_while_payments_flow() {
+        let (start, second) = (Instant::now(), Duration::from_secs(1));
+        let mut budget = Budget::new(8, start);
+        assert_eq!(budget.charge(second, start), Duration::ZERO);
+        budget.busy_until = start + 60 * second;
+        let (mut threads, mut work) = ([start; 30], Duration::ZERO);
+        while let Some(free_at) = threads
+            .iter_mut()
+            .min()
+            .filter(|at| **at < start + 10 * second)
+        {
+            *free_at += 2 * INSTALMENT;
+            *free_at += budget.charge(2 * INSTALMENT, *free_at);
+            work += 2 * INSTALMENT;
+        }
+        assert_eq!(work.as_secs(), 20);
+    }
+}

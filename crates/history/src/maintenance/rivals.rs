@@ -1,0 +1,183 @@
+//! Notices when another history of this ledger is written to the archive.
+//!
+//! Without this: images of the replicas are started for a test, and upload its payments; they have
+//! the same identity, and get further; a later recovery finds two histories, and nobody knows why.
+//!
+//! Only the side that is behind can see the other's runs on top, so it leaves a note that alarms
+//! both. Uploads go on: neither side can tell that it is the copy.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kedge_store::{
+    Entry, FileSource, Prefix, UNSEALED, Unsealed, UnsealedName, encode_note, read_note,
+};
+use kedge_trust::Seqno;
+use kedge_trust::merkle::Frontier;
+use serde::{Deserialize, Serialize};
+
+use super::recognise::GuardedArchive;
+use crate::{Error, History};
+
+const NOTE: &str = "kedge-archive-conflict";
+const RUNS_NOTED: usize = 16;
+/// Enough to get past stray files.
+const NAMES_LISTED: usize = 8;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Conflict {
+    /// The marker's. Under a later one, an operator has seen to it.
+    generation: u64,
+    /// Runs that raise no alarm again.
+    runs: Vec<String>,
+}
+
+/// The newest run of some identity, which is not yet known to be of this history.
+struct Suspect {
+    name: UnsealedName,
+    start: Frontier,
+    /// Its last transaction, if it has any.
+    last: Option<(Seqno, Bytes)>,
+    seen_at: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Rivals {
+    suspects: Vec<Suspect>,
+    /// The runs that were on top at the last look.
+    examined: Vec<UnsealedName>,
+}
+
+impl Rivals {
+    pub fn look(
+        &mut self,
+        archive: &GuardedArchive,
+        history: &History,
+        now: Duration,
+    ) -> Result<(), Error> {
+        let conflict = read_conflict(archive)?;
+        let generation = archive.state().inventory.archive.generation();
+        archive.state().archive().has_rival =
+            !conflict.runs.is_empty() && Some(conflict.generation) >= generation;
+        if !self.suspects.is_empty() {
+            return Ok(());
+        }
+        let newest = newest_runs(archive, history)?;
+        for name in newest.iter().filter(|name| !self.examined.contains(name)) {
+            if conflict.runs.contains(&name.to_string()) {
+                continue;
+            }
+            match Unsealed::read(&*archive.archive, name) {
+                Ok(run) => self.suspects.push(Suspect::new(name, run, now)),
+                Err(error) => tracing::debug!("the archive's newest run is passed over: {error}"),
+            }
+        }
+        self.examined = newest;
+        Ok(())
+    }
+
+    /// Settles the suspects that `history` can by now, and asks for a confirmation if any is left.
+    pub fn judge(&mut self, archive: &GuardedArchive, history: &History) -> Result<(), Error> {
+        while let Some(suspect) = self.suspects.last() {
+            let confirmed = archive.state().confirmed;
+            let is_current = confirmed.is_some_and(|(asked_at, seqno)| {
+                asked_at > suspect.seen_at && seqno <= history.seqno()
+            });
+            let Some(is_rival) = suspect.is_rival(history, is_current) else {
+                break;
+            };
+            if is_rival {
+                note_conflict(archive, &suspect.name)?;
+            }
+            self.suspects.pop();
+        }
+        archive.state().wants_confirmation = !self.suspects.is_empty();
+        Ok(())
+    }
+}
+
+impl Suspect {
+    fn new(name: &UnsealedName, run: Unsealed, seen_at: Duration) -> Self {
+        let mut blocks = run.entries.iter().rev().filter_map(Entry::block);
+        let last = blocks.find_map(|block| Some((block.last(), block.leaf(block.last())?)));
+        Self {
+            name: name.clone(),
+            start: run.head.start,
+            last: last.map(|(seqno, leaf)| (seqno, Bytes::copy_from_slice(&leaf))),
+            seen_at,
+        }
+    }
+
+    /// Only what has committed is uploaded. So a run beyond a replica's end is a rival's, provided
+    /// that a majority has since confirmed the replica to be current. `None` until then.
+    fn is_rival(&self, history: &History, is_current: bool) -> Option<bool> {
+        let end = self
+            .last
+            .as_ref()
+            .map_or(self.start.seqno(), |(seqno, _)| *seqno);
+        if self.name.identity != identity_of(history) || end > history.seqno() {
+            return is_current.then_some(true);
+        }
+        // What cannot be read here shows nothing.
+        let (top, start) = (history.sealed_top(), self.start.seqno());
+        let own_start = history.reader().tree_at(&top, start.min(top.seqno()));
+        let differs = |(seqno, leaf): &(Seqno, Bytes)| {
+            history
+                .leaf(*seqno)
+                .is_ok_and(|own| own.as_ref() != Some(leaf))
+        };
+        Some(
+            own_start.is_ok_and(|own| *own.frontier() != self.start)
+                || self.last.as_ref().is_some_and(differs),
+        )
+    }
+}
+
+fn identity_of(history: &History) -> Prefix {
+    (&history.open().head().key.fingerprint()).into()
+}
+
+/// The furthest run of all, unless it is of an earlier epoch, and the furthest of this identity.
+fn newest_runs(archive: &GuardedArchive, history: &History) -> Result<Vec<UnsealedName>, Error> {
+    let (epoch, identity) = (history.open().head().epoch, identity_of(history));
+    let first_after = |after: &str| {
+        let names = archive.archive.list_after(UNSEALED, after, NAMES_LISTED);
+        let names = names.map_err(|error| archive.failed(UNSEALED, error))?;
+        let first = names.iter().find_map(|name| UnsealedName::parse(name));
+        Ok::<_, Error>(first.filter(|name| name.epoch >= epoch))
+    };
+    let mut newest = Vec::from_iter(first_after("")?);
+    if newest.iter().any(|name| name.identity != identity) {
+        newest.extend(first_after(&UnsealedName::before(epoch, identity))?);
+    }
+    Ok(newest)
+}
+
+/// A note that is damaged or in cold storage counts as none.
+fn read_conflict(archive: &GuardedArchive) -> Result<Conflict, Error> {
+    match read_note(&*archive.archive, NOTE) {
+        Err(error @ kedge_store::Error::Io { .. }) if !error.is_cold() => {
+            Err(Error::storage(&*archive.archive, error))
+        }
+        read => Ok(read.ok().flatten().unwrap_or_default()),
+    }
+}
+
+fn note_conflict(archive: &GuardedArchive, run: &UnsealedName) -> Result<(), Error> {
+    archive.state().archive().has_rival = true;
+    let Conflict { mut runs, .. } = read_conflict(archive)?;
+    runs.insert(0, run.to_string());
+    runs.truncate(RUNS_NOTED);
+    let generation = archive
+        .state()
+        .inventory
+        .archive
+        .generation()
+        .unwrap_or_default();
+    archive.confirm()?;
+    // Other replicas write it too, so it need not read back.
+    let put = archive
+        .archive
+        .put(NOTE, encode_note(&Conflict { generation, runs }));
+    put.map_err(|error| archive.failed(NOTE, error))
+}
