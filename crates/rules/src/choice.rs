@@ -14,9 +14,24 @@ use super::disks::{self, Attestation, LogSummaries, LogSummary, TooFew};
 ///
 /// A planted file is a true log cut short, then padded with blank entries. Its last id is the
 /// highest, and payments are missing. Within one term, the log with more signed payments wins.
+///
+/// A leader is voted out, and appends on until it has gone. Its log is the longest, but no replica
+/// takes the word of one that has left, so none would sign for it. Where the voters' disks hold all
+/// that was acknowledged, theirs is taken.
 pub fn counted(logs: &LogSummaries) -> Option<(ReplicaId, &LogSummary)> {
+    let (holder, best) = best_among(logs, |_| true)?;
+    let is_whole = |log| without_loss(logs, log, false).is_ok();
+    let of_voters = (!best.quorum.contains(&holder) && is_whole(best))
+        .then(|| best_among(logs, |id| best.quorum.contains(id)));
+    (of_voters.flatten().filter(|(_, log)| is_whole(log))).or(Some((holder, best)))
+}
+
+fn best_among(
+    logs: &LogSummaries,
+    competes: impl Fn(&ReplicaId) -> bool,
+) -> Option<(ReplicaId, &LogSummary)> {
     let reach = |log: &LogSummary| (log.last.map(|last| last.term), log.seqno);
-    let counting = || logs.iter().filter(|(_, log)| log.counts);
+    let counting = || logs.iter().filter(|(id, log)| log.counts && competes(id));
     let furthest = counting().map(|(_, log)| reach(log)).max()?;
     disks::best(counting().filter(|(_, log)| reach(log) == furthest))
 }

@@ -1,6 +1,7 @@
 //! Scripted disasters, most of them from other systems' post-mortems. Each runs under several
 //! seeds, with the banks paying throughout, and ends in the full audit.
 
+mod approvals;
 mod clocks;
 mod corruption;
 mod every_write;

@@ -26,7 +26,7 @@ use rand::{Rng, SeedableRng};
 pub use machine::Machine;
 pub use network::Net;
 pub use operator::{Operator, Run};
-pub use process::{Outcome, Task};
+pub use process::{Outcome, Process, Task};
 
 use crate::banks::{self, Banks};
 use crate::runner;

@@ -1,0 +1,116 @@
+//! One operator holds a plan that two have approved, and sends its fence with a command of his own.
+
+use kedge_books::{Change, Plan, Proposal};
+use kedge_protocol::steps::RaiseFence;
+use kedge_protocol::{Connection, Request};
+use kedge_rules::fence::Ballot;
+use kedge_trust::{BanksFollow, Code, OwnKey, RecoveryPlan};
+
+use super::{SEEDS, busy};
+use crate::runner::for_seeds;
+use crate::world::{OPERATOR, Outcome, Process, SECOND, TICK, World};
+
+fn approvers() -> [OwnKey; 2] {
+    [[51; 32], [52; 32]].map(OwnKey::from_seed)
+}
+
+fn two_of_three(seed: u64, replicas: usize) -> World {
+    let mut world = busy(seed, replicas);
+    let added = approvers().map(|key| Change::AddOperator {
+        key: key.fingerprint(),
+    });
+    let settings = [
+        Change::OperatorsNeeded(2),
+        Change::BanksFollow(BanksFollow::Approved),
+    ];
+    world.change(&[0, 1], [added, settings].concat());
+    world.run_for(SECOND);
+    world
+}
+
+impl World {
+    fn approved_recovery(&self, version: u64) -> Proposal {
+        let plan = Plan::Recovery(RecoveryPlan {
+            onto: self
+                .machines
+                .iter()
+                .map(|one| (&one.member).into())
+                .collect(),
+            banks_follow: BanksFollow::Approved,
+            ..RecoveryPlan::default()
+        });
+        let mut proposal = Proposal::new(self.anchor().fingerprint(), version, plan);
+        let approval = proposal.approval().statement;
+        proposal
+            .signatures
+            .extend(approvers().map(|key| key.sign(&approval)));
+        proposal
+    }
+
+    /// Sends a fence on the newest identity to `place` alone, and gives the code of its refusal.
+    fn fence_refusal(&mut self, place: usize, approval: &Proposal) -> Option<Code> {
+        let fence = RaiseFence {
+            anchor: self.anchor().pem().into(),
+            ballot: Ballot {
+                round: 9,
+                attempt: 9,
+            },
+            everyone: self.machines.iter().map(|one| one.member.clone()).collect(),
+            verify: false,
+            approval: Some(approval.clone()),
+        };
+        let (call, process) = (fence.under(self.anchor().fingerprint()), Process::new(0));
+        let (network, member) = (self.net.port(OPERATOR), self.machines[place].member.clone());
+        let mut task = process.spawn(async move {
+            Connection::new(network, member)
+                .ask(&call, 5 * SECOND)
+                .await
+        });
+        loop {
+            process.run_for(TICK);
+            self.step();
+            if let Outcome::Done(answer) = task.outcome() {
+                return answer.err().map(|refusal| refusal.code);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_plan_for_a_version_to_come_stops_no_replica() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = two_of_three(seed, 3);
+        let approval = world.approved_recovery(1);
+        for place in 0..3 {
+            assert_eq!(
+                world.fence_refusal(place, &approval),
+                Some(Code::NotApproved)
+            );
+        }
+        world.finish();
+    });
+}
+
+#[test]
+fn a_used_approval_shuts_out_no_replica_that_missed_the_opening() {
+    for_seeds(SEEDS, |seed| {
+        let (mut world, late) = (two_of_three(seed, 5), 4);
+        let approval = world.approved_recovery(0);
+        assert_eq!(world.fence_refusal(late, &approval), None);
+        world.machines[late].kill();
+        let replicas = Vec::from_iter(world.machines.iter().map(|one| one.member.clone()));
+        let approved = |plan: &mut kedge_recovery::Plan| {
+            (plan.approval, plan.replicas) = (Some(approval.clone()), Some(replicas));
+        };
+        world.recover(approved).unwrap();
+        world.until_open(0..late);
+
+        world.start([late]);
+        assert_eq!(
+            world.fence_refusal(late, &approval),
+            Some(Code::NotApproved)
+        );
+        world.until_open([late]);
+        world.finish();
+    });
+}
