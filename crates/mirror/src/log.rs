@@ -7,16 +7,17 @@
 //! - A file is deleted only once the archive holds all of it, or to stay within the bound.
 //! - What the service's history turns out to lack is set aside, and never deleted.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::error::Error;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kedge_local::lost;
 use kedge_store::{
-    COMMIT, Disk, DiskFile, Entry, EntryId, Head, Index, LEDGER, OpenSegment, SET_ASIDE,
-    SegmentName, Tail, move_aside,
+    COMMIT, Disk, DiskFile, Entry, EntryId, Head, Index, LEDGER, LostBranch, OpenSegment,
+    SET_ASIDE, SegmentName, Tail, move_aside, remove_log,
 };
-use kedge_trust::{BlockHeader, Completeness, Endorsement, Fingerprint, Link};
+use kedge_trust::{Fingerprint, Link};
 use parking_lot::Mutex;
 
 use super::relay::{Archived, Logged};
@@ -66,32 +67,31 @@ struct Open {
 #[derive(Default)]
 struct Alarms {
     failure: Option<String>,
-    has_set_aside: bool,
+    set_aside: BTreeSet<String>,
 }
 
 impl Log {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        let (writing, alarms) = Default::default();
-        let log = Self {
+        let alarms = Mutex::new(Alarms {
+            failure: None,
+            set_aside: lost::alarms(&*disk).into_iter().collect(),
+        });
+        let writing = Mutex::default();
+        Self {
             disk,
             writing,
             alarms,
-        };
-        log.look_aside();
-        log
+        }
     }
 
     pub fn alarms(&self) -> Vec<String> {
         let alarms = self.alarms.lock();
-        let aside = alarms.has_set_aside.then(|| {
-            format!(
-                "this mirror executed transactions that the service's history lacks, and has set \
-                 them aside. `kedge lost --data {}` lists them; move {SET_ASIDE}/ away once they \
-                 are reconciled",
-                self.disk.label()
-            )
-        });
-        aside.into_iter().chain(alarms.failure.clone()).collect()
+        alarms
+            .set_aside
+            .iter()
+            .chain(&alarms.failure)
+            .cloned()
+            .collect()
     }
 
     /// Adds blocks that are about to be executed. `checkpoint` is the signed one at their end.
@@ -195,7 +195,6 @@ impl Log {
                 writing.is_reconciled,
             )
         };
-        self.look_aside();
         let Some(archived) = archived else { return };
         let sync = || {
             let kept = if may_trim {
@@ -250,6 +249,7 @@ impl Log {
     /// Deletes nothing more until it has been reconciled with another identity's history. If that
     /// `has_forked` from this log, no file is known to be part of it.
     pub fn doubt(&self, has_forked: bool) {
+        self.report(self.note_commit());
         self.writing.lock().is_reconciled = false;
         let all_aside =
             || (self.files()?.iter()).try_for_each(|(name, _)| self.set_aside(&name.to_string()));
@@ -259,31 +259,51 @@ impl Log {
         }
     }
 
-    /// Sets aside every file that holds more than the history of `anchor` does, by its `links`.
-    pub fn reconcile(&self, anchor: &Fingerprint, links: impl FnOnce() -> Vec<Link>) {
+    /// Sets aside what the log holds beyond the history that `links` led to.
+    pub fn reconcile(&self, links: impl FnOnce() -> Vec<Link>) {
         if self.writing.lock().is_reconciled {
             return;
         }
         let links = links();
-        let is_held = |name: &SegmentName| {
-            let mut ends = links.iter().map(Link::claims);
-            let end = ends.rfind(|end| name.is_open_under(&end.previous.fingerprint()));
-            let header = self
-                .read(&name.to_string())
-                .and_then(|log| last_header(&log));
-            let last = header.and_then(|header| BlockHeader::peek(&header).ok());
-            last.is_none_or(|last| end.is_some_and(|end| holds(end, &last)))
-        };
         let reconcile = || {
-            for (name, _) in self.files()? {
-                if !name.is_open_under(anchor) && !is_held(&name) {
-                    self.set_aside(&name.to_string())?;
-                }
+            for parent in links
+                .iter()
+                .map(|link| link.claims().previous.fingerprint())
+            {
+                self.close_gaps(&parent)?;
+            }
+            let alarms = lost::note_beyond(&*self.disk, &links)?;
+            alarms.iter().for_each(|alarm| tracing::error!("{alarm}"));
+            self.alarms.lock().set_aside.extend(alarms);
+            for branch in LostBranch::list(&*self.disk)? {
+                remove_log(&*self.disk, &branch.identity, false)?;
             }
             self.writing.lock().is_reconciled = true;
             Ok(())
         };
         self.report(reconcile());
+    }
+
+    /// Only a log without a gap can be compared, so what lies before one is kept unexamined.
+    fn close_gaps(&self, identity: &Fingerprint) -> Outcome {
+        while let Some(log) = Tail::read(&*self.disk, identity)?.filter(|log| log.damage.is_some())
+        {
+            let is_later = |(name, _): &(SegmentName, u64)| {
+                name.is_open_under(identity) && name.first() > log.last_seqno()
+            };
+            if !self.files()?.iter().any(is_later) {
+                break;
+            }
+            for segment in log.segments {
+                move_aside(&*self.disk, &segment.head.open_name().to_string())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the log ends where the books do. After a restart it may hold more.
+    pub fn is_level(&self) -> bool {
+        self.writing.lock().end.is_some()
     }
 
     /// The signed header of the last block that the log holds under `identity`, and the newest
@@ -357,20 +377,12 @@ impl Log {
     }
 
     fn set_aside(&self, name: &str) -> Outcome {
-        tracing::error!(
-            "setting {name} aside, since the service's history does not hold all of it"
-        );
-        move_aside(&*self.disk, name)?;
-        self.look_aside();
-        Ok(())
-    }
-
-    fn look_aside(&self) {
-        let has_any = self
-            .disk
-            .list(SET_ASIDE)
-            .is_ok_and(|files| !files.is_empty());
-        self.alarms.lock().has_set_aside = has_any;
+        tracing::error!("setting {name} aside, since the service's history has forked from it");
+        self.alarms.lock().set_aside.insert(format!(
+            "the service's history has forked from the one that this mirror executed, so its disks \
+             were rolled back. What this mirror held is in {SET_ASIDE}/; have every bank reconcile"
+        ));
+        Ok(move_aside(&*self.disk, name)?)
     }
 
     fn report(&self, outcome: Outcome) {
@@ -399,16 +411,4 @@ impl Writing {
 fn last_header(log: &OpenSegment) -> Option<Bytes> {
     let block = log.entries.iter().rev().find_map(Entry::block)?;
     Some(Bytes::copy_from_slice(&block.signature))
-}
-
-/// Whether the epoch that ended in `end` kept the block with `header`.
-fn holds(end: &Endorsement, header: &BlockHeader) -> bool {
-    let shared = match end.completeness {
-        Completeness::LossAccepted { after, .. } => after.min(end.last),
-        _ => end.last,
-    };
-    match header.size == end.last {
-        true => header.root == end.root,
-        false => header.size <= shared,
-    }
 }

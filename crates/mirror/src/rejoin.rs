@@ -113,8 +113,9 @@ impl MirrorNode {
         if proof == Proof::Lacks || executed != seen && !is_within(executed) {
             home.drop_books(proof == Proof::Lacks && is_within(seen))
                 .await;
-        } else {
-            home.log.doubt(false);
+        } else if executed != seen || !home.log.is_level() {
+            let home = home.clone();
+            offload(move || home.log.doubt(false)).await;
         }
         let disk = home.setup.disk.clone();
         let roster = Some(followed.roster().clone());

@@ -272,11 +272,11 @@ impl Mirror {
     async fn keep_syncing(&self) {
         loop {
             sleep(SYNC_EVERY).await;
-            let (home, identity) = (self.home.clone(), self.swarm.anchor.fingerprint());
+            let home = self.home.clone();
             let own = self.books.applied().filter(Applied::is_own);
             offload(move || {
                 home.log.sync();
-                own.inspect(|own| home.log.reconcile(&identity, || own.links()));
+                own.inspect(|own| home.log.reconcile(|| own.links()));
             })
             .await;
         }

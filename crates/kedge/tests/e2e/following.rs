@@ -3,6 +3,7 @@
 mod approved;
 mod banks;
 mod files;
+mod left_behind;
 mod nodes;
 
 use std::fs;

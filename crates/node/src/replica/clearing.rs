@@ -224,14 +224,15 @@ impl Clearing<'_> {
                 candidacy,
                 all_present,
             } => {
-                let first = first && roll_call::is_new_epoch(&answers);
+                let is_new = roll_call::is_new_epoch(&answers);
+                let first = first && is_new;
                 let everyone = || rolls.values().map(|(_, roll)| roll).chain([&own]);
                 let may_come =
                     !all_present && everyone().any(|roll| roll.serving_for < START_SPREAD);
                 let is_under_way = everyone()
                     .any(|roll| roll.promised_ago.is_some_and(|ago| ago < ROLL_CALL_TIME));
                 let is_due = first || (candidacy.replica == host.id && !may_come && !is_under_way);
-                if is_due && (first || !self.replica.is_succeeded().await) {
+                if is_due && (is_new || !self.replica.is_succeeded().await) {
                     let own = Candidacy {
                         replica: host.id,
                         ..candidacy

@@ -11,15 +11,16 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::Member;
+use kedge_books::{Change, Member};
 use kedge_follow::{Proof, Search, Successor, members, read_parent, write_parent};
 use kedge_protocol::Refusal;
 use kedge_rules::discard;
 use kedge_store::{Entry, Tail};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, BlockHeader, Checkpoint, Pins};
+use kedge_trust::{Anchor, BlockHeader, Checkpoint, Link, Pins};
 use tokio::time::sleep;
 
+use super::operators::changes_in;
 use super::{Replica, planned_stop};
 
 /// The first look comes this long after a recovery's last step here, so as not to race its next.
@@ -34,6 +35,7 @@ impl Replica {
     /// Looks for a successor of `anchor`, for as long as that is the anchor.
     pub(super) async fn follow(self: &Arc<Self>, anchor: &Anchor) -> Infallible {
         let (search, mut applied) = (self.search_for_successor(anchor), None);
+        let mut has_compared = false;
         for turn in 1.. {
             sleep(LOOK_EVERY).await;
             let mut commits = false;
@@ -56,17 +58,16 @@ impl Replica {
             if found.is_none() {
                 found = search.canvass(&nodes, &pins).await;
             }
-            let trouble = match found {
-                Some(found) => self
-                    .adopt(anchor, &search, found)
-                    .await
-                    .err()
-                    .map(|why| why.message),
-                None => None,
-            };
-            search
-                .alarm()
-                .inspect(|alarm| self.host.alarm(alarm.clone()));
+            let mut trouble = None;
+            if let Some(found) = found {
+                trouble = self.adopt(anchor, &search, &found).await.err();
+                let stays = trouble.is_some() || search.halt().is_some();
+                if stays && !std::mem::replace(&mut has_compared, true) {
+                    self.set_aside_beyond(found.lineage.links).await;
+                }
+            }
+            (search.alarm().into_iter()).for_each(|alarm| self.host.alarm(alarm));
+            let trouble = trouble.map(|why| why.message);
             self.lasting.lock().not_following = trouble.or(search.halt().map(|(_, why)| why));
         }
         unreachable!("the turns have no end")
@@ -93,6 +94,18 @@ impl Replica {
         true
     }
 
+    /// A replica that does not follow never loads the new ledger, which would do this.
+    async fn set_aside_beyond(&self, links: Vec<Link>) {
+        let disk = self.host.setup.disk.clone();
+        let noted = offload(move || kedge_local::lost::note_beyond(&*disk, &links)).await;
+        let failed = |error| {
+            vec![format!(
+                "cannot compare this log with the new ledger: {error}"
+            )]
+        };
+        (noted.unwrap_or_else(failed).into_iter()).for_each(|alarm| self.host.alarm(alarm));
+    }
+
     fn search_for_successor(&self, anchor: &Anchor) -> Search {
         let setup = &self.host.setup;
         Search::new(setup.network.clone(), anchor.clone(), &setup.key)
@@ -112,18 +125,24 @@ impl Replica {
 
     /// The spares, and a few of the mirrors that differ with each `turn`.
     fn outsiders(&self, turn: usize) -> Vec<Member> {
-        let Some(directory) = self.known_directory() else {
-            return Vec::new();
-        };
-        let mirrors = directory.mirrors();
+        let directory = self.known_directory().unwrap_or_default();
+        let mut spares = Vec::from_iter(directory.spares().cloned());
+        let mut mirrors = Vec::from_iter(directory.mirrors().cloned());
+        // Before a roll call the directory is that of the last cut, and any address is worth a try.
+        if let Some(running) = self.running().filter(|_| self.open().is_err()) {
+            let applied = running.engine.core.applied.borrow().entry;
+            for (_, change) in changes_in(&running.engine.entries_after(applied)) {
+                match change {
+                    Change::AddSpare(spare) => spares.push(spare),
+                    Change::AddMirror(mirror) => mirrors.push(mirror),
+                    _ => {}
+                }
+            }
+        }
         let step = mirrors.len().div_ceil(MIRRORS_ASKED).max(1);
-        let nodes = directory
-            .spares()
-            .chain(mirrors.skip(turn % step).step_by(step));
-        nodes
-            .filter(|node| node.key != self.host.setup.key)
-            .cloned()
-            .collect()
+        spares.extend(mirrors.into_iter().skip(turn % step).step_by(step));
+        spares.retain(|node| node.key != self.host.setup.key);
+        spares
     }
 
     /// The replicas of the anchor's newest roster that this replica has noted.
@@ -140,6 +159,9 @@ impl Replica {
     fn addresses(&self) -> Vec<Member> {
         let mut all = self.contacts();
         all.extend(self.host.setup.peers.iter().cloned());
+        let noted = self.host.durable_state.get();
+        let rosters = noted.lineages.values().filter_map(|it| it.rosters.last());
+        all.extend(rosters.flat_map(|roster| members(&roster.statement)));
         all.retain(|member| member.key != self.host.setup.key);
         all.sort_by(|one, other| one.url.cmp(&other.url));
         all.dedup_by(|one, other| one.url == other.url);
@@ -181,9 +203,9 @@ impl Replica {
         self: &Arc<Self>,
         parent: &Anchor,
         search: &Search,
-        found: Successor,
+        found: &Successor,
     ) -> Result<(), Refusal> {
-        self.fence_for(parent, &found).await?;
+        self.fence_for(parent, found).await?;
         let seen = self.checkpoint(parent).await;
         let (own, followed) = (self.host.setup.key, found.followed.clone());
         let identity = followed.anchor().fingerprint();
@@ -197,7 +219,7 @@ impl Replica {
             followed.roster().keys().contains(&own) || spares.any(|spare| spare.key == own);
         let proof = match was_rostered && !has_place {
             true => Some(Proof::Unlisted),
-            false => search.prove(&found, seen).await,
+            false => search.prove(found, seen).await,
         };
         match proof {
             None => return Ok(()),

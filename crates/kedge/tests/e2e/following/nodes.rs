@@ -8,17 +8,17 @@ use super::{Bank, Own, identity_in, move_every_replica, recover, up};
 use crate::harness::{Backup, Cluster, Node, Witness, eventually, kedge};
 
 /// Starts a node as its own machine would, with whatever certificate it has.
-fn wake(node: &Node) -> Own {
+pub(super) fn wake(node: &Node) -> Own {
     Own(kedge("node")
         .with("--config", node.data.with_file_name("node.toml"))
         .spawn())
 }
 
-fn holds(node: &Node) -> kedge_trust::Fingerprint {
+pub(super) fn holds(node: &Node) -> kedge_trust::Fingerprint {
     identity_in(&node.data.with_file_name("service.pem"))
 }
 
-fn assert_current(cluster: &Cluster, witness: &Witness, node: &Node) {
+pub(super) fn assert_current(cluster: &Cluster, witness: &Witness, node: &Node) {
     let seqno = witness.pay(3);
     eventually(&format!("{} is current", node.name), || {
         (cluster.wait_open(node)["commit"].as_u64() >= Some(seqno)).then_some(())
