@@ -3,6 +3,7 @@
 mod approved;
 mod banks;
 mod files;
+mod from_mirrors;
 mod left_behind;
 mod nodes;
 

@@ -26,7 +26,7 @@ pub(super) fn assert_current(cluster: &Cluster, witness: &Witness, node: &Node) 
     assert_eq!(holds(node), identity_in(&cluster.identity()));
 }
 
-fn log_of(cluster: &Cluster, node: &Node) -> String {
+pub(super) fn log_of(cluster: &Cluster, node: &Node) -> String {
     fs::read_to_string(cluster.dir().join(format!("logs/{}.log", node.name))).unwrap()
 }
 

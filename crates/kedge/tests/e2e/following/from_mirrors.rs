@@ -1,0 +1,64 @@
+//! Every replica is lost for good. The archive and the mirrors remain.
+
+use rustix::process::Signal;
+
+use super::nodes::{assert_current, log_of, wake};
+use super::{Bank, identity_in, up};
+use crate::harness::{Node, eventually};
+
+#[test]
+fn what_only_a_restarted_mirror_holds_is_recovered_and_a_bank_follows_through_a_mirror() {
+    let archive = tempfile::tempdir().unwrap();
+    let (cluster, witness) = up(&format!(
+        "--replicas 3 --mirrors 2 --operators 3 --operators-needed 2 --banks-follow approved \
+         --archive {}",
+        archive.path().display()
+    ));
+    let [restarted, behind] = ["mirror1", "mirror2"].map(|name| cluster.node(name));
+    let (old, bank) = (cluster.replicas(), Bank::of(&cluster, "gateway"));
+    (0..3).for_each(|_| _ = cluster.command("add").ok());
+    (0..3).for_each(|_| _ = witness.pay(60));
+    eventually("the archive has the sealed segments", || {
+        (cluster.wait_open(&old[0])["unarchived"].as_u64() < Some(50)).then_some(())
+    });
+    assert_current(&cluster, &witness, &behind);
+    bank.pay(&old[0].url).ok();
+    behind.signal(Signal::STOP);
+    let paid = witness.pay(7);
+    eventually("the mirror executes them", || {
+        (cluster.status(&restarted)?["commit"].as_u64() >= Some(paid)).then_some(())
+    });
+    eventually("it has noted the service", || {
+        restarted.data.join("known").exists().then_some(())
+    });
+    old.iter().chain([&restarted]).for_each(Node::kill);
+    let _ = std::fs::remove_dir_all(archive.path().join("unsealed"));
+    let _running = wake(&restarted);
+    eventually("the mirror is back", || cluster.status(&restarted));
+    behind.signal(Signal::CONT);
+
+    let onto = || {
+        cluster
+            .recover()
+            .with("--onto", "replica4,replica5,replica6")
+    };
+    let refusal = onto().arg("--dry-run").refused();
+    let offered = refusal
+        .message
+        .rsplit_once("--accept-loss-after ")
+        .unwrap()
+        .1;
+    let last: u64 = offered.split_whitespace().next().unwrap().parse().unwrap();
+    assert!(last >= paid, "{refusal:?}");
+    cluster.carry_out(|| onto().with("--accept-loss-after", last.to_string()));
+
+    let new = cluster.replicas().split_off(old.len());
+    witness.move_to(new.iter().map(|node| node.url.clone()).collect());
+    for mirror in [&restarted, &behind] {
+        assert_current(&cluster, &witness, mirror);
+    }
+    assert!(log_of(&cluster, &behind).contains("going on from seqno"));
+    witness.check();
+    bank.pay(&behind.url).ok();
+    assert_eq!(bank.holds(), identity_in(&cluster.identity()));
+}
