@@ -288,6 +288,8 @@ pub struct DiskReport {
     pub replicas: Vec<Member>,
     /// The term of the replica's durable vote.
     pub voted: Term,
+    /// The leader with which it left a token as it stopped, if it has not been cleared since.
+    pub token_holder: Option<kedge_store::ReplicaId>,
     pub fence: Option<Fence<Successor>>,
     /// The later identity that the replica itself saw open.
     pub replaced_by: Option<Fingerprint>,

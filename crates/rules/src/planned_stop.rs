@@ -75,13 +75,15 @@ pub fn is_confirmed(
 }
 
 /// Whether a leader should keep the token of `stopping`, given who has answered it since that stop.
-/// Each token that is out weakens a fence (see [`is_fence_firm`]), so none is kept needlessly.
+/// Each token that is out weakens a fence (see [`is_fence_firm`]), so one is kept only if
+/// the majority depends on that replica alone.
 pub fn is_needed(
     quorum: &Quorum,
     stopping: ReplicaId,
     answers: impl Fn(&ReplicaId) -> bool,
 ) -> bool {
     !quorum.may_commit(|id| *id != stopping && answers(id))
+        && quorum.may_commit(|id| *id == stopping || answers(id))
 }
 
 /// Whether a fenced disk may count towards a bare majority, if a leader holds its token.

@@ -150,16 +150,15 @@ impl Release {
         &self,
         term: Term,
         turn: Turn,
-        enough: impl Fn(&Sites, &dyn Fn(&ReplicaId) -> bool) -> bool,
+        enough: impl Fn(Option<&Sites>, &dyn Fn(&ReplicaId) -> bool) -> bool,
     ) {
         let is_enough = || {
             let led = self.led.lock();
             let has_answered = |id: &ReplicaId| {
                 *id == self.own || led.answers.get(id).is_some_and(|(to, _)| *to > turn)
             };
-            led.copies
-                .sites()
-                .is_some_and(|(_, sites)| led.copies.term() == term && enough(sites, &has_answered))
+            let sites = led.copies.sites().map(|(_, sites)| sites);
+            led.copies.term() == term && enough(sites, &has_answered)
         };
         loop {
             let news = self.answered.notified();

@@ -155,7 +155,7 @@ impl Engine {
         let fresh = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(READ_TIMEOUT);
         let by_sites = async {
             if !self.core.log.release.is_met_by_majority(self.term()) {
-                self.until_answered(|sites, answered| sites.suffice(answered))
+                self.until_answered(|sites, answered| sites.is_some_and(|it| it.suffice(answered)))
                     .await;
             }
         };
@@ -170,7 +170,7 @@ impl Engine {
     /// Waits until the nodes that have taken this replica for their leader since the call are `enough`.
     pub async fn until_answered(
         &self,
-        enough: impl Fn(&Sites, &dyn Fn(&ReplicaId) -> bool) -> bool,
+        enough: impl Fn(Option<&Sites>, &dyn Fn(&ReplicaId) -> bool) -> bool,
     ) {
         let (release, term) = (&self.core.log.release, self.term());
         let turn = release.next_turn();

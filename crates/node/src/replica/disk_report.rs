@@ -5,6 +5,7 @@ use kedge_local::Summary;
 use kedge_protocol::steps::Settings;
 use kedge_protocol::{DiskReport, Refusal};
 use kedge_restore::{intact_log, own_log, signed_end};
+use kedge_rules::clearance::Candidacy;
 use kedge_rules::disks::LogSummary;
 use kedge_rules::histories::SignedEnd;
 use kedge_rules::quorum::Quorum;
@@ -45,6 +46,7 @@ impl Replica {
             members: Vec::new(),
             replicas: Vec::new(),
             voted: vote.map_or(Term(0), |(_, vote)| vote.term),
+            token_holder: None,
             fence: durable_state.fences.get(&identity).cloned(),
             replaced_by: durable_state.opened.filter(|_| trouble.is_some()),
             policy: (self.known_operators().map(|view| view.policy))
@@ -78,6 +80,12 @@ impl Replica {
         match summary {
             Ok(summary) => {
                 let (log, members, replicas) = self.describe(&identity, &summary);
+                // If a later vote has replaced the one for that leader, the holder is no known replica.
+                let is_leaders =
+                    |vote: &Candidacy| summary.last.is_some_and(|last| last.term == vote.term);
+                let leader = vote.map(|(_, vote)| vote).filter(is_leaders);
+                report.token_holder = (durable_state.planned_stop.and(vote))
+                    .map(|_| leader.map_or(ReplicaId(0), |vote| vote.replica));
                 (report.log_summary, report.root) = (Some(log), summary.root);
                 (report.members, report.replicas) = (members, replicas);
                 report.settings = summary.directory.as_deref().map(Settings::of);

@@ -3,6 +3,7 @@
 //! [`kedge_rules::planned_stop`] has the rules. Every step may fail or be cut short, and the stop
 //! is then no worse than a crash.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use kedge_books::Member;
@@ -86,11 +87,15 @@ pub async fn leave(engine: &Engine) -> Option<()> {
 /// A leader's answer to a replica that is leaving its token.
 pub async fn keep(engine: &Engine, stopping: ReplicaId, token: Token) -> Result<(), Refusal> {
     let quorum = engine.log_summary().quorum;
-    let others_commit =
-        engine.until_answered(|_, has| !planned_stop::is_needed(&quorum, stopping, has));
-    if timeout(ANSWER_TIMEOUT, others_commit).await.is_ok() {
+    let would_help = AtomicBool::new(false);
+    let others_commit = engine.until_answered(|_, has| {
+        would_help.store(planned_stop::is_needed(&quorum, stopping, has), Relaxed);
+        quorum.may_commit(|id| *id != stopping && has(id))
+    });
+    let _not_with_three_down = timeout(ANSWER_TIMEOUT, others_commit).await;
+    if !would_help.into_inner() {
         return Err(Refusal::catching_up(
-            "the others can commit without that replica",
+            "no majority depends on that replica alone",
         ));
     }
     let deposit = engine

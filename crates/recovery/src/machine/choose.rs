@@ -11,6 +11,7 @@ use kedge_protocol::{Call, DiskReport, Refusal, Successor};
 use kedge_restore::{Fork, Warning};
 use kedge_rules::disks::{LogSummaries, LogSummary};
 use kedge_rules::histories::SignedEnd;
+use kedge_rules::planned_stop::is_fence_firm;
 use kedge_rules::quorum::Quorum;
 use kedge_rules::{choice, disks, fence};
 use kedge_store::ReplicaId;
@@ -103,6 +104,19 @@ pub fn log_summaries(reports: &Reports) -> LogSummaries {
     choice::plausible(logs, reports.values().map(|report| report.voted))
 }
 
+/// The disks that make a bare majority no bar to the old identity: see [`is_fence_firm`].
+pub fn with_tokens_out(reports: &Reports, logs: &LogSummaries, best: &LogSummary) -> Ids {
+    let counts = |id: &ReplicaId| logs.get(id).is_some_and(|log| log.counts);
+    let is_firm =
+        |id: &ReplicaId| is_fence_firm(reports[id].token_holder, |id| reports.contains_key(id));
+    let is_bar = best.quorum.outlasts_a_rollback(counts)
+        || best.quorum.may_elect(|id| counts(id) && is_firm(id));
+    let weak = logs
+        .keys()
+        .filter(|id| !is_bar && counts(id) && !is_firm(id));
+    weak.copied().collect()
+}
+
 /// The report with the best log, once more answers could not improve the grounds for going ahead.
 pub fn enough_disks(reports: &Reports) -> Option<&DiskReport> {
     let (holder, grounds) = choice::lossless(&log_summaries(reports), false)?;
@@ -134,6 +148,7 @@ impl Machine {
         }
         let lossless = choice::lossless(&logs, plan.attestation.disks_intact)
             .map(|(holder, how)| Choice::on_disk(reports, (holder, &logs[&holder]), how))
+            .filter(|best| with_tokens_out(reports, &logs, &best.log).is_empty())
             .filter(|best| !self.is_outrun(reports, best));
         let (mut chosen, is_whole) = match (lossless, &fate) {
             (Some(whole), Fate::NoneRecorded | Fate::Unopened(_)) => (whole, true),

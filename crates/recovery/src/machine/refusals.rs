@@ -11,7 +11,7 @@ use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Code, Completeness, Seqno};
 
 use super::Machine;
-use super::choose::{Choice, log_summaries};
+use super::choose::{Choice, log_summaries, with_tokens_out};
 use crate::outcome::{LossToAccept, names};
 use crate::round::Obstacle;
 use crate::seats::are_enough;
@@ -288,6 +288,15 @@ impl Machine {
                             .into(),
                     ];
                     format!("Reopen from the furthest history with {accept}")
+                }
+                (None, Some((best, _)))
+                    if !with_tokens_out(reports, &logs, &logs[&best]).is_empty() =>
+                {
+                    format!(
+                        "That is a bare majority, and one of them stopped while a leader that is not here \
+                     needed it. An image of that machine could revive the old service.\nBring another \
+                     replica back; or, if the others will never start again, go on with {accept}"
+                    )
                 }
                 (None, Some(_)) => {
                     "That is a bare majority, which is enough only if none of these \

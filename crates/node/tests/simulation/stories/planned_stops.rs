@@ -177,5 +177,7 @@ fn image_a_stopped_follower(seed: u64, cut_off_first: bool) -> (bool, bool) {
 fn an_image_of_a_stopped_replica_does_not_revive_an_identity_that_a_recovery_ended() {
     for_seeds(SEEDS, |seed| {
         assert_eq!(image_a_stopped_follower(seed, false), (true, false));
+        // Its leader needed it, so no recovery may take that identity for ended.
+        assert_eq!(image_a_stopped_follower(seed, true), (false, true));
     });
 }
