@@ -1,9 +1,10 @@
 //! Loads snapshots' states, each piece from any source that has a good copy.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::thread;
 
+use bytes::Bytes;
 use kedge_books::{Delta, FullTerms, Outline, Piece, PieceEntry, PieceId, State, Unverified};
 use kedge_ledger::{Spread, place, prefetch};
 use kedge_store::snapshot::{self, PieceFile, SnapshotFile};
@@ -27,6 +28,22 @@ pub(crate) struct Pieces<'a> {
     read_early: Option<kedge_store::Result<Unverified>>,
     /// Of the copies that were passed over.
     warnings: Mutex<Vec<Warning>>,
+    /// Of the last snapshot that was read, if it may have to be copied to the first source.
+    fetched: Mutex<FetchedFiles>,
+}
+
+/// A snapshot's verified files, so that keeping it need not fetch them again.
+#[derive(Default)]
+pub(crate) struct FetchedFiles {
+    /// They share the state's memory.
+    terms: HashMap<PieceFile, Piece>,
+    others: HashMap<PieceFile, Bytes>,
+}
+
+impl FetchedFiles {
+    pub fn get(&self, file: &PieceFile) -> Option<Bytes> {
+        (self.others.get(file).cloned()).or_else(|| self.terms.get(file)?.terms())
+    }
 }
 
 enum Part {
@@ -42,7 +59,12 @@ impl<'a> Pieces<'a> {
             is_first: true,
             read_early: None,
             warnings: Mutex::default(),
+            fetched: Mutex::default(),
         }
+    }
+
+    pub fn take_fetched(&self) -> FetchedFiles {
+        std::mem::take(&mut self.fetched.lock())
     }
 
     pub fn into_warnings(self) -> Vec<Warning> {
@@ -132,11 +154,25 @@ impl<'a> Pieces<'a> {
         let deltas = file.packing.deltas.iter().map(|delta| (*delta, None));
         let files: Vec<(PieceFile, _)> = pieces.chain(deltas).collect();
         let spread = Spread::new(sources, files.iter().map(|(file, _)| file.size()));
+        let home = candidate.source();
+        let is_own = (self.sources.sources.first()).is_some_and(|own| own.label() == home.label());
+        let may_be_kept = !is_own && !home.is_archive();
+        self.take_fetched();
         let read = |(file, entry): &(PieceFile, Option<&PieceEntry>)| {
-            self.first_good(&spread, *file, |source| match entry {
-                Some(entry) => snapshot::read_piece(&[source], entry).map(Part::Piece),
-                None => snapshot::read_delta(&[source], file).map(Part::Delta),
-            })
+            let (part, bytes) = self.first_good(&spread, *file, |source| match entry {
+                Some(entry) => snapshot::read_piece(&[source], entry)
+                    .map(|(piece, bytes)| (Part::Piece(piece), bytes)),
+                None => snapshot::read_delta(&[source], file)
+                    .map(|delta| (Part::Delta(delta.clone()), delta.bytes().clone())),
+            })?;
+            match &part {
+                _ if !may_be_kept => {}
+                Part::Piece(piece) if matches!(piece.entry().id, PieceId::Accounts(_)) => {
+                    self.fetched.lock().terms.insert(*file, piece.clone());
+                }
+                _ => drop(self.fetched.lock().others.insert(*file, bytes)),
+            }
+            Ok::<_, Error>(part)
         };
         // The same name may come with another length, so it is read again rather than presumed bad.
         let mut suspects = files

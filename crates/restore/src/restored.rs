@@ -11,6 +11,7 @@ use kedge_trust::{Anchor, Chain, Seqno};
 
 use crate::anchored::AnchoredLedger;
 use crate::candidate::Candidate;
+use crate::pieces::FetchedFiles;
 use crate::progress::Phase;
 use crate::replayed::Replayed;
 use crate::report::{Path, Rejected, SnapshotUsed, Warning};
@@ -47,6 +48,7 @@ pub(crate) struct Snapshot {
     pub candidate: Candidate,
     pub file: SnapshotFile,
     pub used: SnapshotUsed,
+    pub fetched: FetchedFiles,
 }
 
 impl StateOrigin {

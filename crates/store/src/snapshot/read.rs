@@ -1,5 +1,6 @@
 //! Reads a snapshot's files from wherever good copies lie.
 
+use bytes::Bytes;
 use kedge_books::{Delta, Outline, Piece, PieceEntry, State, Unverified};
 use kedge_trust::{ProvenEvidence, merkle::Frontier};
 use rayon::prelude::*;
@@ -20,7 +21,7 @@ pub fn load(
 ) -> Result<State> {
     let Outline { frontier, pieces } = packing.read_outline(sources)?;
     let (pieces, deltas) = rayon::join(
-        || first_error(pieces.par_iter().map(|entry| read_piece(sources, entry))),
+        || first_error(pieces.par_iter().map(|entry| Ok(read_piece(sources, entry)?.0))),
         || {
             first_error(
                 packing
@@ -70,10 +71,10 @@ fn first_error<T: Send>(results: impl ParallelIterator<Item = Result<T>>) -> Res
     results.collect::<Vec<_>>().into_iter().collect()
 }
 
-/// Reads, checks and parses one piece of a base.
-pub fn read_piece(sources: &[&dyn FileSource], entry: &PieceEntry) -> Result<Piece> {
+/// Reads, checks and parses one piece of a base, and gives its bytes too.
+pub fn read_piece(sources: &[&dyn FileSource], entry: &PieceEntry) -> Result<(Piece, Bytes)> {
     PieceFile::from(entry).decode_any(sources, |bytes| {
-        Piece::decode(entry.id, bytes).map(|piece| (piece.hash(), piece))
+        Piece::decode(entry.id, bytes.clone()).map(|piece| (piece.hash(), (piece, bytes)))
     })
 }
 
@@ -84,11 +85,16 @@ pub fn read_delta(sources: &[&dyn FileSource], file: &PieceFile) -> Result<Delta
     })
 }
 
-/// Durably copies a snapshot to `disk`, with those of its files that have no good copy there.
-pub fn copy(sources: &[&dyn FileSource], snapshot: &SnapshotFile, disk: &dyn Disk) -> Result<()> {
+/// Durably copies a snapshot to `disk`, with those of its files that have no good copy there. Only
+/// those that are not `in_memory` are read.
+pub fn copy(
+    (sources, in_memory): (&[&dyn FileSource], impl Fn(&PieceFile) -> Option<Bytes> + Sync),
+    snapshot: &SnapshotFile,
+    disk: &dyn Disk,
+) -> Result<()> {
     let outline = snapshot.packing.read_outline(sources)?;
     let lacking = piece::lacking(disk, &snapshot.packing.files(&outline).collect());
-    piece::write_all(disk, &lacking, |file| file.read_any(sources))?;
+    piece::write_all(disk, &lacking, |file| in_memory(file).map_or_else(|| file.read_any(sources), Ok))?;
     disk::sync_folder(disk, PIECES)?;
     disk::write_atomic(disk, &snapshot.name(), &snapshot.encode())
 }

@@ -335,7 +335,7 @@ fn each_piece_comes_from_whichever_source_has_it_whole() {
     );
     let file = read(&one, evidence.seqno);
     for target in [MemoryDisk::new(2), one.backup()] {
-        snapshot::copy(&[&one, &other], &file, &target).unwrap();
+        snapshot::copy((&[&one, &other], |_: &_| None), &file, &target).unwrap();
         assert_verifies(&target.power_loss(), evidence);
     }
 }
