@@ -22,8 +22,21 @@ const LARGE_BYTES: usize = 96 << 10;
 /// Set in an encoded block's count if a stamp follows it. No format 1 block holds that many leaves.
 const STAMPED: u32 = 1 << 31;
 
-/// A block's leaf hashes, and its part of each tile.
-type Hashed = (Vec<Hash>, Vec<CompactRange>);
+/// A block with its leaf hashes, and its part of each tile. Making one needs no state.
+pub struct HashedBlock<'a> {
+    pub(crate) block: &'a Block,
+    pub(crate) leaf_hashes: Vec<Hash>,
+    pub(crate) tiles: Vec<CompactRange>,
+}
+
+impl HashedBlock<'_> {
+    /// Adds the leaves to `tree`, which ends just before them.
+    pub(crate) fn grow(&self, tree: &mut Frontier) {
+        for tile in &self.tiles {
+            tree.append(tile).expect("the tiles are consecutive");
+        }
+    }
+}
 
 /// Transactions with the leader's signature over the tree that they end. Cloning is cheap.
 ///
@@ -120,11 +133,12 @@ impl Block {
         self.records.len() >= LARGE_BYTES
     }
 
-    /// Adds the leaves to `tree`. Works in parallel if there are enough.
-    pub(crate) fn grow(&self, tree: &mut Frontier) -> Hashed {
+    /// Hashes the leaves, in parallel if there are enough.
+    pub fn hashed(&self) -> HashedBlock<'_> {
         cache::stream(&self.records);
         let records: Vec<_> = self.records().collect();
-        let (start, end) = (tree.size(), tree.size() + records.len() as u64);
+        let start = self.first.0.saturating_sub(1).min(u64::MAX >> 2);
+        let end = start + records.len() as u64;
         let hash = |tile: u64| {
             let (from, to) = (start.max(tile * TILE), end.min((tile + 1) * TILE));
             let own = &records[(from - start) as usize..(to - start) as usize];
@@ -136,10 +150,11 @@ impl Block {
             true => tiles.into_par_iter().map(hash).unzip(),
             false => tiles.map(hash).unzip(),
         };
-        for tile in &tiles {
-            tree.append(tile).expect("the tiles are consecutive");
+        HashedBlock {
+            block: self,
+            leaf_hashes: hashes.concat(),
+            tiles,
         }
-        (hashes.concat(), tiles)
     }
 
     /// How many bytes [`Block::encode`] appends.

@@ -10,7 +10,7 @@ use kedge_trust::Code;
 
 use crate::{
     AskReplay, FileCall, ListFiles, ListPage, ListUnsealed, ReadArchive, ReadEnd, ReadFile,
-    Refusal, Reply, Request,
+    ReadTally, Refusal, Reply, Request,
 };
 
 /// The most that one call reads.
@@ -85,6 +85,7 @@ pub fn answer(_: FileReader, source: &dyn FileSource, call: FileCall) -> Reply {
         FileCall::End(call) => end(source, call),
         // Only a running replica helps with a restore. Without one, the caller does all itself.
         FileCall::Replay(_) => AskReplay::reply(Ok(None)),
+        FileCall::Tally(_) => ReadTally::reply(Ok(None)),
         FileCall::Archived(_) => ReadArchive::reply(Ok(None)),
         FileCall::Source(_) => Err(Refusal::new(Code::BadRequest, "this node is no mirror")),
     }

@@ -112,6 +112,7 @@ requests! {
         Replay(AskReplay) -> Option<kedge_restore::ReplayStatus>,
         Archived(ReadArchive) -> Option<Chunk>,
         Source(AskSource) -> SourceReport,
+        Tally(ReadTally) -> Option<Bytes>,
     }
 }
 
@@ -141,6 +142,10 @@ pub struct ReadEnd {
 /// Asks how far a replica's last divided replay has come.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AskReplay;
+
+/// Asks for a chunk of the tally that a replica shares in a divided replay, from this byte on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadTally(pub u64);
 
 /// Asks a replica for what its archive gives for `read`, from the byte `from` of that on.
 #[derive(Debug, Serialize, Deserialize)]

@@ -40,6 +40,7 @@ pub(crate) struct AnchoredLedger {
 }
 
 /// A sealed segment, with what the ledger records about the cut that ends it.
+#[derive(Clone)]
 pub(crate) struct Recorded {
     pub segment: ProvenSegment,
     pub evidence: Option<ProvenEvidence>,

@@ -12,7 +12,7 @@ use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, Chain, Completeness, Endorsement, Evidence};
 
 use crate::opening::{EpochPlan, endorsement};
-use crate::reseal::commit;
+use crate::reseal::commit_all;
 use crate::{Error, FirstSegment, Report, tail};
 
 /// The executor and the sealer both stand at the epoch's end.
@@ -57,9 +57,7 @@ impl Finished {
         for (entry, committed) in backlog {
             cuts.extend(sealer.feed(entry, committed.as_ref()));
         }
-        for entry in rest.clone() {
-            cuts.extend(commit(&mut executor, &mut sealer, entry)?);
-        }
+        cuts.extend(commit_all(&mut executor, &mut sealer, rest.clone())?);
         cuts.extend(sealer.end_epoch());
         executor.begin_epoch();
 

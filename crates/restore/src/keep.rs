@@ -94,7 +94,10 @@ impl Restored {
         durable: &[Arc<dyn FileSource>],
     ) -> Result<(), Error> {
         let Some(Snapshot {
-            candidate, file, fetched, ..
+            candidate,
+            file,
+            fetched,
+            ..
         }) = &self.origin.snapshot
         else {
             return Ok(());
@@ -107,7 +110,8 @@ impl Restored {
         }
         let sources = candidate.file_sources(&self.origin.sources);
         let sources: Vec<_> = sources.iter().map(|source| &**source).collect();
-        snapshot::copy((&sources, |file: &_| fetched.get(file)), file, disk).map_err(|error| Error::storage(disk, error))
+        snapshot::copy((&sources, |file: &_| fetched.get(file)), file, disk)
+            .map_err(|error| Error::storage(disk, error))
     }
 }
 

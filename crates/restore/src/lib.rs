@@ -50,7 +50,7 @@ mod timeline;
 pub use audit::{Audit, audit};
 pub use backup::{Backup, back_up};
 pub use candidate::{Candidate, verify_receipt};
-pub use divided::{ReplayStatus, Workers};
+pub use divided::{ReplayStatus, Threads, Workers};
 pub use error::Error;
 pub use finished::{Finished, Installed};
 pub use furthest::{Fork, Furthest, Search, Unread, drill, furthest, furthest_with, signed_end};

@@ -88,7 +88,7 @@ pub(crate) fn replay(
 pub(crate) struct Run<'a> {
     reader: &'a Reader,
     mode: Mode,
-    progress: &'a Progress,
+    pub progress: &'a Progress,
     pub state: ReplayState,
     pub crossed: Crossed,
     pub met_false_copy: bool,
@@ -109,9 +109,9 @@ impl<'a> Run<'a> {
         }
     }
 
-    /// Goes back to the state before genesis.
-    pub fn rewind(&mut self) {
-        self.state = ReplayState::Plain(State::empty());
+    /// Goes back to the state at which it began.
+    pub fn rewind(&mut self, start: State) {
+        self.state = ReplayState::Plain(start);
         (self.crossed.bytes, self.crossed.transactions) = (0, 0);
     }
 
@@ -245,7 +245,7 @@ impl ReplayState {
         Ok(())
     }
 
-    fn executor(&mut self) -> &mut Executor {
+    pub fn executor(&mut self) -> &mut Executor {
         if let ReplayState::Plain(state) = self {
             *self = ReplayState::Indexed(Executor::new(std::mem::replace(state, State::empty())));
         }

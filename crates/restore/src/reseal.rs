@@ -2,10 +2,11 @@
 //! through a sealer. That is the only way to a manifest for which no evidence has been recorded yet,
 //! or of which no good copy is left.
 
-use kedge_books::Executor;
+use kedge_books::{Block, Executor};
 use kedge_ledger::{ProvenSegment, SegmentCopy};
 use kedge_store::{Cut, Entry, Head, Index, Manifest, Sealer};
 use kedge_trust::{Evidence, Seqno};
+use rayon::prelude::*;
 
 use crate::Error;
 use crate::anchored::{AnchoredLedger, Recorded, confirms};
@@ -73,7 +74,7 @@ fn head_for(
         .ok_or_else(|| copy.damaged(segment.first(), problem))
 }
 
-fn are_in_order(head: &Head, entries: &[Entry]) -> bool {
+pub(crate) fn are_in_order(head: &Head, entries: &[Entry]) -> bool {
     let previous = [head.previous]
         .into_iter()
         .chain(entries.iter().map(|it| Some(it.id)));
@@ -101,26 +102,29 @@ fn seal(
             None,
         )),
     };
-    let mut cut = None;
-    for entry in entries {
-        cut = commit(executor, sealer, entry)?;
-    }
+    let cut = commit_all(executor, sealer, entries)?.pop();
     executor.begin_epoch();
     let cut = cut.or_else(|| sealer.end_epoch());
     Ok(cut.expect("a proved segment holds a transaction").evidence)
 }
 
-/// Takes the next entry as committed, and gives the cut that it makes if it closes its segment.
-pub(crate) fn commit(
+/// Takes the next entries as committed, and gives the cuts that they make. Hashing is most of the
+/// work and needs no state, so it is done ahead on every core.
+pub(crate) fn commit_all<'a>(
     executor: &mut Executor,
     sealer: &mut Sealer,
-    entry: &Entry,
-) -> Result<Option<Cut>, Error> {
-    let Some(block) = entry.block() else {
-        return Ok(sealer.feed(entry, None));
-    };
-    executor
-        .replay(block)
-        .map_err(|divergence| Error::diverged(divergence.seqno, divergence.detail))?;
-    Ok(sealer.feed(entry, Some(&executor.commit())))
+    entries: impl IntoIterator<Item = &'a Entry>,
+) -> Result<Vec<Cut>, Error> {
+    let (entries, mut cuts) = (Vec::from_iter(entries), Vec::new());
+    let hashed = entries
+        .par_iter()
+        .map(|entry| entry.block().map(Block::hashed));
+    for (entry, hashed) in entries.iter().zip(hashed.collect::<Vec<_>>()) {
+        let replayed = hashed
+            .map(|hashed| executor.replay_ahead(hashed))
+            .transpose();
+        let replayed = replayed.map_err(|error| Error::diverged(error.seqno, error.detail))?;
+        cuts.extend(sealer.feed(entry, replayed.map(|()| executor.commit()).as_ref()));
+    }
+    Ok(cuts)
 }

@@ -179,7 +179,7 @@ impl Search<'_> {
                         candidate,
                         file,
                         used,
- fetched: self.pieces.take_fetched(),
+                        fetched: self.pieces.take_fetched(),
                     });
                     return Ok(Found { snapshot, ..found });
                 }

@@ -12,6 +12,7 @@ mod index;
 mod replay;
 mod rules;
 mod table;
+mod tally;
 mod view;
 
 use std::collections::VecDeque;
@@ -24,11 +25,12 @@ use kedge_trust::{BlockHeader, Epoch, Hash, LedgerId, Receipt, Seqno, ServiceKey
 
 pub use self::divergence::Divergence;
 pub use self::ids::AccountIds;
+pub use self::tally::Tally;
 pub use self::view::View;
 pub use format::BORDER;
 
 use self::rules::IndexedState;
-use crate::block::Block;
+use crate::block::{Block, HashedBlock};
 use crate::effects::Effects;
 use crate::request::{Reply, Request};
 use crate::stamp::Stamp;
@@ -171,7 +173,11 @@ impl Executor {
             (stamp, &signer.key.public()),
             &mut effects,
         );
-        let (leaf_hashes, tiles) = block.grow(&mut effects.frontier);
+        let hashed = block.hashed();
+        hashed.grow(&mut effects.frontier);
+        let HashedBlock {
+            leaf_hashes, tiles, ..
+        } = hashed;
         let header = BlockHeader {
             ledger: signer.ledger,
             epoch: signer.epoch,
@@ -194,19 +200,35 @@ impl Executor {
     /// Executes another node's block, as uncommitted. Checks every outcome, the root in its header
     /// and where it closes a segment, but not who signed it. An error changes nothing.
     pub fn replay(&mut self, block: &Block) -> Result<(), Divergence> {
+        self.replay_with(block, block.is_large(), || block.hashed())
+    }
+
+    /// [`Executor::replay`] for a block that was hashed ahead, on another thread.
+    pub fn replay_ahead(&mut self, hashed: HashedBlock<'_>) -> Result<(), Divergence> {
+        self.replay_with(hashed.block, false, || hashed)
+    }
+
+    fn replay_with<'a>(
+        &mut self,
+        block: &'a Block,
+        at_once: bool,
+        hash: impl FnOnce() -> HashedBlock<'a> + Send,
+    ) -> Result<(), Divergence> {
         replay::expect_first(block, self.tip().next())?;
         let diverges = |detail: &str| Divergence::at(block.first, detail);
         let header = BlockHeader::peek(&block.signature)
             .map_err(|_| diverges("the block's header is unreadable"))?;
         // The count is unchecked as yet, and every leaf takes two bytes at least.
         let mut effects = self.journal((block.count as usize).min(block.records.len() / 2));
-        let mut tree = effects.frontier.clone();
         let mut settle = || replay::replay(&mut self.books, block, &mut effects);
-        let (settled, (leaf_hashes, tiles)) = match block.is_large() {
-            true => rayon::join(settle, || block.grow(&mut tree)),
-            false => (settle(), block.grow(&mut tree)),
+        let (settled, hashed) = match at_once {
+            true => rayon::join(settle, hash),
+            false => (settle(), hash()),
         };
-        effects.frontier = tree;
+        hashed.grow(&mut effects.frontier);
+        let HashedBlock {
+            leaf_hashes, tiles, ..
+        } = hashed;
         let checked = settled.and_then(|()| {
             if header.size != block.last() || header.root != effects.frontier.root() {
                 return Err(diverges("the block's header signs another tree"));

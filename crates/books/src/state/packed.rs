@@ -62,6 +62,7 @@ pub(super) fn unpack(packed: &[u8]) -> Result<TermsColumn, Malformed> {
     }
     let (shortest, longest) = (lengths.iter().min(), lengths.iter().max());
     let (shortest, longest) = (*shortest.ok_or(UNREADABLE)?, *longest.ok_or(UNREADABLE)?);
+    let width = usize::from(longest) + PLACE;
     // The rows whose ids reach the position.
     let mut reaching = Vec::from_iter(starts.iter().copied().zip(lengths));
     for position in 0..longest {
@@ -69,12 +70,13 @@ pub(super) fn unpack(packed: &[u8]) -> Result<TermsColumn, Malformed> {
             reaching.retain(|(_, length)| *length > position);
         }
         let (bytes, at) = (column(reaching.len())?, &mut rows.bytes[position.into()..]);
-        for ((start, _), byte) in reaching.iter().zip(bytes) {
-            at[*start as usize] = byte;
+        match shortest == longest {
+            true => (at.iter_mut().step_by(width).zip(bytes)).for_each(|(at, byte)| *at = byte),
+            false => (reaching.iter().zip(bytes)).for_each(|(row, byte)| at[row.0 as usize] = byte),
         }
     }
     reader.finish()?;
-    (rows.len, rows.width) = (CHUNK, usize::from(longest) + PLACE);
+    (rows.len, rows.width) = (CHUNK, width);
     if shortest != longest {
         rows.starts = starts;
     }

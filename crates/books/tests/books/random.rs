@@ -4,7 +4,8 @@ use std::collections::{HashSet, VecDeque};
 
 use kedge_books::limits::MAX_AMOUNT;
 use kedge_books::*;
-use kedge_trust::{BlockHeader, Format, ServiceKey, Time, leaf};
+use kedge_trust::merkle::Frontier;
+use kedge_trust::{BlockHeader, Format, Hash, ServiceKey, Time, leaf};
 use rand::prelude::*;
 
 use crate::harness::*;
@@ -394,4 +395,43 @@ fn a_falsified_segment_gets_the_same_verdict_in_bulk_as_in_order() {
         }
     }
     assert!(verdicts.iter().all(|&count| count > 1000), "{verdicts:?}");
+}
+
+/// Executes each range from the state that the tallies of those before it give. The digest at the
+/// end counts only if each range ends where the next began.
+fn replay_divided(ranges: &[(&[Block], Frontier)]) -> Option<Hash> {
+    let mut guessed = Executor::new(State::empty());
+    for (blocks, end) in ranges {
+        let (mut executed, mut tally) = (guessed.clone(), Tally::default());
+        executed.replay_hashed(blocks, end.clone()).ok()?;
+        blocks.chunks(3).try_for_each(|some| tally.add(some)).ok()?;
+        guessed.apply_tally(&tally.encode(), end.clone()).ok()?;
+        (executed.digest() == guessed.digest()).then_some(())?;
+    }
+    Some(guessed.digest())
+}
+
+#[test]
+fn true_and_falsified_histories_cut_anywhere_get_the_same_verdict_divided_as_in_order() {
+    let mut verdicts = [0, 0];
+    for seed in 3000..3060 {
+        let (run, mut rng) = (Run::new(seed, 24, 6, 60), StdRng::seed_from_u64(seed));
+        let truth = Vec::from_iter(run.segments.iter().flat_map(|it| it.blocks.clone()));
+        for round in 0..50 {
+            let (mut blocks, mut ordered) = (truth.clone(), Executor::new(State::empty()));
+            for _ in 0..round % 5 {
+                falsify(&mut blocks, &mut rng);
+            }
+            let due = (replay_in_order(&mut ordered, &blocks).ok()).map(|()| ordered.digest());
+            let (mut tree, odds) = (Frontier::new(), rng.random_range(0.5..1.0));
+            let ranges = blocks.chunk_by(|_, _| rng.random_bool(odds)).map(|range| {
+                (range.iter().flat_map(Block::leaf_hashes)).for_each(|hash| tree.push(hash));
+                (range, tree.clone())
+            });
+            let found = replay_divided(&Vec::from_iter(ranges));
+            assert_eq!(found, due, "seed {seed}, round {round}");
+            verdicts[usize::from(due.is_some())] += 1;
+        }
+    }
+    assert!(verdicts.iter().all(|&count| count > 700), "{verdicts:?}");
 }

@@ -113,7 +113,8 @@ impl Replica {
     fn send_file(&self, reader: FileReader, call: FileCall) -> Work {
         let source = self.offered();
         match call {
-            FileCall::Replay(_) => done(AskReplay::reply(Ok(self.replay_status.lock().clone()))),
+            FileCall::Replay(_) => done(AskReplay::reply(Ok(self.replay.status()))),
+            FileCall::Tally(call) => done(self.replay.read_tally(call)),
             FileCall::Archived(call) => self.relay(call).boxed(),
             call => offload(move || files::answer(reader, &*source, call)).boxed(),
         }

@@ -90,7 +90,7 @@ pub struct Replica {
     /// The identities that this run of the process has installed.
     installed: Mutex<std::collections::BTreeSet<Fingerprint>>,
     searches: search::Searches,
-    replay_status: Arc<Mutex<Option<kedge_restore::ReplayStatus>>>,
+    replay: Arc<workers::Published>,
     archive_cache: Mutex<Weak<shared_archive::ArchiveCache>>,
     /// Who may recover this replica.
     admission: operators::Admission,
@@ -128,8 +128,8 @@ impl Replica {
             new_replicas: Mutex::default(),
             installed: Mutex::default(),
             searches: Default::default(),
-            replay_status: Arc::default(),
             last_maintenance: Mutex::default(),
+            replay: Arc::default(),
             archive_cache: Mutex::default(),
             admission: Default::default(),
             approval: Mutex::default(),

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use kedge_books::Member;
-use kedge_protocol::{AskReplay, Connection, TypedCall};
+use kedge_protocol::files::CHUNK;
+use kedge_protocol::{AskReplay, Connection, ReadTally, Reply, Request, TypedCall};
 use kedge_restore::{ReplayStatus, Workers};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -21,14 +23,36 @@ const RANGES_EACH: u64 = 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// After this much silence a replica's range is free again.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+const TALLY_KEPT: Duration = Duration::from_secs(120);
 
 type Heard = Arc<Mutex<BTreeMap<u32, ReplayStatus>>>;
+
+/// What a replica shows of its part. It outlives the replay, so that slower ones can finish theirs.
+#[derive(Default)]
+pub(super) struct Published {
+    status: Mutex<Option<ReplayStatus>>,
+    tally: Mutex<Option<Bytes>>,
+}
+
+impl Published {
+    pub fn status(&self) -> Option<ReplayStatus> {
+        self.status.lock().clone()
+    }
+
+    pub fn read_tally(&self, ReadTally(start): ReadTally) -> Reply {
+        let chunk = |tally: Bytes| {
+            let within = |at: u64| at.min(tally.len() as u64) as usize;
+            tally.slice(within(start)..within(start.saturating_add(CHUNK)))
+        };
+        ReadTally::reply(Ok(self.tally.lock().clone().map(chunk)))
+    }
+}
 
 struct Replicas {
     rank: u32,
     others: Vec<(u32, Arc<Connection>)>,
-    /// This replica's status, which outlives its replay so that slower ones can finish theirs.
-    published: Arc<Mutex<Option<ReplayStatus>>>,
+    published: Arc<Published>,
     heard: Heard,
     runtime: Handle,
     /// Begun only if there is a replay.
@@ -46,7 +70,7 @@ impl Replica {
         Some(Arc::new(Replicas {
             rank,
             others: others.map(|(rank, other)| (rank, connect(other))).collect(),
-            published: self.replay_status.clone(),
+            published: self.replay.clone(),
             heard: Heard::default(),
             runtime: Handle::current(),
             polls: OnceLock::new(),
@@ -75,7 +99,7 @@ impl Workers for Replicas {
     }
 
     fn publish(&self, status: &ReplayStatus) {
-        *self.published.lock() = Some(status.clone());
+        *self.published.status.lock() = Some(status.clone());
     }
 
     fn others(&self) -> Vec<(u32, ReplayStatus)> {
@@ -86,6 +110,35 @@ impl Workers for Replicas {
         self.polls
             .get_or_init(|| self.others.iter().map(start).collect());
         self.heard.lock().clone().into_iter().collect()
+    }
+
+    fn share(&self, tally: Bytes) {
+        *self.published.tally.lock() = Some(tally);
+    }
+
+    fn fetch_tally(&self, rank: u32, length: u64) -> Option<Bytes> {
+        let (_, connection) = self.others.iter().find(|(other, _)| *other == rank)?;
+        let mut tally = Vec::new();
+        for start in (0..length).step_by(CHUNK as usize) {
+            let call = TypedCall::for_files(ReadTally(start));
+            let _clock = self.runtime.enter();
+            let chunk = self.runtime.block_on(connection.ask(&call, CHUNK_TIMEOUT));
+            tally.extend_from_slice(&chunk.ok()??);
+        }
+        (tally.len() as u64 == length).then(|| tally.into())
+    }
+}
+
+/// A tally may take hundreds of megabytes.
+impl Drop for Replicas {
+    fn drop(&mut self) {
+        let (published, own) = (self.published.clone(), self.published.tally.lock().clone());
+        if let Some(own) = own.map(|tally| tally.len()) {
+            self.runtime.spawn(async move {
+                sleep(TALLY_KEPT).await;
+                published.tally.lock().take_if(|tally| tally.len() == own);
+            });
+        }
     }
 }
 

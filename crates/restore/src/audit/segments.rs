@@ -12,10 +12,10 @@ use kedge_store::{Cut, Entry, Head, Manifest, Sealer, SegmentName};
 use kedge_trust::{BlockHeader, Epoch};
 
 use crate::Error;
-use crate::anchored::{AnchoredLedger, Recorded, confirms, in_batches};
+use crate::anchored::{AnchoredLedger, Recorded, confirms};
 use crate::progress::Progress;
-use crate::replayed::{Crossed, Replayed, transactions};
-use crate::reseal::commit;
+use crate::replayed::{Crossed, transactions};
+use crate::reseal::{are_in_order, commit_all};
 
 /// A verified state at a cut, with that cut's manifest.
 pub(super) struct Start {
@@ -41,6 +41,8 @@ pub(super) struct Audited {
     pub damage: Vec<Error>,
     /// By source: how many it lacks, and the first.
     pub lacking: BTreeMap<String, (u64, SegmentName)>,
+    /// That of the cut at which they end.
+    pub manifest: Option<Manifest>,
     first: Option<(Head, SegmentCopy)>,
     /// The head that must follow, if any may.
     next: Option<Head>,
@@ -53,7 +55,7 @@ impl Audited {
         };
         self.check_leads_to(&head, &copy)?;
         self.first.get_or_insert((head, copy));
-        self.next = later.next;
+        (self.next, self.manifest) = (later.next, later.manifest);
         self.crossed.join(later.crossed);
         self.names.extend(later.names);
         self.damage.extend(later.damage);
@@ -79,76 +81,66 @@ impl Audited {
     }
 }
 
-/// Audits `segments`, which follow `start`, as one of so many `workers`. It stops at the first one
+/// Audits the segments of `batch`, which follow the executor's cut and its manifest, as one of so many `workers`. It stops at the first one
 /// that it cannot execute.
 pub(super) fn check_range(
     ledger: &AnchoredLedger,
-    Start { state, manifest }: Start,
-    segments: impl Iterator<Item = Result<Recorded, Error>>,
-    workers: usize,
+    (executor, manifest): (&mut Executor, Option<Manifest>),
+    batch: &[Recorded],
+    workers: u64,
     progress: &Progress,
-) -> Result<(Audited, Replayed), Error> {
+) -> Result<Audited, Error> {
     let mut audited = Audited::default();
     let mut rebuild = Rebuild {
         ledger,
-        executor: Executor::new(state),
+        executor,
         manifest,
         sealer: None,
         closed: false,
     };
-    in_batches(segments, |batch| {
-        let all = ledger
-            .reader
-            .windows_for(batch.iter().map(|next| &next.segment))
-            .bodies;
-        let window = Window::new(all.readers.div_ceil(workers), all.bytes / workers as u64);
-        let length = |next: &Recorded| next.segment.length();
-        let read = |next: &Recorded| read_copies(ledger, &next.segment);
-        prefetch(batch, window, length, read, |files| {
-            batch.iter().zip(files).try_for_each(|(next, copies)| {
-                let (Recorded { segment, evidence }, copies) = (next, copies?);
-                let cut = rebuild.seal(&copies.copy, &copies.file)?;
-                confirms(evidence.as_ref(), &cut.evidence)?;
-                if cut.bytes() != copies.file.bytes {
-                    let problem = "one of its derived sections is not what its transactions give";
-                    return Err(Error::damaged(&copies.copy, segment.first(), problem));
-                }
+    let all = ledger
+        .reader
+        .windows_for(batch.iter().map(|next| &next.segment))
+        .bodies;
+    let window = Window::new(all.readers.div_ceil(workers as usize), all.bytes / workers);
+    let length = |next: &Recorded| next.segment.length();
+    let read = |next: &Recorded| read_copies(ledger, &next.segment);
+    prefetch(batch, window, length, read, |files| {
+        batch.iter().zip(files).try_for_each(|(next, copies)| {
+            let (Recorded { segment, evidence }, copies) = (next, copies?);
+            let cut = rebuild.seal(&copies.copy, &copies.file)?;
+            confirms(evidence.as_ref(), &cut.evidence)?;
+            if cut.bytes() != copies.file.bytes {
+                let problem = "one of its derived sections is not what its transactions give";
+                return Err(Error::damaged(&copies.copy, segment.first(), problem));
+            }
+            audited
+                .first
+                .get_or_insert_with(|| (copies.file.sealed.head().clone(), copies.copy));
+            audited.damage.extend(copies.damage);
+            for source in copies.lacking {
                 audited
-                    .first
-                    .get_or_insert_with(|| (copies.file.sealed.head().clone(), copies.copy));
-                audited.damage.extend(copies.damage);
-                for source in copies.lacking {
-                    audited
-                        .lacking
-                        .entry(source)
-                        .or_insert((0, segment.name()))
-                        .0 += 1;
-                }
-                audited.names.insert(segment.name());
-                audited.crossed.add(segment);
-                audited.crossed.segments_executed += 1;
-                progress.advance(transactions(segment))
-            })
+                    .lacking
+                    .entry(source)
+                    .or_insert((0, segment.name()))
+                    .0 += 1;
+            }
+            audited.names.insert(segment.name());
+            audited.crossed.add(segment);
+            audited.crossed.segments_executed += 1;
+            progress.advance(transactions(segment))
         })
     })?;
     audited.next = rebuild.next_head()?;
-    let manifest = (rebuild.sealer).map_or(rebuild.manifest, |sealer| sealer.manifest().cloned());
-    let replayed = Replayed {
-        executor: rebuild.executor,
-        manifest,
-        crossed: audited.crossed,
-    };
-    Ok((audited, replayed))
+    audited.manifest = (rebuild.sealer).map_or(rebuild.manifest, |it| it.manifest().cloned());
+    Ok(audited)
 }
 
 fn read_copies(ledger: &AnchoredLedger, segment: &ProvenSegment) -> Result<Copies, Error> {
     let (mut first, mut damage, mut lacking) = (None, Vec::new(), Vec::new());
     for copy in ledger.reader.copies(segment.name()) {
-        let read = match first {
-            None => segment.read_whole(&copy),
-            Some(_) => segment.read_unhashed(&copy),
-        };
-        match (read, &first) {
+        // Sealing the entries again hashes them, and must give the summary that was proved.
+        match (segment.read_unhashed(&copy), &first) {
             (Err(error), _) if error.is_absent() => lacking.push(copy.source.label()),
             (read, None) => first = Some((copy, read?)),
             (Err(error), Some(_)) => damage.push(error.into()),
@@ -217,7 +209,7 @@ fn check_signatures(
 /// Does again what the replicas did.
 struct Rebuild<'a> {
     ledger: &'a AnchoredLedger,
-    executor: Executor,
+    executor: &'a mut Executor,
     /// That of the cut at which the audit starts.
     manifest: Option<Manifest>,
     sealer: Option<Sealer>,
@@ -243,19 +235,13 @@ impl Rebuild<'_> {
                 none.insert(Sealer::new(state, head, self.manifest.take(), None))
             }
         };
-        let mut cut = None;
-        for entry in entries {
-            let last = sealer.open_part().last_id();
-            let is_next = entry.id.index.0 == last.map_or(0, |last| last.index.0 + 1)
-                && Some(entry.id) > last;
-            if !is_next || cut.is_some() {
-                return Err(damaged(&format!("entry {} is out of place", entry.id)));
-            }
-            cut = commit(&mut self.executor, sealer, entry).map_err(|error| match error {
-                Error::Diverged { seqno, problem } => Error::damaged(copy, seqno, problem),
-                other => other,
-            })?;
+        if !are_in_order(sealer.open_part().head(), entries) {
+            return Err(damaged("one of its entries is out of place"));
         }
+        let cut = match commit_all(self.executor, sealer, entries) {
+            Err(Error::Diverged { seqno, problem }) => Err(Error::damaged(copy, seqno, problem)),
+            cuts => cuts.map(|mut cuts| cuts.pop()),
+        }?;
         self.closed = cut.is_some();
         self.executor.begin_epoch();
         Ok(cut

@@ -21,7 +21,13 @@ pub fn load(
 ) -> Result<State> {
     let Outline { frontier, pieces } = packing.read_outline(sources)?;
     let (pieces, deltas) = rayon::join(
-        || first_error(pieces.par_iter().map(|entry| Ok(read_piece(sources, entry)?.0))),
+        || {
+            first_error(
+                pieces
+                    .par_iter()
+                    .map(|entry| Ok(read_piece(sources, entry)?.0)),
+            )
+        },
         || {
             first_error(
                 packing
@@ -88,13 +94,18 @@ pub fn read_delta(sources: &[&dyn FileSource], file: &PieceFile) -> Result<Delta
 /// Durably copies a snapshot to `disk`, with those of its files that have no good copy there. Only
 /// those that are not `in_memory` are read.
 pub fn copy(
-    (sources, in_memory): (&[&dyn FileSource], impl Fn(&PieceFile) -> Option<Bytes> + Sync),
+    (sources, in_memory): (
+        &[&dyn FileSource],
+        impl Fn(&PieceFile) -> Option<Bytes> + Sync,
+    ),
     snapshot: &SnapshotFile,
     disk: &dyn Disk,
 ) -> Result<()> {
     let outline = snapshot.packing.read_outline(sources)?;
     let lacking = piece::lacking(disk, &snapshot.packing.files(&outline).collect());
-    piece::write_all(disk, &lacking, |file| in_memory(file).map_or_else(|| file.read_any(sources), Ok))?;
+    piece::write_all(disk, &lacking, |file| {
+        in_memory(file).map_or_else(|| file.read_any(sources), Ok)
+    })?;
     disk::sync_folder(disk, PIECES)?;
     disk::write_atomic(disk, &snapshot.name(), &snapshot.encode())
 }

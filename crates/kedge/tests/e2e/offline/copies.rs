@@ -147,8 +147,12 @@ fn a_source_that_hangs_for_ever_does_not_stop_a_restore_that_has_its_disk() {
 
 #[test]
 fn a_snapshot_from_a_peer_is_fetched_once_although_it_is_kept() {
-    let history = History::synth("--size 12MB --accounts 40000 --snapshots ends --snapshot-every 9000");
-    let (own, meter) = (kedge_store::LocalDisk::new(history.path("own")), kedge_ledger::Meter::default());
+    let history =
+        History::synth("--size 12MB --accounts 40000 --snapshots ends --snapshot-every 9000");
+    let (own, meter) = (
+        kedge_store::LocalDisk::new(history.path("own")),
+        kedge_ledger::Meter::default(),
+    );
     let peer: Arc<dyn FileSource> = Arc::new(history.disk());
     let sources = Sources {
         sources: vec![Arc::new(own.clone()), meter.on(&peer)],
@@ -157,7 +161,11 @@ fn a_snapshot_from_a_peer_is_fetched_once_although_it_is_kept() {
     let restored = restore(&sources, &anchor, &tail, &Options::default()).unwrap();
     let before = meter.bytes();
     restored.keep_snapshot(&own, &[]).unwrap();
-    assert!(meter.bytes() - before < before / 100, "{before}, then {}", meter.bytes());
+    assert!(
+        meter.bytes() - before < before / 100,
+        "{before}, then {}",
+        meter.bytes()
+    );
     let kept = own.path(&restored.snapshot().unwrap().name());
     history.verify(&kept).ok();
 }

@@ -1,51 +1,17 @@
 //! A full replay that is divided among workers gives the verdict and the state of one in order.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::thread;
 
-use kedge_restore::{Options, ReplayStatus, Report, Sources, Workers, restore};
+use kedge_restore::{Options, ReplayStatus, Report, Sources, Threads, Workers, restore};
 use kedge_trust::{Code, Hash};
 use rand::prelude::*;
 
 use super::forger::SegmentParts;
-use super::history::{History, flip, remove};
+use super::history::{History, SMALL, flip, remove};
 use crate::harness::Cluster;
 
-type Board = Arc<Mutex<BTreeMap<u32, ReplayStatus>>>;
-
-#[derive(Debug)]
-struct Worker {
-    rank: u32,
-    count: u32,
-    ranges: u32,
-    board: Board,
-}
-
-impl Workers for Worker {
-    fn ranges(&self, _: u64) -> u32 {
-        self.ranges
-    }
-
-    fn rank(&self) -> u32 {
-        self.rank
-    }
-
-    fn count(&self) -> u32 {
-        self.count
-    }
-
-    fn publish(&self, status: &ReplayStatus) {
-        self.board.lock().unwrap().insert(self.rank, status.clone());
-    }
-
-    fn others(&self) -> Vec<(u32, ReplayStatus)> {
-        let all = self.board.lock().unwrap().clone().into_iter();
-        all.filter(|(rank, _)| *rank != self.rank).collect()
-    }
-}
-
-fn replay(history: &History, worker: Option<Worker>) -> Result<Report, Code> {
+fn replay(history: &History, worker: Option<Threads>) -> Result<Report, Code> {
     let options = Options {
         full_replay: true,
         workers: worker.map(|worker| Arc::new(worker) as _),
@@ -57,28 +23,10 @@ fn replay(history: &History, worker: Option<Worker>) -> Result<Report, Code> {
     finished.map(|it| it.report).map_err(|error| error.code())
 }
 
-fn together(
-    history: &History,
-    workers: u32,
-    ranges: u32,
-    board: &Board,
-) -> Vec<Result<Report, Code>> {
+fn together(history: &History, workers: Vec<Threads>) -> Vec<Result<Report, Code>> {
     thread::scope(|scope| {
-        let start = |rank| {
-            let board = board.clone();
-            scope.spawn(move || {
-                replay(
-                    history,
-                    Some(Worker {
-                        rank,
-                        count: workers,
-                        ranges,
-                        board,
-                    }),
-                )
-            })
-        };
-        let running: Vec<_> = (0..workers).map(start).collect();
+        let start = |worker| scope.spawn(move || replay(history, Some(worker)));
+        let running: Vec<_> = workers.into_iter().map(start).collect();
         running.into_iter().map(|it| it.join().unwrap()).collect()
     })
 }
@@ -105,7 +53,7 @@ fn cut_anywhere_and_damaged_anywhere_it_agrees_with_the_replay_in_order() {
             }
             let in_order = replay(&history, None).map(|report| report.state_digest);
             let (workers, ranges) = (random.random_range(1..5), random.random_range(2..50));
-            for divided in together(&history, workers, ranges, &Board::default()) {
+            for divided in together(&history, Threads::all(workers, ranges)) {
                 assert_eq!(divided.map(|report| report.state_digest), in_order);
             }
             verdicts[usize::from(in_order.is_ok())] += 1;
@@ -120,22 +68,24 @@ fn cut_anywhere_and_damaged_anywhere_it_agrees_with_the_replay_in_order() {
 #[test]
 fn ranges_done_by_others_are_not_executed_unless_they_fail_to_meet_or_stay_claimed() {
     let history = History::small();
-    let (board, segments) = (Board::default(), history.segments().len() as u64);
-    let alone = |board: &Board| {
-        let report = together(&history, 1, 8, board).remove(0).unwrap();
+    let segments = history.segments().len() as u64;
+    let beside = |other: Option<ReplayStatus>| {
+        let [own, absent] = Threads::all(2, 8).try_into().unwrap();
+        other.iter().for_each(|status| absent.publish(status));
+        let report = replay(&history, Some(own)).unwrap();
         assert_eq!(
             report.state_digest.to_string(),
             history.made["state_digest"]
         );
         assert_eq!(report.ledger_bytes, history.made["ledger_bytes"]);
-        report.segments_executed
+        (report.segments_executed, absent.others().remove(0).1)
     };
-    assert_eq!(alone(&board), segments);
-    let whole = board.lock().unwrap()[&0].clone();
+    let (executed, whole) = beside(None);
+    assert_eq!(executed, segments);
     let after = |change: fn(&mut ReplayStatus)| {
         let mut other = whole.clone();
         change(&mut other);
-        alone(&Arc::new(Mutex::new([(1, other)].into())))
+        beside(Some(other)).0
     };
     assert_eq!(after(|_| {}), 0);
     let stuck = after(|other| other.working_on = other.done.remove(&3).map(|_| 3));
@@ -149,6 +99,40 @@ fn ranges_done_by_others_are_not_executed_unless_they_fail_to_meet_or_stay_claim
         segments
     );
     assert_eq!(after(|other| other.job.0 = Hash([7; 32])), segments);
+}
+
+fn damage_every_delta_and_slice(history: &History) {
+    for segment in history.segments() {
+        let (file, at) = (history.file_of(&segment), segment.summary().offsets);
+        flip(&file, at.manifest - 1);
+        if at.slice < at.delta {
+            flip(&file, at.delta - 1);
+        }
+    }
+}
+
+#[test]
+fn with_every_delta_damaged_each_worker_still_executes_only_its_share() {
+    for flags in ["", "--format-1 1500KB"] {
+        let history = History::synth(&format!("{SMALL} {flags}"));
+        damage_every_delta_and_slice(&history);
+        let segments = history.segments().len() as u64;
+        for absent in [None, Some(0), Some(2)] {
+            let mut workers = Threads::all(5, 20);
+            absent
+                .into_iter()
+                .for_each(|rank| drop(workers.remove(rank)));
+            for report in together(&history, workers) {
+                let report = report.unwrap();
+                assert_eq!(
+                    report.state_digest.to_string(),
+                    history.made["state_digest"]
+                );
+                assert!(absent.is_some() || report.segments_executed < segments * 2 / 3);
+                assert!(report.segments_executed < segments, "{report}");
+            }
+        }
+    }
 }
 
 #[test]
@@ -176,6 +160,25 @@ fn three_replicas_each_read_part_of_the_ledger_in_a_full_replay() {
     let history = History::synth(
         "--size 240MB --accounts 5000 --snapshot-every 10000 --recoveries 3 --snapshots ends",
     );
+    replays_divided(
+        &history,
+        |report| report["bytes_read"].as_u64(),
+        history.made["ledger_bytes"].as_u64(),
+    );
+    damage_every_delta_and_slice(&history);
+    let segments = Some(history.segments().len() as u64);
+    replays_divided(
+        &history,
+        |report| report["segments_executed"].as_u64(),
+        segments,
+    );
+}
+
+fn replays_divided(
+    history: &History,
+    part: fn(&serde_json::Value) -> Option<u64>,
+    whole: Option<u64>,
+) {
     let cluster = Cluster::empty();
     let up = cluster.command("up --replicas 3 --banks 1 --full-replay");
     let up = up
@@ -186,9 +189,6 @@ fn three_replicas_each_read_part_of_the_ledger_in_a_full_replay() {
     assert_eq!(report["path"], "full_replay", "{report}");
     assert_eq!(report["state_digest"], history.made["state_digest"]);
     let replicas = report["replicas"].as_array().unwrap().iter();
-    let least = replicas.filter_map(|it| it["bytes_read"].as_u64()).min();
-    assert!(
-        least.unwrap() < report["ledger_bytes"].as_u64().unwrap() * 9 / 10,
-        "{report}"
-    );
+    let least = replicas.chain([report]).filter_map(part).min();
+    assert!(least.unwrap() < whole.unwrap() * 9 / 10, "{report}");
 }
