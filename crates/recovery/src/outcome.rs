@@ -30,6 +30,9 @@ pub struct Outcome {
     pub onto: Vec<Member>,
     /// The parent's replicas that did not answer, and are not among those.
     pub lost: Vec<String>,
+    /// Whether an archive is known to hold the opening.
+    #[serde(skip)]
+    pub is_archived: bool,
     /// Where the time went, in order, up to the first commit.
     pub steps: Vec<StepTime>,
 }

@@ -5,6 +5,7 @@
 //! it. Files appear whole, and in this order: sealed segments, pieces, open segments, the `reach`
 //! note, snapshots. Only then is anything removed, and never a sealed segment.
 
+mod opening;
 mod snapshots;
 
 use std::collections::{BTreeMap, HashMap};
@@ -17,6 +18,7 @@ use kedge_store::{
 use kedge_trust::{Code, Epoch, Fingerprint, Seqno};
 use serde::Serialize;
 
+pub use self::opening::keep_opening;
 use crate::identities::{names_on, tips};
 use crate::own_log::check_whole;
 use crate::progress::{Phase, Progress};

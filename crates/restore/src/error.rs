@@ -192,7 +192,8 @@ impl Error {
             ),
             (Some(newest), Some((_, epoch))) if epoch > newest.epoch => format!(
                 "it ends under identity {} (epoch {}), before epoch {epoch} opened. Add a newer \
-                 backup or the archive. If the opening never reached either, the way back is the \
+                 backup or the archive, or copy into it the contents of the folder `service.opening` \
+                 beside the certificate. If the opening is in none of them, the way back is the \
                  certificate that this one replaced, that of identity {0}",
                 newest.fingerprint(),
                 newest.epoch

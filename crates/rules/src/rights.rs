@@ -147,6 +147,7 @@ pub fn new_key_holder(is_in_opening: bool, own: Option<&Committed>) -> Option<Ke
 }
 
 /// Besides peers, those that the operator named in a recovery may read, since they must restore.
+/// So may an operator, who keeps a recovery's opening beside its certificate.
 pub fn file_reader(peer: Option<Peer>, is_named_in_recovery: bool) -> Option<FileReader> {
     (peer.is_some() || is_named_in_recovery).then_some(FileReader(()))
 }

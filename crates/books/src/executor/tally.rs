@@ -174,7 +174,10 @@ fn take_records(books: &mut IndexedState, block: &Block) -> Result<(), Malformed
             (Kind::AccountChange, body) => {
                 _ = books.change_account(&RecordedAccountChange::read(body)?.request(), effects);
             }
-            (Kind::Change, body) => _ = books.change([&ChangeRecord::read(body)?.change], effects),
+            (Kind::Change, body) => {
+                let record = ChangeRecord::read(body)?;
+                _ = books.change([(&record.change, record.by)], effects);
+            }
             _ => {}
         }
     }

@@ -1,8 +1,18 @@
 //! The operator's certificate file, which a recovery replaces, and the earlier ones kept beside it.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kedge_books::Member;
+use kedge_node::replica::files_over;
+use kedge_peer::Network;
+use kedge_protocol::Connection;
 use kedge_protocol::{AnchorFile, AnchorPath};
+use kedge_restore::{Warning, keep_opening};
+use kedge_store::LocalDisk;
+use kedge_tasks::offload;
 use kedge_trust::{Anchor, Code, Fingerprint};
 use kedge_wire::files;
 use parking_lot::Mutex;
@@ -17,6 +27,11 @@ pub struct Published {
     held: Option<Fingerprint>,
     /// The identity that is being recovered, and then each that this command tried to publish.
     line: Mutex<Vec<Anchor>>,
+}
+
+/// The folder beside `certificate` that holds its opening, if no archive does.
+pub fn opening_beside(certificate: &Path) -> PathBuf {
+    certificate.with_extension("opening")
 }
 
 impl Published {
@@ -47,6 +62,44 @@ impl Published {
     /// Where the certificate that `identity` succeeded is kept: `service.before-….pem`.
     pub fn before(&self, identity: &Fingerprint) -> PathBuf {
         (self.path()).with_extension(format!("before-{identity:.16}.pem"))
+    }
+
+    /// Keeps beside the certificate what it needs to open an earlier backup, from one of `replicas`.
+    pub async fn keep_opening(
+        &self,
+        network: Arc<dyn Network>,
+        replicas: &[Member],
+    ) -> Result<(), Warning> {
+        let (anchor, path) = (
+            self.line.lock().last().cloned(),
+            opening_beside(self.path()),
+        );
+        let (anchor, stop) = (anchor.expect("it is never empty"), Default::default());
+        let copy = |replica: &Member| {
+            let files = files_over(Connection::new(network.clone(), replica.clone()), &stop);
+            // One that has gone dark since the opening must not hold up the others.
+            let probe = files.clone();
+            Box::pin(offload(move || probe.list_unsealed().map(|_| files)))
+        };
+        let mut answers = FuturesUnordered::from_iter(replicas.iter().map(copy));
+        let mut failure = "no replica answered".to_owned();
+        while let Some(answer) = answers.next().await {
+            let Ok(files) = answer else { continue };
+            let (anchor, folder) = (anchor.clone(), LocalDisk::new(&path));
+            match offload(move || keep_opening(files, &anchor, &folder)).await {
+                Ok(()) => {
+                    stop.cancel();
+                    return Ok(());
+                }
+                Err(error) => failure = error.to_string(),
+            }
+        }
+        let message = format!(
+            "the opening could not be kept in {}: {failure}. The new certificate opens no earlier \
+             backup, so make one now",
+            path.display()
+        );
+        Err(Warning::new(Code::NotArchived, message))
     }
 
     /// Refuses unless a file can be written beside this one. Leaves no trace.

@@ -1,7 +1,7 @@
 //! Creating, running and recovering a service on real machines.
 
 pub mod approve;
-mod certificate;
+pub mod certificate;
 pub mod folder;
 pub mod init;
 mod node;

@@ -14,9 +14,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use kedge_restore::{Sources, Warning, own_log};
-use kedge_store::{Archive, FileSource, LEDGER, LocalDisk, Marker, PIECES, SNAPSHOTS};
+use kedge_store::{
+    Archive, FileSource, HighWaterMark, LEDGER, LocalDisk, Marker, PIECES, SNAPSHOTS, SegmentName,
+};
 use kedge_trust::{Anchor, Code};
 
+use crate::admin::certificate::opening_beside;
 use crate::admin::folder::anchor_in;
 use crate::client::table::printable;
 use crate::output::Output;
@@ -132,6 +135,22 @@ impl Ledger {
                     .push(Warning::new(Code::SourceUnread, message));
             }
             (None, None) => {}
+        }
+        // A backup from before the last recovery is of an identity that proves nothing any more.
+        let (opening, newest) = (opening_beside(&self.identity), located.anchor.fingerprint());
+        let reach = located
+            .data()
+            .and_then(|data| HighWaterMark::read(data).ok()?);
+        let kept = SegmentName::list_open(&LocalDisk::new(&opening)).unwrap_or_default();
+        let is_kept = kept.iter().any(|name| name.is_open_under(&newest));
+        if is_kept && reach.is_some_and(|reach| reach.identity != newest) {
+            let message = format!(
+                "the data directory is from before identity {newest} opened, so {} is read too; it \
+                 holds nothing that was acknowledged since",
+                opening.display()
+            );
+            (located.warnings).push(Warning::new(Code::HistoryIncomplete, message));
+            (located.sources.sources).push(Arc::new(LocalDisk::new(opening)));
         }
         Ok(located)
     }

@@ -32,7 +32,8 @@ impl Replica {
         let mut successors = records.flat_map(|(_, successor)| &successor.replicas);
         let is_named = self.searches.may_read(&key)
             || self.host.peers.lock().is_guest(&key)
-            || successors.any(|member| member.key == key);
+            || successors.any(|member| member.key == key)
+            || self.is_operator(&key);
         rights::file_reader(self.peer(key), is_named)
     }
 

@@ -27,8 +27,16 @@ const SHUNNED: Duration = Duration::from_secs(10);
 
 /// A peer's files, over a connection of their own. Reads fail once `cancelled`.
 pub fn of_peer(host: &Host, peer: &Member, cancelled: &CancellationToken) -> Arc<dyn FileSource> {
+    files_over(
+        Connection::new(host.setup.network.clone(), peer.clone()),
+        cancelled,
+    )
+}
+
+/// The files of the node at the other end of `connection`.
+pub fn files_over(connection: Connection, cancelled: &CancellationToken) -> Arc<dyn FileSource> {
     Arc::new(PeerSource {
-        connection: Connection::new(host.setup.network.clone(), peer.clone()),
+        connection,
         runtime: Handle::current(),
         cancelled: cancelled.clone(),
         silent_since: Mutex::default(),

@@ -55,6 +55,7 @@ use tokio_util::task::TaskTracker;
 use crate::engine::Engine;
 use crate::host::durable_state::DurableStateFile;
 use crate::host::{Host, Setup, Vault};
+pub use files::files_over;
 pub use minting::genesis;
 
 use job::{Order, SupervisorJob};

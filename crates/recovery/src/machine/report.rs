@@ -315,6 +315,7 @@ impl Machine {
         };
         let lost = restored[minter].replicas.iter().filter(is_lost);
         Outcome {
+            is_archived: !archivings.answers.is_empty(),
             report,
             completeness,
             followed: findings.following != Following::ByHand,

@@ -128,3 +128,32 @@ fn the_command_warns_while_the_opening_cannot_be_archived() {
     accepting_the_loss(|| cluster.command("recover").with("--identity", &earlier));
     witness.check();
 }
+
+#[test]
+fn with_no_archive_the_new_certificate_opens_a_backup_from_before_its_recovery() {
+    let (cluster, backup) = (
+        Cluster::up("--replicas 3 --banks 1 --snapshot-every 50"),
+        scratch(),
+    );
+    let witness = Witness::of(&cluster);
+    witness.pay(120);
+    cluster.settle();
+    let back_up = crate::harness::kedge("backup").with("--data", &cluster.node("replica1").data);
+    back_up.with("--to", backup.path()).ok();
+    let last = witness.pay(120);
+    cluster.command("recover").ok();
+
+    let drill = crate::harness::kedge("rehearse").with("--data", backup.path());
+    let report = drill.with("--identity", cluster.identity()).ok();
+    assert!(
+        report["epoch"] == 1 && report["seqno"].as_u64() > Some(last),
+        "{report}"
+    );
+
+    lose_every_disk(&cluster);
+    let mut files = Backup::of(backup.path());
+    (files.0).extend(Backup::of(&cluster.identity().with_extension("opening")).0);
+    files.restore(&cluster.node("replica1").data);
+    accepting_the_loss(|| cluster.command("recover"));
+    witness.check();
+}
