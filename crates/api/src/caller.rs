@@ -97,7 +97,7 @@ impl Caller {
 ///
 /// A node that is not open cannot tell who holds a key, and that is when its status matters most;
 /// so only a key that it knows to be unlisted is turned away.
-pub(super) struct Observer;
+pub(super) struct Observer(pub Fingerprint);
 
 impl FromRequestParts<Arc<Api>> for Observer {
     type Rejection = ApiError;
@@ -108,7 +108,7 @@ impl FromRequestParts<Arc<Api>> for Observer {
             Ok(None) => matches!(identify(api, key).await, Ok(Some(_))),
             Ok(Some(_)) | Err(_) => true,
         };
-        listed.then_some(Self).ok_or_else(|| unknown(key))
+        listed.then_some(Self(key)).ok_or_else(|| unknown(key))
     }
 }
 

@@ -18,6 +18,7 @@ mod health;
 mod http1;
 mod http2;
 pub mod https_threads;
+mod lineages;
 mod listener;
 mod metrics;
 mod pages;
@@ -41,6 +42,7 @@ use kedge_wire::{Role, Status};
 use tokio::time::timeout;
 
 pub use claims::Claims;
+pub use lineages::Lineages;
 pub use listener::serve;
 pub use routes::openapi;
 
@@ -68,6 +70,7 @@ struct Api {
     urgent_reads: Turns,
     feeds: Feeds,
     metrics: Metrics,
+    lineages: Lineages,
 }
 
 impl Api {
@@ -81,6 +84,7 @@ impl Api {
             urgent_reads: Turns::default(),
             feeds: Feeds::default(),
             metrics: Metrics::new(),
+            lineages: Lineages::default(),
         }
     }
 

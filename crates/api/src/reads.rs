@@ -9,7 +9,7 @@ use axum::extract::{self, Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use kedge_books::Transaction;
-use kedge_trust::{Checkpoint, Fingerprint, Lineage, Seqno};
+use kedge_trust::{Checkpoint, Fingerprint, Seqno};
 use kedge_wire::{
     Account, AccountParameters, Accounts, AccountsParameters, CHECKPOINT_HEADER, ChannelPosition,
     Channels, CheckpointParameters, Listing, MAX_PAGE, Recoveries, SignedCheckpoint, Status,
@@ -178,10 +178,15 @@ pub(super) struct SuccessionParameters {
     responses((status = 200, body = Object, description = "As in docs/formats/succession.md")))]
 pub(super) async fn succession(
     State(api): State<Arc<Api>>,
-    _: Observer,
+    Observer(key): Observer,
     parameters: Parameters<SuccessionParameters>,
-) -> Result<Json<Lineage>, ApiError> {
-    Ok(Json(api.service.lineage(parameters?.from)?))
+) -> Reply {
+    let from = parameters?.from;
+    let json = api
+        .lineages
+        .json(&key, || api.service.lineage(from))
+        .await?;
+    Ok(([(CONTENT_TYPE, JSON)], json).into_response())
 }
 
 /// How this node is. It answers even while it serves nothing else.

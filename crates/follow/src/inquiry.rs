@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use kedge_api::Lineages;
 use kedge_api::query::{HistoryQuery, Query};
 use kedge_api::service::Service;
 use kedge_books::Member;
@@ -53,7 +54,9 @@ pub async fn unless_inquiry(
     ) {
         return Some(Box::new(stream));
     }
-    let accept = |question| std::future::ready(answer(service.clone(), key, question));
+    let lineages = Arc::new(Lineages::default());
+    let accept =
+        |question| std::future::ready(answer(service.clone(), lineages.clone(), key, question));
     let _ended = timeout(
         3 * ANSWER_TIMEOUT,
         peer::serve(stream.into_inner(), LIMITS, accept),
@@ -62,13 +65,15 @@ pub async fn unless_inquiry(
     None
 }
 
-async fn answer(service: Arc<dyn Service>, key: Fingerprint, question: Question) -> Answer {
+async fn answer(
+    service: Arc<dyn Service>,
+    lineages: Arc<Lineages>,
+    key: Fingerprint,
+    question: Question,
+) -> Answer {
     match (question, service.principal(&key)) {
         // A spare that is only prepared, and a replica that a recovery left behind, are not listed.
-        (Question::Lineage(from), _) => {
-            let json = serde_json::to_vec(&service.lineage(Some(from))?);
-            Ok(json.expect("a lineage is plain data").into())
-        }
+        (Question::Lineage(from), _) => lineages.json(&key, || service.lineage(Some(from))).await,
         (Question::Checkpoint(_), Ok(None)) => Err(Refusal::new(
             Code::UnknownKey,
             format!("the key {key} is not listed"),

@@ -58,6 +58,10 @@ impl Arguments {
         }
         text +=
             "Move each folder to its machine, and run `kedge node --config FOLDER/node.toml`.\n";
+        if !self.add && cluster.operators() > 1 {
+            text += "Give each operator their key from operators/, and delete it there: whoever \
+                     has that folder can approve alone.\n";
+        }
         out.print(
             &json!({"dir": folder.path(), "fingerprint": fingerprint, "nodes": nodes}),
             text + next,
