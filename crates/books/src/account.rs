@@ -95,3 +95,13 @@ pub enum AccountChangeOutcome {
     Unchanged,
     UnknownAccount,
 }
+
+/// How an account began, which is what finding its past needs besides its present.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
+    /// Its place in the order of opening, by which slices and deltas know it.
+    pub number: usize,
+    pub first_limit: crate::Limit,
+    /// False if its limit has always been the first.
+    pub may_have_changed: bool,
+}

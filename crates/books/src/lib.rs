@@ -29,7 +29,9 @@ mod state;
 mod transaction;
 mod wire;
 
-pub use account::{Account, AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount};
+pub use account::{
+    Account, AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount, Origin,
+};
 pub use approvals::{Plan, Policy, Proposal, outdated};
 pub use batch::Batch;
 pub use block::{Block, HashedBlock, Records, TILE};
@@ -46,7 +48,7 @@ pub use stamp::Stamp;
 pub use state::limits::Limit;
 pub use state::{
     Delta, FullTerms, List, Outline, Part, Piece, PieceEntry, PieceId, Slice, State, StateError,
-    Unverified,
+    Trace, Unverified,
 };
 pub use transaction::{Detail, RecordedEndorsement, RecordedPayment, Transaction};
 pub use wire::Malformed;

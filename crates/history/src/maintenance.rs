@@ -40,11 +40,12 @@ use kedge_store::{FileSource, ReplicaId, write_note};
 use kedge_trust::{Evidence, Seqno};
 use parking_lot::Mutex;
 
+pub(crate) use backlog::{Wanted, with_evidence};
 pub use former::FORMER_ARCHIVE;
 pub use inventory::{Arrival, Holdings};
 pub use status::{Coverage, MaintenanceStatus};
 
-use crate::{AccountIndex, History};
+use crate::{AccountIndex, History, Seqnos};
 use inventory::{Inventory, NOTE};
 use released::Releasable;
 use state::{ArchiveState, Recognition, State};
@@ -68,8 +69,12 @@ pub struct Peer {
     pub files: Arc<dyn FileSource>,
     /// After a recovery onto new machines, only former members hold early history.
     pub is_member: bool,
+    /// False for a spare, and for a replica that is still joining.
+    pub votes: bool,
     /// What it said when last asked, if it answered.
     pub holdings: Option<Holdings>,
+    /// Its [`Maintenance::checked`], if it was asked.
+    pub checked: Option<Seqnos>,
 }
 
 /// One of maintenance's workers. Its steps block, and one may hang with the archive.
@@ -179,6 +184,18 @@ impl Maintenance {
     /// What to tell the peers; nothing until the note has been read.
     pub fn holdings(&self) -> Option<Holdings> {
         self.state.lock().holdings()
+    }
+
+    /// The segments that this replica has itself verified in the archive since it started.
+    pub fn checked(&self) -> Seqnos {
+        let state = self.state.lock();
+        (state.archive.as_ref()).map_or_else(Seqnos::default, |archive| archive.checked.clone())
+    }
+
+    /// Whether it would have a use for its peers' [`Self::checked`].
+    pub fn shares_checks(&self) -> bool {
+        let state = self.state.lock();
+        state.may_lean() && !state.missing().is_empty()
     }
 
     pub fn status(&self, committed: Seqno, now: Duration) -> MaintenanceStatus {

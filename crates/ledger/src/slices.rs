@@ -1,5 +1,6 @@
 //! Reads a segment's manifest, and the extents of the state that it names.
 
+use kedge_books::Slice;
 use kedge_store::{Extent, Fetched, Manifest};
 use kedge_trust::{Evidence, Link};
 
@@ -14,6 +15,16 @@ impl Reader {
         evidence: &Evidence,
     ) -> Result<Manifest, Error> {
         self.manifest_where(segment, |manifest| manifest.is_in(evidence))
+    }
+
+    /// The segment's slice, if some copy has the one that `evidence` fixes.
+    pub fn slice(&self, segment: &ProvenSegment, evidence: &Evidence) -> Result<Slice, Error> {
+        let manifest = self.manifest(segment, evidence)?;
+        self.first_good(segment.name(), |copy| {
+            self.with_summary(segment, copy, |sealed| {
+                sealed.slice(&*copy.source, &manifest)
+            })
+        })
     }
 
     fn manifest_where(

@@ -79,6 +79,7 @@ requests! {
         Operators(AskOperators) -> Option<OperatorsView>,
         Loss(ReportLoss) -> (),
         Holdings(AskHoldings) -> kedge_history::Holdings,
+        Checked(AskChecked) -> kedge_history::Seqnos,
         Found(steps::FetchFound) -> Option<(kedge_store::Head, Vec<kedge_store::Entry>)>,
     }
 }
@@ -89,6 +90,10 @@ pub struct CallRoll;
 /// Asks which sealed history the replica has verified, on its disk and in the archive.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AskHoldings;
+
+/// Asks what the replica has itself verified in the archive since it started. From format 3 on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskChecked;
 
 /// Asks for the identity's private key, in PEM. For its replicas only.
 #[derive(Debug, Serialize, Deserialize)]

@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kedge_books::{Directory, Limit, Principal, Signer, Transaction, View, changes_bank, parties};
+use kedge_books::{
+    Directory, Limit, Origin, Principal, Signer, Transaction, View, changes_bank, parties,
+};
 use kedge_history::{AccountIndex, History, Past, Present, Subject};
 use kedge_protocol::Refusal;
 use kedge_tasks::offload;
@@ -34,8 +36,8 @@ pub struct Committed {
     pub seqno: Seqno,
     pub(super) format: Format,
     directory: Arc<Directory>,
-    /// The account that it names, with its number.
-    account: Option<(Account, usize)>,
+    /// The account that it names, with how it began.
+    account: Option<(Account, Origin)>,
 }
 
 impl Committed {
@@ -51,7 +53,7 @@ impl Committed {
             seqno: view.seqno(),
             format: view.format(),
             directory: view.directory(),
-            account: account.zip(id.and_then(|id| view.account_number(id))),
+            account: account.zip(id.and_then(|id| view.account_origin(id))),
         })
     }
 }
@@ -174,7 +176,7 @@ impl Ledger {
     }
 
     fn past_account(&self, moment: Moment) -> Result<Answer, Refusal> {
-        let (now, number) = self.committed.account.clone().expect("the query names it");
+        let (now, origin) = self.committed.account.clone().expect("the query names it");
         let as_of = match moment {
             Moment::After(seqno) if seqno > now.as_of => {
                 let message = format!("as_of is {seqno}, but the ledger ends at {}", now.as_of);
@@ -188,7 +190,7 @@ impl Ledger {
         };
         let present = Present {
             id: &now.id,
-            number,
+            origin,
             balance: now.balance,
             limit: Limit {
                 credit_limit: now.credit_limit,

@@ -11,7 +11,7 @@ use kedge_trust::{Checkpoint, Format, Seqno};
 
 use super::rules::IndexedState;
 use super::{AccountIds, Committed};
-use crate::account::Account;
+use crate::account::{Account, Origin};
 use crate::directory::{BankNumber, Directory};
 use crate::effects::{Before, ChannelChange};
 
@@ -81,10 +81,17 @@ impl<'a> View<'a> {
         })
     }
 
-    /// An account's place in the order of opening, by which a [`crate::Delta`] knows it.
-    pub fn account_number(&self, id: &str) -> Option<usize> {
-        let (account, _) = self.books.find(id.as_bytes())?;
-        Some(account.get()).filter(|number| *number < self.account_count())
+    pub fn account_origin(&self, id: &str) -> Option<Origin> {
+        let (account, terms) = self.books.find(id.as_bytes())?;
+        let (chunk, slot) = account.place();
+        (account.get() < self.account_count()).then(|| Origin {
+            number: account.get(),
+            first_limit: terms.first_limit(),
+            may_have_changed: self.books.state.accounts.chunks[chunk]
+                .limits
+                .get(slot)
+                .is_some(),
+        })
     }
 
     pub fn account_ids(&self) -> AccountIds {

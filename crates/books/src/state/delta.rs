@@ -17,7 +17,7 @@ use super::accounts::{AccountNumber, Accounts, Chunk};
 use super::channels::{Channel, Channels};
 use super::limits::LimitColumn;
 use super::lineage::Run;
-use super::{List, State, links};
+use super::{List, State, Trace, links};
 use crate::bits::Bits;
 use crate::directory::{BankNumber, Directory};
 use crate::wire::{self, Malformed, Put, Reader};
@@ -135,6 +135,29 @@ impl Delta {
             }
             next = slot + 1;
         }
+    }
+
+    /// All that it says of the account of that number.
+    pub fn trace(&self, account: usize) -> Result<Trace, Malformed> {
+        let ((index, _), mut chunk) = (AccountNumber::new(account).place(), Chunk::default());
+        for section in self
+            .sections
+            .iter()
+            .filter(|section| section.chunk == index)
+        {
+            chunk.open(self.part(&section.opened))?;
+        }
+        let mut limits = Reader::new(self.part(&self.limits));
+        while !limits.is_empty() {
+            let (of, encoded) = (limits.u32()?, limits.long()?);
+            if of as usize == index {
+                chunk.limits.apply(encoded)?;
+            }
+        }
+        Ok(Trace {
+            balance: self.balance(account),
+            ..Trace::in_chunk(&chunk, account)
+        })
     }
 
     fn part(&self, range: &Range<usize>) -> &[u8] {

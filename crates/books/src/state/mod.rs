@@ -14,6 +14,7 @@ mod outline;
 mod packed;
 mod slice;
 pub(crate) mod terms;
+mod trace;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -28,6 +29,7 @@ pub use self::lineage::List;
 pub use self::load::{Piece, Unverified};
 pub use self::outline::{Outline, PieceEntry, PieceId};
 pub use self::slice::{FullTerms, Part, Slice};
+pub use self::trace::Trace;
 
 use self::accounts::Accounts;
 use self::channels::Channels;

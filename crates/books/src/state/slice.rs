@@ -16,7 +16,9 @@ use super::channels::Bucket;
 use super::limits::LimitColumn;
 use super::lineage::Run;
 use super::terms::TermsColumn;
-use super::{Delta, List, State, StateError, Unverified, delta, expect_consecutive, links, packed};
+use super::{
+    Delta, List, State, StateError, Trace, Unverified, delta, expect_consecutive, links, packed,
+};
 use crate::directory::{BankNumber, Directory};
 use crate::wire::{self, Malformed, Put, Reader};
 
@@ -181,6 +183,13 @@ impl Slice {
             }
         }
         Ok(slice)
+    }
+
+    /// The account of that number, if it holds that account's chunk.
+    pub fn trace(&self, account: usize) -> Option<Trace> {
+        let mut chunks = self.chunks.iter();
+        let (_, chunk) = chunks.find(|(index, _)| Part::Chunk(*index) == Trace::part(account))?;
+        Some(Trace::in_chunk(chunk, account))
     }
 
     /// The links that it holds. Nothing vouches for them.

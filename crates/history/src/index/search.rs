@@ -79,6 +79,23 @@ impl<'a> Search<'a> {
         Some(first.max(from)..=stop.min(last))
     }
 
+    /// Whether the index can say something of every part of `seqnos`.
+    pub fn covers(&mut self, seqnos: RangeInclusive<Seqno>) -> bool {
+        let (mut tile, shape) = (tile_of(*seqnos.start()), self.shared.shape);
+        while tile * TILE < seqnos.end().0 {
+            let mut nodes = (0..LEVELS).rev().map(|level| shape.node_over(tile, level));
+            tile = match nodes.find(|node| self.children(*node).is_some()) {
+                Some(node) => shape.tiles(node).end,
+                None if self.recent.0.contains(&tile) => self.recent.0.end,
+                // The worker is never more than a stretch behind for long.
+                None => {
+                    return tile == self.recent.0.end && seqnos.end().0 <= (tile + STRETCH) * TILE;
+                }
+            };
+        }
+        true
+    }
+
     fn first_tile(&mut self, mut tile: u64, end: u64) -> Option<u64> {
         while tile < end {
             match self.skip(tile) {

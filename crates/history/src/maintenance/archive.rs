@@ -18,8 +18,9 @@ use crate::{Error, History};
 
 const BATCH: Batch = Batch {
     segments: 64,
-    bytes: 128 << 20,
+    bytes: 256 << 20,
 };
+/// Few bytes at once, so that a statement's small reads do not queue behind them.
 const WINDOW: Window = Window::new(8, 128 << 20);
 /// After the archive itself has failed, it is left alone for this long.
 const REST: Duration = Duration::from_secs(2);
@@ -111,7 +112,7 @@ impl ArchiveWorker {
     fn work_at(&mut self, job: Job, history: &History, now: Duration) -> Option<Pace> {
         let (wanted, reader) = (self.wanted(job, history, now), history.reader());
         let (share, batch) = match job {
-            Job::Doubted | Job::Fill => (self.archive.state().turn(), BATCH),
+            Job::Doubted | Job::Lean | Job::Fill => (self.archive.state().turn(), BATCH),
             Job::Scrub => ((0, 1), scrub::BATCH),
             _ => ((0, 1), BATCH),
         };
@@ -145,10 +146,8 @@ impl ArchiveWorker {
         {
             self.put_off(job, first, &error, now);
         }
-        let is_owed = self.archive.state().inventory.arrival != super::Arrival::Whole;
         Some(match job {
-            Job::Doubted | Job::Drop => Pace::Hurry,
-            Job::Lean if is_owed => Pace::Hurry,
+            Job::Doubted | Job::Drop | Job::Lean => Pace::Hurry,
             _ => Pace::Yield,
         })
     }
@@ -276,6 +275,7 @@ impl ArchiveWorker {
                 dropped.push(wanted.segment.name());
             }
             state.inventory.archive.leaned_on.insert(wanted.seqnos());
+            state.archive().checked.insert(wanted.seqnos());
         }
         drop(state);
         if dropped.is_empty() {

@@ -20,7 +20,7 @@ const FIRST_WAIT: Duration = Duration::from_millis(500);
 const LONGEST_WAIT: Duration = Duration::from_secs(8);
 
 /// A segment to work on.
-pub(super) struct Wanted {
+pub(crate) struct Wanted {
     pub segment: ProvenSegment,
     /// What the ledger says of its cut, unless that is not recorded yet, or out of reach.
     pub evidence: Option<Evidence>,
@@ -80,11 +80,14 @@ impl Backlog {
         }
         self.read_ahead(batch.segments + EVIDENCE_LAG);
         let (mut taken, mut bytes) = (Vec::new(), 0);
+        let mut own_part = wanted.count().div_ceil(parts as u64);
         while taken.len() < batch.segments
+            && (parts == 1 || own_part > 0)
             && bytes < batch.bytes
             && let Some(segment) = self.ahead.pop_front_if(|next| is_wanted(next))
         {
             bytes += segment.length();
+            own_part = own_part.saturating_sub(segment.last().0 - segment.start().seqno().0);
             taken.push(segment);
         }
         Some(with_evidence(history, reader, taken, &self.ahead))
@@ -165,7 +168,7 @@ impl Backlog {
 }
 
 /// Finds the evidence for `segments`, which are in order: in them, in `later` ones, or after those.
-pub(super) fn with_evidence<'a>(
+pub(crate) fn with_evidence<'a>(
     history: &History,
     reader: &Reader,
     segments: Vec<ProvenSegment>,

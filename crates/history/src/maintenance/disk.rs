@@ -203,9 +203,9 @@ impl DiskWorker {
     fn obtain(&mut self, history: &History, reader: &Reader, now: Duration) -> Option<Pace> {
         let (wanted, must_fetch) = self.maintenance.state.lock().wanted_on_disk(now)?;
         let batch = if self.was_here { scrub::BATCH } else { REFILL };
-        let batch = self
-            .missing
-            .next((history, reader), &wanted, (0, 1), batch, now)?;
+        // Replicas that all came empty each begin elsewhere, and then fetch from each other.
+        let share = self.maintenance.state.lock().turn();
+        let batch = (self.missing).next((history, reader), &wanted, share, batch, now)?;
         let (maintenance, batch) = (
             self.maintenance.clone(),
             Vec::from_iter(batch.iter().enumerate()),

@@ -66,8 +66,8 @@ pub(super) struct ArchiveInventory {
     pub known: Option<Known>,
     /// What some replica has verified there. That is enough to upload it no more.
     pub archived: Seqnos,
-    /// What this replica verified there itself. Only that stands in for a copy on its disk: a peer's
-    /// word may be older than the damage, and the peer about to be retired.
+    /// What this replica verified there, or a peer while it watched. Only that stands in for a copy
+    /// on its disk.
     pub leaned_on: Seqnos,
     /// The newest snapshot that this replica verified there.
     pub snapshot: Option<ArchivedSnapshot>,

@@ -318,14 +318,14 @@ enum Witnesses {
 impl State {
     /// A peer that may have missed the archive says that it is not working at it.
     fn witnesses(&self) -> Witnesses {
-        let majority = kedge_trust::majority(self.members().count() + 1);
-        let answered = 1 + self
-            .members()
-            .filter(|peer| peer.holdings.is_some())
-            .count();
-        let unsure = self
-            .sharers()
-            .filter(|(_, theirs)| !theirs.is_working)
+        let voters = self.members().filter(|peer| peer.votes);
+        let majority = kedge_trust::majority(voters.clone().count() + 1);
+        let answers = voters.filter_map(|peer| peer.holdings.as_ref());
+        let answered = 1 + answers.clone().count();
+        let shared = answers.filter_map(|theirs| theirs.archive.as_ref());
+        let place = &self.inventory.archive.place;
+        let unsure = shared
+            .filter(|theirs| theirs.place == *place && !theirs.is_working)
             .count();
         match () {
             () if self.peers.is_none() || answered < majority => Witnesses::Unheard,

@@ -1,5 +1,6 @@
 //! What the workers share: this replica's inventory, its peers' holdings, and what follows from both.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -71,6 +72,10 @@ pub(super) struct ArchiveState {
     pub snapshot_failure: Option<String>,
     pub was_used: bool,
     pub lost: Seqnos,
+    /// What this replica has verified there since it started.
+    pub checked: Seqnos,
+    /// The same of each peer, when it was last heard.
+    pub checked_by: BTreeMap<ReplicaId, Seqnos>,
     /// What is there, but cannot be read.
     pub cold: Seqnos,
     /// Whether another history has been written there.
@@ -331,6 +336,39 @@ impl State {
         }
         if self.has_started {
             self.learn_from_peers();
+            self.lean_on_peers_checks();
+        }
+    }
+
+    /// Lets what a peer has verified in the archive since it was last heard stand in for the disk.
+    ///
+    /// Its earlier word does not. The archive's copy is damaged; this replica comes empty, and takes
+    /// last week's word for it; and the peer, whose disk had the last good copy, is then retired.
+    fn lean_on_peers_checks(&mut self) {
+        let own = self.inventory.archive.generation();
+        let is_ready = self.may_lean() && self.disk.work.is_listed && own.is_some();
+        let generation =
+            |theirs: &ArchiveHoldings| theirs.known.as_ref().map(|known| known.generation);
+        let same = self
+            .sharers()
+            .filter(|(_, theirs)| generation(theirs) == own);
+        let same = Vec::from_iter(same.map(|(id, _)| id));
+        let heard = self
+            .members()
+            .filter_map(|peer| Some((peer.id, peer.checked.clone()?)));
+        let (heard, Some(archive)) = (Vec::from_iter(heard), &mut self.archive) else {
+            return;
+        };
+        for (id, checked) in heard {
+            let before = archive
+                .checked_by
+                .entry(id)
+                .or_insert_with(|| checked.clone());
+            if is_ready && same.contains(&id) {
+                let since = checked.clone() - &std::mem::replace(before, checked);
+                let own = &mut self.inventory.archive;
+                own.leaned_on |= &(since & &self.disk.absent & &own.archived);
+            }
         }
     }
 
@@ -365,6 +403,7 @@ impl State {
             };
             let archive = self.archive();
             (archive.reach, archive.lost) = (None, Seqnos::default());
+            (archive.checked, archive.checked_by) = Default::default();
         }
         let own = &mut self.inventory.archive.known;
         *own = own.take().max(Some(known));

@@ -1,11 +1,11 @@
 //! How an account stood at a past seqno.
 //!
-//! A past balance is a known later one less what moved in between. The proved delta of the segment
+//! With an index, a past balance is a known later one less what moved in between. The proved delta of the segment
 //! in which the account next moved gives such a balance, so at most one segment is read.
 
 use std::ops::RangeInclusive;
 
-use kedge_books::{Limit, Mention, mention};
+use kedge_books::{Limit, Mention, Origin, mention};
 use kedge_ledger::ProvenSegment;
 use kedge_trust::Seqno;
 
@@ -20,8 +20,7 @@ const PAST_WORK: u64 = 1 << 22;
 /// An account as it stands at `seqno`.
 pub struct Present<'a> {
     pub id: &'a str,
-    /// Its place in the order of opening.
-    pub number: usize,
+    pub origin: Origin,
     pub balance: i64,
     pub limit: Limit,
     pub seqno: Seqno,
@@ -52,6 +51,16 @@ impl History {
             present,
             work: 0,
         };
+        if as_of == Seqno(0) {
+            return Ok(Past::NotYetOpen);
+        }
+        let since = as_of.next()..=self.sealed_top().seqno();
+        if !reckoning.search(Topic::Payments).covers(since)
+            && let Some(segment) = reckoning.sealed_at(as_of)?
+            && let Some(past) = self.past_by_slices(present, &segment, as_of)?
+        {
+            return Ok(past);
+        }
         let past = reckoning.limit(as_of).and_then(|limit| match limit {
             Some(limit) => Ok(Past::Open {
                 balance: reckoning.balance(as_of)?,
@@ -151,7 +160,7 @@ impl<'a> Reckoning<'a> {
         let mut records = following.evidence().into_iter();
         let evidence = records.find(|evidence| evidence.seqno == segment.last())?;
         let delta = self.history.reader().delta(segment, &evidence).ok()?;
-        delta.balance(self.present.number)
+        delta.balance(self.present.origin.number)
     }
 
     /// `None` for a seqno in no sealed segment.
@@ -171,16 +180,10 @@ impl<'a> Reckoning<'a> {
             next = stretch.end().next();
             stretches.push(stretch);
         }
-        let id = self.present.id.as_bytes();
         let net_of = |stretch| {
             let mut net = 0i64;
             self.read(stretch, |mention| {
-                if let Mention::Payment {
-                    from, to, moved, ..
-                } = mention
-                {
-                    net = net.wrapping_add(moved * (i64::from(to == id) - i64::from(from == id)));
-                }
+                net = net.wrapping_add(net_for(&mention, self.present.id))
             })?;
             Ok(net)
         };
@@ -219,4 +222,15 @@ impl<'a> Reckoning<'a> {
             Seqno(1),
         )
     }
+}
+
+/// What a transaction gave the account `id`, less what it took.
+pub(super) fn net_for(mention: &Mention, id: &str) -> i64 {
+    let Mention::Payment {
+        from, to, moved, ..
+    } = mention
+    else {
+        return 0;
+    };
+    moved * (i64::from(*to == id.as_bytes()) - i64::from(*from == id.as_bytes()))
 }

@@ -343,3 +343,43 @@ fn nothing_is_called_missing_before_the_archive_has_been_asked() {
         assert_eq!(rig.settle().coverage, Coverage::Complete);
     }
 }
+
+#[test]
+fn replicas_that_come_empty_together_divide_the_archive_and_take_no_older_word() {
+    let archive = LEDGER.disk(|_| true);
+    mark(&archive, 1, 0);
+    let rig = |id| {
+        let disk = LEDGER.disk(|_| false);
+        Rig::of(
+            id,
+            &disk,
+            LEDGER.history(&disk, Some(&archive)),
+            Some(u64::MAX),
+        )
+    };
+    let mut rigs = Vec::from_iter((0..4).map(rig));
+    rigs.iter_mut().for_each(Rig::step_the_disks_worker);
+    let all = Vec::from_iter(rigs.iter().map(Rig::as_peer));
+    for rig in &rigs {
+        let others = all
+            .iter()
+            .filter(|peer| peer.id != rig.as_peer().id)
+            .cloned();
+        rig.maintenance
+            .hear(&rig.history, others.collect(), None, rig.now);
+    }
+    run_together(&mut rigs, Duration::from_secs(10));
+    assert!(rigs.iter().all(Rig::is_complete));
+    let checked: u64 = rigs
+        .iter()
+        .map(|rig| rig.maintenance.checked().count())
+        .sum();
+    let sealed = rigs[0].status().sealed;
+    assert!(checked < 2 * sealed, "{checked} of {sealed}");
+
+    archive.disk.flip_bit(&LEDGER.files[7].0, 80_000).unwrap();
+    rigs.push(rig(4));
+    rigs[4].now = rigs[0].now;
+    run_together(&mut rigs, Duration::from_secs(10));
+    assert!(!rigs[4].is_complete());
+}

@@ -68,7 +68,9 @@ impl Rig {
             id: ReplicaId(99),
             files: files.clone(),
             is_member: false,
+            votes: false,
             holdings: None,
+            checked: None,
         };
         let peers = members.into_iter().chain(self.donors.iter().map(donor));
         self.maintenance
@@ -114,7 +116,9 @@ impl Rig {
             id: self.id,
             files: self.disk.clone(),
             is_member: true,
+            votes: true,
             holdings: self.maintenance.holdings(),
+            checked: Some(self.maintenance.checked()),
         }
     }
 }

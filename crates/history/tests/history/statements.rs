@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kedge_books::{Detail, Limit, Outcome, Transaction};
+use kedge_books::{Detail, Limit, Origin, Outcome, Transaction};
 use kedge_history::{AccountIndex, History, Pace, Past, Present, Shape, Subject, Vetted};
 use kedge_store::{Disk, FileSource, write_atomic};
 use kedge_trust::{Chain, Seqno};
@@ -120,7 +120,11 @@ impl Indexed {
             let seqno = self.history.seqno();
             let present = Present {
                 id,
-                number,
+                origin: Origin {
+                    number,
+                    first_limit: LIMIT,
+                    may_have_changed: seed.is_multiple_of(2),
+                },
                 balance,
                 limit,
                 seqno,

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
+use kedge_history::Maintenance;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::FetchFound;
 use kedge_protocol::{
-    Append, AskHoldings, AskOperators, AskReplay, Call, CallRoll, Certify, CommitTime, Compare,
-    Confirm, Dismiss, FetchEntries, FetchKey, FileCall, Inclusion, LeaveToken, LogStart,
+    Append, AskChecked, AskHoldings, AskOperators, AskReplay, Call, CallRoll, Certify, CommitTime,
+    Compare, Confirm, Dismiss, FetchEntries, FetchKey, FileCall, Inclusion, LeaveToken, LogStart,
     OwnEvidence, Permit, Ping, PreVote, Promise, Redeem, ReplicaCall, Reply, ReportLoss, Request,
     Roll, ServiceCall, SignOpened, SignPolicy, SignRoster, Submit, TakeOver, VoteAsked, Vouch,
 };
@@ -60,9 +61,20 @@ impl Replica {
                 async move { AskOperators::reply(Ok(replica.tell_operators(&identity).await)) }
                     .boxed()
             }),
-            Call::Replica(identity, ReplicaCall::Holdings(_)) => self
-                .peer(caller)
-                .map(|peer| self.send_holdings(peer, &identity)),
+            Call::Replica(identity, ReplicaCall::Holdings(_)) => self.peer(caller).map(|peer| {
+                done(AskHoldings::reply(self.ask_maintenance(
+                    peer,
+                    &identity,
+                    Maintenance::holdings,
+                )))
+            }),
+            Call::Replica(identity, ReplicaCall::Checked(_)) => self.peer(caller).map(|peer| {
+                done(AskChecked::reply(self.ask_maintenance(
+                    peer,
+                    &identity,
+                    |own| Some(own.checked()),
+                )))
+            }),
             Call::Replica(identity, ReplicaCall::Entries(wanted)) => {
                 self.file_reader(caller).map(|_| {
                     done(FetchEntries::reply(Ok(self
@@ -100,14 +112,17 @@ impl Replica {
         ))
     }
 
-    fn send_holdings(&self, _: Peer, identity: &Fingerprint) -> Work {
+    fn ask_maintenance<T>(
+        &self,
+        _: Peer,
+        identity: &Fingerprint,
+        ask: impl FnOnce(&Maintenance) -> Option<T>,
+    ) -> Result<T, Refusal> {
         let running = self
             .running()
             .filter(|running| running.engine.core.identity == *identity);
-        let holdings = running.and_then(|running| running.maintenance.holdings());
-        done(AskHoldings::reply(
-            holdings.ok_or_else(|| self.not_serving()),
-        ))
+        let answer = running.and_then(|running| ask(running.maintenance.upkeep()));
+        answer.ok_or_else(|| self.not_serving())
     }
 
     fn send_file(&self, reader: FileReader, call: FileCall) -> Work {

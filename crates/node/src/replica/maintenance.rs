@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use kedge_api::service::{Progress, Readiness, Status};
 use kedge_history::{
-    AccountIndex, Coverage, History, Holdings, Maintenance, MaintenanceStatus, Pace, Settings,
-    Shape, Worker, budget,
+    AccountIndex, Coverage, History, Maintenance, MaintenanceStatus, Pace, Settings, Shape, Worker,
+    budget,
 };
 use kedge_local::SealProgress;
 use kedge_protocol::Refusal;
@@ -17,7 +17,7 @@ use kedge_restore::{Sources, own_log, write_sidecars};
 use kedge_rules::history::may_say_open;
 use kedge_store::ReplicaId;
 use kedge_tasks::{in_background, offload};
-use kedge_trust::{Chain, Seqno, Time};
+use kedge_trust::{Chain, Format, Seqno, Time};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -132,8 +132,8 @@ impl MaintenanceHandle {
         self.shared.status.borrow().clone()
     }
 
-    pub fn holdings(&self) -> Option<Holdings> {
-        self.shared.maintenance.holdings()
+    pub fn upkeep(&self) -> &Maintenance {
+        &self.shared.maintenance
     }
 
     /// Adds how the history stands to an otherwise finished `status`, which may then not say `open`.
@@ -345,8 +345,10 @@ impl MaintenanceTask {
             self.shared
                 .watch_the_time((self.replica.host.setup.clock)());
             let is_complete = status.borrow().coverage == Coverage::Complete;
+            let is_upgraded = self.engine.core.applied.borrow().format >= Format::V3;
+            peers.ask_for_checks(is_upgraded && maintenance.shares_checks());
             let heard = peers.update(
-                self.engine.membership().members,
+                self.engine.membership(),
                 if is_complete { &[] } else { &former },
             );
             let leader = self

@@ -100,6 +100,12 @@ impl Manifest {
         ranges.iter().scan(start.clone(), follow).collect()
     }
 
+    /// The cut at which `part` was last sliced, which is 0 if never. `None` if there is no such part.
+    pub fn sliced_at(&self, part: Part) -> Option<Seqno> {
+        let mut slots = self.stored.rotation.iter();
+        Some(Seqno(slots.find(|slot| slot.part == part.number())?.cut))
+    }
+
     fn own(&self) -> &Place {
         self.stored.recent.last().expect("checked on the way in")
     }

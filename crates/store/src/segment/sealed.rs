@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use kedge_books::Slice;
 use kedge_trust::{Format, Hash, Seqno, merkle::Frontier};
 
 use super::{Head, Manifest, SegmentIndex, SegmentName, Summary, summary::Trailer};
@@ -141,6 +142,25 @@ impl Sealed {
         let at = self.summary.offsets;
         let bytes = read_exact(source, &self.name, at.manifest..at.summary)?;
         self.decode_manifest(bytes).in_file(&self.name)
+    }
+
+    /// The slice, if it is the one that `manifest` fixes.
+    pub fn slice(&self, source: &dyn FileSource, manifest: &Manifest) -> Result<Slice> {
+        let (at, name) = (self.summary.offsets, &self.name);
+        let bytes = read_exact(source, name, at.terms..at.delta)?;
+        if !manifest.covers(&self.head().encode(), &bytes) {
+            return Err(Error::damaged(
+                name,
+                "its slice of the state is not what its manifest names",
+            ));
+        }
+        let frame = bytes.slice((at.slice - at.terms) as usize..);
+        // The offset is only the summary's word, but the terms' frame says where it ends.
+        if frame::declared_length(&bytes).in_file(name)? != bytes.len() - frame.len() {
+            return Err(Error::damaged(name, "its summary misplaces its slice"));
+        }
+        let body = frame::body(frame, Kind::Slice).in_file(name)?;
+        Slice::decode(self.last(), &body).map_err(|error| Error::damaged(name, error))
     }
 
     fn decode_manifest(&self, frame: Bytes) -> Result<Option<Manifest>, FrameError> {

@@ -39,6 +39,8 @@ pub enum Fault {
     Recovery,
     /// One bank sends 100 times its share, and polls; the figures are the other banks'
     GreedyBank,
+    /// Every bank asks for statements of its busiest account, and 5,000 feeds wait
+    Readers,
 }
 
 pub struct Effect {
@@ -62,6 +64,12 @@ impl Fault {
     ) -> anyhow::Result<Effect> {
         let role = match self {
             Self::GreedyBank => return greedy_bank(service, until).await,
+            Self::Readers => {
+                return Ok(Effect {
+                    story: super::readers::read_history(service, until).await?,
+                    acknowledged: Checksum::default(),
+                });
+            }
             Self::KillLeader | Self::PauseLeader => Role::Leader,
             _ => Role::Follower,
         };

@@ -7,6 +7,7 @@ mod disaster;
 mod faults;
 mod feeds;
 mod load;
+mod readers;
 mod reads;
 mod service;
 mod tally;

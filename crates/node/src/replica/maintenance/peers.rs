@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use kedge_books::Member;
-use kedge_history::{Holdings, Peer};
-use kedge_protocol::{AskHoldings, Connection, Request};
-use kedge_store::{FileSource, ReplicaId};
+use kedge_history::{Holdings, Peer, Seqnos};
+use kedge_protocol::{AskChecked, AskHoldings, Connection, Request};
+use kedge_store::{FileSource, Membership, ReplicaId};
 use kedge_trust::Fingerprint;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -26,13 +27,21 @@ pub(super) struct Peers {
     identity: Fingerprint,
     stopping: CancellationToken,
     contacts: BTreeMap<ReplicaId, Contact>,
+    wants_checks: Arc<AtomicBool>,
+}
+
+/// What a member last said, if it answered.
+#[derive(Clone, Default)]
+struct Heard {
+    holdings: Option<Holdings>,
+    checked: Option<Seqnos>,
 }
 
 struct Contact {
     member: Member,
     files: Arc<dyn FileSource>,
     /// Only members are asked.
-    answers: Option<(watch::Receiver<Option<Holdings>>, AbortOnDropHandle<()>)>,
+    answers: Option<(watch::Receiver<Heard>, AbortOnDropHandle<()>)>,
 }
 
 impl Peers {
@@ -46,11 +55,20 @@ impl Peers {
             identity,
             stopping: stopping.clone(),
             contacts: BTreeMap::new(),
+            wants_checks: Arc::default(),
         }
     }
 
+    /// Whether to ask the members what they have verified in the archive, too.
+    pub fn ask_for_checks(&self, is_wanted: bool) {
+        self.wants_checks.store(is_wanted, Relaxed);
+    }
+
     /// Keeps in touch with just `members` and `former` ones, and gives their latest answers.
-    pub fn update(&mut self, members: BTreeMap<ReplicaId, Member>, former: &[Member]) -> Vec<Peer> {
+    pub fn update(&mut self, membership: Membership, former: &[Member]) -> Vec<Peer> {
+        let Membership {
+            members, voters, ..
+        } = membership;
         let former = former
             .iter()
             .map(|member| (ReplicaId::of(&member.key), (member.clone(), false)));
@@ -72,27 +90,42 @@ impl Peers {
             };
             self.contacts.insert(id, contact);
         }
-        let peer = |(id, contact): (&ReplicaId, &Contact)| Peer {
-            id: *id,
-            files: contact.files.clone(),
-            is_member: contact.answers.is_some(),
-            holdings: (contact.answers.as_ref()).and_then(|(answers, _)| answers.borrow().clone()),
+        let peer = |(id, contact): (&ReplicaId, &Contact)| {
+            let heard = (contact.answers.as_ref()).map(|(answers, _)| answers.borrow().clone());
+            let Heard { holdings, checked } = heard.unwrap_or_default();
+            Peer {
+                id: *id,
+                files: contact.files.clone(),
+                is_member: contact.answers.is_some(),
+                votes: voters.iter().any(|set| set.contains(id)),
+                holdings,
+                checked,
+            }
         };
         self.contacts.iter().map(peer).collect()
     }
 
     /// A connection of its own, since a call that times out ends the one that it is on.
-    fn keep_asking(
-        &self,
-        member: &Member,
-    ) -> (watch::Receiver<Option<Holdings>>, AbortOnDropHandle<()>) {
+    fn keep_asking(&self, member: &Member) -> (watch::Receiver<Heard>, AbortOnDropHandle<()>) {
         let host = &self.replica.host;
         let connection = Connection::new(host.setup.network.clone(), member.clone());
-        let (call, (answer, answers)) = (AskHoldings.under(self.identity), watch::channel(None));
-        let began = Instant::now();
+        let (identity, wants_checks) = (self.identity, self.wants_checks.clone());
+        let (began, (answer, answers)) = (Instant::now(), watch::channel(Heard::default()));
         let task = tokio::spawn(async move {
             loop {
-                answer.send_replace(connection.ask(&call, ANSWER_TIMEOUT).await.ok());
+                // In this order, so that the holdings cover the checks.
+                let checked = match wants_checks.load(Relaxed) {
+                    true => connection
+                        .ask(&AskChecked.under(identity), ANSWER_TIMEOUT)
+                        .await
+                        .ok(),
+                    false => None,
+                };
+                let holdings = connection
+                    .ask(&AskHoldings.under(identity), ANSWER_TIMEOUT)
+                    .await
+                    .ok();
+                answer.send_replace(Heard { holdings, checked });
                 sleep((began.elapsed() / 4).clamp(FIRST_POLL_INTERVAL, POLL_INTERVAL)).await;
             }
         });
