@@ -89,7 +89,8 @@ impl<'a> Search<'a> {
                 None if self.recent.0.contains(&tile) => self.recent.0.end,
                 // The worker is never more than a stretch behind for long.
                 None => {
-                    return tile == self.recent.0.end && seqnos.end().0 <= (tile + STRETCH) * TILE;
+                    return tile >= self.recent.0.end
+                        && seqnos.end().0 <= (self.recent.0.end + STRETCH) * TILE;
                 }
             };
         }

@@ -7,7 +7,8 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use kedge_books::{
-    Batch, Change, Executor, Member, NewAccount, Payment, Request, Signer, State, parties,
+    AccountChange, Batch, Change, Executor, Member, NewAccount, Payment, Request, Signer, State,
+    parties,
 };
 use kedge_history::{History, Page, Vetted};
 use kedge_restore::{EpochPlan, FirstSegment};
@@ -27,6 +28,8 @@ pub static LEDGER: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(1));
 pub static FORGERY: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(2));
 /// The same again, but the rare bank pays in other rounds: a branch that a rollback left behind.
 pub static BRANCH: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(3));
+/// One in which a limit changes now and then, and an account opens late.
+pub static CHANGING: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(4));
 
 pub fn signer(epoch: u64) -> Signer {
     Signer {
@@ -195,7 +198,24 @@ impl Ledger {
                     .unwrap();
                 writer.open(opening);
             }
-            rounds.for_each(|round| writer.execute(epoch, payments(round, seed)));
+            for round in rounds {
+                writer.execute(epoch, payments(round, seed));
+                if seed == 4 && round % 61 < 2 {
+                    let change = AccountChange {
+                        id: "rare1".into(),
+                        credit_limit: Some(round),
+                        frozen: Some(round % 61 == 0),
+                    };
+                    writer.execute(epoch, Request::account_changes(vec![change]).unwrap());
+                }
+                if seed == 4 && round == 250 {
+                    let late = NewAccount {
+                        id: "late".into(),
+                        ..account(0)
+                    };
+                    writer.execute(epoch, Request::accounts(vec![late]).unwrap());
+                }
+            }
         }
         Ledger {
             files: writer

@@ -4,6 +4,7 @@ mod archive;
 mod fixture;
 mod maintenance;
 mod mishaps;
+mod past;
 mod reads;
 mod rig;
 mod statements;

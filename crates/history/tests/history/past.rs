@@ -1,0 +1,120 @@
+//! A past account with no index costs a rotation of the state at most, and is exact.
+
+use kedge_books::{Detail, Limit, Origin, Outcome, Transaction};
+use kedge_history::{AccountIndex, Past, Present, Shape};
+use kedge_store::write_atomic;
+use kedge_trust::Seqno;
+
+use crate::fixture::{CHANGING, FORGERY, LEDGER};
+
+const FIRST_LIMIT: Limit = Limit {
+    credit_limit: 1 << 40,
+    frozen: false,
+};
+
+/// The account after each transaction of `leaves`, from seqno 0 on.
+fn states(leaves: &[bytes::Bytes], id: &str) -> Vec<Past> {
+    let mut states = vec![Past::NotYetOpen];
+    for leaf in leaves {
+        let mut state = states[states.len() - 1];
+        match (Transaction::decode(leaf).unwrap().detail, &mut state) {
+            (Detail::Account(opened), _) if opened.id == id => {
+                state = Past::Open {
+                    balance: 0,
+                    limit: FIRST_LIMIT,
+                };
+            }
+            (Detail::AccountChange(change), Past::Open { limit, .. }) if change.id == id => {
+                (limit.credit_limit, limit.frozen) = (change.credit_limit, change.frozen);
+            }
+            (Detail::Payment(paid), Past::Open { balance, .. })
+                if paid.outcome == Outcome::Settled =>
+            {
+                *balance +=
+                    paid.amount as i64 * (i64::from(paid.to == id) - i64::from(paid.from == id));
+            }
+            _ => {}
+        }
+        states.push(state);
+    }
+    states
+}
+
+fn present<'a>(id: &'a str, number: usize, states: &[Past]) -> Present<'a> {
+    let Some(&Past::Open { balance, limit }) = states.last() else {
+        panic!("{id} is never opened");
+    };
+    let is_changed =
+        |state: &Past| matches!(state, Past::Open { limit, .. } if *limit != FIRST_LIMIT);
+    let origin = Origin {
+        number,
+        first_limit: FIRST_LIMIT,
+        may_have_changed: states.iter().any(is_changed),
+    };
+    Present {
+        id,
+        origin,
+        balance,
+        limit,
+        seqno: Seqno(states.len() as u64 - 1),
+    }
+}
+
+#[test]
+fn a_past_account_needs_no_index_and_no_later_history() {
+    let disk = CHANGING.disk(|_| true);
+    let (history, index) = (
+        CHANGING.history(&disk, None),
+        AccountIndex::new([1; 32], Shape::default()),
+    );
+    let size: usize = CHANGING.files.iter().map(|(_, bytes)| bytes.len()).sum();
+    for (number, id) in [(1, "busy1"), (4, "rare0"), (5, "rare1"), (6, "late")] {
+        let states = states(&CHANGING.leaves, id);
+        let terms = |state: Past| match state {
+            Past::Open { limit, .. } => Some(limit),
+            _ => None,
+        };
+        let edges =
+            (1..states.len()).filter(|seqno| terms(states[seqno - 1]) != terms(states[*seqno]));
+        let edges = Vec::from_iter(edges.flat_map(|seqno| [seqno - 1, seqno]));
+        for as_of in (0..states.len()).step_by(211).chain(edges) {
+            disk.take_bytes_read();
+            let past = history.past(&index, &present(id, number, &states), Seqno(as_of as u64));
+            assert_eq!(past.unwrap(), states[as_of], "{id} as of {as_of}");
+            let read = disk.take_bytes_read() as usize;
+            assert!(
+                read < size / 8,
+                "{id} as of {as_of}: {read} of {size} bytes"
+            );
+        }
+    }
+}
+
+#[test]
+fn false_slices_and_deltas_change_no_past_balance() {
+    let disk = LEDGER.disk(|_| true);
+    let at = |ledger: &crate::fixture::Ledger, number| ledger.sealed(number).summary().offsets;
+    let alike =
+        (0..LEDGER.files.len()).filter(|number| at(&LEDGER, *number) == at(&FORGERY, *number));
+    let alike = Vec::from_iter(alike);
+    assert!(alike.len() > 5);
+    for number in alike {
+        let part = at(&LEDGER, number).terms..at(&LEDGER, number).manifest;
+        let forged = &FORGERY.files[number].1[part.start as usize..part.end as usize];
+        write_atomic(
+            &*disk,
+            &LEDGER.files[number].0,
+            &LEDGER.spliced(number, part, forged),
+        )
+        .unwrap();
+    }
+    let (history, index) = (
+        LEDGER.history(&disk, None),
+        AccountIndex::new([1; 32], Shape::default()),
+    );
+    let states = states(&LEDGER.leaves, "rare0");
+    for as_of in (0..states.len()).step_by(701) {
+        let past = history.past(&index, &present("rare0", 4, &states), Seqno(as_of as u64));
+        assert_eq!(past.unwrap(), states[as_of], "as of {as_of}");
+    }
+}
