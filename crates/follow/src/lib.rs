@@ -18,7 +18,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kedge_books::Member;
-use kedge_follower::{Halted, Lead, Seen, Stop, trace};
+use kedge_follower::{Halted, Lead, Node, Seen, Stop, trace};
 use kedge_peer::{Network, Race};
 use kedge_trust::{
     Anchor, Checkpoint, Code, Fingerprint, Followed, Lineage, Link, Pins, Policy, Roster, Route,
@@ -35,11 +35,13 @@ const HEAD_START: Duration = Duration::from_millis(100);
 /// How long nodes that are asked all at once have to answer.
 const CANVASS: Duration = Duration::from_millis(250);
 
-/// A successor that the old replicas signed or the operators approved. It may not be open.
+/// A successor that the old replicas signed, the operators approved or a person chose. It may not
+/// be open.
 pub struct Successor {
     pub followed: Followed,
     pub lineage: Lineage,
-    lead: Lead,
+    /// `None` if a person chose it.
+    lead: Option<Lead>,
     told_by: Member,
 }
 
@@ -54,7 +56,7 @@ impl Successor {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Proof {
     Holds,
-    /// Its history lacks it, and the operators approved.
+    /// Its history lacks it, which the operators or a person accepted.
     Lacks,
     /// Its directory does not list the node, so it says nothing.
     Unlisted,
@@ -73,7 +75,7 @@ struct Progress {
     turn: usize,
     /// The newest that any node has shown for the identity that is held.
     policy: Option<Policy>,
-    halt: Option<(Code, String)>,
+    halt: Option<String>,
     alarm: Option<String>,
 }
 
@@ -131,6 +133,31 @@ impl Search {
         (leads.into_iter().rev()).find_map(|(lead, told_by)| self.judge(lead, told_by, pins))
     }
 
+    /// Asks `nodes` for the links that lead to an identity that a person has `chosen`.
+    pub async fn look_for(&self, chosen: &Anchor, nodes: &[Member]) -> Option<Successor> {
+        let ask = async |node: &Member| {
+            let inquiry = Inquiry::of_anyone_at(self.network.clone(), node.clone());
+            let lineage = inquiry.lineage(self.held.fingerprint()).await.ok()?;
+            lineage
+                .claimed(&self.held)
+                .ok()
+                .filter(|claimed| claimed == chosen)?;
+            let (followed, told_by) = (lineage.accept(chosen).ok()?, node.clone());
+            Some(Successor {
+                followed,
+                lineage,
+                lead: None,
+                told_by,
+            })
+        };
+        let (mut turns, mut race) = (self.in_turn(nodes), Race::new(HEAD_START));
+        loop {
+            if let Some(found) = race.next(|| turns.next().map(ask)).await? {
+                return Some(found);
+            }
+        }
+    }
+
     /// Has one of the successor's replicas show that it is open, and whether it holds `seen`.
     pub async fn prove(&self, successor: &Successor, seen: Option<Checkpoint>) -> Option<Proof> {
         let replicas = members(successor.followed.roster());
@@ -141,12 +168,15 @@ impl Search {
         let mut race = Race::new(HEAD_START);
         let ask = async |replica: &Member| {
             let inquiry = Inquiry::of_holder(self.network.clone(), replica.clone());
-            successor.lead.prove(&inquiry, &Seen::Node(seen)).await
+            match &successor.lead {
+                Some(lead) => (lead.prove(&inquiry, &Seen::Node(seen)).await).map(|it| it.lacks),
+                None => lacks(&inquiry, successor.followed.anchor(), seen).await,
+            }
         };
         loop {
             match race.next(|| turns.next().map(ask)).await? {
-                Ok(proved) if proved.lacks => return Some(Proof::Lacks),
-                Ok(_) => return Some(Proof::Holds),
+                Ok(true) => return Some(Proof::Lacks),
+                Ok(false) => return Some(Proof::Holds),
                 Err(Stop::Later(Unanswered(Some(Code::UnknownKey)))) => {
                     return Some(Proof::Unlisted);
                 }
@@ -158,7 +188,7 @@ impl Search {
     }
 
     /// Why this node has not followed, if some node has said that the service went on.
-    pub fn halt(&self) -> Option<(Code, String)> {
+    pub fn halt(&self) -> Option<String> {
         self.progress.lock().halt.clone()
     }
 
@@ -237,7 +267,7 @@ impl Search {
         Some(Successor {
             followed,
             lineage,
-            lead,
+            lead: Some(lead),
             told_by,
         })
     }
@@ -253,15 +283,24 @@ impl Search {
             halt.code(),
             why.as_ref().map_or(String::new(), |why| format!("; {why}")),
         );
-        if self
-            .progress
-            .lock()
-            .halt
-            .replace((halt.code(), message.clone()))
-            .is_none()
-        {
+        if self.progress.lock().halt.replace(message.clone()).is_none() {
             tracing::warn!("by the word of {source}, {message}");
         }
+    }
+}
+
+async fn lacks(
+    replica: &Inquiry,
+    anchor: &Anchor,
+    seen: Option<Checkpoint>,
+) -> Result<bool, Stop<Unanswered>> {
+    match replica.checkpoint(seen.map(|seen| seen.seqno)).await {
+        Ok(signed) if Checkpoint::verify(&signed.signed, anchor).is_ok() => {
+            Ok(seen.is_some_and(|seen| signed.holding(&seen, anchor).is_err()))
+        }
+        Ok(_) => Err(Stop::Later(Unanswered(None))),
+        Err(Unanswered(Some(Code::HistoryDiverged))) => Ok(true),
+        Err(unanswered) => Err(Stop::Later(unanswered)),
     }
 }
 

@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use crate::pick;
 use crate::sample::SAMPLE;
 
-const DECODERS: [fn(&[u8]); 16] = [
+const DECODERS: [fn(&[u8]); 17] = [
     call,
     framed::<protocol::Reply>,
     framed::<wire::Call>,
@@ -34,6 +34,7 @@ const DECODERS: [fn(&[u8]); 16] = [
     plain::<protocol::Minted>,
     plain::<kedge_books::Reply>,
     plain::<Report>,
+    plain::<protocol::SourceReport>,
 ];
 
 pub fn run(input: &[u8]) {

@@ -32,6 +32,9 @@ impl Watched {
     }
 
     pub async fn store(&mut self, anchor: &Anchor) {
+        if self.holds == anchor.fingerprint() {
+            return;
+        }
         let (file, holds, successor) = (self.file.clone(), self.holds, anchor.clone());
         match offload(move || file.replace(&[holds], &successor)).await {
             Ok(()) => self.holds = anchor.fingerprint(),

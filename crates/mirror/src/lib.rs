@@ -20,6 +20,7 @@ mod home;
 mod host;
 mod known;
 mod log;
+mod lookout;
 mod node;
 mod packing;
 mod pieces;

@@ -93,7 +93,7 @@ impl Service for MirrorNode {
         if let Some(search) = search {
             status.alarms.extend(search.alarm());
             let halt = search.halt().filter(|_| !status.serves());
-            status.message = halt.map(|(_, why)| why).or(status.message);
+            status.message = halt.or(status.message);
         }
         status
     }

@@ -127,7 +127,8 @@ impl Mirror {
             self.note_known(&self.books.applied().ok_or_else(not_ready)?);
         }
         let issuer = self.mirror_status.lock().certified_by;
-        if !replicas.iter().any(|replica| Some(replica.key) == issuer) {
+        let is_certified = replicas.iter().any(|replica| Some(replica.key) == issuer);
+        if !(is_certified || self.is_rejoining() && self.get_certified(&replicas).await) {
             self.introduce(&replicas).await?;
         }
         Ok(())

@@ -82,7 +82,7 @@ impl Mirror {
             self.keep_checking(),
             self.keep_saving(),
             self.keep_syncing(),
-            self.get_certified(),
+            self.get_certified_soon(),
             self.keep_noting_contacts()
         );
     }
@@ -197,14 +197,21 @@ impl Mirror {
     }
 
     /// After a recovery, banks may be waiting to hear from this mirror where the service has gone.
-    async fn get_certified(&self) {
-        let Some(rejoining) = &self.rejoining else {
-            return;
-        };
-        let spki = &self.home.setup.spki;
-        if let Some((from, certificate)) = self.uplink.certify(&rejoining.replicas, spki).await {
-            self.certify(from, certificate);
+    async fn get_certified_soon(&self) {
+        let mut backoff = Backoff::up_to(Duration::from_secs(2));
+        while let Some(rejoining) = self.rejoining.as_ref().filter(|_| self.is_rejoining())
+            && self.mirror_status.lock().certified_by.is_none()
+            && !self.get_certified(&rejoining.replicas).await
+        {
+            backoff.wait().await;
         }
+    }
+
+    pub(super) async fn get_certified(&self, replicas: &[Member]) -> bool {
+        let issued = self.uplink.certify(replicas, &self.home.setup.spki).await;
+        issued
+            .map(|(from, issued)| self.certify(from, issued))
+            .is_some()
     }
 
     /// Fetches a snapshot, while the feed from its seqno on gathers in the backlog.

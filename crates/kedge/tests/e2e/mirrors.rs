@@ -124,6 +124,7 @@ fn a_running_mirror_waits_after_attested_disks_until_it_is_given_the_new_certifi
     let witness = Witness::of(&cluster);
     let (mirror, old_caller) = (cluster.node("mirror5"), cluster.bank("bank01"));
     let replicas = cluster.replicas();
+    cluster.wait_open(&mirror);
     replicas.iter().for_each(Node::kill);
     replicas[0].empty_disk();
     cluster.start(&replicas);
@@ -149,6 +150,11 @@ fn a_running_mirror_waits_after_attested_disks_until_it_is_given_the_new_certifi
     )
     .unwrap();
     assert_current(&cluster, &witness, &[mirror]);
+    let log = std::fs::read_to_string(cluster.dir().join("logs/mirror5.log")).unwrap();
+    assert!(
+        log.contains("going on from seqno"),
+        "it lost its books: {log}"
+    );
 }
 
 #[test]

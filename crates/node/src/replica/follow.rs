@@ -68,7 +68,7 @@ impl Replica {
             }
             (search.alarm().into_iter()).for_each(|alarm| self.host.alarm(alarm));
             let trouble = trouble.map(|why| why.message);
-            self.lasting.lock().not_following = trouble.or(search.halt().map(|(_, why)| why));
+            self.lasting.lock().not_following = trouble.or(search.halt());
         }
         unreachable!("the turns have no end")
     }

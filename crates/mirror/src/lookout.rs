@@ -1,0 +1,146 @@
+//! When a mirror looks for the successor of its identity, and whom it asks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::select_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use kedge_books::Member;
+use kedge_follow::{Proof, Search, Successor};
+use kedge_trust::{Anchor, Checkpoint, Parent, Pins};
+use rand::seq::SliceRandom;
+use tokio::time::sleep;
+
+use super::Mirror;
+use super::backoff::{Backoff, jittered};
+use super::seen::Seen;
+
+/// During an outage, 500 mirrors then cost each of seven replicas 70 handshakes a second.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A successor's replicas may need a moment to sign that it has opened.
+const LOOKS_AFTER_NEWS: usize = 5;
+/// Looks under way at once, whatever news comes.
+const MOST_LOOKS: usize = 3;
+/// Of the replicas and spares, so few are asked for the newest policy, since a whole fleet asks.
+const WITNESSES: usize = 2;
+
+/// One identity's search for the next.
+pub(super) struct Lookout<'a> {
+    pub mirror: &'a Arc<Mirror>,
+    pub search: &'a Search,
+    pub noted: &'a Seen,
+    pub parent: Option<Parent>,
+}
+
+/// A successor that is open, with what it says of the checkpoint that the mirror had `seen`.
+pub(super) struct Found {
+    pub successor: Successor,
+    pub seen: Option<Checkpoint>,
+    pub proof: Proof,
+}
+
+impl Lookout<'_> {
+    /// Replicas, mirrors and the bearers of news are asked side by side, so that dark machines among
+    /// one kind, or liars, do not keep the mirror from the others.
+    pub async fn successor(&self) -> Found {
+        let home = &self.mirror.home;
+        let looks = [
+            self.while_not_current(|| self.machines()).boxed(),
+            self.while_not_current(|| home.contacts.mirrors_and_others().0)
+                .boxed(),
+            self.after_news().boxed(),
+        ];
+        select_all(looks).await.0
+    }
+
+    async fn while_not_current(&self, nodes: impl Fn() -> Vec<Member>) -> Found {
+        loop {
+            sleep(jittered(LOOK_EVERY)).await;
+            let is_current = self.mirror.mirror_status.lock().current;
+            if !is_current && let Some(found) = self.look(&nodes()).await {
+                return found;
+            }
+        }
+    }
+
+    async fn after_news(&self) -> Found {
+        let (mut news, mut looks) = (self.mirror.home.news.subscribe(), FuturesUnordered::new());
+        loop {
+            tokio::select! {
+                _ = news.changed(), if looks.len() < MOST_LOOKS => {
+                    self.mirror.doubt.notify_waiters();
+                    looks.push(self.look_after(news.borrow_and_update().clone()));
+                }
+                Some(found) = looks.next() => if let Some(found) = found {
+                    return found;
+                }
+            }
+        }
+    }
+
+    async fn look_after(&self, bearers: Vec<Member>) -> Option<Found> {
+        let mut backoff = Backoff::up_to(LOOK_EVERY);
+        // One bearer is a peer, which knows already or not at all.
+        for _ in 0..if bearers.len() > 1 {
+            LOOKS_AFTER_NEWS
+        } else {
+            1
+        } {
+            if let Some(found) = self.look(&bearers).await {
+                return Some(found);
+            }
+            backoff.wait().await;
+        }
+        None
+    }
+
+    async fn look(&self, nodes: &[Member]) -> Option<Found> {
+        let mut witnesses = self.voters_and_spares();
+        witnesses.shuffle(&mut rand::rng());
+        witnesses.truncate(WITNESSES);
+        witnesses.extend(self.mirror.home.contacts.mirrors_and_others().0);
+        let successor = self.search.look(nodes, &witnesses, &self.pins()).await?;
+        self.prove(successor).await
+    }
+
+    pub async fn chosen(&self, anchor: &Anchor) -> Option<Found> {
+        let mirrors = self.mirror.home.contacts.mirrors_and_others().0;
+        let nodes = [self.machines(), mirrors].concat();
+        self.prove(self.search.look_for(anchor, &nodes).await?)
+            .await
+    }
+
+    async fn prove(&self, successor: Successor) -> Option<Found> {
+        let seen = self.noted.or_later(self.mirror).checkpoint;
+        let proof = self.search.prove(&successor, seen).await?;
+        (proof != Proof::Unlisted).then_some(Found {
+            successor,
+            seen,
+            proof,
+        })
+    }
+
+    /// Every machine on which a successor may have opened.
+    fn machines(&self) -> Vec<Member> {
+        let named = Vec::from_iter(self.mirror.home.named.lock().iter().cloned());
+        [self.voters_and_spares(), named].concat()
+    }
+
+    fn voters_and_spares(&self) -> Vec<Member> {
+        let home = &self.mirror.home;
+        let spares = home.known.borrow().spares.clone();
+        [home.contacts.mirrors_and_others().1, spares].concat()
+    }
+
+    fn pins(&self) -> Pins {
+        let anchor: &Anchor = &self.mirror.swarm.anchor;
+        let own = self.mirror.home.known.borrow().lineage.clone();
+        let own = own.and_then(|own| own.accept(anchor).ok());
+        Pins {
+            roster: self.noted.or_later(self.mirror).roster,
+            policy: own.and_then(|own| own.policy().cloned()),
+            parent: self.parent.clone(),
+        }
+    }
+}
