@@ -33,7 +33,22 @@ When in doubt the answer is damage, which costs a copy from a peer. The other mi
 A test flips a bit in every byte of a three-file log and requires damage each time. Another cuts the
 power at every write and requires none.
 
+## Holes
+
+A disk may keep a later sector of an unsynced write and lose an earlier one. That read as damage, the disk
+stopped counting, and a service of three, whose roll call needs every disk, stayed closed.
+
+- **Note the synced length in a file that is never synced.** It is exact after a crash of the process, but
+  may be half a minute old after a power cut, which is the case in hand. It also adds a write to each sync.
+- **Take the holed disk for the one that may be rolled back.** That spends the margin in silence.
+- **Ask the entries after the hole** (kept). If none of them signs anything in it as committed, and it has
+  a sector of zeros, it is an unfinished write. Otherwise the disk keeps counting but offers no log until
+  another's fills the hole: a shared entry after it, or one of the same term, proves the patch.
+
+Both are needed. The others may have lost the same unsynced entries, and a follower's unsynced entries may
+have been committed without it.
+
 ## What remains
 
-A last entry whose final sector is zeroed after it was synced reads as torn, and so does a file that is
-cut short. No reader can know better. That disk has been rolled back, which the protocol allows for.
+A last entry whose final sector is zeroed after it was synced reads as torn, and so do a file that is
+cut short and zeros among the last entries, which no block yet signs as committed. No reader can know better. That disk has been rolled back, which the protocol allows for.

@@ -80,12 +80,14 @@ impl Policy {
 pub enum Plan {
     Changes(Vec<Change>),
     Recovery(RecoveryPlan),
+    /// The same for practice. Its signatures count for nothing else.
+    Drill(RecoveryPlan),
 }
 
 impl Plan {
     pub fn hash(&self) -> Hash {
         match self {
-            Self::Changes(_) => Hash::sha256(&wire::pack(self)),
+            Self::Changes(_) | Self::Drill(_) => Hash::sha256(&wire::pack(self)),
             Self::Recovery(plan) => plan.hash(),
         }
     }

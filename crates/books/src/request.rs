@@ -1,6 +1,6 @@
 //! What can be asked of the ledger, and what it answers.
 
-use kedge_trust::{Evidence, Fingerprint, LedgerId, Link, PublicKey, Seqno, Time};
+use kedge_trust::{Evidence, Fingerprint, Format, LedgerId, Link, PublicKey, Seqno, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::account::{AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount};
@@ -22,10 +22,10 @@ pub enum Request {
         key: PublicKey,
     },
     Endorsement(Link),
-    /// Closes the segment and turns the newest format on. It does nothing if that is on already,
+    /// Closes the segment and turns that format on. It does nothing if that is on already,
     /// or if it shares its block with another request. It brings the links of the earlier epochs into
     /// the state, oldest first, since format 1 kept none there.
-    Upgrade(Vec<Link>),
+    Upgrade(Format, Vec<Link>),
     /// [`Self::Changes`], once the leader has added the key that asked for them.
     ChangesBy(Fingerprint, Vec<Change>),
 }
@@ -59,7 +59,9 @@ impl Request {
             Self::Accounts(accounts) => accounts.0.len(),
             Self::AccountChanges(changes) => changes.0.len(),
             Self::Changes(changes) | Self::ChangesBy(_, changes) => changes.len(),
-            Self::Evidence(_) | Self::Genesis { .. } | Self::Endorsement(_) | Self::Upgrade(_) => 1,
+            Self::Evidence(_) | Self::Genesis { .. } | Self::Endorsement(_) | Self::Upgrade(..) => {
+                1
+            }
         }
     }
 

@@ -29,7 +29,7 @@ impl Stamped {
         let mut executor = SAMPLE.blocks[SAMPLE.blocks.len() - 1].0.clone();
         let before = executor.state().clone();
         let (mut shadow, mut blocks) = (Shadow::new(before.clone()), Vec::new());
-        let upgrade = Request::Upgrade(SAMPLE.chain.links().to_vec());
+        let upgrade = Request::Upgrade(kedge_trust::Format::NEWEST, SAMPLE.chain.links().to_vec());
         for (number, request) in (1..).zip([upgrade].into_iter().chain(messages::requests())) {
             let stamp = Stamp {
                 time: Time::from_millis(1_800_000_000_000 + u64::from(number)),

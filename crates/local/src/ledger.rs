@@ -8,9 +8,9 @@ use kedge_books::Directory;
 use kedge_protocol::{FetchEntries, Refusal};
 use kedge_restore::verify_blocks;
 use kedge_rules::discard;
-use kedge_store::{Disk, Entry, EntryId, FileSource, Membership, Tail};
+use kedge_store::{Disk, Entry, EntryId, FileSource, Head, Membership, SegmentName, Tail};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, BlockHeader, Fingerprint, Hash, Seqno};
+use kedge_trust::{Anchor, BlockHeader, Code, Fingerprint, Hash, Seqno};
 use parking_lot::Mutex;
 
 use crate::{Loaded, OpenLedger, Owner};
@@ -75,6 +75,27 @@ impl LocalLedger {
     /// The ledger of `identity` if that is loaded, whether it is lent or at rest.
     pub fn loaded(&self, identity: &Fingerprint) -> Option<Arc<OpenLedger>> {
         (self.loaded.load_full()).filter(|open| open.identity == *identity)
+    }
+
+    /// Refuses a disk whose every log is of another ledger than the anchor's, before anything is
+    /// written to it or concluded from its notes. Blocks.
+    pub fn check_own(&self, anchor: &Anchor) -> Result<(), Refusal> {
+        let (names, disk) = (SegmentName::list_open(&*self.disk), &*self.disk);
+        let heads = (names.iter().flatten()).map(|name| Head::read(disk, &name.to_string()));
+        let ledgers = Vec::from_iter(heads.map(|head| head.ok().map(|head| head.ledger)));
+        let (Some((own, _)), Some(Some(found))) = (anchor.minted_for(), ledgers.last()) else {
+            return Ok(());
+        };
+        if ledgers.iter().any(|it| it.is_none_or(|it| it == own)) {
+            return Ok(());
+        }
+        let message = format!(
+            "{} holds another service's ledger, {found}, and this node's certificate is of ledger \
+             {own}. Nothing there has been changed. Mount this node's own disk or an empty one, \
+             and start it again; or, if the disk is right, give it that service's certificate",
+            disk.label()
+        );
+        Err(Refusal::new(Code::UnknownIdentity, message))
     }
 
     /// Makes every later read of the log's files verify it, where otherwise only a restore would.

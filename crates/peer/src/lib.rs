@@ -2,6 +2,7 @@
 
 mod addresses;
 mod dial;
+mod drill;
 mod frames;
 mod race;
 mod serve;
@@ -15,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use addresses::AddressBook;
 pub use dial::{CallError, Dialer, Pending};
+pub use drill::{DrillNetwork, is_for_drill};
 pub use frames::decode;
 pub use race::Race;
 pub use serve::{Limits, serve, turn_away};

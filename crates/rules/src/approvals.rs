@@ -41,6 +41,19 @@ pub fn approved<'a>(
     Ok(plan)
 }
 
+/// Refuses the plan of a drill of `identity` for whatever would refuse a real one's signatures.
+pub fn check_drill(
+    proposal: &Proposal,
+    identity: Fingerprint,
+    (operators, policy): (&BTreeSet<Fingerprint>, &Policy),
+) -> Result<(), String> {
+    if !matches!(proposal.plan, Plan::Drill(_)) || proposal.identity != identity {
+        return Err("the approved plan is not for a drill of this identity".into());
+    }
+    check_version(proposal, Subject::Same, (policy, true))?;
+    policy.check_signers(&proposal.approval(), operators)
+}
+
 /// Refuses a plan for another version than the directory's. `policy` `is_current` if it is a
 /// confirmed one, or the recovered ledger's. Otherwise it may lag, and objects only to an older plan.
 ///

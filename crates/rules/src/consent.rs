@@ -36,7 +36,7 @@ impl Consent {
         let kind = match &proposal.plan {
             Plan::Recovery(plan) => Kind::Recovery(plan.supersedes.clone(), plan.banks_follow),
             Plan::Changes(changes) if changes.iter().any(Change::moves_sites) => Kind::MovesSites,
-            Plan::Changes(_) => Kind::Change,
+            Plan::Changes(_) | Plan::Drill(_) => Kind::Change,
         };
         Self {
             identity: proposal.identity,

@@ -134,6 +134,8 @@ pub fn is_refuted(quorum: &Quorum, against: &BTreeSet<ReplicaId>) -> bool {
 pub enum Trouble {
     /// Its bytes are gone, or are not what was written.
     Damaged,
+    /// Entries are missing from its middle, which another replica may have.
+    Holed,
     /// The disk refused to read it. `lasting` says that it has for some time.
     Unreadable { lasting: bool },
     /// It is intact, and a later release wrote it.
@@ -145,6 +147,7 @@ pub enum Trouble {
 pub fn gives_up_on_log(trouble: Trouble, has_donor: bool) -> bool {
     match trouble {
         Trouble::Damaged => true,
+        Trouble::Holed => has_donor,
         Trouble::Unreadable { lasting } => lasting && has_donor,
         Trouble::NewerFormat => false,
     }

@@ -19,6 +19,10 @@ impl Quorum {
         Self(sets.into_iter().collect())
     }
 
+    pub fn into_sets(self) -> Vec<BTreeSet<ReplicaId>> {
+        self.0
+    }
+
     pub fn of(membership: &Membership) -> Self {
         Self(membership.voters.clone())
     }

@@ -20,6 +20,7 @@ mod entry;
 mod error;
 mod format;
 mod frame;
+mod hole;
 mod image;
 mod log;
 mod note;
@@ -43,6 +44,7 @@ pub use draft::Draft;
 pub use entry::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
 pub use error::{Error, InFile, Result};
 pub use frame::FrameError;
+pub use hole::Hole;
 pub use image::{Extent, Fetched, Image};
 pub use log::Log;
 pub use note::{

@@ -361,7 +361,7 @@ fn set_aside(
     Ok(())
 }
 
-fn keep_copy(disk: &dyn Disk, name: &str) -> Result<()> {
+pub(crate) fn keep_copy(disk: &dyn Disk, name: &str) -> Result<()> {
     let bytes = disk.read(name, 0..u64::MAX).in_file(name)?;
     disk::write_atomic(disk, &name_aside(disk, name)?, &bytes)
 }

@@ -1,7 +1,7 @@
 //! Reads one identity's open segments, changing nothing.
 //!
-//! A crash may leave an unfinished write at the very end of the log, which is dropped. Anything
-//! else that does not read is [`Damage`]: the log once went on, so its valid prefix must never pass
+//! A crash may leave an unfinished write at the end of the log, perhaps with a hole in it,
+//! which is dropped. Anything else that does not read is [`Damage`]: the log once went on, so its valid prefix must never pass
 //! for all of it.
 //!
 //! A copy that never deletes keeps open files whose segments have been sealed since. Such
@@ -17,6 +17,7 @@ use crate::{
     entry::{Entry, EntryId, Membership},
     error::{Error, InFile, Result, if_present},
     frame::{self, FrameError},
+    hole,
     segment::{Head, Position, Prefix, SegmentFile, SegmentName},
     source::{FileSource, LEDGER},
 };
@@ -24,7 +25,7 @@ use crate::{
 /// Ends the name of a file that is about to take the place of its identity's whole log.
 pub(crate) const REPLACEMENT: &str = ".replacement";
 /// The unit in which a disk writes, and so in which an unfinished write leaves zeros.
-const SECTOR: usize = 512;
+pub(crate) const SECTOR: usize = 512;
 /// How often reading starts over because a running node sealed a file in the meantime.
 const ATTEMPTS: usize = 8;
 
@@ -143,10 +144,16 @@ impl Tail {
         };
         let stop = segment.take_entries(rest.clone(), file.len() - rest.len());
         self.segments.push(segment);
+        let is_unfinished = |offset, error: &FrameError| match error {
+            FrameError::Malformed(_) => false,
+            _ => {
+                is_torn(&file, offset, error) || hole::is_unsynced(&file, offset, self.last_seqno())
+            }
+        };
         match stop {
             None => Ok(None),
             Some((_, error @ FrameError::Version(_))) => Err(error).in_file(name),
-            Some((offset, error)) if is_last && is_torn(&file, offset, &error) => {
+            Some((offset, error)) if is_last && is_unfinished(offset, &error) => {
                 self.torn = Some(self.damage_at(name, offset, error.to_string()));
                 Ok(None)
             }

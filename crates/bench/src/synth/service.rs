@@ -98,7 +98,7 @@ impl<'a> Service<'a> {
                 self.commit(&requests)?;
                 self.record_evidence(EVIDENCE_LAG)
             }
-            Event::Upgrade => self.commit(&[Request::Upgrade(self.links.clone())]),
+            Event::Upgrade => self.commit(&[Request::Upgrade(Format::NEWEST, self.links.clone())]),
             Event::Recovery { crashed } => self.recover(crashed),
         }
     }

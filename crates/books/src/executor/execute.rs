@@ -26,8 +26,7 @@ pub(super) fn execute(
     effects: &mut Effects,
 ) -> (Block, Vec<Reply>) {
     let first = Seqno(books.state.seqno().0 + 1);
-    let is_upgrade =
-        matches!(requests, [Request::Upgrade(_)]) && books.state.format < Format::NEWEST;
+    let is_upgrade = matches!(requests, [Request::Upgrade(to, _)] if books.state.format < *to);
     let stamp = (is_upgrade || format::is_stamped(books.state.format)).then_some(Stamp {
         time: stamp.time.max(books.state.time),
         ..stamp
@@ -85,9 +84,9 @@ pub(super) fn execute(
             Request::Endorsement(link) => {
                 replies.push(draft.record(Kind::Endorsement, link.bytes()))
             }
-            Request::Upgrade(links) => {
+            Request::Upgrade(to, links) => {
                 if is_upgrade {
-                    draft.upgrade(links);
+                    draft.upgrade(*to, links);
                 }
                 replies.push(Reply::Recorded);
             }
@@ -249,10 +248,10 @@ impl Draft<'_> {
         Ok(())
     }
 
-    fn upgrade(&mut self, links: &[Link]) {
+    fn upgrade(&mut self, to: Format, links: &[Link]) {
         for position in 0..format::upgrade_records(self.leaves.next(), links.len()) {
             let link = links.get(position as usize).map(Link::bytes);
-            let body = [&[Format::NEWEST.into()], link.unwrap_or_default()].concat();
+            let body = [&[to.into()], link.unwrap_or_default()].concat();
             self.record(Kind::Upgrade, &body);
         }
     }

@@ -136,7 +136,7 @@ fn no_hash_in_a_salted_leafs_path_covers_just_a_few_unsalted_leaves() {
         let mut leader = Leader::small();
         leader.ask(pay("north", "gw", 1, &vec![between_others(1); unsalted]));
         let border = leaves(&leader).len();
-        leader.ask(Request::Upgrade(Vec::new()));
+        leader.ask(Request::Upgrade(Format::NEWEST, Vec::new()));
         leader.ask(pay("south", "gw", 1, &[payment("s1", "n1", 1)]));
         let (_, path) = spys_receipt(&leader);
         let hashes: Vec<_> = leader.blocks.iter().flat_map(Block::leaf_hashes).collect();
@@ -154,7 +154,7 @@ fn no_hash_in_a_salted_leafs_path_covers_just_a_few_unsalted_leaves() {
 fn an_upgrade_closes_its_segment_happens_once_and_can_be_rolled_back() {
     let mut leader = Leader::small();
     let before = leader.executor.digest();
-    let upgrade = Request::Upgrade(Vec::new());
+    let upgrade = Request::Upgrade(Format::NEWEST, Vec::new());
     let (shared, _) = leader.execute(&[upgrade.clone(), open([account("n3", "north", "EUR", 0)])]);
     assert_eq!((shared.count, shared.stamp), (1, None));
     leader.executor.rollback();

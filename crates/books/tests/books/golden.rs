@@ -101,7 +101,10 @@ pub fn upgraded() -> Leader {
     let mut records = leader.blocks.iter().flat_map(Block::records);
     let link = records.find(|record| leaf::kind(record) == Some(leaf::Kind::Endorsement));
     let link = Link::from_bytes(leaf::body(link.unwrap())).unwrap();
-    leader.ask(Request::Upgrade(vec![link.clone()]));
+    leader.ask(Request::Upgrade(
+        kedge_trust::Format::NEWEST,
+        vec![link.clone()],
+    ));
     let (_, evidence) = leader.shadow.clone().cut();
     let next = Endorsement {
         epoch: Epoch(2),

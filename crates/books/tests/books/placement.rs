@@ -43,7 +43,7 @@ fn a_ledger_in_format_2_takes_sites_only_after_its_upgrade_and_replays_alike() {
             .unwrap()
             .contains("format 3")
     );
-    leader.ask(Request::Upgrade(Vec::new()));
+    leader.ask(Request::Upgrade(Format::NEWEST, Vec::new()));
     assert_eq!(refusal(&mut leader, &two_sites()), None);
     let mut follower = Executor::new(State::empty());
     for block in &leader.blocks {
@@ -57,7 +57,7 @@ fn a_ledger_in_format_2_takes_sites_only_after_its_upgrade_and_replays_alike() {
 #[test]
 fn no_request_leaves_settings_that_cannot_be_kept() {
     let mut leader = Leader::small_in(Format::V2);
-    leader.ask(Request::Upgrade(Vec::new()));
+    leader.ask(Request::Upgrade(Format::NEWEST, Vec::new()));
     assert_eq!(refusal(&mut leader, &two_sites()), None);
     let removal = Change::RemoveSpare { name: "s1".into() };
     for (change, cause) in [

@@ -154,7 +154,7 @@ impl Run {
         let upgrades =
             format < Format::NEWEST && !self.seed.is_multiple_of(4) && script.rng.random_bool(0.05);
         if upgrades {
-            requests.push(Request::Upgrade(Vec::new()));
+            requests.push(Request::Upgrade(Format::NEWEST, Vec::new()));
             expected.push(Reply::Recorded);
             reference.seqno = (reference.seqno + 1).next_multiple_of(64);
         }

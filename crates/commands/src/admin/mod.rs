@@ -2,6 +2,7 @@
 
 pub mod approve;
 pub mod certificate;
+mod drill;
 pub mod folder;
 pub mod init;
 mod node;

@@ -14,7 +14,7 @@ use kedge_api as api;
 use kedge_api::service::Service;
 use kedge_mirror::{MirrorNode, Seeder};
 use kedge_node::config::{NodeConfig, NodeRole};
-use kedge_node::host::{self, KeyFolder};
+use kedge_node::host::{self, DrillRole, KeyFolder};
 use kedge_node::replica::Replica;
 use kedge_peer::tls::{NodeKey, TlsNetwork, host_and_port};
 use kedge_protocol::AnchorPath;
@@ -28,9 +28,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 use tracing::info;
 
-use super::folder;
 use super::presence::Presence;
 use super::removal;
+use super::{drill, folder};
 use crate::output::{Output, Refusal};
 
 /// How long a predecessor that was just killed may keep the port or the data directory.
@@ -120,10 +120,6 @@ enum Node {
 
 impl Node {
     fn start(arguments: &Arguments, config: &NodeConfig, key: &NodeKey) -> anyhow::Result<Self> {
-        let (name, peers) = (config.name.clone(), config.peers.clone());
-        let network = Arc::new(TlsNetwork::new(key));
-        let disk = Arc::new(LocalDisk::owned(&config.data));
-        let anchor = Arc::new(AnchorPath(config.identity.clone()));
         if config.role == NodeRole::Mirror {
             if arguments.hold {
                 bail!(Refusal::new(
@@ -131,6 +127,10 @@ impl Node {
                     "a mirror takes no part in a recovery; drop --hold"
                 ));
             }
+            let (name, peers) = (config.name.clone(), config.peers.clone());
+            let network = Arc::new(TlsNetwork::new(key));
+            let disk = Arc::new(LocalDisk::owned(&config.data));
+            let anchor = Arc::new(AnchorPath(config.identity.clone()));
             let setup = kedge_mirror::Setup {
                 name,
                 spki: key.spki(),
@@ -144,43 +144,16 @@ impl Node {
             .from
             .as_ref()
             .map(|from| Arc::new(LocalDisk::new(from)) as _);
-        let keys = config
-            .key
-            .parent()
-            .context("the key's path has no folder")?;
         Ok(Self::Replica(Replica::start(host::Setup {
-            name,
-            key: key.fingerprint(),
-            own_key: kedge_trust::OwnKey::from_pem(folder::read(&config.key)?.as_ref())?,
-            spki: key.spki(),
-            secret: key.secret(),
-            hosts: [&[host_and_port(&config.url)?.0], &config.aliases[..]].concat(),
-            operator: folder::key_in_certificate(&config.operator)?,
-            other_operators: config.other_operators.clone(),
-            peers,
-            disk,
-            archive: config
-                .archive
-                .as_deref()
-                .map(Archive::open)
-                .transpose()?
-                .map(Arc::new),
-            disk_budget: config.disk_budget.map(|size| size.as_u64()),
             import,
             hold: arguments.hold,
-            anchor,
-            vault: Arc::new(KeyFolder(keys.into())),
-            network,
-            subscribe: Seeder::start,
-            clock: Box::new(|| std::time::SystemTime::now().into()),
-            entropy: Box::new(rand::random),
-            start: rand::random(),
+            ..replica_setup(config, key)?
         })?))
     }
 
     fn service(&self) -> Arc<dyn Service> {
         match self {
-            Self::Replica(replica) => replica.clone(),
+            Self::Replica(replica) => replica.service(),
             Self::Mirror(mirror) => mirror.clone(),
         }
     }
@@ -220,6 +193,42 @@ impl Node {
         }
         Ok(())
     }
+}
+
+pub(super) fn replica_setup(config: &NodeConfig, key: &NodeKey) -> anyhow::Result<host::Setup> {
+    let keys = config
+        .key
+        .parent()
+        .context("the key's path has no folder")?;
+    Ok(host::Setup {
+        name: config.name.clone(),
+        key: key.fingerprint(),
+        own_key: kedge_trust::OwnKey::from_pem(folder::read(&config.key)?.as_ref())?,
+        spki: key.spki(),
+        secret: key.secret(),
+        hosts: [&[host_and_port(&config.url)?.0], &config.aliases[..]].concat(),
+        operator: folder::key_in_certificate(&config.operator)?,
+        other_operators: config.other_operators.clone(),
+        peers: config.peers.clone(),
+        disk: Arc::new(LocalDisk::owned(&config.data)),
+        archive: config
+            .archive
+            .as_deref()
+            .map(Archive::open)
+            .transpose()?
+            .map(Arc::new),
+        disk_budget: config.disk_budget.map(|size| size.as_u64()),
+        import: None,
+        hold: false,
+        drill: DrillRole::Host(Arc::new(drill::Folders::of(config, keys))),
+        anchor: Arc::new(AnchorPath(config.identity.clone())),
+        vault: Arc::new(KeyFolder(keys.into())),
+        network: Arc::new(TlsNetwork::new(key)),
+        subscribe: Seeder::start,
+        clock: Box::new(|| std::time::SystemTime::now().into()),
+        entropy: Box::new(rand::random),
+        start: rand::random(),
+    })
 }
 
 /// A node with a dead task may look alive. The release profile aborts too, but a build from a

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use anyhow::bail;
 use kedge_books::{Change, Member};
 use kedge_node::config::{ClusterConfig, OperatorConfig};
-use kedge_peer::Network;
 use kedge_peer::tls::{NodeKey, TlsNetwork};
+use kedge_peer::{DrillNetwork, Network};
 use kedge_recovery::{self as recovery, Attestation, Choices, Milestone, Outcome, Plan, Refused};
 use kedge_restore::Warning;
 use kedge_trust::{Checkpoint, Code, Fingerprint, Seqno};
@@ -35,7 +35,7 @@ pub struct Arguments {
     import: Option<PathBuf>,
     /// Practise on spare machines: restore onto them alone, as an identity that is marked as a
     /// drill, calls no other node and writes to no archive
-    #[arg(long, conflicts_with_all = ["import", "approved", "plan"])]
+    #[arg(long, conflicts_with = "import")]
     drill: bool,
     /// End a drill on every machine in the operator's file, and do nothing else
     #[arg(long, conflicts_with_all = ["drill", "import", "onto", "dry_run", "approved"])]
@@ -215,20 +215,17 @@ impl Recovery {
         } else {
             &plan.spares
         };
-        let spares = plan.replicas.get_or_insert_with(|| unnamed.clone());
-        // A file that lists other replicas too is the service's own, and so is its certificate.
-        if plan
-            .contacts
-            .iter()
-            .any(|replica| !spares.contains(replica))
-        {
-            let path = self.published.path().with_file_name("drill.pem");
-            self.published = Published::new(path, plan.anchor.clone());
-        }
+        plan.replicas.get_or_insert_with(|| unnamed.clone());
+        let path = self.published.path().with_file_name("drill.pem");
+        self.published = Published::new(path, plan.anchor.clone());
     }
 
     fn network(&self) -> Arc<dyn Network> {
-        Arc::new(TlsNetwork::new(&self.key))
+        let network = Arc::new(TlsNetwork::new(&self.key));
+        match self.plan.drill {
+            true => Arc::new(DrillNetwork(network)),
+            false => network,
+        }
     }
 
     /// Recovers the service, and brings the operator's file up to date.

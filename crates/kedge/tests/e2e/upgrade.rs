@@ -245,7 +245,7 @@ fn a_released_service_opens_whole_goes_on_in_format_2_and_recovers_from_a_format
 
 #[test]
 #[ignore = "needs release 0.1.0 in KEDGE_RELEASED"]
-fn the_ledger_stays_in_format_1_while_a_voter_runs_the_released_program() {
+fn no_payment_is_taken_in_format_1_although_a_voter_still_runs_the_released_program() {
     let cluster = Cluster::empty();
     released_on(&cluster, "up --replicas 5 --banks 1 --snapshot-every 50");
     let witness = Witness::of(&cluster);
@@ -261,11 +261,11 @@ fn the_ledger_stays_in_format_1_while_a_voter_runs_the_released_program() {
     let (old, new): (&Node, _) = replicas.split_last().unwrap();
     released_on(&cluster, &format!("start {}", old.name));
     cluster.start(new);
+    assert!(witness.send(&witness.request(1))[0]["time"].is_string());
     fill_segments(&witness);
-    assert!(witness.send(&witness.request(1))[0]["time"].is_null());
     assert!(
         new.iter()
-            .all(|node| cluster.wait_open(node)["format"] == json!(1))
+            .all(|node| cluster.wait_open(node)["format"] == json!(2))
     );
 
     cluster.node(&old.name).kill();

@@ -12,7 +12,7 @@ use kedge_rules::clearance::Clearance;
 use kedge_rules::succession;
 use kedge_store::{Entry, Payload};
 use kedge_tasks::gather;
-use kedge_trust::{Anchor, Format, LineageRecords, Roster, RosterEntry, Signature, Signed};
+use kedge_trust::{Anchor, LineageRecords, Roster, RosterEntry, Signature, Signed};
 use tokio::time::{sleep, timeout};
 
 use super::Engine;
@@ -92,7 +92,6 @@ pub async fn dismiss(engine: Arc<Engine>) {
 impl Engine {
     fn unrecorded(&self) -> Option<Vec<Change>> {
         let (core, durable_state) = (&self.core, self.core.host.durable_state.get());
-        let may_record = core.applied.borrow().format >= Format::V2;
         let noted = durable_state.lineages.get(&core.identity)?;
         let anchor = Anchor::from_pem(noted.certificate.as_bytes()).ok()?;
         let directory = core.directory.load();
@@ -108,7 +107,7 @@ impl Engine {
         }
         let mut all = known.clone();
         all.complete(&anchor, noted);
-        may_record.then(|| changes_between(directory.lineage(), &all))
+        Some(changes_between(directory.lineage(), &all))
     }
 
     /// This identity's newest committed roster, if it has any.

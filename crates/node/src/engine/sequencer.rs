@@ -224,9 +224,9 @@ async fn lead(
     loop {
         let applied = engine.core.applied.borrow().seqno;
         let is_unsigned = in_flight.is_empty() && applied > signed_commit;
-        let upgrades = engine.core.may_upgrade(tip.format);
+        let upgrade = engine.core.due_upgrade(tip.format);
         // Nothing is released before the term's first block, so that one waits for no request.
-        let is_due = upgrades || !release.has_signed_in(tip.entry.term);
+        let is_due = upgrade.is_some() || !release.has_signed_in(tip.entry.term);
         // Blocks that wait for a site must not keep out the one that lets them do without it.
         let has_room = in_flight.len() < PIPELINE || release.shortfall().is_some();
         let first = tokio::select! {
@@ -244,12 +244,11 @@ async fn lead(
             },
         };
         let mut batch = Batch::default();
-        if upgrades {
+        if let Some(format) = upgrade {
             // An upgrade has a block to itself.
             let links = engine.core.chain.links().to_vec();
-            batch.requests.push(Request::Upgrade(links));
-            let format = Format::NEWEST;
-            tracing::info!("every voter can write format {format}, so the ledger goes on in it");
+            batch.requests.push(Request::Upgrade(format, links));
+            tracing::info!("the ledger goes on in format {format}");
         } else {
             let (is_asked, shortfall) = (first.is_some(), engine.shortfall());
             let bulk_proposed = engine.bulk_proposed.notified();

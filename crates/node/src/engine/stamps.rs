@@ -70,16 +70,18 @@ impl Core {
         }
     }
 
-    /// Whether the ledger, which is in `format`, can move to a newer one that every voter can write.
-    pub(super) fn may_upgrade(&self, format: Format) -> bool {
-        let can_write = |reading: Option<Reading>| {
-            reading.is_some_and(|reading| reading.newest_format >= Format::NEWEST.into())
+    /// The format that a ledger in `format` must move to now: the newest, once every voter can write it.
+    ///
+    /// Nothing is served in format 1, whose payments have no salt and stay guessable for ever. That
+    /// step waits for no voter, since every program that can talk to this one writes format 2.
+    pub(super) fn due_upgrade(&self, format: Format) -> Option<Format> {
+        let can_write =
+            |id| (self.reading_of(id)).is_some_and(|it| it.newest_format >= Format::NEWEST.into());
+        let due = match format < Format::NEWEST && self.voters().into_iter().all(can_write) {
+            true => Format::NEWEST,
+            false => Format::V2,
         };
-        format < Format::NEWEST
-            && self
-                .voters()
-                .into_iter()
-                .all(|id| can_write(self.reading_of(id)))
+        (format < due).then_some(due)
     }
 
     /// Gives the voters that were not needed to elect this leader a moment to be heard, if the

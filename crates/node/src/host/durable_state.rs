@@ -7,6 +7,7 @@
 //! - one that cannot be read just now, or is sound but not understood, stops the start.
 
 mod format;
+mod v2;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,14 +21,12 @@ use kedge_rules::fence::{Ballot, Fence};
 use kedge_store::{Disk, SET_ASIDE, read_doubled_note, write_doubled_note};
 use kedge_trust::{Anchor, Code, Fingerprint, Lineage};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use super::StoredPeers;
 
 const FILE: &str = "standing";
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Debug, Clone, PartialEq)]
 pub struct DurableState {
     /// The key of the replica whose disk this is.
     owner: Fingerprint,
@@ -39,19 +38,14 @@ pub struct DurableState {
     pub opened: Option<Fingerprint>,
     /// That identity's ancestors. Being here is a fence for good, and replaces the one in `fences`.
     pub retired: BTreeSet<Fingerprint>,
-    #[serde(default)]
     pub peers: Option<StoredPeers>,
     /// The run that left a token with the leader as it stopped.
-    #[serde(default)]
     pub planned_stop: Option<u64>,
     /// A loss under this identity, which only a recovery gets past.
-    #[serde(default)]
     pub loss: Option<(Fingerprint, Loss)>,
     /// For an identity, the ballot of its last record that this replica had no doubt of.
-    #[serde(default)]
     pub checked: BTreeMap<Fingerprint, Ballot>,
     /// The last steps that lead to an identity, as they stood when it began.
-    #[serde(default)]
     pub lineages: BTreeMap<Fingerprint, Lineage>,
 }
 
@@ -293,6 +287,25 @@ mod tests {
         for note in [GOLDEN, GOLDEN_2, &bytes] {
             assert_eq!(read(note, OWNER), state);
         }
+    }
+
+    /// Release 0.2.0 wrote the first, in the midst of a recovery. The second has every field filled.
+    #[test]
+    fn every_field_is_written_back_as_it_was_read() {
+        let json = |body: &[u8]| {
+            let (_tag, json) = std::str::from_utf8(body).unwrap().split_once('\n').unwrap();
+            serde_json::from_str::<serde_json::Value>(json).unwrap()
+        };
+        let rewritten = |body: &[u8]| json(&format::encode(&format::decode(body).unwrap()));
+        let folder = LocalDisk::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v2"));
+        let body = |name| read_doubled_note(&folder, name).unwrap().unwrap();
+
+        let (released, full) = (body("standing-of-0.2.0"), body("standing-in-full"));
+        assert_eq!(rewritten(&full), json(&full));
+        let added = [r#""opened":[],"#, r#""plans":[],"#, r#""policies":[],"#];
+        let without = |text: String, field| text.replace(field, "");
+        let again = (added.into_iter()).fold(rewritten(&released).to_string(), without);
+        assert_eq!(again, json(&released).to_string());
     }
 
     #[test]

@@ -28,7 +28,7 @@ use tokio::sync::watch;
 pub use chosen::ChosenNote;
 pub use operators::OperatorsNote;
 pub(crate) use peers::StoredPeers;
-pub use setup::Setup;
+pub use setup::{DrillFolder, DrillRole, Setup};
 pub use vault::{KeyFolder, Vault};
 
 use chosen::Chosen;

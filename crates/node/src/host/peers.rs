@@ -9,14 +9,13 @@ use bytes::Bytes;
 use kedge_books::Member;
 use kedge_rules::rights::{Committed, Listing};
 use kedge_trust::{Fingerprint, Grant, PublicKey, Seqno, ServiceKey};
-use serde::{Deserialize, Serialize};
 
 /// What a replica stores of its peers, so that it knows them before it has restored.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq)]
 pub struct StoredPeers {
-    grant: Bytes,
-    removed: BTreeSet<Fingerprint>,
-    members: Vec<Member>,
+    pub(super) grant: Bytes,
+    pub(super) removed: BTreeSet<Fingerprint>,
+    pub(super) members: Vec<Member>,
 }
 
 #[derive(Default)]

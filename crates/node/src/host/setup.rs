@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kedge_api::feed::Subscriber;
 use kedge_books::Member;
 use kedge_peer::Network;
-use kedge_protocol::AnchorFile;
+use kedge_protocol::{AnchorFile, Refusal};
 use kedge_store::{Archive, Disk, FileSource};
 use kedge_trust::{Fingerprint, OwnKey, Time};
 
@@ -36,6 +36,7 @@ pub struct Setup {
     pub import: Option<Arc<dyn FileSource>>,
     /// Do and write nothing until a recovery fences this replica.
     pub hold: bool,
+    pub drill: DrillRole,
     pub anchor: Arc<dyn AnchorFile>,
     pub vault: Arc<dyn Vault>,
     pub network: Arc<dyn Network>,
@@ -47,4 +48,30 @@ pub struct Setup {
     pub entropy: Box<dyn Fn() -> [u8; 32] + Send + Sync>,
     /// A random number, new at every start.
     pub start: u64,
+}
+
+/// What a replica has to do with drills.
+pub enum DrillRole {
+    None,
+    /// It can run one beside itself, in this folder.
+    Host(Arc<dyn DrillFolder>),
+    /// It is one.
+    Guest,
+}
+
+/// The place for all of a drill's files and keys. Its calls block.
+pub trait DrillFolder: Send + Sync {
+    /// The drill that an earlier run of the process left, if there is one.
+    fn open(&self) -> Result<Option<Setup>, Refusal>;
+
+    /// Makes a drill, on hold, whose disk is a copy of the host's ledger as it is now.
+    fn create(&self) -> Result<Setup, Refusal>;
+
+    fn remove(&self) -> Result<(), Refusal>;
+}
+
+impl Setup {
+    pub(crate) fn is_drill(&self) -> bool {
+        matches!(self.drill, DrillRole::Guest)
+    }
 }

@@ -32,10 +32,13 @@ impl Replica {
             RecoveryStep::Open(open) => !self.has_recorded(&identity, &open.certificate),
             step => step.ballot().is_some(),
         };
+        self.check_drill(&identity, step)?;
         if !needs_approval {
             return Ok(());
         }
-        let view = self.known_operators().filter(|view| view.policy.needed > 1);
+        // A drill stops nothing. Only its minter judges an approval, if it is given one.
+        let is_real = !self.host.setup.is_drill();
+        let view = (self.known_operators()).filter(|view| is_real && view.policy.needed > 1);
         let RecoveryStep::Fence(fence) = step else {
             let Some(view) = view else { return Ok(()) };
             let proposal = self
@@ -131,7 +134,12 @@ impl Replica {
     ) -> Result<Vec<Change>, Refusal> {
         let (identity, policy) = (finished.head().key.fingerprint(), operators.policy);
         let proposal = self.approved(&identity);
-        if policy.needed == 1 || (step.completeness.is_drill() && proposal.is_none()) {
+        if self.host.setup.is_drill() {
+            let check = |it| approvals::check_drill(&it, identity, (&operators.keys, &policy));
+            proposal.map_or(Ok(()), check).map_err(not_approved)?;
+            return Ok(Vec::new());
+        }
+        if policy.needed == 1 {
             return Ok(Vec::new());
         }
         let last_term = log.last().map(|last| last.term);
@@ -173,7 +181,7 @@ impl Replica {
     /// What the approved plan says that the history of `identity` holds.
     pub(super) fn approved_floor(&self, identity: &Fingerprint) -> Option<kedge_trust::Checkpoint> {
         match self.approved(identity)?.plan {
-            Plan::Recovery(plan) => plan.floor,
+            Plan::Recovery(plan) | Plan::Drill(plan) => plan.floor,
             Plan::Changes(_) => None,
         }
     }

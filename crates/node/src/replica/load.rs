@@ -22,6 +22,7 @@ use kedge_trust::{Anchor, Code, Evidence, Fingerprint, ServiceKey, leaf};
 use tokio::time::Instant;
 
 use super::job::SupervisorJob;
+use super::mend::{self, Mending};
 use super::phase::Restoring;
 use super::roll::{self, RollWatch, Rolls};
 use super::{Replica, files, key};
@@ -209,7 +210,11 @@ impl<'a> Loader<'a> {
                     .elapsed()
                     > UNREADABLE_TIMEOUT,
             },
-            _ => Trouble::Damaged,
+            _ => match mend::fill_hole(replica, anchor, self.job).await? {
+                Mending::Filled => return Box::pin(self.choose_log()).await,
+                Mending::Waiting => Trouble::Holed,
+                Mending::NoHole => Trouble::Damaged,
+            },
         };
         let (donor, error) = (self.donor(None).await, Refusal::from(error));
         if !discard::gives_up_on_log(trouble, donor.is_some()) {

@@ -11,6 +11,7 @@ mod calls;
 mod campaign;
 mod clearing;
 mod disk_report;
+mod drill;
 mod files;
 mod follow;
 mod front;
@@ -21,6 +22,7 @@ mod lineage;
 mod load;
 mod loss;
 mod maintenance;
+mod mend;
 mod minting;
 mod operators;
 mod phase;
@@ -98,6 +100,7 @@ pub struct Replica {
     /// The identity that was last fenced, with the plan that came with that fence.
     approval: Mutex<Option<(Fingerprint, kedge_books::Proposal)>>,
     ledger: LocalLedger,
+    drill: drill::Drill,
     lasting: Mutex<Lasting>,
     claims: kedge_api::Claims,
     /// How history stands, since the last engine ended.
@@ -135,6 +138,7 @@ impl Replica {
             admission: Default::default(),
             approval: Mutex::default(),
             ledger: LocalLedger::new(host.setup.disk.clone(), host.clone()),
+            drill: Default::default(),
             lasting: Mutex::default(),
             claims: Default::default(),
             orders,
@@ -148,6 +152,7 @@ impl Replica {
             .supervisor
             .spawn(supervisor::run(replica.clone(), queue));
         replica.supervisor.close();
+        replica.resume_drill();
         Ok(replica)
     }
 
@@ -160,6 +165,11 @@ impl Replica {
 
     /// Stops serving, and notes exactly how far the ledger reaches.
     pub async fn shutdown(&self) {
+        self.stop_supervisor().await;
+        self.stop_drill().await;
+    }
+
+    async fn stop_supervisor(&self) {
         self.stopping.cancel();
         self.job.lock().cancel();
         self.supervisor.wait().await;

@@ -87,7 +87,9 @@ impl Replica {
             RecoveryStep::AwaitLineage(AwaitLineage(from)) => {
                 async move { AwaitLineage::reply(replica.until_vouched_for(from).await) }.boxed()
             }
-            RecoveryStep::EndDrill(_) => done(EndDrill::reply(Ok(false))),
+            RecoveryStep::EndDrill(_) => {
+                async move { EndDrill::reply(replica.end_drill().await) }.boxed()
+            }
             RecoveryStep::Rehearse(step) => {
                 replica.read_flushed(identity, |replica| Rehearse::reply(replica.rehearse(step)))
             }

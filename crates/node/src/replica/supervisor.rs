@@ -198,6 +198,8 @@ impl Replica {
         handover: Handover,
     ) -> Result<Option<Ending>, Refusal> {
         self.ledger.unload();
+        let (replica, anchor) = (self.clone(), self.anchor.load_full());
+        offload(move || replica.ledger.check_own(&anchor)).await?;
         let key = loader.key().await?;
         if self.lasting.lock().certificate.is_none() {
             self.certify(key.as_ref());

@@ -78,7 +78,6 @@ impl Machine {
     }
 
     fn judge(&mut self) -> Step {
-        self.check_drill()?;
         let choice = self.choose(false)?;
         self.seating = self.seating_for(&choice);
         let members = self.seating.seat(&self.plan, &choice.replicas);
@@ -142,7 +141,12 @@ impl Machine {
     /// Refuses what the replicas would, before any that knows less has been fenced.
     fn check_approved(&self) -> Result<(), Refusal> {
         let (plan, policy) = (&self.plan, self.settings().policy);
-        if policy.needed == 1 || plan.drill {
+        let is_drill = |it: &Proposal| matches!(it.plan, kedge_books::Plan::Drill(_));
+        if (plan.approval.as_ref()).is_some_and(|it| is_drill(it) != plan.drill) {
+            let why = "a drill's plan goes with --drill, and no other plan does";
+            return Err(Refusal::new(Code::NotApproved, why));
+        }
+        if policy.needed == 1 || (plan.drill && plan.approval.is_none()) {
             return Ok(());
         }
         let check = |proposal: &Proposal| {
@@ -161,7 +165,7 @@ impl Machine {
     /// in no other way what the operators must approve.
     fn rehearse(&mut self, choice: &Choice) -> Step<()> {
         if !self.rounds.rehearsals.was_asked(&choice.holder) {
-            let is_unknown = self.is_dry_run && !self.plan.drill && !self.knows_policy();
+            let is_unknown = self.is_dry_run && !self.knows_policy();
             if self.plan.choices.receipts.is_empty() && !is_unknown {
                 return Ok(());
             }

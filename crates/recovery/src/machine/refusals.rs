@@ -49,24 +49,6 @@ impl Machine {
         (witness.and_then(|id| self.trouble_of(id, is_fenced))).map_or(Ok(()), Err)
     }
 
-    /// Refuses a drill on a machine that serves the real ledger.
-    pub(super) fn check_drill(&self) -> Result<(), Refusal> {
-        let looks = &self.rounds.looks.answers;
-        let serves = |member: &&Member| {
-            let log = (looks.get(&id_of(member))).and_then(|report| report.log_summary.as_ref());
-            looks.values().any(|one| one.members.contains(member))
-                || log.is_some_and(|it| it.counts)
-        };
-        let serving = names(self.plan.machines().filter(serves));
-        let message = format!(
-            "a drill would stop {serving}, on which the service itself runs; prepare spare machines \
-             with `kedge init --add`, and name only those with --onto"
-        );
-        (!self.plan.drill || serving.is_empty())
-            .then_some(())
-            .ok_or_else(|| Refusal::new(Code::BadSettings, message))
-    }
-
     /// With too few disks, refuses while any machine has one that could yet take part. No loss is
     /// offered or accepted then: the ledger on it may be whole.
     pub(super) fn check_nothing_is_withheld(&self, is_fenced: bool) -> Result<(), Refusal> {

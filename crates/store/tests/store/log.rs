@@ -234,6 +234,44 @@ fn a_hole_or_a_missing_file_in_mid_log_is_damage() {
 }
 
 #[test]
+fn any_lost_sector_is_an_unfinished_write_or_is_filled_from_another_log() {
+    let format = Format::NEWEST;
+    let mut ledger = Ledger::in_format(format, 1, 4, 1000);
+    (0..6).for_each(|_| _ = ledger.pay(8));
+    let mut entries = ledger.entries();
+    let last = entries.last().unwrap().id;
+    let blank = |more| Entry {
+        id: kedge_store::EntryId {
+            index: Index(last.index.0 + more),
+            ..last
+        },
+        payload: Payload::Blank,
+    };
+    entries.extend((1..60).map(blank));
+    let whole = written(format, 0, &entries);
+    let (name, length) = whole.list(LEDGER).unwrap().remove(0);
+    let (mut torn, mut filled) = (0, 0);
+    for start in (512..length as usize - 512).step_by(512) {
+        let disk = whole.backup();
+        let lose = |file: &mut Vec<u8>| file[start..start + 512].fill(0);
+        disk.tamper(&name, lose).unwrap();
+        let own = tail(&disk);
+        let Some(damage) = &own.damage else {
+            let kept = entries_on(&disk);
+            assert!(own.torn.is_some() && entries.starts_with(&kept), "{start}");
+            torn += 1;
+            continue;
+        };
+        let hole = kedge_store::Hole::at(&disk, damage).unwrap();
+        assert!(!hole.fill(&disk, &own, &own).unwrap());
+        assert!(hole.fill(&disk, &own, &tail(&whole)).unwrap());
+        assert_eq!(tail(&disk), tail(&whole), "{start}");
+        filled += 1;
+    }
+    assert!(torn > 0 && filled > 0, "{torn} torn, {filled} filled");
+}
+
+#[test]
 fn junk_after_the_last_entry_is_dropped() {
     for format in Format::ALL {
         let entries = ledger(format).entries();

@@ -218,7 +218,9 @@ fn what_an_older_state_still_holds_is_not_read() {
 fn the_first_rotation_after_an_upgrade_takes_in_the_terms_that_were_full() {
     let mut history = History::new(Format::V1, 2 * CHUNK + 50, 10);
     history.fill(3);
-    history.ledger.execute(&[Request::Upgrade(Vec::new())]);
+    history
+        .ledger
+        .execute(&[Request::Upgrade(Format::NEWEST, Vec::new())]);
     history.follow();
     history.fill(300);
     let formats = [3, 4].map(|at| history.cuts[at].cut.segment().head().format);
@@ -237,7 +239,9 @@ fn the_first_rotation_after_an_upgrade_takes_in_the_terms_that_were_full() {
 fn format_3_stores_the_terms_of_format_2_again_packed_and_then_reads_only_those() {
     let mut history = History::new(Format::V2, 2 * CHUNK + 50, 10);
     history.fill(3);
-    history.ledger.execute(&[Request::Upgrade(Vec::new())]);
+    history
+        .ledger
+        .execute(&[Request::Upgrade(Format::NEWEST, Vec::new())]);
     history.follow();
     history.fill(500);
     for at in (0..504).step_by(11) {
@@ -367,7 +371,9 @@ fn the_lineage_comes_whole_through_the_upgrade_to_format_3_by_any_way() {
     let mut history = History::new(Format::V2, CHUNK + 10, 10);
     (0..40).for_each(|_| history.recover());
     let links = history.sealer.state().links().to_vec();
-    history.ledger.execute(&[Request::Upgrade(links)]);
+    history
+        .ledger
+        .execute(&[Request::Upgrade(Format::NEWEST, links)]);
     history.follow();
     (0..40).for_each(|_| history.recover());
     history.fill(20);

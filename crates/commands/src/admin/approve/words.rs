@@ -14,6 +14,10 @@ pub fn in_words(proposal: &Proposal) -> String {
     match &proposal.plan {
         Plan::Changes(changes) => lines.extend(changes.iter().map(|one| change(one, proposal))),
         Plan::Recovery(plan) => lines.extend(recovery(plan)),
+        Plan::Drill(plan) => {
+            lines.push("this is a DRILL, and allows nothing on the service itself".into());
+            lines.extend(recovery(plan));
+        }
     }
     lines.join("\n  ")
 }

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{bail, ensure};
+use kedge_books::Plan::{Drill, Recovery};
 use kedge_books::{Member, Principal, Proposal};
 use kedge_recovery::{Attestation, Plan, Preview};
 use kedge_trust::{BanksFollow, Completeness, RecoveryPlan};
@@ -29,7 +30,10 @@ pub fn proposal(plan: &Plan, preview: &Preview) -> Proposal {
             false => BanksFollow::Lossless,
         },
     };
-    let planned = kedge_books::Plan::Recovery(planned);
+    let planned = match plan.drill {
+        true => Drill(planned),
+        false => Recovery(planned),
+    };
     let operators = preview.settings.operators.iter();
     Proposal {
         holders: operators.map(|key| (*key, Principal::Operator)).collect(),
@@ -40,7 +44,7 @@ pub fn proposal(plan: &Plan, preview: &Preview) -> Proposal {
 /// Makes `plan` the approved one in `path`. The flags that it was made from may only repeat that.
 pub fn adopt(plan: &mut Plan, path: &Path) -> anyhow::Result<()> {
     let proposal = approve::read(path)?;
-    let kedge_books::Plan::Recovery(approved) = proposal.plan.clone() else {
+    let (Recovery(approved) | Drill(approved)) = proposal.plan.clone() else {
         bail!(approve::differs(path, &proposal));
     };
     let onto = Vec::from_iter(approved.onto.iter().map(Member::from));

@@ -7,8 +7,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
-use super::{busy_cluster, fingerprint};
-use crate::harness::{Cluster, Node, Witness, eventually, state_in};
+use super::{SNAPSHOT_EVERY, busy_cluster, fingerprint};
+use crate::harness::{Backup, Cluster, Node, Witness, eventually, state_in};
 
 fn a_follower(cluster: &Cluster) -> Node {
     let leader = cluster.leader();
@@ -144,5 +144,30 @@ fn nothing_is_lost_when_every_disk_fills() {
         cluster.command("down").ok();
         cluster.command("up").ok();
     });
+    check_every_disk(&cluster, &witness);
+}
+
+#[test]
+fn a_replica_on_another_services_disk_says_so_and_leaves_that_disk_alone() {
+    let foreign = {
+        let (other, _) = busy_cluster(1);
+        other.command("down").ok();
+        Backup::of(&other.replicas()[0].data)
+    };
+    let (cluster, witness) = busy_cluster(3);
+    let node = a_follower(&cluster);
+    node.kill();
+    foreign.restore(&node.data);
+    cluster.start(slice::from_ref(&node));
+    let advice = eventually("it says what is wrong", || {
+        let message = cluster.status(&node)?["message"].as_str()?.to_owned();
+        message
+            .contains("another service's ledger")
+            .then_some(message)
+    });
+    assert!(advice.contains("Mount this node's own disk"), "{advice}");
+    witness.pay(SNAPSHOT_EVERY);
+    assert!(Backup::of(&node.data) == foreign);
+    empty_and_restart(&cluster, &cluster.node(&node.name));
     check_every_disk(&cluster, &witness);
 }

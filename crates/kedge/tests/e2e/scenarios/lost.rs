@@ -77,7 +77,7 @@ fn a_loss_that_no_link_admits_raises_an_alarm_and_is_listed() {
     witness.pay(SNAPSHOT_EVERY);
     cluster.settle();
     witness.check();
-    good.kill();
+    cluster.node(&good.name).kill();
     assert_eq!(return_with_the_new_certificate(&cluster, &good), alarm);
     let listed = lost(&good, "--bank bank01");
     assert_eq!(listed["count"], LOST, "{listed}");
@@ -98,6 +98,7 @@ fn a_loss_that_no_link_admits_raises_an_alarm_and_is_listed() {
 fn what_lies_beyond_an_accepted_loss_is_kept_and_saved_as_text() {
     let (cluster, witness, good, fork) = roll_back_four(2);
     recover(&cluster, &format!("--accept-loss-after {fork}"));
+    witness.forget_after(fork);
     let alarm = return_with_the_new_certificate(&cluster, &good);
     assert!(alarm.contains("as the operators accepted"), "{alarm}");
     witness.pay(SNAPSHOT_EVERY);

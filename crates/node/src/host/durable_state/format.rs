@@ -1,8 +1,6 @@
 //! The stored forms of [`DurableState`].
 //!
-//! Version 1 is frozen here, apart from every live type. Version 2 is [`TAG`] and then the live
-//! type as JSON, so a field is added with `#[serde(default)]` and no new version. A release that
-//! meets a field it does not know refuses the note, since writing it back would drop that field.
+//! Version 1 is frozen here, apart from every live type. Version 2 is [`TAG`] and then [`Standing`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,18 +13,21 @@ use kedge_trust::{Fingerprint, Term};
 use serde::Deserialize;
 
 use super::DurableState;
+use super::v2::{Frozen, Standing};
 
 /// Version 1 begins with a key's hash, which is never this.
 const TAG: &[u8] = b"kedge standing, format version 2\n";
 
 pub fn encode(state: &DurableState) -> Vec<u8> {
-    let json = serde_json::to_vec(state).expect("its maps have keys that are text");
+    let json = serde_json::to_vec(&Standing::freeze(state.clone()))
+        .expect("its maps have keys that are text");
     [TAG, &json].concat()
 }
 
 pub fn decode(bytes: &[u8]) -> Result<DurableState, String> {
     if let Some(json) = bytes.strip_prefix(TAG) {
-        return serde_json::from_slice(json).map_err(|error| error.to_string());
+        let stored = serde_json::from_slice::<Standing>(json);
+        return stored.map(Standing::thaw).map_err(|why| why.to_string());
     }
     match postcard::take_from_bytes::<V1>(bytes) {
         Ok((old, [])) => Ok(old.into()),

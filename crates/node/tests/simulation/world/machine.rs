@@ -161,6 +161,7 @@ impl Machine {
             archive,
             disk_budget,
             import: None,
+            drill: kedge_node::host::DrillRole::None,
             hold: self.holds,
             anchor: self.certificate.clone(),
             vault: self.vault.clone(),
