@@ -133,6 +133,10 @@ impl Inquiry {
         ))
     }
 
+    pub(super) async fn lineage_from(&self, from: Fingerprint) -> Option<kedge_trust::Lineage> {
+        self.ask(Question::Lineage(from)).await.ok()
+    }
+
     async fn ask<T: DeserializeOwned>(&self, question: Question) -> Result<T, Unanswered> {
         match timeout(ANSWER_TIMEOUT, self.0.call(&question, ANSWER_TIMEOUT)).await {
             Ok(Ok(Ok(json))) => from_json(&json).map_err(|_| Unanswered(None)),

@@ -21,7 +21,8 @@ use kedge_books::Member;
 use kedge_follower::{Halted, Lead, Node, Seen, Stop, trace};
 use kedge_peer::{Network, Race};
 use kedge_trust::{
-    Anchor, Checkpoint, Code, Fingerprint, Followed, Lineage, Link, Pins, Policy, Roster, Route,
+    Anchor, Chain, Checkpoint, Code, Epoch, Fingerprint, Followed, Lineage, Link, Pins, Policy,
+    Roster, Route,
 };
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -185,6 +186,19 @@ impl Search {
             }
         }
         None
+    }
+
+    /// The links that lead from an `earlier` identity to the one that is held, if any node has them.
+    pub async fn links_since(&self, nodes: &[Member], earlier: Fingerprint) -> Option<Vec<Link>> {
+        let ask = async |node: &Member| {
+            let inquiry = Inquiry::of_anyone_at(self.network.clone(), node.clone());
+            let links = inquiry.lineage_from(earlier).await?.links;
+            let back_to = Epoch(links.first()?.claims().epoch.0.checked_sub(1)?);
+            let chain = Chain::walk(&self.held, &links, back_to).ok()?;
+            (chain.key_of(back_to)?.fingerprint() == earlier).then(|| chain.links().to_vec())
+        };
+        let asked = FuturesUnordered::from_iter(nodes.iter().map(ask));
+        asked.filter_map(std::future::ready).next().await
     }
 
     /// Why this node has not followed, if some node has said that the service went on.

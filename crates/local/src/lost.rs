@@ -3,14 +3,13 @@
 //! This is the only way in which such a log leaves a disk. [`kedge_rules::ended`] says why.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use kedge_books::Block;
 use kedge_rules::discard;
 use kedge_rules::ended::{self, Fate};
 use kedge_store::{
-    COMMIT, Disk, Entry, Error, FileSource, Head, LostBranch, LostLogs, Result, Sealed,
-    SegmentFile, SegmentName, Tail, remove_log,
+    COMMIT, Disk, Entry, Error, FileSource, Head, LostBranch, Result, Sealed, SegmentFile,
+    SegmentName, Tail, remove_log,
 };
 use kedge_trust::{BlockHeader, Checkpoint, Epoch, Fingerprint, Link, Seqno};
 
@@ -110,11 +109,7 @@ fn compare_one(
     }
     // The branch began in segments that this disk no longer has.
     let after = shared.unwrap_or(vouched.min(Seqno(head_now.start.size().saturating_sub(1))));
-    // A mirror is fed only what is committed.
-    let committed = match disk.read(COMMIT, 0..1) {
-        Ok(_) => log.last_seqno(),
-        Err(_) => discard::signed_commit(log.entries(), &head.key).max(head.start.seqno()),
-    };
+    let committed = committed(disk, log);
     let fate = ended::fate(after, (committed, log.last_seqno()), accepted);
     Ok(EndedLog {
         branch: LostBranch {
@@ -129,6 +124,15 @@ fn compare_one(
         is_damaged: log.damage.is_some(),
         fate,
     })
+}
+
+fn committed(disk: &dyn FileSource, log: &Tail) -> Seqno {
+    let head = log.head();
+    match disk.read(COMMIT, 0..1) {
+        // A mirror is fed only what is committed.
+        Ok(_) => log.last_seqno(),
+        Err(_) => discard::signed_commit(log.entries(), &head.key).max(head.start.seqno()),
+    }
 }
 
 /// Where a segment starts, and where each of its blocks ends.
@@ -243,20 +247,45 @@ fn alarm(branch: &LostBranch) -> String {
     }
 }
 
-/// Gives `each` the blocks of `branch` that are on `disk`, in order. Blocks.
+/// What the newest log on `disk` holds `after` a seqno, on the operator's word that the ledger went
+/// on from there. Blocks.
+pub fn beyond(disk: &dyn FileSource, after: Seqno) -> Result<Option<LostBranch>> {
+    let mut heads = Vec::new();
+    for name in SegmentName::list_open(disk)? {
+        heads.push(Head::read(disk, &name.to_string())?);
+    }
+    // A later epoch that begins at that seqno or after it is the one that went on.
+    let epoch_start = |head: &Head| head.link.as_ref().map(|link| link.claims().last);
+    heads.retain(|head| epoch_start(head) < Some(after));
+    let Some(head) = heads.iter().max_by_key(|head| head.epoch) else {
+        return Ok(None);
+    };
+    let identity = head.key.fingerprint();
+    let log = Tail::read(disk, &identity)?.filter(|log| log.last_seqno() > after);
+    Ok(log.map(|log| LostBranch {
+        identity,
+        epoch: head.epoch,
+        after,
+        committed: committed(disk, &log),
+        last: log.last_seqno(),
+        is_accepted: true,
+        is_exact: false,
+    }))
+}
+
+/// Gives `each` the blocks of `branch`, in order, from `logs`, which hold its open segments. Blocks.
 pub fn read<E: From<Error>>(
-    disk: Arc<dyn FileSource>,
+    logs: &dyn FileSource,
     branch: &LostBranch,
     mut each: impl FnMut(&Block) -> std::result::Result<(), E>,
 ) -> std::result::Result<(), E> {
-    let logs = LostLogs(disk);
-    let Some(log) = Tail::read(&logs, &branch.identity)? else {
+    let Some(log) = Tail::read(logs, &branch.identity)? else {
         return Ok(());
     };
-    let (files, mut sealed) = (SegmentFile::list(&logs)?, Vec::<Sealed>::new());
+    let (files, mut sealed) = (SegmentFile::list(logs)?, Vec::<Sealed>::new());
     while let head = sealed.last().map_or(log.head(), Sealed::head)
         && head.start.seqno() > branch.after
-        && let Some(before) = sealed_before(&logs, &files, head)
+        && let Some(before) = sealed_before(logs, &files, head)
     {
         sealed.push(before);
     }
@@ -265,7 +294,7 @@ pub fn read<E: From<Error>>(
         lost.map_or(Ok(()), &mut each)
     };
     for segment in sealed.iter().rev() {
-        segment.entries(&logs)?.iter().try_for_each(&mut give)?;
+        segment.entries(logs)?.iter().try_for_each(&mut give)?;
     }
     log.entries().try_for_each(give)
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use kedge_books::{Detail, Transaction};
 use kedge_local::lost;
-use kedge_store::{LEDGER, LocalDisk, LostBranch, SET_ASIDE};
+use kedge_store::{FileSource, LEDGER, LocalDisk, LostBranch, LostLogs, SET_ASIDE};
 use kedge_trust::{Fingerprint, Seqno};
 use serde::Serialize;
 use serde_json::json;
@@ -44,6 +44,9 @@ pub struct Arguments {
     /// Only the payments that this bank sent, and the accounts opened for it
     #[arg(long, value_name = "NAME")]
     bank: Option<String>,
+    /// For a node that has not run since the recovery: the seqno from which the service went on
+    #[arg(long, value_name = "SEQNO")]
+    after: Option<u64>,
     /// Save them in this file
     #[arg(long, value_name = "FILE")]
     csv: Option<PathBuf>,
@@ -71,8 +74,12 @@ impl Arguments {
         );
         let disk = Arc::new(LocalDisk::new(&self.data));
         let (mut transactions, mut branches, mut text) = (Vec::new(), Vec::new(), String::new());
-        for branch in LostBranch::list(&*disk)? {
-            let held = self.read(&disk, &branch, &mut transactions)?;
+        let (noted, logs): (_, Arc<dyn FileSource>) = match self.after {
+            Some(after) => (Vec::from_iter(lost::beyond(&*disk, Seqno(after))?), disk),
+            None => (LostBranch::list(&*disk)?, Arc::new(LostLogs(disk))),
+        };
+        for branch in noted {
+            let held = self.read(&*logs, &branch, &mut transactions)?;
             let unread = (branch.last.0.saturating_sub(branch.after.0)).saturating_sub(held);
             writeln!(text, "{}", describe(&branch, unread))?;
             branches.push(json!({
@@ -97,9 +104,12 @@ impl Arguments {
                 write!(text, "Saved {count} transactions as {}.", file.display())?;
             }
             None if count > 0 => text += &layout(COLUMNS, rows),
+            None if branches.is_empty() && self.after.is_some() => {
+                text += "This node's log holds nothing after that seqno."
+            }
             None if branches.is_empty() => {
-                text += "This node has set nothing aside. It compares its ledger with a \
-                         recovery's once it has run and heard of that recovery."
+                text += "This node has set nothing aside. If it has not yet run with the newest \
+                         certificate, start it so, or give --after."
             }
             None => text += "None of it is that bank's.",
         }
@@ -110,12 +120,12 @@ impl Arguments {
     /// Adds the wanted transactions of `branch`, and counts all of it that the disk has.
     fn read(
         &self,
-        disk: &Arc<LocalDisk>,
+        logs: &dyn FileSource,
         branch: &LostBranch,
         wanted: &mut Vec<Lost>,
     ) -> anyhow::Result<u64> {
         let mut held = 0;
-        lost::read(disk.clone(), branch, |block| {
+        lost::read(logs, branch, |block| {
             for leaf in block.leaves_from(block.first.max(branch.after.next())) {
                 let transaction = Transaction::decode(&leaf)?;
                 held += 1;

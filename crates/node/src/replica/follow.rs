@@ -66,6 +66,16 @@ impl Replica {
                     self.set_aside_beyond(found.lineage.links).await;
                 }
             }
+            // It was given the new certificate by hand, and may have no place under it.
+            let earlier = (self.host.durable_state.get().opened)
+                .filter(|opened| *opened != anchor.fingerprint() && self.running().is_none());
+            if let Some(earlier) = earlier.filter(|_| !has_compared)
+                && self.host.setup.vault.get(&anchor.fingerprint()).is_none()
+                && let Some(links) = search.links_since(&nodes, earlier).await
+            {
+                has_compared = true;
+                self.set_aside_beyond(links).await;
+            }
             (search.alarm().into_iter()).for_each(|alarm| self.host.alarm(alarm));
             let trouble = trouble.map(|why| why.message);
             self.lasting.lock().not_following = trouble.or(search.halt());

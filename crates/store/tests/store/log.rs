@@ -237,7 +237,7 @@ fn a_hole_or_a_missing_file_in_mid_log_is_damage() {
 fn any_lost_sector_is_an_unfinished_write_or_is_filled_from_another_log() {
     let format = Format::NEWEST;
     let mut ledger = Ledger::in_format(format, 1, 4, 1000);
-    (0..6).for_each(|_| _ = ledger.pay(8));
+    (0..6).for_each(|_| ledger.pay(8));
     let mut entries = ledger.entries();
     let last = entries.last().unwrap().id;
     let blank = |more| Entry {

@@ -96,14 +96,20 @@ fn a_loss_that_no_link_admits_raises_an_alarm_and_is_listed() {
 
 #[test]
 fn what_lies_beyond_an_accepted_loss_is_kept_and_saved_as_text() {
-    let (cluster, witness, good, fork) = roll_back_four(2);
+    let (cluster, _, good, fork) = roll_back_four(2);
     recover(&cluster, &format!("--accept-loss-after {fork}"));
-    witness.forget_after(fork);
-    let alarm = return_with_the_new_certificate(&cluster, &good);
-    assert!(alarm.contains("as the operators accepted"), "{alarm}");
-    witness.pay(SNAPSHOT_EVERY);
-    cluster.settle();
-    cluster.command("recover").ok();
+    assert_eq!(lost(&good, "")["count"], 0);
+    let unheard = lost(&good, &format!("--bank bank01 --after {fork}"));
+    assert_eq!(unheard["count"], LOST);
+
+    // The recovery has left it out, so it never loads the new ledger, and has no HTTPS certificate.
+    fs::copy(cluster.identity(), good.data.with_file_name("service.pem")).unwrap();
+    cluster.start(slice::from_ref(&good));
+    let listed = eventually("it has compared", || {
+        Some(lost(&good, "--bank bank01")).filter(|listed| listed["count"] != 0)
+    });
+    assert_eq!(listed["transactions"], unheard["transactions"]);
+    assert_eq!(listed["branches"][0]["accepted"], true);
 
     let file = cluster.dir().join("lost.csv");
     let save = kedge("lost --bank bank01").with("--data", &good.data);
