@@ -15,7 +15,8 @@ use kedge_client::{Client, Settings};
 use kedge_peer::Stream;
 use kedge_peer::tls::NodeKey;
 use kedge_protocol::Refusal;
-use kedge_trust::{Epoch, Fingerprint, LedgerId, Seqno, ServiceKey, generate_credentials};
+use kedge_client::wire::SignedCheckpoint;
+use kedge_trust::{Checkpoint, Epoch, Fingerprint, LedgerId, Seqno, ServiceKey, generate_credentials};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
@@ -44,6 +45,10 @@ pub struct Script {
     pub refusals: VecDeque<Refusal>,
     /// The sequence numbers of the requests that arrived.
     pub seen: Vec<u64>,
+    /// The checkpoint in its acknowledgements.
+    pub names: Option<Checkpoint>,
+    /// Its answer to `GET /v1/checkpoint`.
+    pub proves: Option<SignedCheckpoint>,
 }
 
 impl Stage {
@@ -71,11 +76,15 @@ impl Stage {
     /// Gives the nodes a new identity, and returns its certificate.
     pub fn recover(&self) -> String {
         let identity = ServiceKey::generate();
+        self.issue(&identity);
+        identity.certificate(LedgerId::generate(), Epoch(0))
+    }
+
+    pub fn issue(&self, identity: &ServiceKey) {
         for node in &self.nodes {
             let issued = identity.issue(&node.key.spki(), &["127.0.0.1".into()]);
             node.script.lock().certificate = Some(issued.unwrap());
         }
-        identity.certificate(LedgerId::generate(), Epoch(0))
     }
 
     pub fn hand_out(&self, certificate: &str) {
@@ -108,7 +117,7 @@ impl Stage {
         .unwrap()
     }
 
-    fn file(&self, name: &str) -> PathBuf {
+    pub fn file(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }
 }
@@ -192,10 +201,11 @@ impl Service for Node {
             first: Seqno(1),
             outcomes: vec![Outcome::Settled; batch.count()],
         };
+        let checkpoint = self.script.lock().names;
         self.script.lock().refusals.pop_front().map_or(
             Ok(Acknowledgement {
                 reply: settled,
-                checkpoint: None,
+                checkpoint,
             }),
             Err,
         )
@@ -203,6 +213,9 @@ impl Service for Node {
 
     /// Like a node that learns, while it confirms the read, that every key was revoked.
     async fn query(&self, _: Principal, _: Query) -> Result<Answer, Refusal> {
+        if let Some(proof) = &self.script.lock().proves {
+            return Ok(Answer::Body(serde_json::to_vec(proof).unwrap().into()));
+        }
         self.script.lock().keys.clear();
         Ok(Answer::Body(r#"{"sequence": 7}"#.into()))
     }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use kedge_client::{Client, Payment, Settings};
 use kedge_trust::{Code, Seqno};
+use rustix::process::Signal;
 use serde_json::Value;
 
 use super::{Bank, Own, identity_in, paid, up, urls};
@@ -205,4 +206,50 @@ fn a_reader_goes_on_past_a_loss_only_from_a_place_that_its_client_gave() {
         from = page.next.unwrap_or(seqno.next());
     }
     assert!(read(from).unwrap().transactions.is_empty());
+}
+
+#[test]
+fn no_bank_leaves_an_identity_that_still_commits() {
+    let (cluster, witness, all) = approving();
+    let (bank, old) = (Bank::of(&cluster, "bank"), cluster.replicas());
+    let (first, kept) = (bank.holds(), witness.read("/v1/checkpoint").json());
+    let kept = format!("{}:{}", kept["seqno"], kept["root"].as_str().unwrap());
+    bank.follow("--once", &all).ok();
+    (0..3).for_each(|_| _ = cluster.command("add").ok());
+    let new = cluster.replicas().split_off(3);
+    cluster.wait_open(&old[0]);
+    old.iter().for_each(|node| node.signal(Signal::STOP));
+    new[0].kill();
+    Backup::of(&old[0].data).restore(&new[0].data);
+    let last = new[0].offline("rehearse", &cluster.identity()).ok()["seqno"].take();
+    cluster.start(&new[..1]);
+    let onto = Vec::from_iter(new.iter().map(|node| node.name.as_str())).join(",");
+    cluster.carry_out(|| cluster.recover().words(&format!("--accept-loss-after {last} --onto {onto}")));
+    old.iter().for_each(|node| node.signal(Signal::CONT));
+
+    // The old replicas know of none of the new ones, and go on.
+    let to_parent = Bank::of(&cluster, "to parent");
+    fs::copy(&bank.identity, &to_parent.identity).unwrap();
+    to_parent.pay(&all).ok();
+    let follow = || bank.follow(&format!("--once --checkpoint {kept}"), &urls(&new)).ok();
+    follow();
+    assert_eq!(bank.holds(), first);
+    old.iter().for_each(Node::kill);
+    follow();
+    assert_eq!(bank.holds(), identity_in(&cluster.identity()));
+}
+
+#[test]
+fn a_connection_that_stays_open_pins_each_new_policy() {
+    let (cluster, ..) = approving();
+    let (bank, runtime) = (Bank::of(&cluster, "bank"), runtime());
+    let mut channel = bank.client(&cluster.replicas()[0].url, false).channel_after("gw", 0);
+    let mut pinned = || {
+        runtime.block_on(channel.pay(&one())).unwrap();
+        let state = fs::read(bank.identity.with_extension("pem.state")).unwrap();
+        serde_json::from_slice::<Value>(&state).unwrap()["policy"]["version"].as_u64().unwrap()
+    };
+    let (before, key) = (pinned(), "ab".repeat(32));
+    cluster.carry_out(|| cluster.change(&format!("key add --bank bank01 {key}")));
+    assert_eq!(pinned(), before + 1);
 }

@@ -1,0 +1,57 @@
+//! Which checkpoints a client stores, and when it withholds the reply that came with one.
+
+use kedge_client::wire::SignedCheckpoint;
+use kedge_client::{Client, Error};
+use kedge_trust::{Checkpoint, Epoch, Hash, LedgerId, Roster, Seqno, ServiceKey};
+use serde_json::{Value, json};
+
+use crate::stage::{Stage, impatient, payments};
+
+fn at(seqno: u64) -> Checkpoint {
+    Checkpoint {
+        seqno: Seqno(seqno),
+        root: Hash([7; 32]),
+    }
+}
+
+/// A node that no roster lists, of a ledger that ends at seqno 9, and a bank that calls it.
+async fn mirror() -> (Stage, Client) {
+    let (stage, identity, ledger) = (Stage::new(1).await, ServiceKey::generate(), LedgerId::generate());
+    let roster = Roster::after(None, ledger, identity.public().fingerprint(), Vec::new());
+    stage.issue(&identity);
+    stage.hand_out(identity.anchor_naming(&roster, None, Epoch(0)).pem());
+    stage.nodes[0].script.lock().proves = Some(SignedCheckpoint {
+        seqno: at(9).seqno,
+        root: at(9).root,
+        signed: at(9).sign(&identity, ledger, Epoch(0)).into(),
+        proof: Vec::new(),
+    });
+    let bank = stage.bank("bank");
+    (stage, bank)
+}
+
+fn read(stage: &Stage, name: &str) -> Value {
+    serde_json::from_slice(&std::fs::read(stage.file(name)).unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn a_mirrors_checkpoint_counts_only_as_the_service_signed_it() {
+    let (stage, bank) = mirror().await;
+    stage.nodes[0].script.lock().names = Some(at(1 << 40));
+    bank.pay("gw", 1, &payments(1, 0)).await.unwrap();
+    assert_eq!(read(&stage, "service.pem.state.seen")["checkpoint"], json!(at(9)));
+    drop(bank);
+    assert_eq!(read(&stage, "service.pem.state")["checkpoint"], json!(at(9)));
+}
+
+#[tokio::test]
+async fn a_reply_is_withheld_if_another_process_has_moved_on() {
+    let (stage, bank) = mirror().await;
+    bank.pay("gw", 1, &payments(1, 0)).await.unwrap();
+    let mut record = read(&stage, "service.pem.state.seen");
+    record["identity"] = "ab".repeat(32).into();
+    std::fs::write(stage.file("service.pem.state.seen"), record.to_string()).unwrap();
+    stage.nodes[0].script.lock().names = Some(at(9));
+    let paid = impatient(&bank).pay("gw", 2, &payments(1, 0)).await;
+    assert!(matches!(paid, Err(Error::OutcomeUnknown { .. })), "{paid:?}");
+}
