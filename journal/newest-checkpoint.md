@@ -13,7 +13,7 @@ was killed would have forgotten 500 of them.
 | one sector, written in place under the folder's lock | chosen. It needs no sync while the machine runs, and the boot id says when it has not |
 
 Only a checkpoint above the process's last is stored, and replies that wait together share one write. So the
-cost goes by blocks and not by payments.
+cost goes by blocks and not by payments. One store takes 53 µs in Python.
 
 ## The order
 
@@ -50,9 +50,18 @@ bytes, so a confirmed read over that session shows the same, also from a replica
 for seven dark replicas would have used up the whole time allowed after the opening. A client has been
 probing them since its payments stalled, so the time for which a probe has been open counts towards the wait.
 
+With seven replicas dropping every packet and five spares, three Rust and three Python banks paid again 0.13
+to 0.26 s after the first spare opened. That was one run of a debug build, on one machine at a load of 125.
+
 ## A certificate in the file
 
 Any certificate that the state did not name counted as a person's decision, and erased the checkpoint. Ignoring
 every older one was considered and dropped: an operator who goes back on purpose would have had the file
 overwritten by `kedge status`. An older or earlier one is now taken, with the checkpoint kept. Only the two
 that this client itself moved on from are ignored.
+
+## Python at a distance
+
+With 80 ms added to each round trip inside the client, release 0.2.0 took 60 s, its whole patience, to halt. It
+asked the nodes in rounds of 250 ms and forgot each round's answers, and no check fits in one. Each node's last
+word now stands for the whole call: 0.63 s.

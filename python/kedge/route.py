@@ -56,7 +56,7 @@ class Route:
         for url in urls:
             address(url)
         self._given, self._caller, self._trust = list(urls), caller, caller.trust
-        self._pinned_at = -PIN_GAP
+        self._pinned = -1, 0.0  # The policy that was last asked for, and when.
         self.after_fork()
 
     def after_fork(self) -> None:
@@ -110,12 +110,9 @@ class Route:
         response = on.send(path, body, hold, watch, trust.claim() if claims else None)
         if response.status != 200:
             return response
-        if (
-            response.policy > trust.policy_version()
-            and sent_at - self._pinned_at >= PIN_GAP
-            and watch
-        ):
-            self._pinned_at = sent_at
+        is_due = (response.policy, sent_at - PIN_GAP) > self._pinned
+        if watch and is_due and response.policy > trust.policy_version():
+            self._pinned = response.policy, sent_at
             self._caller.pin_again(on)
         checkpoint = response.checkpoint
         if not on.is_replica:

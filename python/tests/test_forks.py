@@ -1,6 +1,7 @@
 """A client that was made before a `fork()` never gives one process the other's answers."""
 
 import os
+from functools import partial
 
 import pytest
 
@@ -20,16 +21,17 @@ def in_child(work):
 
 def test_each_process_hears_of_its_own_payments(cluster):
     def pay(channel):
-        for number in range(40):
-            reference = f"{channel.name} {number}"
-            (outcome,) = channel.pay([Payment(PAYER, PAYEE, 1, "EUR", reference)])
-            assert bank.transaction(outcome.seqno)["reference"] == reference
+        (outcome,) = channel.pay([Payment(PAYER, PAYEE, 1, "EUR", channel.name)])
+        assert bank.transaction(outcome.seqno)["reference"] == channel.name
 
     with cluster.client("banks/bank01") as bank:
-        ours, theirs = bank.channel("parent"), bank.channel("child")
-        child = in_child(lambda: pay(theirs))
-        pay(ours)
-    assert os.waitpid(child, 0)[1] == 0
+        for number in range(20):
+            ours, theirs = bank.channel(f"parent {number}"), bank.channel(f"child {number}")
+            assert os.waitpid(in_child(partial(pay, theirs)), 0)[1] == 0
+            pay(ours)
+            child = in_child(partial(pay, bank.channel(f"rival {number}")))
+            pay(ours)
+            assert os.waitpid(child, 0)[1] == 0
 
 
 def test_a_channel_that_a_child_has_used_is_refused_to_its_parent(cluster):

@@ -113,6 +113,7 @@ def test_a_generated_client_calls_every_endpoint(cluster, description, tmp_path,
     cluster.do("recover")
     with cluster.client("banks/bank01") as bank:
         (paid,) = bank.channel("generated").pay([Payment(PAYER, PAYEE, 1, "EUR", "invoice 7")])
+        assert [each["seqno"] for each in bank.transactions(reference="invoice 7")] == [paid.seqno]
     values = {"id": PAYER, "channel": "gw", "seqno": paid.seqno, "epoch": 1}
 
     def call(caller, route, operation):

@@ -46,7 +46,9 @@ class Scripted(BaseHTTPRequestHandler):
             self.wfile.write(data)
 
     def do_GET(self):
-        self.send_error(404)
+        self.send_response(404)
+        self.send_header("Content-Length", "0")
+        self.end_headers()
 
     def log_message(self, *_):
         pass

@@ -29,13 +29,15 @@ impl Client {
     /// Asks every node where the service has gone, and brings the certificate's file up to date.
     /// Other calls do the same as far as they need to.
     pub async fn catch_up(&self) -> Result<Current, Error> {
-        let (began, mut confirmed) = (Instant::now(), None);
+        let (began, held, mut confirmed) = (Instant::now(), self.identity(), None);
         loop {
             self.route.confirm_all(began);
             sleep(POLL_INTERVAL).await;
             match self.route.verdict(began) {
                 Verdict::Serving { all_heard } => {
-                    if all_heard || confirmed.get_or_insert_with(Instant::now).elapsed() >= GRACE {
+                    // A stack that waits for the new addresses must not wait for the dark old ones.
+                    let is_settled = all_heard || self.identity() != held;
+                    if is_settled || confirmed.get_or_insert_with(Instant::now).elapsed() >= GRACE {
                         break;
                     }
                 }

@@ -37,7 +37,8 @@ pub(crate) struct Link {
     /// The identity that its certificate was found to be under.
     issuer: OnceLock<Anchor>,
     checked: Flight<Pass>,
-    pinned_at: Mutex<Option<Instant>>,
+    /// The policy that it was last asked for, and when.
+    pinned: Mutex<Option<(Option<u64>, Instant)>>,
 }
 
 /// A connection to a node of the service, whose history holds all that this caller has seen.
@@ -99,7 +100,7 @@ impl Transport {
             on.doubt();
         }
         let reply = reply?;
-        if reply.policy > self.trust.policy_version() && on.link.may_pin_again() {
+        if reply.policy > self.trust.policy_version() && on.link.may_pin(reply.policy) {
             follow::pin_again(node, &self.trust).await;
         }
         let (ticket, checkpoint) = match on.pass.rank {
@@ -202,7 +203,7 @@ impl Transport {
                     connection: opening.await?,
                     issuer: OnceLock::new(),
                     checked: Flight::default(),
-                    pinned_at: Mutex::default(),
+                    pinned: Mutex::default(),
                 }))
             }
         };
@@ -224,11 +225,11 @@ impl Transport {
 }
 
 impl Link {
-    fn may_pin_again(&self) -> bool {
-        let mut last = self.pinned_at.lock();
-        let is_due = last.is_none_or(|last| last.elapsed() >= PIN_GAP);
+    fn may_pin(&self, version: Option<u64>) -> bool {
+        let mut last = self.pinned.lock();
+        let is_due = last.is_none_or(|(asked, at)| asked < version || at.elapsed() >= PIN_GAP);
         if is_due {
-            *last = Some(Instant::now());
+            *last = Some((version, Instant::now()));
         }
         is_due
     }

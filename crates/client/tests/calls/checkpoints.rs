@@ -16,7 +16,11 @@ fn at(seqno: u64) -> Checkpoint {
 
 /// A node that no roster lists, of a ledger that ends at seqno 9, and a bank that calls it.
 async fn mirror() -> (Stage, Client) {
-    let (stage, identity, ledger) = (Stage::new(1).await, ServiceKey::generate(), LedgerId::generate());
+    let (stage, identity, ledger) = (
+        Stage::new(1).await,
+        ServiceKey::generate(),
+        LedgerId::generate(),
+    );
     let roster = Roster::after(None, ledger, identity.public().fingerprint(), Vec::new());
     stage.issue(&identity);
     stage.hand_out(identity.anchor_naming(&roster, None, Epoch(0)).pem());
@@ -39,9 +43,15 @@ async fn a_mirrors_checkpoint_counts_only_as_the_service_signed_it() {
     let (stage, bank) = mirror().await;
     stage.nodes[0].script.lock().names = Some(at(1 << 40));
     bank.pay("gw", 1, &payments(1, 0)).await.unwrap();
-    assert_eq!(read(&stage, "service.pem.state.seen")["checkpoint"], json!(at(9)));
+    assert_eq!(
+        read(&stage, "service.pem.state.seen")["checkpoint"],
+        json!(at(9))
+    );
     drop(bank);
-    assert_eq!(read(&stage, "service.pem.state")["checkpoint"], json!(at(9)));
+    assert_eq!(
+        read(&stage, "service.pem.state")["checkpoint"],
+        json!(at(9))
+    );
 }
 
 #[tokio::test]
@@ -53,5 +63,8 @@ async fn a_reply_is_withheld_if_another_process_has_moved_on() {
     std::fs::write(stage.file("service.pem.state.seen"), record.to_string()).unwrap();
     stage.nodes[0].script.lock().names = Some(at(9));
     let paid = impatient(&bank).pay("gw", 2, &payments(1, 0)).await;
-    assert!(matches!(paid, Err(Error::OutcomeUnknown { .. })), "{paid:?}");
+    assert!(
+        matches!(paid, Err(Error::OutcomeUnknown { .. })),
+        "{paid:?}"
+    );
 }

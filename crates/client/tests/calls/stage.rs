@@ -11,12 +11,14 @@ use kedge_api::query::{Answer, Query};
 use kedge_api::service::PeerKind;
 use kedge_api::service::{Acknowledgement, Readiness, Role, Service, Status};
 use kedge_books::{Outcome, Payment, Principal, Reply, Request};
+use kedge_client::wire::SignedCheckpoint;
 use kedge_client::{Client, Settings};
 use kedge_peer::Stream;
 use kedge_peer::tls::NodeKey;
 use kedge_protocol::Refusal;
-use kedge_client::wire::SignedCheckpoint;
-use kedge_trust::{Checkpoint, Epoch, Fingerprint, LedgerId, Seqno, ServiceKey, generate_credentials};
+use kedge_trust::{
+    Checkpoint, Epoch, Fingerprint, LedgerId, Seqno, ServiceKey, generate_credentials,
+};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;

@@ -27,6 +27,9 @@ pub struct Transactions {
     /// Only those that name this account
     #[arg(long, value_name = "ID")]
     account: Option<String>,
+    /// Only the payments with exactly this reference
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    reference: Option<String>,
     /// Only those from this time on, or from the start of this day in UTC
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     since: Option<Time>,
@@ -47,7 +50,7 @@ impl Transactions {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
         let (client, limit) = (self.connection.client()?, usize::from(self.limit));
         let mut which = PageParameters {
-            reference: None,
+            reference: self.reference,
             from: self.from.map(Seqno),
             cursor: self.cursor,
             limit: Some(limit),
@@ -70,6 +73,13 @@ impl Transactions {
             let more = client.page(&which).await?;
             page.transactions.extend(more.transactions);
             (page.next, page.cursor) = (more.next, more.cursor);
+        }
+        for loss in &page.losses {
+            out.say(format_args!(
+                "Warning: the recovery that began epoch {} lost what came after seqno {}. Whatever \
+                 you read beyond that before then is no longer in the ledger.",
+                loss.epoch, loss.after
+            ));
         }
         let more = page
             .next

@@ -77,6 +77,14 @@ fn rejected_rows_fail_the_command_and_are_saved_ready_to_pay() {
         "already_sent"
     );
     assert_eq!(service.balance("b"), 151);
+    let found = service
+        .command("transactions --as bank01 --reference rent")
+        .ok();
+    assert_eq!(found["transactions"].as_array().unwrap().len(), 1);
+    assert_eq!(
+        found["transactions"][0]["seqno"],
+        report["results"][0]["seqno"]
+    );
 }
 
 #[test]

@@ -224,14 +224,21 @@ fn no_bank_leaves_an_identity_that_still_commits() {
     let last = new[0].offline("rehearse", &cluster.identity()).ok()["seqno"].take();
     cluster.start(&new[..1]);
     let onto = Vec::from_iter(new.iter().map(|node| node.name.as_str())).join(",");
-    cluster.carry_out(|| cluster.recover().words(&format!("--accept-loss-after {last} --onto {onto}")));
+    cluster.carry_out(|| {
+        cluster
+            .recover()
+            .words(&format!("--accept-loss-after {last} --onto {onto}"))
+    });
     old.iter().for_each(|node| node.signal(Signal::CONT));
 
     // The old replicas know of none of the new ones, and go on.
     let to_parent = Bank::of(&cluster, "to parent");
     fs::copy(&bank.identity, &to_parent.identity).unwrap();
     to_parent.pay(&all).ok();
-    let follow = || bank.follow(&format!("--once --checkpoint {kept}"), &urls(&new)).ok();
+    let follow = || {
+        bank.follow(&format!("--once --checkpoint {kept}"), &urls(&new))
+            .ok()
+    };
     follow();
     assert_eq!(bank.holds(), first);
     old.iter().for_each(Node::kill);
@@ -243,11 +250,14 @@ fn no_bank_leaves_an_identity_that_still_commits() {
 fn a_connection_that_stays_open_pins_each_new_policy() {
     let (cluster, ..) = approving();
     let (bank, runtime) = (Bank::of(&cluster, "bank"), runtime());
-    let mut channel = bank.client(&cluster.replicas()[0].url, false).channel_after("gw", 0);
-    let mut pinned = || {
-        runtime.block_on(channel.pay(&one())).unwrap();
+    let client = bank.client(&cluster.replicas()[0].url, false);
+    // A follower has applied the change before it answers a read, though not a write that it passes on.
+    let pinned = || {
+        runtime.block_on(client.sequence("gw")).unwrap();
         let state = fs::read(bank.identity.with_extension("pem.state")).unwrap();
-        serde_json::from_slice::<Value>(&state).unwrap()["policy"]["version"].as_u64().unwrap()
+        serde_json::from_slice::<Value>(&state).unwrap()["policy"]["version"]
+            .as_u64()
+            .unwrap()
     };
     let (before, key) = (pinned(), "ab".repeat(32));
     cluster.carry_out(|| cluster.change(&format!("key add --bank bank01 {key}")));
