@@ -10,6 +10,8 @@ use kedge_store::EntryId;
 use kedge_trust::{Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
 
+use crate::safeguards::Safeguard::{LoggedKeysCount, PeersVouchForKeys};
+
 /// The operators' keys as of a committed seqno.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct OperatorsAt {
@@ -43,7 +45,7 @@ impl OperatorsView {
         let (mut keys, mut policy) = (committed.keys.clone(), committed.policy);
         for (seqno, change) in changes {
             match change {
-                _ if *seqno <= committed.seqno => {}
+                _ if *seqno <= committed.seqno || !LoggedKeysCount.is_kept() => {}
                 Change::AddOperator { key } => _ = keys.insert(*key),
                 Change::RevokeKey { key } => _ = keys.remove(key),
                 other => policy.follow(other),
@@ -74,7 +76,7 @@ pub fn may_recover<'a>(
     peers: impl IntoIterator<Item = &'a OperatorsView>,
 ) -> bool {
     let vouches = |peer: &OperatorsView| peer.keys.contains(key) && peer.is_ahead_of(own);
-    own.keys.contains(key) || peers.into_iter().any(vouches)
+    own.keys.contains(key) || PeersVouchForKeys.is_kept() && peers.into_iter().any(vouches)
 }
 
 /// The operators of the identity that `caller` opens, or `None` if it may open none.

@@ -17,5 +17,6 @@ pub mod planned_stop;
 pub mod quorum;
 pub mod rights;
 pub mod roll_call;
+pub mod safeguards;
 pub mod sites;
 pub mod succession;

@@ -30,8 +30,8 @@ use super::{Core, Ending, Engine};
 /// every replica a signature, a message and a sync, however little it holds.
 const SPACING: Duration = Duration::from_millis(1);
 const SMALL_BYTES: usize = 16 << 10;
-/// Blocks in flight.
-const PIPELINE: usize = 6;
+/// Blocks in flight: enough that small ones keep their spacing through a round trip between sites.
+const PIPELINE: usize = 16;
 /// A block takes no further request once it holds this many bytes.
 const BLOCK_BYTES: usize = 1 << 20;
 /// A leader that is idle this long signs an empty block, to carry the commit point.

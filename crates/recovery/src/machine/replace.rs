@@ -7,6 +7,7 @@ use kedge_protocol::steps::{Install, Mint, NOTED_STEPS, Prepared, Watch};
 use kedge_protocol::{DiskReport, Prepare, Refusal, Successor};
 use kedge_rules::fence::Ballot;
 use kedge_rules::{choice, disks};
+use kedge_rules::safeguards::Safeguard;
 use kedge_store::ReplicaId;
 use kedge_trust::{Code, Completeness};
 
@@ -108,15 +109,23 @@ impl Machine {
         self.ask(Topic::Prepare, fresh, step);
     }
 
+    fn seat(&self, fenced: &Fenced, restored: &Prepared) -> Vec<Member> {
+        let listed = match Safeguard::DirectoryNamesReplicas.is_kept() {
+            true => &restored.replicas,
+            false => &fenced.choice.members,
+        };
+        self.seating.seat(&self.plan, listed)
+    }
+
     /// Waits until enough of the new replicas agree on the state. One of those is to mint.
     pub(super) fn restore(&mut self, fenced: &Fenced) -> Step {
-        let seat = |one: &Prepared| self.seating.seat(&self.plan, &one.replicas);
-        let named = Vec::from_iter(self.rounds.restores.answers.values().flat_map(seat));
+        let named = (self.rounds.restores.answers.values()).flat_map(|one| self.seat(fenced, one));
+        let named = Vec::from_iter(named);
         self.prepare(fenced, &named);
         let restores = &self.rounds.restores;
         let digest = |id: &ReplicaId| restores.answers.get(id).map(Prepared::digests);
         let agreed = restores.answers.iter().filter_map(|(this, one)| {
-            let members = self.seating.seat(&self.plan, &one.replicas);
+            let members = self.seat(fenced, one);
             let is_member = members.iter().any(|member| id_of(member) == *this);
             (is_member && are_enough(&members, |id| digest(id) == digest(this)))
                 .then_some((*this, members))

@@ -85,3 +85,26 @@ fn a_spare_is_added_warms_up_without_the_key_and_replaces_a_replica() {
     witness.pay(5);
     witness.check();
 }
+
+#[test]
+fn a_file_with_only_spares_adds_them_and_a_replica_answers_to_its_alias() {
+    let cluster = Cluster::up("--replicas 1 --banks 1");
+    let file = cluster.dir().join("more.toml");
+    let spare = "[[spares]]\nname = 's'\nurl = 'https://127.0.0.1:1'\nsite = 'south'\n";
+    std::fs::write(&file, spare).unwrap();
+    let added = operate(&cluster, "init --add").with("--config", &file).ok();
+    assert_eq!(added["nodes"][0]["name"], "s");
+    let whole = kedge("init").with("--config", &file).with("--dir", cluster.dir().join("new"));
+    assert!(whole.refused().message.contains("no replica"));
+
+    let node = cluster.node("replica1");
+    let by_name = node.url.replace("127.0.0.1", "localhost");
+    assert!(cluster.operator().get(&by_name, "/v1/status").is_err());
+    node.kill();
+    let settings = node.data.with_file_name("node.toml");
+    let text = std::fs::read_to_string(&settings).unwrap();
+    std::fs::write(&settings, format!("aliases = ['localhost']\n{text}")).unwrap();
+    cluster.start(std::slice::from_ref(&node));
+    cluster.wait_open(&node);
+    assert_eq!(cluster.operator().get(&by_name, "/v1/status").unwrap().status, 200);
+}

@@ -2,6 +2,7 @@
 
 use kedge_api::service::Service;
 use kedge_books::{Change, Reply, Request};
+use kedge_rules::safeguards::Safeguard;
 use kedge_trust::{Code, Fingerprint};
 
 use super::{SEEDS, busy};
@@ -37,23 +38,30 @@ impl World {
     }
 }
 
+/// Gives what a recovery with the revoked key says, and then one with the new key.
+fn rotate(seed: u64) -> (World, [Result<(), Code>; 2]) {
+    let mut world = busy(seed, 7);
+    let ranks = world.by_rank();
+    ranks[4..]
+        .iter()
+        .for_each(|place| world.machines[*place].kill());
+    world.change_and_cut_power(vec![
+        Change::AddOperator { key: NEXT },
+        Change::RevokeKey { key: OPERATOR },
+    ]);
+    world.start_on_hold();
+    let outcomes = [OPERATOR, NEXT].map(|key| {
+        world.operator.key = key;
+        world.recover(|_| {}).map(drop).map_err(|why| why.code)
+    });
+    (world, outcomes)
+}
+
 #[test]
 fn a_new_operator_key_recovers_and_the_revoked_one_does_not() {
     for_seeds(SEEDS, |seed| {
-        let mut world = busy(seed, 7);
-        let ranks = world.by_rank();
-        ranks[4..]
-            .iter()
-            .for_each(|place| world.machines[*place].kill());
-        world.change_and_cut_power(vec![
-            Change::AddOperator { key: NEXT },
-            Change::RevokeKey { key: OPERATOR },
-        ]);
-        world.start_on_hold();
-
-        assert_eq!(world.recover(|_| {}).unwrap_err().code, Code::NotAdmitted);
-        world.operator.key = NEXT;
-        world.recover(|_| {}).unwrap();
+        let (mut world, outcomes) = rotate(seed);
+        assert_eq!(outcomes, [Err(Code::NotAdmitted), Ok(())]);
         world.until_open(0..7);
         let knows = async |replica: std::sync::Arc<kedge_node::replica::Replica>| {
             Ok([OPERATOR, NEXT].map(|key| replica.principal(&key).unwrap().is_some()))
@@ -63,20 +71,39 @@ fn a_new_operator_key_recovers_and_the_revoked_one_does_not() {
     });
 }
 
+/// Says whether the removed replica votes after the recovery, and whether it has the new key.
+fn remove(seed: u64) -> (bool, bool) {
+    let mut world = busy(seed, 5);
+    let removed = world.by_rank()[4];
+    let name = world.machines[removed].member.name.clone();
+    world.change_and_cut_power(vec![Change::RemoveReplica { name: name.clone() }]);
+    world.start_on_hold();
+
+    world.recover(|_| {}).unwrap();
+    world.until_acknowledged(20);
+    let leader = world.by_rank()[0];
+    let (vault, identity) = (&world.machines[removed].vault, world.anchor().fingerprint());
+    let key = kedge_node::host::Vault::get(&**vault, &identity);
+    (world.status(leader).voters.contains(&name), key.is_some())
+}
+
 #[test]
 fn a_removed_replica_is_not_admitted_again_or_given_the_new_key() {
-    for_seeds(SEEDS, |seed| {
-        let mut world = busy(seed, 5);
-        let removed = world.by_rank()[4];
-        let name = world.machines[removed].member.name.clone();
-        world.change_and_cut_power(vec![Change::RemoveReplica { name: name.clone() }]);
-        world.start_on_hold();
+    for_seeds(SEEDS, |seed| assert_eq!(remove(seed), (false, false)));
+}
 
-        world.recover(|_| {}).unwrap();
-        world.until_acknowledged(20);
-        let leader = world.by_rank()[0];
-        assert!(!world.status(leader).voters.contains(&name));
-        let (vault, identity) = (&world.machines[removed].vault, world.anchor().fingerprint());
-        assert!(kedge_node::host::Vault::get(&**vault, &identity).is_none());
+#[test]
+fn leaving_a_safeguard_out_locks_the_operator_out_or_admits_the_removed_replica() {
+    for safeguard in [Safeguard::LoggedKeysCount, Safeguard::PeersVouchForKeys] {
+        let is_locked_out = for_seeds(0..3, |seed| {
+            safeguard.leave_out();
+            rotate(seed).1[1].is_err()
+        });
+        assert!(is_locked_out.contains(&true), "{safeguard:?}");
+    }
+    let outcomes = for_seeds(0..3, |seed| {
+        Safeguard::DirectoryNamesReplicas.leave_out();
+        remove(seed)
     });
+    assert!(outcomes.contains(&(true, true)), "{outcomes:?}");
 }
