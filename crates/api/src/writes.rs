@@ -131,7 +131,7 @@ pub(super) async fn change_directory(
         let ChangesRequest { changes } = from_json(json).map_err(ApiError::malformed)?;
         for change in changes.iter() {
             match change {
-                Change::AddReplica(node) | Change::AddMirror(node) => {
+                Change::AddReplica(node) | Change::AddSpare(node) | Change::AddMirror(node) => {
                     host_and_port(&node.url).map_err(ApiError::malformed)?;
                 }
                 Change::AcknowledgeLoss { .. } => return Err(forbidden(caller, "that bank").into()),

@@ -72,6 +72,14 @@ impl Client {
         self.call("/v1/directory", Some(body)).await.map(drop)
     }
 
+    /// The same in one attempt, at a leader that has too few sites to confirm any read.
+    pub async fn change_at(&self, url: &str, changes: &[Change]) -> Result<(), Error> {
+        let body = json(&ChangesRequest {
+            changes: changes.into(),
+        });
+        self.call_once(url, "/v1/directory", Some(body)).await.map(drop)
+    }
+
     pub async fn directory(&self) -> Result<Listing, Error> {
         self.get("/v1/directory").await
     }
@@ -170,7 +178,7 @@ impl Client {
 
     /// The status of the node at `url`, which need not be one of the client's. One attempt.
     pub async fn status(&self, url: &str) -> Result<Status, Error> {
-        Ok(serde_json::from_slice(&self.status_once(url).await?)?)
+        Ok(serde_json::from_slice(&self.call_once(url, "/v1/status", None).await?)?)
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {

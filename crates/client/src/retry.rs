@@ -114,10 +114,10 @@ impl Client {
         }
     }
 
-    /// The status of one node, in one attempt.
-    pub(crate) async fn status_once(&self, url: &str) -> Result<Bytes, Error> {
+    /// One attempt at one node, which need not be able to confirm a read.
+    pub(crate) async fn call_once(&self, url: &str, path: &str, body: Option<Bytes>) -> Result<Bytes, Error> {
         let (transport, address) = (&self.route.transport, route::parse(url)?);
-        match timeout(SHORTEST_ATTEMPT, transport.status(&address)).await {
+        match timeout(SHORTEST_ATTEMPT, transport.send_unchecked(&address, path, body)).await {
             Ok(Ok(answer)) => Ok(answer),
             Ok(Err(Failure::Answered { status, problem })) => {
                 Err(Error::Refused { status, problem })

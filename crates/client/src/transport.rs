@@ -149,8 +149,13 @@ impl Transport {
         checkpoint.map(Some).map_err(unsigned)
     }
 
-    /// A node's status needs only its certificate, since a closed node can pass no other check.
-    pub(crate) async fn status(self: &Arc<Self>, address: &Authority) -> Result<Bytes, Failure> {
+    /// Checks only the node's certificate, since one that confirms no read can pass no other check.
+    pub(crate) async fn send_unchecked(
+        self: &Arc<Self>,
+        address: &Authority,
+        path: &str,
+        body: Option<Bytes>,
+    ) -> Result<Bytes, Failure> {
         let link = self.link(address).await?;
         if !link.is_under(&self.trust.newest())
             && let Err(failure) = self.check(link.clone(), false).await
@@ -160,7 +165,7 @@ impl Transport {
         }
         Ok(link
             .connection
-            .request("/v1/status", None, None, usize::MAX)
+            .request(path, body, None, usize::MAX)
             .await?
             .body)
     }

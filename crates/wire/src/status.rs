@@ -50,6 +50,12 @@ pub struct Status {
     /// Whether a majority confirmed, while this request waited, that the service commits.
     #[serde(default)]
     pub can_commit: bool,
+    /// Whether it leads, and hears from fewer sites than a payment needs.
+    #[serde(default)]
+    pub too_few_sites: bool,
+    /// The directory's version as this node has applied it, which nobody has confirmed.
+    #[serde(default)]
+    pub directory_version: u64,
     /// When the node first opened after it started, in Unix seconds by its own clock.
     pub open_since: Option<f64>,
     /// Why the node is not open, and what the operator can do about it.
@@ -129,6 +135,8 @@ impl Status {
             role,
             state: Readiness::CatchingUp,
             can_commit: false,
+            too_few_sites: false,
+            directory_version: 0,
             open_since: None,
             message: None,
             epoch: None,

@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::ensure;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kedge_client::Client;
 use kedge_books::{Change, Plan, Principal, Proposal, outdated};
 use kedge_client::wire::Listing;
 use kedge_trust::{Code, Fingerprint};
@@ -44,11 +47,15 @@ impl Changer {
             self.make(changes).await?;
             return out.print(&json!({ "applied": changes }), done);
         }
-        let listing = self.connection.client()?.directory().await?;
+        let client = self.connection.client()?;
+        let (version, holders) = match self.leader_short_of_sites(&client, changes).await? {
+            Some((_, version)) => (version, BTreeMap::new()),
+            None => (client.directory().await).map(|now| (now.version, holders(&now)))?,
+        };
         let identity = folder::anchor_in(&self.connection.settings()?.anchor)?.fingerprint();
         let proposal = Proposal {
-            holders: holders(&listing),
-            ..Proposal::new(identity, listing.version, Plan::Changes(changes.to_vec()))
+            holders,
+            ..Proposal::new(identity, version, Plan::Changes(changes.to_vec()))
         };
         if let Some(path) = &self.plan
             && let Some(warning) = approve::save(path, proposal.clone())?
@@ -61,16 +68,47 @@ impl Changer {
 
     pub async fn make(&self, changes: &[Change]) -> anyhow::Result<()> {
         let client = self.connection.client()?;
-        let Some(path) = &self.approved else {
-            return Ok(client.change(changes).await?);
-        };
-        let (proposal, now) = (approve::read(path)?, client.directory().await?.version);
-        let used = Refusal::new(Code::NotApproved, outdated(proposal.version, now));
-        ensure!(proposal.version == now, used);
-        let is_same = proposal.plan == Plan::Changes(changes.to_vec());
-        ensure!(is_same, approve::differs(path, &proposal));
-        let approval = [Change::Approved(proposal.approval().into())];
-        Ok(client.change(&[&approval, changes].concat()).await?)
+        let short = self.leader_short_of_sites(&client, changes).await?;
+        let mut request = changes.to_vec();
+        if let Some(path) = &self.approved {
+            let now = match &short {
+                Some((_, version)) => *version,
+                None => client.directory().await?.version,
+            };
+            let proposal = approve::read(path)?;
+            let used = Refusal::new(Code::NotApproved, outdated(proposal.version, now));
+            ensure!(proposal.version == now, used);
+            let is_same = proposal.plan == Plan::Changes(changes.to_vec());
+            ensure!(is_same, approve::differs(path, &proposal));
+            request.insert(0, Change::Approved(proposal.approval().into()));
+        }
+        Ok(match short {
+            Some((url, _)) => client.change_at(&url, &request).await,
+            None => client.change(&request).await,
+        }?)
+    }
+
+    /// The URL and the directory's version of a leader that answers no read for want of sites, if
+    /// `changes` could mend that. A plan for a version that is out of date is only refused.
+    async fn leader_short_of_sites(
+        &self,
+        client: &Client,
+        changes: &[Change],
+    ) -> anyhow::Result<Option<(String, u64)>> {
+        let mut urls = self.connection.settings()?.urls;
+        urls.retain(|_| changes.iter().any(Change::moves_sites));
+        let ask = async |url: String| Some((client.status(&url).await.ok()?, url));
+        let mut answers = FuturesUnordered::from_iter(urls.into_iter().map(ask));
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Some((status, _)) if status.can_commit => break,
+                Some((status, url)) if status.too_few_sites => {
+                    return Ok(Some((url, status.directory_version)));
+                }
+                _ => {}
+            }
+        }
+        Ok(None)
     }
 }
 

@@ -65,6 +65,8 @@ impl Running {
         status.commit = engine.core.applied.borrow().seqno;
         status.set_format(engine.core.applied.borrow().format);
         status.site = Some(engine.core.directory.load().site_of(&status.name).into());
+        status.too_few_sites = engine.shortfall().is_some();
+        status.directory_version = engine.core.directory.load().policy().version;
         status.term = engine.term().0;
         status.leader = engine.leader().map(|leader| leader.name);
         status.snapshot_bytes_served += served.snapshot_bytes;

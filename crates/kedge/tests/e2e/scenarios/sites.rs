@@ -2,11 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Kedge, Witness, eventually, kedge};
-
-fn operate(cluster: &Cluster, words: &str) -> Kedge {
-    kedge(words).with("--dir", cluster.dir())
-}
+use crate::harness::{Cluster, Witness, eventually, kedge};
 
 fn holds_a_service_key(cluster: &Cluster, name: &str) -> bool {
     let files = std::fs::read_dir(cluster.dir().join("nodes").join(name)).unwrap();
@@ -20,11 +16,11 @@ fn outcome_of(status: &Value, lost: &[&str]) -> Value {
 
 #[test]
 fn four_sites_need_three_and_the_operator_can_lower_that_after_a_loss() {
-    let cluster = Cluster::up("--replicas 5 --spares 1 --banks 1 --sites a,a,b,b,c,s");
+    let cluster = Cluster::up("--replicas 5 --spares 1 --banks 1 --sites a,a,b,b,c,s --operators 3 --operators-needed 2 --banks-follow approved");
     let witness = Witness::of(&cluster);
     witness.pay(5);
-    assert_eq!(operate(&cluster, "policy").ok()["sites_needed"], 3);
-    let status = operate(&cluster, "status").ok();
+    assert_eq!(cluster.change("policy").ok()["sites_needed"], 3);
+    let status = cluster.change("status").ok();
     assert!(
         status["verdict"]
             .as_str()
@@ -33,20 +29,22 @@ fn four_sites_need_three_and_the_operator_can_lower_that_after_a_loss() {
     );
     assert_eq!(outcome_of(&status, &["a"]), "ridden_out");
     assert_eq!(outcome_of(&status, &["a", "b"]), "recovered");
-    let refusal = operate(&cluster, "policy --sites-needed 5").refused();
+    let raise = || cluster.change("policy --sites-needed 5");
+    let plan = cluster.planned(raise(), "raise.json", &[1, 2]);
+    let refusal = raise().with("--approved", plan).refused();
     assert!(refusal.message.contains("only 4 sites"), "{refusal:?}");
 
     cluster.node("replica5").kill();
     witness.pay(5);
     cluster.node("spare1").kill();
     eventually("the status says what is missing", || {
-        let refusal = operate(&cluster, "status").result().err()?;
+        let refusal = cluster.change("status").result().err()?;
         refusal.message.contains("needs 3 sites").then_some(())
     });
-    operate(&cluster, "policy --sites-needed 2").ok();
+    cluster.carry_out(|| cluster.change("policy --sites-needed 2"));
     witness.pay(5);
     assert_eq!(
-        outcome_of(&operate(&cluster, "status").ok(), &["a", "b"]),
+        outcome_of(&cluster.change("status").ok(), &["a", "b"]),
         "may_lose"
     );
     witness.move_to(vec![cluster.node("replica1").url]);
@@ -59,7 +57,7 @@ fn a_spare_is_added_warms_up_without_the_key_and_replaces_a_replica() {
     let witness = Witness::of(&cluster);
     witness.pay(120);
     cluster.command("add --spare --site south").ok();
-    operate(&cluster, "spare add spare2").ok();
+    cluster.change("spare add spare2").ok();
     let last = witness.pay(60);
     for name in ["spare1", "spare2"] {
         let status = eventually("the spare is warm", || {
@@ -74,13 +72,13 @@ fn a_spare_is_added_warms_up_without_the_key_and_replaces_a_replica() {
     assert_eq!(cluster.wait_open(&cluster.node("spare2"))["site"], "south");
 
     cluster.node("replica3").kill();
-    let voters = operate(&cluster, "replica replace replica3 spare2").ok()["voters"].take();
+    let voters = cluster.change("replica replace replica3 spare2").ok()["voters"].take();
     assert_eq!(voters, json!(["replica1", "replica2", "spare2"]));
     assert!(holds_a_service_key(&cluster, "spare2"));
     cluster.command("add").ok();
     assert_eq!(cluster.node("spare2").role, "replica");
-    operate(&cluster, "spare remove spare1").ok();
-    assert_eq!(operate(&cluster, "directory").ok()["spares"], json!([]));
+    cluster.change("spare remove spare1").ok();
+    assert_eq!(cluster.change("directory").ok()["spares"], json!([]));
     witness.move_to(vec![cluster.node("spare2").url]);
     witness.pay(5);
     witness.check();
@@ -92,7 +90,7 @@ fn a_file_with_only_spares_adds_them_and_a_replica_answers_to_its_alias() {
     let file = cluster.dir().join("more.toml");
     let spare = "[[spares]]\nname = 's'\nurl = 'https://127.0.0.1:1'\nsite = 'south'\n";
     std::fs::write(&file, spare).unwrap();
-    let added = operate(&cluster, "init --add").with("--config", &file).ok();
+    let added = cluster.change("init --add").with("--config", &file).ok();
     assert_eq!(added["nodes"][0]["name"], "s");
     let whole = kedge("init").with("--config", &file).with("--dir", cluster.dir().join("new"));
     assert!(whole.refused().message.contains("no replica"));
