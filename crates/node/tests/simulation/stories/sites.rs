@@ -60,7 +60,7 @@ impl World {
     }
 
     fn synced(&self, place: usize) -> Seqno {
-        let log = own_log(&self.machines[place].disk, &self.anchor());
+        let log = own_log(&self.machines[place].disk.backup(), &self.anchor());
         log.unwrap().last_seqno()
     }
 
@@ -255,5 +255,36 @@ fn another_site_leads_within_half_a_second_of_the_leaders_going_dark() {
         dark.for_each(|place| world.machines[place].pause());
         let is_led = world.run_until(SECOND / 2, |world| world.leader().is_some());
         assert!(is_led, "{}", world.describe());
+    });
+}
+
+#[test]
+fn through_random_faults_all_that_is_applied_anywhere_is_held_in_three_sites() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = four_sites(seed);
+        for _ in 0..25 {
+            let (_, site) = SITES[world.random.random_range(0..SITES.len())].clone();
+            let (one, leader) = (world.random.random_range(0..9), world.leader());
+            match world.random.random_range(0..9) {
+                0 => world.kill(site),
+                1 => world.kill(leader),
+                2 => world.machines[one].stop(),
+                3 => site.for_each(|place| world.machines[place].pause()),
+                4 => world.isolate(&Vec::from_iter(site)),
+                5 => world.isolate(&NEAR),
+                _ => world.mend(),
+            }
+            let span = TICK * world.random.random_range(1..700);
+            world.run_for(span);
+            let statuses = world.machines.iter().filter_map(|machine| machine.status());
+            let applied = statuses.map(|status| status.commit).max().unwrap_or_default();
+            let holds = |place: usize| world.synced(place) >= applied;
+            let holding = SITES.into_iter().filter(|(_, site)| site.clone().any(holds));
+            assert!(holding.count() >= 3, "{}", world.describe());
+        }
+        world.mend();
+        world.run_for(3 * SECOND);
+        world.finish();
+        world.until_open(SPARES);
     });
 }
