@@ -28,6 +28,8 @@ Our first rule released everything under the newest number. A lowering that neve
 
 A barrier that needs no sites lets a fenced and rolled-back spare rejoin. Requiring enough sites without it would stall whenever the spares' site restarts while another is dark. So one other node of its site must say that it is not fenced. A site of one node has no such witness; that limit is in the manual.
 
+The first lowering passed its test by luck. A client checks its checkpoint on each connection, and a plan needs the directory's version; both are reads, which such a leader refuses. The command now takes the version from the leader's status, and sends that one change with only the certificate checked.
+
 Not done: lowering the number after every replica has restarted with too few sites. Nothing is applied, so none is cleared, and it takes a recovery.
 
 ## Format 3
@@ -36,4 +38,4 @@ It has format 2's layouts under new frame versions, so that 0.2.0 says "newer fo
 
 ## Failing over
 
-openraft stands after its lease and then a random timeout: 550 to 700 ms. We did not shorten both: an election takes two round trips, and we support trips of 180 ms. Instead the voters ask for pre-votes in turns of 20 ms from the end of the 350 ms lease, and Raft's timer remains behind that. A majority must still have heard nothing for 350 ms, so one slow follower causes no election.
+openraft stands after its lease and then a random timeout: 550 to 700 ms. We did not shorten both: an election takes two round trips, and we support trips of 180 ms. Instead the voters ask for pre-votes in turns of 20 ms from the end of the 350 ms lease, and Raft's timer remains behind that. A majority must still have heard nothing for 350 ms, so one slow follower causes no election. With seven local replicas at 1,000 payments a second and the leader paused, on a busy machine, the longest silence was 603, 666 and 604 ms in 0.2.0, and 482, 439 and 416 ms now (`kedge bench payments --accounts 10000 --rate 1000 --seconds 4 --fault pause-leader`).

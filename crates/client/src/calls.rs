@@ -77,7 +77,9 @@ impl Client {
         let body = json(&ChangesRequest {
             changes: changes.into(),
         });
-        self.call_once(url, "/v1/directory", Some(body)).await.map(drop)
+        self.call_once(url, "/v1/directory", Some(body))
+            .await
+            .map(drop)
     }
 
     pub async fn directory(&self) -> Result<Listing, Error> {
@@ -178,7 +180,9 @@ impl Client {
 
     /// The status of the node at `url`, which need not be one of the client's. One attempt.
     pub async fn status(&self, url: &str) -> Result<Status, Error> {
-        Ok(serde_json::from_slice(&self.call_once(url, "/v1/status", None).await?)?)
+        Ok(serde_json::from_slice(
+            &self.call_once(url, "/v1/status", None).await?,
+        )?)
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {

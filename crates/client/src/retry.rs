@@ -115,9 +115,19 @@ impl Client {
     }
 
     /// One attempt at one node, which need not be able to confirm a read.
-    pub(crate) async fn call_once(&self, url: &str, path: &str, body: Option<Bytes>) -> Result<Bytes, Error> {
+    pub(crate) async fn call_once(
+        &self,
+        url: &str,
+        path: &str,
+        body: Option<Bytes>,
+    ) -> Result<Bytes, Error> {
         let (transport, address) = (&self.route.transport, route::parse(url)?);
-        match timeout(SHORTEST_ATTEMPT, transport.send_unchecked(&address, path, body)).await {
+        match timeout(
+            SHORTEST_ATTEMPT,
+            transport.send_unchecked(&address, path, body),
+        )
+        .await
+        {
             Ok(Ok(answer)) => Ok(answer),
             Ok(Err(Failure::Answered { status, problem })) => {
                 Err(Error::Refused { status, problem })

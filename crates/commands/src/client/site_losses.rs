@@ -10,6 +10,8 @@ use serde::Serialize;
 
 /// Pairs are listed only for this many sites or fewer.
 const MOST_FOR_PAIRS: usize = 5;
+/// In one sentence.
+const MOST_NAMED: usize = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -82,8 +84,20 @@ pub fn in_words(losses: &[SiteLoss]) -> Option<String> {
         ),
     ];
     let sentences = sentences.into_iter().filter_map(|(outcome, words)| {
-        let alike = losses.iter().filter(|loss| loss.outcome == outcome);
-        let alike = Vec::from_iter(alike.map(|loss| loss.lost.join(" and ")));
+        let groups = [(1, "any one site"), (2, "any two sites")].map(|(size, any)| {
+            let all = losses.iter().filter(|loss| loss.lost.len() == size);
+            let alike = all.clone().filter(|loss| loss.outcome == outcome);
+            let alike = Vec::from_iter(alike.map(|loss| loss.lost.join(" and ")));
+            match alike.len() > 1 && alike.len() == all.count() {
+                true => vec![any.to_owned()],
+                false => alike,
+            }
+        });
+        let mut alike = groups.concat();
+        if alike.len() > MOST_NAMED {
+            let others = alike.split_off(MOST_NAMED - 1).len();
+            alike.push(format!("{others} more, which --json lists"));
+        }
         (!alike.is_empty()).then(|| format!("{words}: {}.", alike.join("; ")))
     });
     sentences.reduce(|text, next| format!("{text} {next}"))

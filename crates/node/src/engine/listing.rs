@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Member;
+use kedge_rules::clearance::Clearance;
 use kedge_rules::rights::Committed;
 use kedge_tasks::offload;
 
@@ -43,7 +44,22 @@ impl Engine {
 }
 
 pub async fn run(engine: Arc<Engine>) {
+    let vault = engine.core.host.setup.vault.clone();
+    let reading = vault.clone();
+    let mut noted = offload(move || reading.contacts()).await;
     loop {
+        let contacts = Vec::from_iter(engine.core.directory.load().log_holders().cloned());
+        if contacts != noted && engine.core.clearance() == Clearance::Cleared {
+            noted.clone_from(&contacts);
+            let vault = vault.clone();
+            let storing = offload(move || vault.put_contacts(&contacts));
+            if let Ok(Err(why)) = engine.writing.spawn(storing).await {
+                engine
+                    .core
+                    .host
+                    .alarm(format!("cannot note where the other nodes are: {why}"));
+            }
+        }
         if let Some(peers) = engine.follow_directory() {
             let host = engine.core.host.clone();
             let storing = offload(move || {

@@ -37,21 +37,8 @@ impl Engine {
     ) -> Option<R::Reply> {
         let (core, directory) = (&self.core, self.core.directory.load_full());
         let call = request.under(core.identity);
-        let others = directory
-            .replicas()
-            .filter(|one| one.key != core.host.setup.key);
-        let mut answers = futures::stream::FuturesUnordered::from_iter(others.map(|one| async {
-            core.host
-                .connection(one)
-                .ask(&call, CALL_TIMEOUT)
-                .await
-                .ok()
-        }));
-        loop {
-            if let Some(answer) = futures::StreamExt::next(&mut answers).await? {
-                return Some(answer);
-            }
-        }
+        let asking = core.host.ask_any(directory.replicas(), &call, CALL_TIMEOUT);
+        asking.await
     }
 
     /// A certificate for the host in that spare's URL, in DER.

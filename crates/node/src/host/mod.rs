@@ -59,6 +59,10 @@ pub(crate) struct Host {
 
 impl Host {
     pub fn new(mut setup: Setup) -> Result<Self, Refusal> {
+        // Every machine in the settings may be long gone, and the data directory may be empty.
+        let mut noted = setup.vault.contacts();
+        noted.retain(|one| one.key != setup.key && !setup.peers.contains(one));
+        setup.peers.extend(noted);
         let addresses = AddressBook::new(setup.network, setup.peers.clone());
         setup.network = addresses.clone();
         let host = Self {
@@ -164,6 +168,23 @@ impl Host {
 
     pub fn connection(&self, member: &Member) -> Arc<Connection> {
         self.connections.to(member)
+    }
+
+    /// Asks all the others among `members` at once, and takes the first answer.
+    pub async fn ask_any<'a, R: serde::de::DeserializeOwned>(
+        &self,
+        members: impl IntoIterator<Item = &'a Member>,
+        call: &kedge_protocol::TypedCall<R>,
+        limit: std::time::Duration,
+    ) -> Option<R> {
+        let ask = async |member: Member| {
+            let connection = self.connection(&member);
+            (connection.id(), connection.ask(call, limit).await)
+        };
+        let others = members.into_iter().filter(|one| one.key != self.setup.key);
+        let asked = Vec::from_iter(others.cloned().map(ask));
+        let got = kedge_tasks::gather(asked, |_| true, std::time::Duration::ZERO).await;
+        got.answers.into_values().next()
     }
 
     pub fn forwarding_connection(&self, leader: &Member) -> Arc<Connection> {

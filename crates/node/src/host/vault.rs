@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 
+use kedge_books::Member;
 use kedge_protocol::Refusal;
 use kedge_store::{LocalDisk, read_note, write_note};
 use kedge_trust::{Code, Fingerprint, ServiceKey};
@@ -43,6 +44,11 @@ pub trait Vault: Send + Sync {
     fn planned_stop(&self) -> Option<u64>;
 
     fn put_planned_stop(&self, run: Option<u64>) -> Result<(), Refusal>;
+
+    /// Where the replicas and spares last were. They are only hints, so damage reads as none.
+    fn contacts(&self) -> Vec<Member>;
+
+    fn put_contacts(&self, members: &[Member]) -> Result<(), Refusal>;
 }
 
 /// A [`Vault`] of files named `service-<fingerprint>.key`, in a folder that no other node uses.
@@ -51,6 +57,7 @@ pub struct KeyFolder(pub PathBuf);
 const PREFIX: &str = "service-";
 const OPERATORS: &str = "operators";
 const CHOSEN: &str = "chosen";
+const CONTACTS: &str = "contacts";
 const PLANNED_STOP: &str = "planned-stop";
 
 impl KeyFolder {
@@ -126,6 +133,15 @@ impl Vault for KeyFolder {
 
     fn put_chosen(&self, note: &ChosenNote) -> Result<(), Refusal> {
         Ok(write_note(&LocalDisk::new(&self.0), CHOSEN, note)?)
+    }
+
+    fn contacts(&self) -> Vec<Member> {
+        let noted = read_note(&LocalDisk::new(&self.0), CONTACTS);
+        noted.ok().flatten().unwrap_or_default()
+    }
+
+    fn put_contacts(&self, members: &[Member]) -> Result<(), Refusal> {
+        Ok(write_note(&LocalDisk::new(&self.0), CONTACTS, &members)?)
     }
 
     fn planned_stop(&self) -> Option<u64> {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Principal;
-use kedge_protocol::{Certify, Refusal};
+use kedge_protocol::{Certify, Refusal, Request as _};
+use kedge_trust::Fingerprint;
 use tokio::time::sleep;
 
 use super::job::SupervisorJob;
@@ -13,6 +14,7 @@ use super::{Replica, Running, key};
 use crate::engine::Engine;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Replica {
     /// Has a replica issue this spare's certificate, and fetches the key once it is a replica itself.
@@ -24,19 +26,35 @@ impl Replica {
                     self.certify(Some(&key));
                     engine.take_key(Arc::new(key));
                 }
-            } else if self.lasting.lock().certificate.is_none() {
-                let issued = engine.ask_replicas(Certify(setup.spki.clone())).await;
-                self.lasting.lock().certificate = issued;
+            } else {
+                self.get_certified(identity).await;
             }
             sleep(POLL_INTERVAL).await;
         }
         std::future::pending().await
     }
 
-    /// Whether the directory that this node last verified lists it as a spare.
+    /// Has a replica issue this node's certificate, if it has none and is a listed spare.
+    pub(super) async fn get_certified(&self, identity: Fingerprint) {
+        if self.lasting.lock().certificate.is_some() {
+            return;
+        }
+        let (call, contacts) = (
+            Certify(self.host.setup.spki.clone()).under(identity),
+            self.contacts(),
+        );
+        if let Some(issued) = self.host.ask_any(&contacts, &call, CALL_TIMEOUT).await {
+            let mut lasting = self.lasting.lock();
+            (lasting.certificate, lasting.is_certified_as_spare) = (Some(issued), true);
+        }
+    }
+
+    /// By the directory that this node last verified, or until it has one, by a replica's word.
     pub(super) fn is_spare(&self) -> bool {
-        let role = (self.known_directory()).and_then(|known| known.principal(&self.host.setup.key));
-        matches!(role, Some(Principal::Spare(_)))
+        match (self.known_directory()).and_then(|known| known.principal(&self.host.setup.key)) {
+            Some(role) => matches!(role, Principal::Spare(_)),
+            None => self.lasting.lock().is_certified_as_spare,
+        }
     }
 
     /// The running engine if this node takes banks' requests, or else why it does not.

@@ -172,8 +172,7 @@ impl MaintenanceHandle {
             own.sealed,
         ));
         let mut message =
-            "this replica votes and serves, but has yet to fetch or verify part of its history"
-                .to_owned();
+            "this node is at work, but has yet to fetch or verify part of its history".to_owned();
         if !own.missing.is_empty() {
             message += &format!(" (seqnos {})", own.missing);
         }

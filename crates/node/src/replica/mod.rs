@@ -68,6 +68,7 @@ use phase::{Phase, Restoring, Running};
 struct Lasting {
     /// The HTTPS certificate under the anchor.
     certificate: Option<Vec<u8>>,
+    is_certified_as_spare: bool,
     /// What engines that have ended sent to mirrors.
     served: Served,
     /// When it began to serve under the anchor.

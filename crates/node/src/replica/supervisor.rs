@@ -113,7 +113,8 @@ impl Replica {
             .map(issue)
             .transpose()
             .inspect_err(|error| tracing::error!("{error}"));
-        self.lasting.lock().certificate = issued.unwrap_or_default();
+        let mut lasting = self.lasting.lock();
+        (lasting.certificate, lasting.is_certified_as_spare) = (issued.unwrap_or_default(), false);
     }
 
     /// Runs engines under `anchor`, one after another, until `job` is called off.
@@ -201,12 +202,18 @@ impl Replica {
         let (replica, anchor) = (self.clone(), self.anchor.load_full());
         offload(move || replica.ledger.check_own(&anchor)).await?;
         let key = loader.key().await?;
-        if self.lasting.lock().certificate.is_none() {
+        if key.is_some() && self.lasting.lock().certificate.is_none() {
             self.certify(key.as_ref());
         }
         let loaded = match handover.loaded {
             Some(loaded) => loaded,
-            None => loader.load().await?,
+            None => {
+                tokio::join!(
+                    loader.load(),
+                    self.get_certified(self.anchor.load().fingerprint())
+                )
+                .0?
+            }
         };
         let ledger = self.ledger.open(loaded).await?;
         let started = Engine::start(self.host.clone(), ledger.clone(), key.map(Arc::new)).await;

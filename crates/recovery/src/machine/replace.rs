@@ -6,8 +6,8 @@ use kedge_books::Member;
 use kedge_protocol::steps::{Install, Mint, NOTED_STEPS, Prepared, Watch};
 use kedge_protocol::{DiskReport, Prepare, Refusal, Successor};
 use kedge_rules::fence::Ballot;
-use kedge_rules::{choice, disks};
 use kedge_rules::safeguards::Safeguard;
+use kedge_rules::{choice, disks};
 use kedge_store::ReplicaId;
 use kedge_trust::{Code, Completeness};
 

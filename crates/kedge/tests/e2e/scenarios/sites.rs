@@ -16,7 +16,9 @@ fn outcome_of(status: &Value, lost: &[&str]) -> Value {
 
 #[test]
 fn four_sites_need_three_and_the_operator_can_lower_that_after_a_loss() {
-    let cluster = Cluster::up("--replicas 5 --spares 1 --banks 1 --sites a,a,b,b,c,s --operators 3 --operators-needed 2 --banks-follow approved");
+    let cluster = Cluster::up(
+        "--replicas 5 --spares 1 --banks 1 --sites a,a,b,b,c,s --operators 3 --operators-needed 2 --banks-follow approved",
+    );
     let witness = Witness::of(&cluster);
     witness.pay(5);
     assert_eq!(cluster.change("policy").ok()["sites_needed"], 3);
@@ -26,6 +28,11 @@ fn four_sites_need_three_and_the_operator_can_lower_that_after_a_loss() {
             .as_str()
             .unwrap()
             .contains("1 of 1 spares are warm")
+    );
+    let verdict = status["verdict"].as_str().unwrap();
+    assert!(
+        verdict.contains("rides out the loss of: any one site"),
+        "{verdict}"
     );
     assert_eq!(outcome_of(&status, &["a"]), "ridden_out");
     assert_eq!(outcome_of(&status, &["a", "b"]), "recovered");
@@ -92,7 +99,9 @@ fn a_file_with_only_spares_adds_them_and_a_replica_answers_to_its_alias() {
     std::fs::write(&file, spare).unwrap();
     let added = cluster.change("init --add").with("--config", &file).ok();
     assert_eq!(added["nodes"][0]["name"], "s");
-    let whole = kedge("init").with("--config", &file).with("--dir", cluster.dir().join("new"));
+    let whole = kedge("init")
+        .with("--config", &file)
+        .with("--dir", cluster.dir().join("new"));
     assert!(whole.refused().message.contains("no replica"));
 
     let node = cluster.node("replica1");
@@ -104,5 +113,28 @@ fn a_file_with_only_spares_adds_them_and_a_replica_answers_to_its_alias() {
     std::fs::write(&settings, format!("aliases = ['localhost']\n{text}")).unwrap();
     cluster.start(std::slice::from_ref(&node));
     cluster.wait_open(&node);
-    assert_eq!(cluster.operator().get(&by_name, "/v1/status").unwrap().status, 200);
+    assert_eq!(
+        cluster
+            .operator()
+            .get(&by_name, "/v1/status")
+            .unwrap()
+            .status,
+        200
+    );
+}
+
+#[test]
+fn an_emptied_node_finds_the_service_although_all_in_its_settings_are_gone() {
+    let cluster = Cluster::up("--replicas 1 --spares 4 --banks 1");
+    for words in ["add spare1", "add spare2", "replace replica1 spare3"] {
+        cluster.change(&format!("replica {words}")).ok();
+    }
+    cluster.node("replica1").kill();
+    for name in ["spare1", "spare4"] {
+        let node = cluster.node(name);
+        node.kill();
+        node.empty_disk();
+        cluster.start(std::slice::from_ref(&node));
+        cluster.wait_open(&node);
+    }
 }

@@ -277,9 +277,14 @@ fn through_random_faults_all_that_is_applied_anywhere_is_held_in_three_sites() {
             let span = TICK * world.random.random_range(1..700);
             world.run_for(span);
             let statuses = world.machines.iter().filter_map(|machine| machine.status());
-            let applied = statuses.map(|status| status.commit).max().unwrap_or_default();
+            let applied = statuses
+                .map(|status| status.commit)
+                .max()
+                .unwrap_or_default();
             let holds = |place: usize| world.synced(place) >= applied;
-            let holding = SITES.into_iter().filter(|(_, site)| site.clone().any(holds));
+            let holding = SITES
+                .into_iter()
+                .filter(|(_, site)| site.clone().any(holds));
             assert!(holding.count() >= 3, "{}", world.describe());
         }
         world.mend();

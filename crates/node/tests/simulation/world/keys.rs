@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use kedge_books::Member;
 use kedge_node::host::{ChosenNote, OperatorsNote, Vault};
 use kedge_protocol::AnchorFile;
 use kedge_protocol::Refusal;
@@ -17,6 +18,7 @@ pub struct MemoryVault {
     operators: Mutex<Option<OperatorsNote>>,
     chosen: Mutex<ChosenNote>,
     planned_stop: Mutex<Option<u64>>,
+    contacts: Mutex<Vec<Member>>,
 }
 
 impl MemoryVault {
@@ -27,6 +29,7 @@ impl MemoryVault {
             operators: Mutex::default(),
             chosen: Mutex::default(),
             planned_stop: Mutex::default(),
+            contacts: Mutex::default(),
         }
     }
 
@@ -76,6 +79,15 @@ impl Vault for MemoryVault {
 
     fn put_chosen(&self, note: &ChosenNote) -> Result<(), Refusal> {
         self.chosen.lock().clone_from(note);
+        Ok(())
+    }
+
+    fn contacts(&self) -> Vec<Member> {
+        self.contacts.lock().clone()
+    }
+
+    fn put_contacts(&self, members: &[Member]) -> Result<(), Refusal> {
+        *self.contacts.lock() = members.to_vec();
         Ok(())
     }
 
