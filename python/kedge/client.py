@@ -145,7 +145,7 @@ class Client:
         closing = self.account(account_id, at=until)
         opening = balance = self._opening_balance(closing, since) if since else 0
         movements = []
-        for each in self.transactions(account=account_id, since=since, until=until):
+        for each in self._settled(account=account_id, since=since, until=until):
             if each["seqno"] > closing.as_of:
                 break
             if each["status"] == "settled":
@@ -157,6 +157,16 @@ class Client:
         if balance != closing.balance:
             raise KedgeError("the movements do not lead to the closing balance; ask again")
         return Statement(opening, movements, closing)
+
+    def _settled(self, account: str, since: datetime | None, until: datetime | None) -> list[Json]:
+        only: Filter = {"account": account, "since": since, "until": until}
+        try:
+            return list(self.transactions(1, **(only | {"kinds": "settled"})))
+        except Refused as refusal:
+            if refusal.code != "bad_request":
+                raise
+            # A replica that has yet to be upgraded knows no such kind.
+            return list(self.transactions(1, **only))
 
     def _opening_balance(self, closing: Account, since: datetime) -> int:
         try:

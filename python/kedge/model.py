@@ -92,7 +92,7 @@ class Filter(TypedDict, total=False):
     since: datetime | None
     until: datetime | None
     reference: str
-    kinds: Literal["payments", "all"]
+    kinds: Literal["payments", "settled", "all"]
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,7 @@
 
 use kedge_books::{Outcome, Transaction};
 use kedge_trust::{Code, Seqno, Time};
-use kedge_wire::{Account, AccountParameters, MAX_PAGE, PageParameters};
+use kedge_wire::{Account, AccountParameters, Kinds, MAX_PAGE, PageParameters};
 use serde::Serialize;
 
 use crate::{Client, Error};
@@ -63,6 +63,7 @@ impl Client {
         };
         let pages = PageParameters {
             account: Some(id.into()),
+            kinds: Some(Kinds::Settled),
             limit: Some(MAX_PAGE),
             since,
             until,
@@ -88,7 +89,14 @@ impl Statement {
                 false => Err(Error::Unbalanced),
             };
         };
-        let (page, end) = (self.client.page(pages).await?, self.closing.as_of);
+        let page = match self.client.page(pages).await {
+            // A replica that has yet to be upgraded knows no such kind.
+            Err(error) if error.code() == Code::BadRequest && pages.kinds.take().is_some() => {
+                self.client.page(pages).await?
+            }
+            page => page?,
+        };
+        let end = self.closing.as_of;
         pages.go_on_from(page.cursor);
         self.pages
             .take_if(|_| page.next.is_none_or(|next| next > end));

@@ -1,5 +1,5 @@
 //! The one budget of processor time for all that is not a payment: reads of history, feeds,
-//! lineages, the index, refills and the scrub.
+//! the index, the scrub, and refills of replicas that payments wait for.
 //!
 //! A low priority alone does not keep payments quick, since a thread that has a core keeps it for
 //! milliseconds, and enough readers have them all. So while payments flow, such work pauses until
@@ -39,8 +39,8 @@ static BUDGET: LazyLock<Mutex<Budget>> = LazyLock::new(|| {
 thread_local! {
     /// The threads that work under the budget are those of a lower priority than their process,
     /// which they pass on to any that they start.
-    static IS_BACKGROUND: bool =
-        getpriority_process(None).ok() > getpriority_process(Some(getpid())).ok();
+    static IS_BACKGROUND: Cell<bool> =
+        Cell::new(getpriority_process(None).ok() > getpriority_process(Some(getpid())).ok());
     static PAID: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
@@ -52,16 +52,29 @@ pub fn note_payments() {
 /// On a background thread, pays for the work since the last call. Call it every few milliseconds,
 /// with no lock held.
 pub fn give_way() {
-    if !IS_BACKGROUND.with(|is| *is) {
+    if !IS_BACKGROUND.get() {
         return;
     }
-    let total = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let total = used_by_this_thread();
     let used = total.saturating_sub(PAID.get());
     if used >= INSTALMENT {
         PAID.set(total);
         let pause = BUDGET.lock().charge(used, Instant::now());
         std::thread::sleep(pause);
     }
+}
+
+/// Runs `work` outside the budget, though at the thread's priority.
+pub(crate) fn exempt<T>(work: impl FnOnce() -> T) -> T {
+    let was_background = IS_BACKGROUND.replace(false);
+    let done = work();
+    IS_BACKGROUND.set(was_background);
+    PAID.set(used_by_this_thread());
+    done
+}
+
+fn used_by_this_thread() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 impl Budget {

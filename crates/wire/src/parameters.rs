@@ -45,6 +45,8 @@ pub enum Kinds {
     Payments,
     /// For a bank, also the changes to its own keys and accounts.
     All,
+    /// Payments that moved money. With `account`, they are found quickly even with no index.
+    Settled,
 }
 
 impl PageParameters {

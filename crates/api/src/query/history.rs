@@ -148,7 +148,11 @@ impl Ledger {
         seqnos: Range<Seqno>,
         limit: usize,
     ) -> Result<kedge_history::Page, kedge_history::Error> {
-        let account = filter.account.as_deref().map(Subject::Account);
+        let account =
+            (self.committed.account.as_ref()).map(|(account, origin)| match filter.kinds {
+                Some(Kinds::Settled) => Subject::Movements(&account.id, origin.number),
+                _ => Subject::Account(&account.id),
+            });
         let subject = reference.map(Subject::Reference).or(account);
         let usual = if reader.is_none() && subject.is_none() {
             Kinds::All
@@ -165,6 +169,9 @@ impl Ledger {
         }
         let is_shown = |leaf: &[u8]| match kinds {
             Kinds::All => may_read(reader, leaf),
+            Kinds::Settled => {
+                parties(leaf).is_some_and(|to| to.payee.is_some()) && may_prove(reader, leaf)
+            }
             Kinds::Payments => parties(leaf).is_some() && may_prove(reader, leaf),
         };
         let wanted =

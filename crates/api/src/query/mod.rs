@@ -101,10 +101,11 @@ pub enum Start {
 
 impl Query {
     pub(crate) fn came_with_format_3(&self) -> bool {
-        matches!(
-            self,
-            Self::History(HistoryQuery::Referenced(..) | HistoryQuery::News(_))
-        )
+        match self {
+            Self::History(HistoryQuery::Referenced(..) | HistoryQuery::News(_)) => true,
+            Self::History(HistoryQuery::Page(page)) => page.filter.kinds == Some(Kinds::Settled),
+            _ => false,
+        }
     }
 
     /// A page of all that the caller sees by default.

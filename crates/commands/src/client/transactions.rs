@@ -37,7 +37,7 @@ pub struct Transactions {
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<Time>,
     /// With `all`, a bank also sees the changes to its keys and accounts
-    #[arg(long, value_parser = ["payments", "all"])]
+    #[arg(long, value_parser = ["payments", "settled", "all"])]
     kinds: Option<String>,
     /// If there is none yet, wait this long for one
     #[arg(long, value_name = "SECONDS")]
@@ -57,12 +57,10 @@ impl Transactions {
             account: self.account,
             since: self.since,
             until: self.until,
-            kinds: self.kinds.map(|kinds| {
-                if kinds == "all" {
-                    Kinds::All
-                } else {
-                    Kinds::Payments
-                }
+            kinds: self.kinds.map(|kinds| match kinds.as_str() {
+                "all" => Kinds::All,
+                "settled" => Kinds::Settled,
+                _ => Kinds::Payments,
             }),
             wait: self.wait,
         };

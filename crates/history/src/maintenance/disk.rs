@@ -16,14 +16,15 @@ use super::scrub::{self, Scrub};
 use super::state::{ArchiveState, Recognition, State, seqnos_of};
 use super::{Maintenance, Pace, Worker};
 use crate::seqnos::Seqnos;
-use crate::{Error, History};
+use crate::{Error, History, budget};
 
 /// Long enough to keep the peers' links full while the disk writes.
 const REFILL: Batch = Batch {
     segments: 256,
-    bytes: 1 << 30,
+    bytes: 2 << 30,
 };
-const REFILL_WINDOW: Window = Window::new(8, 256 << 20);
+/// A usual segment from each of six peers, and one more that is being written.
+const REFILL_WINDOW: Window = Window::new(8, 448 << 20);
 /// Segments are written together, with one wait for the disk, up to this size.
 const SMALL_WRITE: usize = 512 << 10;
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -210,6 +211,7 @@ impl DiskWorker {
             self.maintenance.clone(),
             Vec::from_iter(batch.iter().enumerate()),
         );
+        let is_spared = self.maintenance.state.lock().is_spared();
         let obtain = |(turn, wanted): &(usize, &Wanted)| {
             let is_repair = match examine_own(history, wanted) {
                 Ok(Found::Good(bytes)) => return Ok(Obtained::Here(bytes)),
@@ -227,7 +229,12 @@ impl DiskWorker {
                 }
                 state.donors(history, wanted.segment.last(), *turn, now)
             };
-            fetch(history, wanted, donors).map(Obtained::Fetched)
+            let fetch = || fetch(history, wanted, donors).map(Obtained::Fetched);
+            if is_spared {
+                budget::exempt(fetch)
+            } else {
+                fetch()
+            }
         };
         self.was_here = true;
         let weight = |(_, wanted): &(usize, &Wanted)| wanted.segment.length();
@@ -351,6 +358,15 @@ impl State {
             (lacking - leaned_on - &self.disk.absent) | &must_fetch,
             must_fetch,
         ))
+    }
+
+    /// Whether payments need not wait for this replica: a majority without it has its history.
+    fn is_spared(&self) -> bool {
+        let voters = self.members().filter(|peer| peer.votes);
+        let at_rest = (voters.clone().filter_map(|peer| peer.holdings.as_ref()))
+            .filter(|theirs| !theirs.is_verifying);
+        self.leader != Some(self.settings.id)
+            && at_rest.count() >= kedge_trust::majority(voters.count() + 1)
     }
 
     fn add_local(&mut self, name: SegmentName, length: u64) {

@@ -70,6 +70,55 @@ impl History {
         Ok(Some(Past::Open { balance, limit }))
     }
 
+    /// Passes over the first few segments of `seqnos` whose deltas show that no money of the account
+    /// moved there. Gives how many, and the next one's part of `seqnos`, which is empty if that has
+    /// yet to be asked. What cannot be read is never passed over.
+    pub(super) fn first_to_move(
+        &self,
+        number: usize,
+        seqnos: RangeInclusive<Seqno>,
+    ) -> (u64, RangeInclusive<Seqno>) {
+        let ((first, last), reader, top) = (seqnos.into_inner(), self.reader(), self.sealed_top());
+        let near = reader.segment(&top, first).map_or(first, |segment| {
+            let width = segment.last().0 - segment.start().seqno().0;
+            Seqno(first.0 + width * DELTAS.readers as u64)
+        });
+        let walk = reader.walk(
+            &reader.tree_at(&top, last.min(near)).unwrap_or(top),
+            Seqno(first.0 - 1),
+        );
+        let segments = Vec::from_iter(walk.map_while(Result::ok).take(DELTAS.readers));
+        let segments = with_evidence(self, &reader, segments, []);
+        let is_still = |wanted: &Wanted| {
+            let delta = wanted
+                .evidence
+                .map(|evidence| reader.delta(&wanted.segment, &evidence));
+            give_way();
+            matches!(delta, Some(Ok(delta)) if delta.balance(number).is_none())
+        };
+        // A busy account moves in the very first.
+        let passed = match segments.split_first() {
+            Some((nearest, rest)) if is_still(nearest) => {
+                1 + prefetch(
+                    rest,
+                    DELTAS,
+                    |_| 0,
+                    is_still,
+                    |all| all.take_while(|is| *is).count(),
+                )
+            }
+            _ => 0,
+        };
+        let end_of = |place: usize| {
+            segments
+                .get(place)
+                .map(|wanted| last.min(wanted.segment.last()))
+        };
+        let reached = passed.checked_sub(1).and_then(end_of);
+        let end = end_of(passed).or(reached).unwrap_or(last);
+        (passed as u64, reached.map_or(first, Seqno::next)..=end)
+    }
+
     fn at_end_of(&self, segment: ProvenSegment, origin: Origin) -> Option<Past> {
         let (reader, number) = (self.reader(), origin.number);
         let past = |trace: Trace| match trace.is_open(number) {

@@ -14,6 +14,8 @@ use crate::{AccountIndex, Error};
 pub(super) const STRETCH: u64 = 8192;
 /// Work is counted in transactions read. This is what each read counts for besides.
 const READ_WORK: u64 = 512;
+/// And what a segment's delta counts for.
+const DELTA_WORK: u64 = 4096;
 /// A page that holds something ends after this much work, and an empty one after the next.
 const PAGE_WORK: u64 = 1 << 16;
 const EMPTY_PAGE_WORK: u64 = 1 << 19;
@@ -24,6 +26,8 @@ const READS_AT_ONCE: usize = 8;
 #[derive(Clone, Copy, Debug)]
 pub enum Subject<'a> {
     Account(&'a str),
+    /// The settled payments of the account with this id and number. Deltas can find those too.
+    Movements(&'a str, usize),
     Reference(&'a str),
 }
 
@@ -33,6 +37,12 @@ impl Subject<'_> {
             (Self::Account(id), Some(Mention::Payment { from, to, .. })) => {
                 [from, to].contains(&id.as_bytes())
             }
+            (
+                Self::Movements(id, _),
+                Some(Mention::Payment {
+                    from, to, moved, ..
+                }),
+            ) => moved != 0 && [from, to].contains(&id.as_bytes()),
             (Self::Account(id), Some(Mention::Opening(opened))) => opened == id.as_bytes(),
             (Self::Account(id), Some(Mention::Change(change))) => change.id == id,
             (Self::Reference(text), Some(Mention::Payment { reference, .. })) => {
@@ -54,13 +64,7 @@ impl History {
         wanted: impl Fn(&[u8]) -> bool + Sync,
     ) -> Result<Page, Error> {
         let (mut next, last) = (*seqnos.start(), self.seqno().min(*seqnos.end()));
-        let mut search = subject.map(|(index, subject)| {
-            let (text, topics): (_, &[_]) = match subject {
-                Subject::Account(id) => (id, &[Topic::Payments, Topic::Terms]),
-                Subject::Reference(text) => (text, &[Topic::References]),
-            };
-            Search::new(index, self, (text, topics), next)
-        });
+        let mut finder = Finder::new(self, subject, next);
         let is_taken =
             |leaf: &[u8]| subject.is_none_or(|(_, subject)| subject.is_in(leaf)) && wanted(leaf);
         let read = |stretch: RangeInclusive<Seqno>| {
@@ -72,28 +76,19 @@ impl History {
                 }
             })
         };
-        let (mut leaves, mut work, mut reads) = (Vec::new(), 0, 1);
-        while next <= last
-            && work
-                < if leaves.is_empty() {
-                    EMPTY_PAGE_WORK
-                } else {
-                    PAGE_WORK
-                }
-        {
-            let mut stretches = Vec::new();
-            while next <= last && stretches.len() < reads {
-                let stretch = match &mut search {
-                    Some(search) => search.first_in(next..=last),
-                    None => Some(next..=last.min(Seqno(next.0 + STRETCH - 1))),
-                };
-                next = stretch
-                    .as_ref()
-                    .map_or(last, |stretch| *stretch.end())
-                    .next();
-                stretches.extend(stretch);
+        let (mut leaves, mut reads) = (Vec::new(), 1);
+        let most_work = |leaves: &[_]| {
+            if leaves.is_empty() {
+                EMPTY_PAGE_WORK
+            } else {
+                PAGE_WORK
             }
-            work += stretches.iter().map(work_of).sum::<u64>();
+        };
+        while next <= last && finder.work < most_work(&leaves) {
+            let mut stretches = Vec::new();
+            while next <= last && stretches.len() < reads && finder.work < EMPTY_PAGE_WORK {
+                stretches.extend(finder.take(&mut next, last));
+            }
             self.read_each(&stretches, read, |found| {
                 leaves.extend(found);
                 leaves.len() < limit
@@ -139,6 +134,74 @@ impl History {
                 take_all,
             ),
         }
+    }
+}
+
+/// Says which stretches may hold a subject.
+struct Finder<'a> {
+    history: &'a History,
+    search: Option<Search<'a>>,
+    /// The number of the account whose movements are sought.
+    moved: Option<usize>,
+    /// Up to here the deltas have been asked.
+    asked: Seqno,
+    work: u64,
+}
+
+impl<'a> Finder<'a> {
+    fn new(
+        history: &'a History,
+        subject: Option<(&'a AccountIndex, Subject)>,
+        from: Seqno,
+    ) -> Self {
+        let search = subject.map(|(index, subject)| {
+            let sought: (_, &[_]) = match subject {
+                Subject::Account(id) => (id, &[Topic::Payments, Topic::Terms]),
+                Subject::Movements(id, _) => (id, &[Topic::Payments]),
+                Subject::Reference(text) => (text, &[Topic::References]),
+            };
+            Search::new(index, history, sought, from)
+        });
+        let moved = match subject {
+            Some((_, Subject::Movements(_, number))) => Some(number),
+            _ => None,
+        };
+        Self {
+            history,
+            search,
+            moved,
+            asked: Seqno(0),
+            work: 0,
+        }
+    }
+
+    /// Moves `next` on, and gives the stretch that it passed if that must be read.
+    fn take(&mut self, next: &mut Seqno, mut last: Seqno) -> Option<RangeInclusive<Seqno>> {
+        let sealed = *next..=last.min(self.history.sealed_top().seqno());
+        if let Some((number, search)) = self.moved.zip(self.search.as_mut())
+            && !sealed.is_empty()
+            && *next > self.asked
+            && !search.covers(sealed.clone())
+        {
+            let (passed, suspect) = self.history.first_to_move(number, sealed);
+            self.work += (1 + passed) * DELTA_WORK;
+            (*next, self.asked) = suspect.into_inner();
+            if *next > self.asked {
+                return None;
+            }
+        }
+        if *next <= self.asked {
+            last = last.min(self.asked);
+        }
+        let stretch = match &mut self.search {
+            Some(search) => search.first_in(*next..=last),
+            None => Some(*next..=last.min(Seqno(next.0 + STRETCH - 1))),
+        };
+        *next = stretch
+            .as_ref()
+            .map_or(last, |stretch| *stretch.end())
+            .next();
+        stretch.inspect(|stretch| self.work += work_of(stretch))
     }
 }
 

@@ -1,7 +1,7 @@
 //! A past account with no index costs a rotation of the state at most, and is exact.
 
 use kedge_books::{Detail, Limit, Origin, Outcome, Transaction};
-use kedge_history::{AccountIndex, Past, Present, Shape};
+use kedge_history::{AccountIndex, Past, Present, Shape, Subject};
 use kedge_store::write_atomic;
 use kedge_trust::Seqno;
 
@@ -116,5 +116,44 @@ fn false_slices_and_deltas_change_no_past_balance() {
     for as_of in (0..states.len()).step_by(701) {
         let past = history.past(&index, &present("rare0", 4, &states), Seqno(as_of as u64));
         assert_eq!(past.unwrap(), states[as_of], "as of {as_of}");
+    }
+}
+
+#[test]
+fn with_no_index_movements_are_sought_only_where_a_delta_has_the_account() {
+    let disk = CHANGING.disk(|_| true);
+    let (history, index) = (
+        CHANGING.history(&disk, None),
+        AccountIndex::new([1; 32], Shape::default()),
+    );
+    let size: usize = CHANGING.files.iter().map(|(_, bytes)| bytes.len()).sum();
+    for (number, id, share) in [
+        (1, "busy1", 9),
+        (4, "rare0", 2),
+        (5, "rare1", 2),
+        (6, "late", 1),
+    ] {
+        let states = states(&CHANGING.leaves, id);
+        let balance = |seqno: usize| match states[seqno] {
+            Past::Open { balance, .. } => balance,
+            _ => 0,
+        };
+        for (first, last, limit) in [(1, states.len() - 1, 10_000), (7001, 30_500, 1000)] {
+            let moves = (first..=last).filter(|seqno| balance(seqno - 1) != balance(*seqno));
+            let due = Vec::from_iter(moves.map(|seqno| CHANGING.leaves[seqno - 1].clone()));
+            let (mut found, mut next) = (Vec::new(), Some(Seqno(first as u64)));
+            disk.take_bytes_read();
+            while let Some(from) = next {
+                let subject = Some((&index, Subject::Movements(id, number)));
+                let page = history
+                    .search(from..=Seqno(last as u64), limit, subject, |_| true)
+                    .unwrap();
+                found.extend(page.leaves);
+                next = page.next;
+            }
+            let read = disk.take_bytes_read() as usize;
+            assert!(found == due, "{id} from {first}");
+            assert!(read < size * share / 4, "{id}: {read} of {size} bytes");
+        }
     }
 }
