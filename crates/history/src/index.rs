@@ -78,6 +78,10 @@ struct Shared {
     is_wanted: AtomicBool,
     /// Whether old history may be read for the index although nobody has asked for it.
     is_at_hand: AtomicBool,
+    /// Whether history has been verified, so that the index would not slow that down.
+    is_verified: AtomicBool,
+    /// Whether a reader did without the index before that.
+    was_missed: AtomicBool,
     is_complete: AtomicBool,
 }
 
@@ -131,14 +135,20 @@ impl AccountIndex {
             missed: Mutex::default(),
             is_wanted: AtomicBool::new(false),
             is_at_hand: AtomicBool::new(false),
+            is_verified: AtomicBool::new(false),
+            was_missed: AtomicBool::new(false),
             is_complete: AtomicBool::new(false),
         }))
     }
 
-    /// Notes that the disk holds the whole ledger. Until then old history is indexed only once a
-    /// reader needs it, or every replica would fetch all of the archive for nothing.
-    pub fn note_ledger_at_hand(&self) {
-        self.0.is_at_hand.store(true, Ordering::Relaxed);
+    /// Notes that all history has been verified. Unless it `is_on_disk`, the old part is indexed only
+    /// once a reader has missed that, or every replica would fetch all of the archive for nothing.
+    pub fn note_verified(&self, is_on_disk: bool) {
+        self.0.is_at_hand.store(is_on_disk, Ordering::Relaxed);
+        self.0.is_verified.store(true, Ordering::Relaxed);
+        if self.0.was_missed.swap(false, Ordering::Relaxed) {
+            self.0.is_wanted.store(true, Ordering::Relaxed);
+        }
     }
 
     /// Whether the worker's last pass over the ledger found or made all that it looked for.

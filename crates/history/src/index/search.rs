@@ -14,7 +14,7 @@ use crate::History;
 /// The most tiles in one stretch.
 const STRETCH: u64 = 32;
 const MOST_MISSED: usize = 64;
-/// A reader that has had to read this many runs blind has the index made, wherever the ledger is.
+/// A reader that has had to read this many runs blind has the index made at once.
 const BLIND_RUNS: u64 = 2;
 
 /// The children of a node that may mention the account. `None` if the index cannot say.
@@ -164,17 +164,21 @@ impl<'a> Search<'a> {
     }
 }
 
-/// Tells the worker what was missed, unless mending it would fetch the archive for one short read.
+/// Tells the worker what was missed. Short reads leave the archive to history's verification first.
 impl Drop for Search<'_> {
     fn drop(&mut self) {
         let shared = self.shared;
+        if self.blind == 0 && self.missed.is_empty() {
+            return;
+        }
         let is_long = self.blind >= BLIND_RUNS << shared.shape.run_bits;
-        let is_cheap = shared.is_at_hand.load(Ordering::Relaxed);
-        if is_long || (is_cheap && (self.blind > 0 || !self.missed.is_empty())) {
+        if is_long || shared.is_verified.load(Ordering::Relaxed) {
             let mut missed = shared.missed.lock();
             let room = MOST_MISSED.saturating_sub(missed.len());
             missed.extend(self.missed.drain(..).take(room));
             shared.is_wanted.store(true, Ordering::Relaxed);
+        } else {
+            shared.was_missed.store(true, Ordering::Relaxed);
         }
     }
 }

@@ -40,7 +40,7 @@ impl Indexed {
     }
 
     fn build(&self, budget: Option<u64>) {
-        self.index.note_ledger_at_hand();
+        self.index.note_verified(true);
         self.work(budget);
         assert!(self.index.is_complete());
     }

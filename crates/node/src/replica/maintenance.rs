@@ -380,8 +380,9 @@ impl MaintenanceTask {
         {
             maintenance.note_open();
         }
-        if now.coverage == Coverage::Complete && self.replica.host.setup.disk_budget.is_none() {
-            self.shared.index.note_ledger_at_hand();
+        if now.coverage == Coverage::Complete {
+            let is_on_disk = self.replica.host.setup.disk_budget.is_none();
+            self.shared.index.note_verified(is_on_disk);
         }
         let before = status.send_replace(now.clone());
         if now.repaired > before.repaired {
