@@ -130,7 +130,8 @@ def test_a_released_backup_opens_whole(site, version):
     service.restore(backup)
     recovery = service.recover_as_advised()
     assert recovery.ok, recovery
-    assert service.as_bank("acknowledge", recovery.json["epoch"]).ok
+    loss = service.ask("/v1/recoveries")[1]["recoveries"][-1]
+    assert service.as_bank("acknowledge", loss["epoch"]).ok
     service.pay(1200)
     assert service.balance() == service.paid
     assert service.payments_from(1) == (service.paid, 200)

@@ -47,7 +47,7 @@ class Followers:
                 self._cluster.program.must(*self._command(bank), "--once", "--accept", fingerprint)
                 self._running[bank] = self._cluster.program.start(*self._command(bank))
 
-    def catch_up_by_checkpoint(self, after: str, fingerprint: str) -> None:
+    def catch_up_by_checkpoint(self, after: str) -> None:
         """After an approved recovery, a bank follows only if the history holds all that it saw.
 
         So it must stop when it does not say what it saw, and when it saw more than is there.
@@ -73,7 +73,9 @@ class Followers:
 
             followed = program.run(*self._command(bank), "--once", "--checkpoint", seen)
             self._record.add(Followed(bank, after, followed.code, [None], followed.output))
-            if signers.of_certificate(site.own_identity(bank)) != fingerprint:
+            if signers.of_certificate(site.own_identity(bank)) != signers.of_certificate(
+                site.identity
+            ):
                 raise Stalled(f"{bank} did not follow after {after}: {followed}")
             self._running[bank] = program.start(*self._command(bank))
 

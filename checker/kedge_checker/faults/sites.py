@@ -75,9 +75,10 @@ class SiteDisasters:
             stage.crash(victims)
             plan = self._plan()
             report = self._carry_out(plan)
-        voters = [node for node in cluster.nodes if node.name in report["onto"]]
+        seated = [replica["name"] for replica in report["onto"]]
+        voters = [node for node in cluster.nodes if node.name in seated]
         cluster.write_off(victims, voters)
-        stage.followers.catch_up_by_checkpoint(name, report["fingerprint"])
+        stage.followers.catch_up_by_checkpoint(name)
         cluster.site.wait_until_open()
         self._must_be_refused("a plan that has been carried out", plan)
         self._try_returning(stage.rng.choice(victims), report)
