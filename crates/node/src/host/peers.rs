@@ -122,10 +122,10 @@ impl Peers {
         leaving: impl IntoIterator<Item = Fingerprint>,
         key: &ServiceKey,
     ) -> Option<Bytes> {
-        let mut replicas =
-            Some(self.listing.replicas().clone()).filter(|listed| !listed.is_empty())?;
+        let mut replicas = self.listing.replicas().clone();
         replicas.extend(leaving);
-        (key.public() == self.anchor).then(|| self.sign(self.listing.as_of(), replicas, key))
+        (key.public() == self.anchor && !replicas.is_empty())
+            .then(|| self.sign(self.listing.as_of(), replicas, key))
     }
 
     /// The grant from before this start, for a replica that has no engine yet.

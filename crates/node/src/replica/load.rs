@@ -67,7 +67,7 @@ impl<'a> Loader<'a> {
         let rolls = self.job.cancelled.run_until_cancelled(asking).await;
         let is_member = |roll: &Roll| {
             let own = |member: &Member| member.key == replica.host.setup.key;
-            roll.is_cleared() && roll.members.iter().any(own)
+            (roll.leading || roll.is_cleared()) && roll.members.iter().any(own)
         };
         let mut rolls = rolls.iter().flat_map(|rolls| rolls.values());
         rolls

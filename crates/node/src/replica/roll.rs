@@ -172,36 +172,41 @@ impl Replica {
         });
         let members = engine.map(|engine| engine.membership().members.into_values());
         let mut members: Vec<_> = members.into_iter().flatten().collect();
+        let leading = engine.is_some_and(Engine::has_majority);
         let grant = match signer.zip(log_summary.as_ref()) {
             Some((signer, log)) => {
+                let mut peers = self.host.peers.lock();
+                // An opening may need a spare's site, and that spare needs a grant to take it.
+                let is_opening = leading && peers.listing().replicas().is_empty();
                 let keys = members.iter().map(|member| member.key);
-                let leaving =
-                    keys.filter(|key| log.cleared && log.quorum.contains(&ReplicaId::of(key)));
-                self.host.peers.lock().grant(leaving, &signer.key)
+                let votes = |key: &Fingerprint| log.quorum.contains(&ReplicaId::of(key));
+                let voters = keys.filter(|key| (log.cleared || is_opening) && votes(key));
+                peers.grant(voters, &signer.key)
             }
             None => {
                 members.extend(self.host.peers.lock().contacts());
                 self.host.peers.lock().stored_grant()
             }
         };
-        let lasting = self.lasting.lock();
-        let restoring = lasting
-            .restoring
-            .as_ref()
-            .filter(|log| log.identity == *identity);
+        let (restoring, serving_since) = {
+            let lasting = self.lasting.lock();
+            let restoring = (lasting.restoring.as_ref()).filter(|log| log.identity == *identity);
+            (
+                restoring.and_then(|log| log.committed),
+                lasting.serving_since,
+            )
+        };
         Roll {
             start: self.host.start,
             presence: Presence {
                 term: engine.map_or(Term(0), Engine::term),
                 fenced: durable_state.is_fenced(identity),
-                restoring: restoring.and_then(|log| log.committed),
+                restoring,
                 log_summary,
             },
-            leading: engine.is_some_and(Engine::has_majority),
+            leading,
             elected: engine.is_some_and(Engine::is_leading),
-            serving_for: lasting
-                .serving_since
-                .map_or(Duration::ZERO, |since| since.elapsed()),
+            serving_for: serving_since.map_or(Duration::ZERO, |since| since.elapsed()),
             promised_ago: engine.and_then(Engine::promised_ago),
             sealed: engine.and_then(Engine::sealed_end),
             loss: durable_state.loss(identity).cloned(),

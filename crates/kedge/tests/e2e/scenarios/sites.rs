@@ -138,3 +138,16 @@ fn an_emptied_node_finds_the_service_although_all_in_its_settings_are_gone() {
         cluster.wait_open(&node);
     }
 }
+
+#[test]
+fn a_service_whose_first_payment_needs_the_spares_sites_opens_and_reopens() {
+    let cluster =
+        Cluster::up("--replicas 3 --spares 2 --banks 1 --sites a,b,b,c,d --sites-needed 4");
+    let witness = Witness::of(&cluster);
+    witness.pay(5);
+    cluster.crash();
+    cluster.node("spare1").empty_disk();
+    cluster.command("up").ok();
+    witness.pay(5);
+    witness.check();
+}
