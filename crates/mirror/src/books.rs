@@ -14,7 +14,7 @@ use kedge_books::{Block, Directory, Executor, Member, State, View};
 use kedge_rules::rights::OwnDirectory;
 use kedge_tasks::offload;
 use kedge_trust::leaf::{self, Kind};
-use kedge_trust::{Anchor, Epoch, Format, Lineage, Link, Seqno};
+use kedge_trust::{Anchor, Checkpoint, Epoch, Format, Lineage, Link, Seqno};
 use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
@@ -31,6 +31,8 @@ const PENDING_CUTS: usize = 3;
 #[derive(Clone)]
 pub(super) struct Applied {
     pub seqno: Seqno,
+    /// `None` in format 1.
+    pub checkpoint: Option<Checkpoint>,
     pub epoch: Option<Epoch>,
     pub format: Format,
     pub directory: Arc<Directory>,
@@ -146,6 +148,9 @@ impl Mirror {
             let executed = offload(move || mirror.execute(&books, &runs, live, own)).await?;
             cuts.extend(executed.cuts);
             cuts.drain(..cuts.len().saturating_sub(PENDING_CUTS));
+            if own.is_none() && executed.own.is_some() {
+                tracing::info!("the books have reached this identity's own blocks");
+            }
             own = executed.own;
         }
     }
@@ -209,14 +214,20 @@ impl Mirror {
         epoch: Option<Epoch>,
         own: Option<OwnDirectory>,
     ) -> Seqno {
-        let (seqno, format, directory) = {
+        let (seqno, checkpoint, format, directory) = {
             let executor = executor.read();
             let state = executor.state();
-            (executor.tip(), state.format(), state.directory().clone())
+            (
+                executor.tip(),
+                executor.committed().checkpoint(),
+                state.format(),
+                state.directory().clone(),
+            )
         };
         let executor = executor.clone();
         let applied = Applied {
             seqno,
+            checkpoint,
             epoch,
             format,
             directory,
@@ -247,6 +258,9 @@ impl Mirror {
             let lineage =
                 applied.lineage(anchor, &links[links.len().saturating_sub(NOTED_STEPS)..]);
             self.home.known.send_modify(|known| {
+                if self.stopped.is_cancelled() {
+                    return;
+                }
                 known.take((anchor.fingerprint(), applied.seqno), &applied.directory);
                 // The word for the last step reaches the ledger a moment after the opening.
                 if is_whole(&lineage)

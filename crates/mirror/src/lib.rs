@@ -125,7 +125,11 @@ impl MirrorStatus {
     /// Records a check that the mirror is current.
     fn checked(&mut self, refusal: Option<&Refusal>) {
         self.current = refusal.is_none();
-        self.message = refusal.map(Refusal::to_string);
+        let message = refusal.map(Refusal::to_string);
+        if let Some(message) = message.as_ref().filter(|_| message != self.message) {
+            tracing::info!("this mirror is not current: {message}");
+        }
+        self.message = message;
         if self.current && self.open_since.is_none() {
             tracing::info!("this mirror is verified and current");
             self.open_since = Some(SystemTime::now());
@@ -210,6 +214,9 @@ impl Mirror {
     fn stop(&self) {
         self.stopped.cancel();
         self.books.close();
+        // The next identity's first cut then reuses this memory, whoever still holds the mirror.
+        self.swarm.stock.clear();
+        (self.follower.relay).send_modify(|relayed| relayed.backlog = None);
     }
 }
 

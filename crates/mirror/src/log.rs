@@ -35,6 +35,7 @@ type Outcome<T = ()> = Result<T, Box<dyn Error + Send + Sync>>;
 pub(super) struct Log {
     disk: Arc<dyn Disk>,
     writing: Mutex<Writing>,
+    noting: Mutex<()>,
     alarms: Mutex<Alarms>,
 }
 
@@ -80,6 +81,7 @@ impl Log {
         Self {
             disk,
             writing,
+            noting: Mutex::default(),
             alarms,
         }
     }
@@ -214,8 +216,9 @@ impl Log {
 
     /// Brings the file [`COMMIT`] up to the log's end. It proves itself, so it is not synced.
     pub fn note_commit(&self) -> Outcome {
-        let writing = self.writing.lock();
-        if let Some((_, checkpoint)) = &writing.end {
+        let _one_at_a_time = self.noting.lock();
+        let end = self.writing.lock().end.clone();
+        if let Some((_, checkpoint)) = &end {
             let draft = format!("{COMMIT}.partial");
             self.disk.create(&draft)?.append(checkpoint)?;
             self.disk.rename(&draft, COMMIT)?;

@@ -26,6 +26,7 @@ use super::{Mirror, MirrorNode};
 
 /// A mirror that is handed a certificate gives up its books if that identity is not open by then.
 const CHOSEN_WITHIN: Duration = Duration::from_secs(2);
+const DRAIN_WITHIN: Duration = Duration::from_secs(1);
 const NOTE_EVERY: Duration = Duration::from_secs(5);
 
 impl MirrorNode {
@@ -88,11 +89,15 @@ impl MirrorNode {
         } = found;
         let (home, followed) = (&self.home, successor.followed.clone());
         let (anchor, replicas) = (followed.anchor().clone(), members(followed.roster()));
+        // What it has received and not executed would have to be sent again, perhaps by a replica.
+        if proof == Proof::Holds {
+            let _ = timeout(DRAIN_WITHIN, mirror.books.reached(mirror.follower.end())).await;
+        }
+        mirror.stop();
         home.known
             .send_modify(|known| known.lineage = Some(successor.lineage.last(NOTED_STEPS)));
-        mirror.stop();
         let stopped = home.clone();
-        // A run that was under way may have taken the books beyond what was proved.
+        // The books may have gone beyond what was proved.
         let executed = offload(move || stopped.executed()).await;
         let end = successor.first_link().claims().last;
         let is_within =

@@ -27,9 +27,9 @@ const SAVE_EVERY: Duration = Duration::from_secs(60);
 const LONGEST_GRACE: Duration = Duration::from_secs(8);
 const ALARMS_KEPT: usize = 16;
 const SYNC_EVERY: Duration = Duration::from_secs(1);
-/// How far before a recovery's end every mirror's feed begins: two seconds of a full load. Mirrors
-/// stopped at different seqnos, and with a common start each can feed any other.
-const MARGIN: u64 = 1 << 16;
+/// How far before a recovery's end a mirror's feed begins, unless its books end sooner. Mirrors stop
+/// at slightly different seqnos, and with a common start each can feed any other.
+const MARGIN: u64 = 1 << 14;
 /// How long mirrors keep that much of the feed, for those that rejoin a little later.
 const REJOINING: Duration = Duration::from_secs(30);
 
@@ -92,6 +92,10 @@ impl Mirror {
         let mut least = Seqno(0);
         for round in 0_u64.. {
             let Err(setback) = self.round(round == 0, least).await;
+            // The books are the next identity's by now.
+            if self.stopped.is_cancelled() {
+                return;
+            }
             // A replica that has just restarted may go on offering the snapshot that would not do.
             least = match (&setback, self.books.applied()) {
                 (Setback::Behind, Some(applied)) => applied.seqno.next(),

@@ -49,10 +49,9 @@ impl Seen {
             .into_iter()
             .chain(&self.roster)
             .max_by_key(|roster| roster.version);
-        let checkpoint = applied.executor.read().committed().checkpoint();
         Self {
             roster: roster.cloned(),
-            checkpoint: checkpoint.max(self.checkpoint),
+            checkpoint: applied.checkpoint.max(self.checkpoint),
         }
     }
 }

@@ -196,6 +196,9 @@ impl Uplink {
                 _ => caller.call(call, idle_timeout).await,
             };
             let answered = replied.is_ok();
+            if let Err(error) = &replied {
+                tracing::info!("{name} does not answer: {error}");
+            }
             refusal = match replied {
                 Ok(Ok((identity, reply))) if identity == self.identity => {
                     return Ok((caller.peer().key, reply));
