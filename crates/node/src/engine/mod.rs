@@ -214,8 +214,8 @@ impl Engine {
 
     /// Whether anything has shown its state to differ from the majority's.
     pub fn has_diverged(&self) -> bool {
-        let has_ended_so = matches!(*self.core.ending.borrow(), Some(Ending::Diverged(_)));
-        has_ended_so
+        let ending = self.core.ending.borrow().clone();
+        matches!(ending, Some(Ending::Diverged(_)))
             || self.core.refuted().is_some()
             || self.core.ledger.diverged.borrow().is_some()
     }
