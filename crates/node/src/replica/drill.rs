@@ -232,8 +232,25 @@ impl Service for Port {
         self.https().certificate()
     }
 
+    /// The service's banks know a warm spare's address, and ask there in a disaster. Shown a drill,
+    /// they would halt just before the real recovery.
     fn lineage(&self, from: Option<Fingerprint>) -> Result<Lineage, Refusal> {
-        self.https().lineage(from)
+        let (host, serving) = (&self.0, self.https());
+        let own = host.anchor.load().fingerprint();
+        let is_warm =
+            || host.running().is_some() || host.host.durable_state.get().counts_for.contains(&own);
+        let is_real = |from| from == own || host.lineage(Some(from)).is_ok();
+        if serving.host.setup.is_drill() && is_warm() && from.is_some_and(is_real) {
+            return Err(Refusal::catching_up(format!(
+                "{} answers only for a drill, until `kedge recover --end-drill`; ask another node",
+                host.host.setup.name
+            )));
+        }
+        serving.lineage(from)
+    }
+
+    fn policy_version(&self) -> Option<u64> {
+        self.https().policy_version()
     }
 
     async fn submit(&self, key: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {

@@ -15,7 +15,7 @@ pub fn in_words(proposal: &Proposal) -> String {
         Plan::Changes(changes) => lines.extend(changes.iter().map(|one| change(one, proposal))),
         Plan::Recovery(plan) => lines.extend(recovery(plan)),
         Plan::Drill(plan) => {
-            lines.push("this is a DRILL, and allows nothing on the service itself".into());
+            lines.push("as a DRILL, on a copy, and with no effect on the service itself:".into());
             lines.extend(recovery(plan));
         }
     }

@@ -112,6 +112,10 @@ fn a_real_recovery_ends_a_drill_that_was_left_running_and_still_needs_its_approv
     pay_in(&report, &cluster, &witness);
     witness.pay(60);
 
+    let status = cluster.change("status").text();
+    assert!(status.contains("only for a drill"), "{status}");
+    assert!(!status.contains("--accept"), "{status}");
+
     let real = || cluster.recover().words("--onto spare1,spare2,spare3");
     assert_eq!(real().refused().code, "not_approved");
     assert!(pay_in(&report, &cluster, &witness) > 0);
@@ -125,4 +129,28 @@ fn a_real_recovery_ends_a_drill_that_was_left_running_and_still_needs_its_approv
     let keys = files_under(cluster.node("spare1").data.parent().unwrap());
     let is_key = |path: &&PathBuf| path.to_string_lossy().contains("/service-");
     assert_eq!(keys.iter().filter(is_key).count(), 1);
+}
+
+#[test]
+fn a_bank_that_meets_a_drill_in_a_disaster_is_not_halted() {
+    let cluster = Cluster::up(
+        "--replicas 3 --spares 3 --banks 1 --operators 3 --operators-needed 2 \
+         --banks-follow approved --sites a,b,c,d --sites-needed 3",
+    );
+    let witness = Witness::of(&cluster);
+    until_warm(&cluster, witness.pay(5));
+    let held = cluster.save_identity("bank.pem");
+    let as_bank = |words: &str| {
+        let command = cluster.change(words).words("--as bank01");
+        command.with("--identity", &held)
+    };
+    as_bank("accounts").ok();
+    drill(&cluster).ok();
+    cluster.replicas().iter().for_each(Node::kill);
+
+    let url = cluster.node("spare1").url;
+    let refusal = as_bank("accounts --timeout 2")
+        .with("--url", &url)
+        .refused();
+    assert_eq!(refusal.code, "unavailable", "{refusal:?}");
 }
