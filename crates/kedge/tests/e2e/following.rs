@@ -6,6 +6,7 @@ mod files;
 mod from_mirrors;
 mod left_behind;
 mod nodes;
+mod sleepers;
 
 use std::fs;
 use std::path::{Path, PathBuf};

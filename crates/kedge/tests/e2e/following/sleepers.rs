@@ -1,0 +1,83 @@
+//! A bank that was away while the operators recovered again and again, or abandoned a successor.
+
+use std::fs;
+
+use kedge_wire::checkpoint_to_header;
+
+use super::{Bank, identity_in, paid, up, urls};
+use crate::harness::{Backup, Cluster, Node};
+
+const APPROVING: &str = "--replicas 3 --operators 3 --operators-needed 2 --banks-follow approved";
+
+/// Leaves one disk, and gives the command that accepts the loss.
+fn lose_all_but_one(cluster: &Cluster) -> String {
+    cluster.settle();
+    let last = cluster.wait_open(&cluster.leader())["commit"].clone();
+    cluster.crash();
+    cluster.replicas()[1..].iter().for_each(Node::empty_disk);
+    format!("recover --accept-loss-after {last}")
+}
+
+#[test]
+fn a_bank_that_slept_through_24_approved_recoveries_catches_up_in_one_step() {
+    let (cluster, witness) = up(APPROVING);
+    let (bank, one) = (
+        Bank::of(&cluster, "sleeper"),
+        urls(&cluster.replicas()[2..]),
+    );
+    bank.pay(&one).ok();
+    for _ in 0..24 {
+        let lossy = lose_all_but_one(&cluster);
+        let report = cluster.carry_out(|| cluster.command(&lossy));
+        assert_eq!(report["following"], "approved", "{report}");
+    }
+    bank.pay(&one).ok();
+    assert_eq!(
+        (bank.holds(), paid(&witness)),
+        (identity_in(&cluster.identity()), 2)
+    );
+}
+
+#[test]
+fn banks_cross_to_a_successor_that_supersedes_theirs_unless_they_paid_under_that() {
+    let (cluster, witness) = up(APPROVING);
+    let all = urls(&cluster.replicas());
+    let banks = ["asleep", "followed", "paid"].map(|name| Bank::of(&cluster, name));
+    banks.iter().for_each(|bank| _ = bank.pay(&all).ok());
+    let seen = checkpoint_to_header(witness.read("/v1/checkpoint").checkpoint.unwrap());
+    let follow = format!("follow --once --checkpoint {seen}");
+    let (parent, lossy) = (
+        cluster.save_identity("parent.pem"),
+        lose_all_but_one(&cluster),
+    );
+    let folder = |node: &Node| node.data.parent().unwrap().to_owned();
+    let folders = Vec::from_iter(cluster.replicas().iter().map(folder));
+    let images = Vec::from_iter(folders.iter().map(|folder| Backup::of(folder)));
+    cluster.carry_out(|| cluster.command(&lossy));
+    let [asleep, followed, payer] = &banks;
+    followed.command(&follow, &all).ok();
+    payer.pay(&all).ok();
+    let first = identity_in(&cluster.identity());
+    assert_eq!([followed.holds(), payer.holds()], [first; 2]);
+
+    // Its machines are lost with all that they held, and others are made from the images.
+    cluster.crash();
+    images
+        .iter()
+        .zip(&folders)
+        .for_each(|(image, folder)| image.restore(folder));
+    fs::copy(parent, cluster.identity()).unwrap();
+    let rival = cluster.command(&format!("{lossy} --without-archive"));
+    let rival = cluster.planned(rival, "rival.json", &[3]);
+    assert_eq!(cluster.approval(&rival, 2).refused().code, "not_approved");
+    cluster.carry_out(|| cluster.command(&format!("{lossy} --supersede {first}")));
+
+    asleep.pay(&all).ok();
+    followed.command(&follow, &all).ok();
+    assert_eq!(
+        [asleep.holds(), followed.holds()],
+        [identity_in(&cluster.identity()); 2]
+    );
+    assert_eq!(payer.pay(&all).refused().code, "loss_accepted");
+    assert_eq!(payer.holds(), first);
+}
