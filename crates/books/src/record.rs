@@ -141,12 +141,30 @@ pub struct RecordedAccountChange {
     pub credit_limit: u64,
     pub frozen: bool,
     pub before: Limit,
+    /// The fingerprint of the key that asked for it. Absent before format 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub by: Option<Fingerprint>,
 }
 
 impl RecordedAccountChange {
     pub(crate) fn read(body: &[u8]) -> Result<Self, Malformed> {
         const UNREADABLE: &str = "a change to an account is unreadable";
-        let record: Self = wire::unpack(body, UNREADABLE)?;
+        let ((id, bank, credit_limit, frozen, before), rest) =
+            wire::unpack_first(body, UNREADABLE)?;
+        let by = match rest {
+            [] => None,
+            [1, key @ ..] => Some(wire::unpack(key, UNREADABLE)?),
+            _ => return Err(Malformed(UNREADABLE)),
+        };
+        let record = Self {
+            id,
+            bank,
+            credit_limit,
+            frozen,
+            before,
+            by,
+        };
         (record.credit_limit <= MAX_AMOUNT)
             .then_some(record)
             .ok_or(Malformed(UNREADABLE))

@@ -28,6 +28,8 @@ pub enum Request {
     Upgrade(Format, Vec<Link>),
     /// [`Self::Changes`], once the leader has added the key that asked for them.
     ChangesBy(Fingerprint, Vec<Change>),
+    /// The same for [`Self::AccountChanges`].
+    AccountChangesBy(Fingerprint, AccountChanges),
 }
 
 impl Request {
@@ -48,6 +50,7 @@ impl Request {
             (Self::Changes(changes), Some(key)) if !changes.iter().all(Change::is_lineage) => {
                 Self::ChangesBy(key, changes)
             }
+            (Self::AccountChanges(changes), Some(key)) => Self::AccountChangesBy(key, changes),
             (request, _) => request,
         }
     }
@@ -57,7 +60,7 @@ impl Request {
         match self {
             Self::Payments(batch) => batch.count(),
             Self::Accounts(accounts) => accounts.0.len(),
-            Self::AccountChanges(changes) => changes.0.len(),
+            Self::AccountChanges(changes) | Self::AccountChangesBy(_, changes) => changes.0.len(),
             Self::Changes(changes) | Self::ChangesBy(_, changes) => changes.len(),
             Self::Evidence(_) | Self::Genesis { .. } | Self::Endorsement(_) | Self::Upgrade(..) => {
                 1

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use kedge_trust::{Anchor, Lineage, LineageRecords, Roster};
+use kedge_trust::{Anchor, Lineage, LineageRecords, Pins, Route};
 use serde::Deserialize;
 
 use crate::{pick, picking};
@@ -11,15 +11,19 @@ use crate::{pick, picking};
 struct Case {
     verdict: String,
     held: String,
-    pinned: Option<Roster>,
+    #[serde(default)]
+    pins: Pins,
     lineage: Lineage,
 }
 
 /// The golden cases that a caller follows.
 static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
-    let lines = include_str!("../../trust/tests/golden/successions.jsonl").lines();
+    let signed = include_str!("../../trust/tests/golden/successions.jsonl").lines();
+    let lines = signed.chain(include_str!("../../trust/tests/golden/approvals.jsonl").lines());
     let cases = lines.map(|line| serde_json::from_str::<Case>(line).unwrap());
-    cases.filter(|case| case.verdict == "follows").collect()
+    cases
+        .filter(|case| matches!(&*case.verdict, "follows" | "approved"))
+        .collect()
 });
 
 /// In postcard, where a changed byte reaches the verifier more often than in JSON and hex.
@@ -27,7 +31,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     picking((CASES.iter()).map(|case| postcard::to_stdvec(&case.lineage).unwrap()))
 }
 
-/// No input leads to a roster that the true replicas did not sign for.
+/// No input leads to a roster or a policy that the true replicas did not sign for.
 pub fn run(input: &[u8]) {
     let Some((case, bytes)) = pick(&CASES, input) else {
         return;
@@ -38,11 +42,20 @@ pub fn run(input: &[u8]) {
         return;
     };
     let held = Anchor::from_pem(case.held.as_bytes()).unwrap();
-    if let Ok(followed) = lineage.follow(&held, case.pinned.as_ref()) {
+    if let Ok(route) = lineage.verify(&held, &case.pins) {
+        let followed = match route {
+            Route::Signed(followed) => followed,
+            Route::Approved(provisional) => provisional.whatever_it_lost(),
+        };
+        let mut true_ones = CASES.iter().flat_map(|case| &case.lineage.policies);
+        assert!(
+            (followed.policy()).is_none_or(|policy| true_ones.any(|one| one.statement == *policy))
+        );
         let mut true_ones = CASES.iter().flat_map(|case| &case.lineage.rosters);
         assert!(true_ones.any(|one| one.statement == *followed.roster()));
         assert_eq!(followed.roster().identity, followed.anchor().fingerprint());
     }
     let _ = (lineage.accept(&held), lineage.since(held.fingerprint()));
+    lineage.clone().supplement(&case.lineage);
     LineageRecords::default().complete(&held, &lineage);
 }

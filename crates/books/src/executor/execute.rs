@@ -61,7 +61,12 @@ pub(super) fn execute(
                     .map(|account| draft.open(account));
                 replies.push(Reply::Accounts(outcomes.collect()));
             }
-            Request::AccountChanges(changes) => replies.push(draft.change_accounts(&changes.0)),
+            Request::AccountChanges(changes) => {
+                replies.push(draft.change_accounts(&changes.0, None))
+            }
+            Request::AccountChangesBy(key, changes) => {
+                replies.push(draft.change_accounts(&changes.0, Some(*key)))
+            }
             Request::Changes(changes) => {
                 replies.push(Reply::Changes(draft.change(changes, None, asked_under)))
             }
@@ -208,11 +213,11 @@ impl Draft<'_> {
         outcome
     }
 
-    fn change_accounts(&mut self, changes: &[AccountChange]) -> Reply {
+    fn change_accounts(&mut self, changes: &[AccountChange], by: Option<Fingerprint>) -> Reply {
         if let Err(refusal) = self.books.require(Format::V2) {
             return Reply::Changes(Err(refusal));
         }
-        let change = |change| match self.books.change_account(change, self.effects) {
+        let change = |change| match self.books.change_account(change, by, self.effects) {
             Ok(record) => {
                 let body = wire::pack(&record);
                 self.leaves

@@ -255,7 +255,11 @@ impl<'a> Prepared<'a> {
                 ReplayStep::AccountChange(record) => {
                     let allowed = books.require(Format::V2);
                     allowed.map_err(|refusal| Divergence::at(seqno, refusal))?;
-                    if books.change_account(&record.request(), effects).as_ref() != Ok(record) {
+                    if books
+                        .change_account(&record.request(), record.by, effects)
+                        .as_ref()
+                        != Ok(record)
+                    {
                         return Err(Divergence::at(
                             seqno,
                             "the account is not as the change says",

@@ -256,6 +256,7 @@ impl IndexedState {
     pub fn change_account(
         &mut self,
         change: &AccountChange,
+        by: Option<Fingerprint>,
         effects: &mut Effects,
     ) -> Result<RecordedAccountChange, AccountChangeOutcome> {
         let found = self.find(change.id.as_bytes());
@@ -280,6 +281,7 @@ impl IndexedState {
             credit_limit: after.credit_limit,
             frozen: after.frozen,
             before,
+            by: by.filter(|_| self.state.format >= Format::V3),
         })
     }
 

@@ -172,7 +172,11 @@ fn take_records(books: &mut IndexedState, block: &Block) -> Result<(), Malformed
         match record::open(leaf)? {
             (Kind::Account, body) => _ = books.open(&AccountRecord::read(body)?, effects),
             (Kind::AccountChange, body) => {
-                _ = books.change_account(&RecordedAccountChange::read(body)?.request(), effects);
+                _ = books.change_account(
+                    &RecordedAccountChange::read(body)?.request(),
+                    None,
+                    effects,
+                );
             }
             (Kind::Change, body) => {
                 let record = ChangeRecord::read(body)?;

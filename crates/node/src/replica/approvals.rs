@@ -1,19 +1,26 @@
 //! Holds a recovery's steps to what the operators approved, by [`kedge_rules::approvals`].
 
-use kedge_books::{Change, Plan, Policy, Proposal};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kedge_books::{Change, Member, Plan, Policy, Proposal};
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{LogEnd, Mint};
+use kedge_protocol::{CallRoll, Request as _, Roll};
 use kedge_protocol::{Minted, RecoveryStep, Successor};
 use kedge_restore::Finished;
 use kedge_rules::approvals::{self, Subject};
+use kedge_tasks::gather;
 use kedge_trust::{
-    Anchor, ApprovedPlan, BanksFollow, Code, Fingerprint, Format, Lineage, Link, Statement, Term,
+    Anchor, ApprovedPlan, BanksFollow, Code, Fingerprint, Format, Lineage, Link, RecoveryPlan,
+    Statement, Term,
 };
 use tokio::time::timeout;
 
 use super::Replica;
 use super::operators::NewOperators;
-use super::roll::{ROLL_TIMEOUT, RollWatch, Rolls};
+use super::roll::ROLL_TIMEOUT;
 use crate::host::Host;
 
 fn not_approved(why: String) -> Refusal {
@@ -23,7 +30,7 @@ fn not_approved(why: String) -> Refusal {
 impl Replica {
     /// Refuses a step that stops or changes this replica, unless it follows an approved fence.
     pub(super) async fn check_approved(
-        &self,
+        self: &Arc<Self>,
         identity: Fingerprint,
         step: &RecoveryStep,
     ) -> Result<(), Refusal> {
@@ -38,6 +45,8 @@ impl Replica {
         }
         // A drill stops nothing. Only its minter judges an approval, if it is given one.
         let is_real = !self.host.setup.is_drill();
+        // A replica that does not know how many operators are needed would take one for enough.
+        self.own_view(self.anchor.load_full()).await;
         let view = (self.known_operators()).filter(|view| is_real && view.policy.needed > 1);
         let RecoveryStep::Fence(fence) = step else {
             let Some(view) = view else { return Ok(()) };
@@ -57,7 +66,7 @@ impl Replica {
             let check_signers = |subject| {
                 let approved =
                     approvals::approved(Some(proposal), subject, (&view.keys, &view.policy));
-                approved.map(drop).map_err(not_approved)
+                approved.map_err(not_approved)
             };
             // Seeing any successor open retires an identity, and drops its fence.
             let (named, state) = (proposal.identity, self.host.durable_state.get());
@@ -68,13 +77,13 @@ impl Replica {
                 approvals::check_version(proposal, subject(false), policy).map_err(not_approved)
             };
             check_version((&view.policy, false))?;
-            check_signers(subject(false))?;
+            let plan = check_signers(subject(false))?;
             // Neither question is put in an ordinary recovery, which so waits for no peer.
             if named != identity {
                 let has_served = self.anchor.load().fingerprint() == identity
                     && view.end.0.is_some_and(|last| last.term > Term(0));
                 check_signers(subject(
-                    has_served || self.has_any_peer_served(identity).await,
+                    has_served || self.has_any_served(identity, plan).await,
                 ))?;
             } else if proposal.version > view.policy.version
                 && let Some(confirmed) = self.confirmed_policy(&identity).await
@@ -87,14 +96,23 @@ impl Replica {
         Ok(())
     }
 
-    async fn has_any_peer_served(&self, identity: Fingerprint) -> bool {
-        let has_served = |rolls: &Rolls| {
-            let mut logs = rolls
-                .values()
-                .filter_map(|(_, roll)| roll.presence.log_summary.as_ref());
+    /// Whether any of the plan's other machines has served under `identity`.
+    async fn has_any_served(&self, identity: Fingerprint, plan: &RecoveryPlan) -> bool {
+        let call = &CallRoll.under(identity);
+        let ask = async |member: Member| {
+            let connection = self.host.connection(&member);
+            (connection.id(), connection.ask(call, ROLL_TIMEOUT).await)
+        };
+        let has_served = |rolls: &BTreeMap<_, Roll>| {
+            let mut logs = rolls.values().flat_map(|roll| &roll.presence.log_summary);
             logs.any(|log| log.last.is_some_and(|last| last.term > Term(0)))
         };
-        has_served(&RollWatch::new(self, identity).once(has_served).await)
+        let others = plan
+            .onto
+            .iter()
+            .filter(|one| one.key != self.host.setup.key);
+        let asked = Vec::from_iter(others.map(Member::from).map(ask));
+        has_served(&gather(asked, has_served, Duration::ZERO).await.answers)
     }
 
     /// The version of a service that still commits.

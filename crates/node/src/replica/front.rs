@@ -253,7 +253,9 @@ impl Service for Replica {
                     .serve(running, key, stream)
                     .await;
             }
-        } else if self.file_reader(key).is_some() || replica.admits_to_recover(&key).await {
+        } else if self.file_reader(key).is_some() && !self.is_operator(&key)
+            || replica.admits_to_recover(&key).await
+        {
             let serving = peer::serve(stream, peer::Limits::TRUSTED, |call| {
                 replica.accept(key, call)
             });

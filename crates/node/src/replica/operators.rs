@@ -190,7 +190,7 @@ impl Replica {
             .collect()
     }
 
-    async fn own_view(self: &Arc<Self>, anchor: Arc<Anchor>) -> OperatorsView {
+    pub(super) async fn own_view(self: &Arc<Self>, anchor: Arc<Anchor>) -> OperatorsView {
         let identity = anchor.fingerprint();
         if let Some(engine) = self.engine(&identity) {
             return self.view_of(&engine);

@@ -52,14 +52,22 @@ fn the_ledger_says_which_key_made_each_change() {
     );
     cluster.carry_out(|| cluster.change(&format!("key add --auditor {key}")));
     cluster.change(&format!("key revoke {key}")).ok();
+    witness.operate(
+        "/v1/accounts",
+        &json!({"accounts": [{"id": key, "bank": "bank01", "currency": "EUR", "credit_limit": 0}]}),
+    );
+    witness.operate(
+        "/v1/account-changes",
+        &json!({"changes": [{"id": key, "frozen": true}]}),
+    );
     let ledger = witness.check();
-    let made = ledger
-        .iter()
-        .filter(|found| found["change"].to_string().contains(&key));
+    let made = ledger.iter().filter(|found| {
+        found["change"].to_string().contains(&key) || found["kind"] == "account_change"
+    });
     let by = Vec::from_iter(made.map(|found| &found["by"]));
-    assert_eq!(by.len(), 2);
+    assert_eq!(by.len(), 3);
     assert!(
-        by[0] == by[1] && operator.as_array().unwrap().contains(by[0]),
+        by[1..] == [by[0]; 2] && operator.as_array().unwrap().contains(by[0]),
         "{by:?}"
     );
 }

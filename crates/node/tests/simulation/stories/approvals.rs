@@ -1,14 +1,16 @@
-//! One operator holds a plan that two have approved, and sends its fence with a command of his own.
+//! Recoveries that two operators have approved, and what one of them can do with the plan alone.
 
+use kedge_api::service::Service;
 use kedge_books::{Change, Plan, Proposal};
 use kedge_protocol::steps::RaiseFence;
 use kedge_protocol::{Connection, Request};
+use kedge_recovery::Milestone;
 use kedge_rules::fence::Ballot;
-use kedge_trust::{BanksFollow, Code, OwnKey, RecoveryPlan};
+use kedge_trust::{BanksFollow, Code, OwnKey, Pins, RecoveryPlan, Route, Seqno};
 
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;
-use crate::world::{OPERATOR, Outcome, Process, SECOND, TICK, World};
+use crate::world::{Machine, OPERATOR, Outcome, Process, SECOND, TICK, World};
 
 fn approvers() -> [OwnKey; 2] {
     [[51; 32], [52; 32]].map(OwnKey::from_seed)
@@ -29,13 +31,14 @@ fn two_of_three(seed: u64, replicas: usize) -> World {
 }
 
 impl World {
-    fn approved_recovery(&self, version: u64) -> Proposal {
+    fn approved_recovery(&self, version: u64, accept_loss_after: Option<Seqno>) -> Proposal {
         let plan = Plan::Recovery(RecoveryPlan {
             onto: self
                 .machines
                 .iter()
                 .map(|one| (&one.member).into())
                 .collect(),
+            accept_loss_after,
             banks_follow: BanksFollow::Approved,
             ..RecoveryPlan::default()
         });
@@ -80,7 +83,7 @@ impl World {
 fn a_plan_for_a_version_to_come_stops_no_replica() {
     for_seeds(SEEDS, |seed| {
         let mut world = two_of_three(seed, 3);
-        let approval = world.approved_recovery(1);
+        let approval = world.approved_recovery(1, None);
         for place in 0..3 {
             assert_eq!(
                 world.fence_refusal(place, &approval),
@@ -95,7 +98,7 @@ fn a_plan_for_a_version_to_come_stops_no_replica() {
 fn a_used_approval_shuts_out_no_replica_that_missed_the_opening() {
     for_seeds(SEEDS, |seed| {
         let (mut world, late) = (two_of_three(seed, 5), 4);
-        let approval = world.approved_recovery(0);
+        let approval = world.approved_recovery(0, None);
         assert_eq!(world.fence_refusal(late, &approval), None);
         world.machines[late].kill();
         let replicas = Vec::from_iter(world.machines.iter().map(|one| one.member.clone()));
@@ -112,5 +115,47 @@ fn a_used_approval_shuts_out_no_replica_that_missed_the_opening() {
         );
         world.until_open([late]);
         world.finish();
+    });
+}
+
+#[test]
+fn wherever_an_approved_recovery_dies_banks_are_led_only_to_the_identity_that_opens() {
+    use Milestone::{Choose, Fence, Mint, Publish, Record};
+    for_seeds(0..15, |seed| {
+        let mut world = two_of_three(seed, 5);
+        world.come_to_rest();
+        let (held, last) = (world.anchor(), world.status(0).commit);
+        let approval = world.approved_recovery(0, Some(last));
+        world.machines.iter_mut().for_each(Machine::kill);
+        world.machines[2..].iter_mut().for_each(Machine::empty_disk);
+        world.start(0..5);
+        let replicas = Vec::from_iter(world.machines.iter().map(|one| one.member.clone()));
+        let approved = |plan: &mut kedge_recovery::Plan| {
+            (plan.approval, plan.replicas) = (Some(approval.clone()), Some(replicas.clone()));
+            plan.attestation.accept_loss_after = Some(last);
+        };
+        let leads_to = |world: &World, place: usize| {
+            let lineage =
+                world.machines[place].read(|replica| replica.lineage(Some(held.fingerprint())))?;
+            match lineage.ok()?.verify(&held, &Pins::default()).ok()? {
+                Route::Approved(provisional) => Some(provisional.anchor().clone()),
+                Route::Signed(_) => None,
+            }
+        };
+
+        let mut plan = world.operator.plan();
+        approved(&mut plan);
+        let dies_after = [Fence, Choose, Mint, Record, Publish][seed as usize % 5];
+        world.operator.begin(plan, Some(dies_after));
+        world.expect("the command dies", |world| !world.operator.is_busy());
+        world.run_for(SECOND);
+        let early = (0..5).find_map(|place| leads_to(&world, place));
+        if early.is_none() {
+            world.recover(approved).unwrap();
+        }
+        world.expect("every replica leads to the new identity", |world| {
+            (0..5).all(|place| leads_to(world, place) == Some(world.anchor()))
+        });
+        world.until_open(0..5);
     });
 }

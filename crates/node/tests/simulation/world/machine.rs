@@ -294,11 +294,12 @@ impl Machine {
     }
 
     pub fn status(&self) -> Option<Status> {
-        let running = self
-            .running
-            .as_ref()
-            .filter(|running| running.paused.is_none())?;
-        Some(running.process.call(|| running.replica.status()))
+        self.read(Replica::status)
+    }
+
+    pub fn read<T>(&self, read: impl FnOnce(&Replica) -> T) -> Option<T> {
+        let running = (self.running.as_ref()).filter(|running| running.paused.is_none())?;
+        Some(running.process.call(|| read(&running.replica)))
     }
 
     pub fn is_open_under(&self, anchor: &Anchor) -> bool {
