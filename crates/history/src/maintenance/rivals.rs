@@ -120,15 +120,18 @@ impl Suspect {
         }
         // What cannot be read here shows nothing.
         let (top, start) = (history.sealed_top(), self.start.seqno());
-        let own_start = history.reader().tree_at(&top, start.min(top.seqno()));
+        let own_start = match start > top.seqno() {
+            // An empty block may be about to close the segment.
+            true => Ok(history.open().frontier()),
+            false => (history.reader().tree_at(&top, start)).map(|own| own.frontier().clone()),
+        };
         let differs = |(seqno, leaf): &(Seqno, Bytes)| {
             history
                 .leaf(*seqno)
                 .is_ok_and(|own| own.as_ref() != Some(leaf))
         };
         Some(
-            own_start.is_ok_and(|own| *own.frontier() != self.start)
-                || self.last.as_ref().is_some_and(differs),
+            own_start.is_ok_and(|own| own != self.start) || self.last.as_ref().is_some_and(differs),
         )
     }
 }
