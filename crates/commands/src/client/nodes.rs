@@ -125,7 +125,7 @@ impl Replica {
             if let Some(removal) = removing {
                 changer.make(&[removal]).await?;
             }
-            out.say(format_args!("Waiting until {name} no longer votes."));
+            out.say(format_args!("Waiting until {name} no longer votes. If it works, any replica that was added must vote first."));
             voters = wait_for_voters(&client, |voters| !voters.contains(name)).await?;
         }
         out.print(

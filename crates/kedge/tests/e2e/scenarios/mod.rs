@@ -13,6 +13,7 @@ mod fences;
 mod history;
 mod holes;
 mod identity;
+mod images;
 mod lagging;
 mod lost;
 mod membership;

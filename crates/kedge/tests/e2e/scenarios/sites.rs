@@ -151,3 +151,12 @@ fn a_service_whose_first_payment_needs_the_spares_sites_opens_and_reopens() {
     witness.pay(5);
     witness.check();
 }
+
+#[test]
+fn a_node_can_be_added_after_a_recovery_gave_a_spare_a_lost_replicas_place() {
+    let cluster = Cluster::up("--replicas 5 --spares 1 --banks 1");
+    cluster.node("replica5").kill();
+    assert_eq!(cluster.recover().ok()["lost"], json!(["replica5"]));
+    assert_eq!(cluster.command("add --spare").ok()["name"], "spare2");
+    assert_eq!(cluster.node("spare1").role, "replica");
+}
