@@ -62,6 +62,13 @@ impl Detector {
         is_new
     }
 
+    /// For a mirror, which is asked for no signs of life: its silence counts from each call.
+    pub fn watch_anew(&mut self, id: ReplicaId, now: Duration) {
+        let heard = self.machines.remove(&id).and_then(|signs| signs.heard);
+        self.watch(id, now);
+        (self.machines.entry(id)).and_modify(|signs| signs.heard = heard.map(|_| now));
+    }
+
     /// Any answer is a sign of life, and so is a finished handshake.
     pub fn heard(&mut self, id: ReplicaId, now: Duration, start: Option<Start>) {
         let Some(signs) = self.machines.get_mut(&id) else {

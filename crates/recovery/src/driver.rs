@@ -143,6 +143,8 @@ struct Attempt {
     handshakes: mpsc::UnboundedReceiver<ReplicaId>,
     work: FuturesUnordered<BoxFuture<'static, Done>>,
     detector: Detector,
+    /// It waits behind the change of health that it has caused.
+    next: Option<Event>,
     began: Instant,
     /// When the operator was last told of progress.
     told: Instant,
@@ -168,6 +170,7 @@ impl Attempt {
             handshakes,
             work: FuturesUnordered::new(),
             detector,
+            next: None,
             began,
             told: Instant::now(),
         }
@@ -192,7 +195,10 @@ impl Attempt {
                     STEP_LIMIT
                 }
             }
-            _ => GONE_AFTER,
+            _ => {
+                self.detector.watch_anew(id, self.began.elapsed());
+                GONE_AFTER
+            }
         };
         self.work.push(Box::pin(async move {
             let reply = connection.ask_encoded(&call, limit).await;
@@ -219,6 +225,9 @@ impl Attempt {
             if let Some((id, health)) = self.detector.change(now) {
                 return Event::Health(id, health);
             }
+            if let Some(event) = self.next.take() {
+                return event;
+            }
             let deadline = self.detector.deadline(now).unwrap_or(now + GONE_AFTER);
             let done = tokio::select! {
                 biased;
@@ -229,9 +238,7 @@ impl Attempt {
                 Some(done) = self.work.next() => done,
                 () = sleep_until(self.began + deadline) => continue,
             };
-            if let Some(event) = self.take(done) {
-                return event;
-            }
+            self.next = self.take(done);
         }
     }
 

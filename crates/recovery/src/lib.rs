@@ -4,6 +4,7 @@
 //! once. [`Machine`] takes every decision, and does no I/O: replies and timers go in, and calls come
 //! out. [`recover`] and [`dry_run`] drive it over the network, and the model drives it too.
 
+mod approval;
 mod detector;
 mod driver;
 mod machine;

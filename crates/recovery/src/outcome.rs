@@ -88,6 +88,8 @@ pub struct LossToAccept {
 pub struct Findings {
     pub following: Following,
     pub sources: Vec<Source>,
+    /// Those that did not answer, and may hold more.
+    pub silent_mirrors: Vec<String>,
     pub banks: Vec<Claim>,
 }
 
@@ -123,8 +125,8 @@ pub enum SourceKind {
 pub struct Claim {
     pub name: String,
     pub seen: Seqno,
-    /// Whether the chosen history holds it.
-    pub found: bool,
+    /// Whether the chosen history holds it, if that was compared by its root.
+    pub found: Option<bool>,
 }
 
 #[derive(Debug, Clone, Serialize)]
@@ -200,14 +202,25 @@ impl fmt::Display for Findings {
                 SourceKind::Mirror => writeln!(f, "Mirrors: {count}; {name} reaches seqno {last}."),
             }?;
         }
-        let lacking = Vec::from_iter(self.banks.iter().filter(|claim| !claim.found));
-        for Claim { name, seen, .. } in &lacking {
+        if !self.silent_mirrors.is_empty() {
+            let (first, rest) = self
+                .silent_mirrors
+                .split_at(self.silent_mirrors.len().min(8));
+            let more = (!rest.is_empty()).then(|| format!(" and {} more", rest.len()));
+            let (first, more) = (first.join(", "), more.unwrap_or_default());
+            writeln!(
+                f,
+                "Mirrors that did not answer, and may hold more: {first}{more}."
+            )?;
+        }
+        let lacking = self.banks.iter().filter(|claim| claim.found == Some(false));
+        for Claim { name, seen, .. } in lacking {
             writeln!(
                 f,
                 "The bank {name:?} claims to have seen seqno {seen}, which is NOT FOUND."
             )?;
         }
-        if lacking.is_empty() && !self.banks.is_empty() {
+        if !self.banks.is_empty() && self.banks.iter().all(|claim| claim.found == Some(true)) {
             let count = self.banks.len();
             writeln!(f, "All that {count} banks claim to have seen is found.")?;
         }

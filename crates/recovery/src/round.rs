@@ -27,6 +27,8 @@ pub trait Replies {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Obstacle {
     Silent,
+    /// It has restarted, or could not get what a step needs from another.
+    Interrupted,
     /// A later recovery has taken over.
     Outbid,
     /// It does not take the operator's key, or the plan's approvals.
@@ -49,6 +51,7 @@ impl Obstacle {
     pub fn of(refusal: &Refusal) -> Self {
         match refusal.code {
             Code::Unreachable | Code::NoReply => Self::Silent,
+            Code::Interrupted => Self::Interrupted,
             Code::RecoverySuperseded => Self::Outbid,
             Code::NotAdmitted | Code::NotApproved => Self::TurnedAway,
             Code::StorageFailed | Code::IoError => Self::Storage,
@@ -110,8 +113,12 @@ impl<T> Round<T> {
 
     /// Explains why too few replicas did a step, under the code of the most telling refusal.
     pub fn shortfall(&self, step: &str) -> Refusal {
-        let is_telling =
-            |why: &&Refusal| !matches!(Obstacle::of(why), Obstacle::Silent | Obstacle::NoTrueLog);
+        let is_telling = |why: &&Refusal| {
+            !matches!(
+                Obstacle::of(why),
+                Obstacle::Silent | Obstacle::Interrupted | Obstacle::NoTrueLog
+            )
+        };
         if let Some(refusal) = self.refusals.values().find(is_telling) {
             return refusal.clone();
         }

@@ -30,8 +30,8 @@ pub struct Seating {
 impl Seating {
     /// The new identity's replicas, if the directory lists `recovered`.
     ///
-    /// Live replicas stay, and spares take the seats of dead ones. A dead one keeps its seat only
-    /// while it may return, no spare wants the seat, and the others are enough without it.
+    /// Live replicas stay, and spares take the seats of dead ones. A dead one keeps its seat only if
+    /// the others are enough without it; and with a loss, only if no other machine is there at all.
     pub fn seat(&self, plan: &Plan, recovered: &[Member]) -> Vec<Member> {
         let listed = kedge_rules::admission::replicas_after(plan.replicas.as_deref(), recovered);
         let listed = Vec::from_iter(listed.iter().map(|member| plan.corrected(member)));
@@ -46,7 +46,9 @@ impl Seating {
         self.fill(plan, &mut seated, listed.len(), |id| plan.is_spare(id));
         let waited_for = dead.iter().take(listed.len() - seated.len());
         let whole = Vec::from_iter(seated.iter().chain(waited_for).cloned());
-        if !self.is_lossy && are_enough(&whole, |id| !self.dead.contains(id)) {
+        let is_standing_by = |(one, _): &(Member, bool)| listed.iter().all(|it| it.key != one.key);
+        let may_wait = !self.is_lossy || !self.ready.iter().any(is_standing_by);
+        if may_wait && are_enough(&whole, |id| dead.iter().all(|one| id_of(one) != *id)) {
             return whole;
         }
         self.fill(plan, &mut seated, listed.len(), |_| true);

@@ -39,9 +39,6 @@ pub enum Timer {
     SlowLooks,
     /// With enough fences, for the machines that were looked at.
     SlowFences,
-    Mirrors,
-    /// For the mirrors' second answer, just before the mint.
-    MirrorsAgain,
     /// With the record final, for the signatures that banks need.
     Signatures,
     /// Before a replica that missed its new certificate is handed it again. This one repeats.
@@ -61,7 +58,6 @@ impl Timer {
             Self::Disks => millis(30),
             Self::Unheard => (run / 2).min(millis(250)),
             Self::SlowLooks | Self::SlowFences | Self::Aftermath => millis(250),
-            Self::Mirrors | Self::MirrorsAgain => DARK_AFTER,
             Self::Signatures | Self::Lineage => millis(2_000),
             Self::HandOver => QUIET_AFTER,
             Self::SlowOpenings => (run / 8).clamp(millis(250), millis(1_000)),

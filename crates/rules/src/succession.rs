@@ -92,7 +92,7 @@ pub fn doubts<S: PartialEq>(
     now: &FenceReports<S>,
     case: &Case<S>,
 ) -> BTreeSet<Doubt> {
-    let (logs, logs_now) = (logs_of(&case.reports), logs_of(now));
+    let (logs, logs_now) = (logs_of(&case.reports), logs_since(now, case));
     let best = choice::counted(&logs);
     let minted_in = case.reports.values().map(|report| report.ballot).max();
     let is_current = now.values().all(|report| report.ballot == ballot)
@@ -131,13 +131,13 @@ pub fn is_checked(doubts: &BTreeSet<Doubt>) -> bool {
 /// Seven disks record a successor, and the command dies. Three are emptied. The link claims a
 /// quorum, which takes five signatures, and every bank halts for want of the fifth. Yet a majority
 /// that has kept running has signed, so no other successor can ever be final.
-pub fn may_countersign<S>(
+pub fn may_countersign<S: PartialEq>(
     doubts: &BTreeSet<Doubt>,
     signers: &BTreeSet<ReplicaId>,
     now: &FenceReports<S>,
     case: &Case<S>,
 ) -> bool {
-    let logs = logs_of(now);
+    let logs = logs_since(now, case);
     let is_running = |id: &ReplicaId| logs.get(id).is_some_and(|log| log.counts && log.cleared);
     let quorum = Quorum::new(case.rosters.iter().cloned());
     is_checked(doubts) && quorum.may_elect(|id| signers.contains(id) && is_running(id))
@@ -146,6 +146,25 @@ pub fn may_countersign<S>(
 /// Whether the voters of the best log had yet to become exactly the `last` roster.
 pub fn is_mid_change(last: &BTreeSet<ReplicaId>, voters: &Quorum) -> bool {
     *voters != Quorum::new([last.clone()])
+}
+
+/// Whether the process `start` has run since it gave one of `reports`, on a disk that counted.
+///
+/// Those reports met every record of their time, and such a disk has forgotten nothing since. So a
+/// rerun may count it as it counts one that has kept running since it caught up.
+pub fn has_run_since<'a, S: 'a>(
+    start: u64,
+    reports: impl IntoIterator<Item = &'a FenceReport<S>>,
+) -> bool {
+    (reports.into_iter()).any(|report| report.start == start && report.log.counts)
+}
+
+fn logs_since<S: PartialEq>(now: &FenceReports<S>, case: &Case<S>) -> LogSummaries {
+    let (mut logs, had_no_rival) = (logs_of(now), has_no_rival(&case.reports, &case.successor));
+    for (id, log) in &mut logs {
+        log.cleared |= had_no_rival && has_run_since(now[id].start, case.reports.get(id));
+    }
+    logs
 }
 
 fn logs_of<S>(reports: &FenceReports<S>) -> LogSummaries {

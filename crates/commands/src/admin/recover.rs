@@ -255,7 +255,7 @@ impl Recovery {
         let mut preview = preview.map_err(|refused| self.explain(refused))?;
         self.published.check_folder()?;
         if let Some(path) = &flags.plan {
-            let proposal = plan_file::proposal(&self.plan, &preview);
+            let proposal = self.plan.proposal(&preview);
             preview.warnings.extend(approve::save(path, proposal)?);
         }
         out.print(&preview, format_args!("{preview}\nNothing was changed."))

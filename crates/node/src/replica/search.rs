@@ -94,7 +94,9 @@ impl Replica {
         let (anchor, disk) = (Anchor::from_pem(step.anchor.as_bytes())?, self.offered());
         let (identity, archive) = (anchor.fingerprint(), self.host.archive_source());
         let last = (self.ledger.loaded(&identity)).and_then(|open| open.summary().last);
-        let is_reported = merged.is_none() && self.loaded_end(&identity, last).is_some();
+        // A disk that does not count may be a backup, whose other files can tell more than its log.
+        let counts = self.host.durable_state.get().counts_for.contains(&identity);
+        let is_reported = merged.is_none() && counts && self.loaded_end(&identity, last).is_some();
         let (mut disks, mirrors) = merged.unwrap_or_default();
         if !is_reported && disks.iter().all(|one| one.label() != disk.label()) {
             disks.push(disk.clone());

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use kedge_rules::choice;
 use kedge_rules::disks::{self, Attestation, LogSummaries, LogSummary};
 use kedge_rules::fence::{self, Ballot, Fence};
 use kedge_store::ReplicaId;
@@ -184,7 +185,8 @@ impl Protocol {
 
     fn best<'a>(&self, log_summaries: &'a LogSummaries) -> Option<(ReplicaId, &'a LogSummary)> {
         match self.keeps(HighestEntryIdIsChosen) {
-            true => disks::best(log_summaries),
+            // With no disk that counts, the choice is that of the command's own model.
+            true => choice::counted(log_summaries).or(disks::best(log_summaries)),
             false => log_summaries
                 .iter()
                 .map(|(id, held)| (*id, held))
@@ -243,7 +245,7 @@ impl Protocol {
             return None;
         };
         let log_summaries = self.log_summaries(world, attempt);
-        let (_, chosen) = disks::best(&log_summaries)?;
+        let (_, chosen) = self.best(&log_summaries)?;
         let recorded: BTreeSet<_> = reports(world, attempt)
             .filter(|(_, report)| report.recorded)
             .map(|(id, _)| id)

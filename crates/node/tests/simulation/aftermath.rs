@@ -169,11 +169,7 @@ impl World {
             assert!(signed.iter().all(|link| is_lossless(&link)), "r{place}");
             let missing =
                 Vec::from_iter(unsigned.iter().filter(is_lossless).map(|one| one.claims()));
-            let excused = self.operator.adoptions() * usize::from(self.may_adopt_with_fewer);
-            assert!(
-                missing.len() <= excused,
-                "r{place}: nobody signed {missing:?}"
-            );
+            assert!(missing.is_empty(), "r{place}: nobody signed {missing:?}");
             match lineage.follow(&held, None) {
                 Ok(followed) => assert_eq!(*followed.anchor(), self.anchor()),
                 Err(halt) => assert!(!unsigned.is_empty(), "r{place}: {halt}"),

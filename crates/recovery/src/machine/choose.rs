@@ -13,7 +13,7 @@ use kedge_rules::disks::{LogSummaries, LogSummary};
 use kedge_rules::histories::SignedEnd;
 use kedge_rules::planned_stop::is_fence_firm;
 use kedge_rules::quorum::Quorum;
-use kedge_rules::{choice, disks, fence};
+use kedge_rules::{choice, disks, fence, succession};
 use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Checkpoint, Completeness, Seqno};
 
@@ -99,8 +99,16 @@ impl Choice {
 
 /// The machines' logs. One that cannot be true does not count.
 pub fn log_summaries(reports: &Reports) -> LogSummaries {
-    let logs = reports.iter();
-    let logs = logs.filter_map(|(id, report)| Some((*id, report.log_summary.clone()?)));
+    let adopted = fence::adopted(reports.values().filter_map(|report| report.fence.as_ref()));
+    let earlier = adopted.iter().flat_map(|successor| &successor.grounds);
+    let earlier = earlier
+        .flat_map(|grounds| &grounds.reports)
+        .map(|one| &one.statement.report);
+    let logs = reports.iter().filter_map(|(id, report)| {
+        let mut log = report.log_summary.clone()?;
+        log.cleared |= succession::has_run_since(report.start.0, earlier.clone());
+        Some((*id, log))
+    });
     choice::plausible(logs, reports.values().map(|report| report.voted))
 }
 

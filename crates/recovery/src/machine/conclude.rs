@@ -55,7 +55,7 @@ impl Machine {
         for id in Ids::from_iter(restarted.map(|(id, _)| *id)) {
             let message = format!("{} has restarted", self.plan.name(&id));
             round.answers.remove(&id);
-            (round.refusals).insert(id, Refusal::new(Code::NoReply, message));
+            (round.refusals).insert(id, Refusal::new(Code::Interrupted, message));
         }
         let step = (&self.rounds.confirmations, "confirm their fences");
         self.await_enough(step, fenced, |ids| fenced.is_final(ids))?;

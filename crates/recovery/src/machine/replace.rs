@@ -189,9 +189,6 @@ impl Machine {
         let is_unchanged = if fenced.choice.is_lossy() {
             self.hear_out(&self.rounds.fences)?;
             self.await_mirrors()?;
-            let mirrors = &self.rounds.mirrors;
-            let awaits_second = (mirrors.pending.iter()).any(|id| mirrors.answers.contains_key(id));
-            self.linger(Timer::MirrorsAgain, awaits_second)?;
             require(
                 !self
                     .rounds

@@ -138,19 +138,24 @@ impl Machine {
             last,
         };
         let claim = |(name, seen): (&str, kedge_trust::Checkpoint)| {
-            let held = choice
-                .signed
-                .and_then(|signed| self.holds(signed.end, seen));
+            let found = match choice.signed {
+                Some(signed) => self.compared(signed.end, seen).flatten(),
+                None => (is_fenced && seen.seqno > choice.log.seqno).then_some(false),
+            };
             Claim {
                 name: name.into(),
                 seen: seen.seqno,
-                found: held.unwrap_or(
-                    seen.seqno <= choice.log.seqno || !is_fenced && choice.signed.is_none(),
-                ),
+                found,
             }
         };
+        // Where the disks suffice, a real run waits for no mirror.
+        let mirrors = &self.rounds.mirrors;
+        let is_silent = |id: &ReplicaId| mirrors.was_asked(id) && !mirrors.answers.contains_key(id);
+        let silent = plan.mirrors.iter().filter(|one| is_silent(&id_of(one)));
+        let silent = silent.filter(|_| self.is_dry_run || choice.signed.is_some());
         Findings {
             following: self.following(how),
+            silent_mirrors: silent.map(|mirror| mirror.name.clone()).collect(),
             sources: last.into_iter().map(source).collect(),
             banks: self.claims(is_fenced).into_iter().map(claim).collect(),
         }

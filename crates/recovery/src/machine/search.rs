@@ -18,7 +18,7 @@ use kedge_trust::{BlockHeader, Checkpoint, Completeness, Term};
 use super::choose::Choice;
 use super::{Machine, Step, Stop, Ticket, Topic, require};
 use crate::round::Obstacle;
-use crate::{Ids, Plan, Timer, id_of};
+use crate::{Health, Ids, Plan, id_of};
 
 /// A merge reads from this many mirrors at most.
 const MIRRORS_READ: usize = 3;
@@ -77,10 +77,7 @@ impl Machine {
             all.map(id_of)
                 .filter(|id| !self.rounds.mirrors.was_asked(id)),
         );
-        if !fresh.is_empty() {
-            self.call_mirrors(&fresh, None);
-            self.has_elapsed(Timer::Mirrors);
-        }
+        self.call_mirrors(&fresh, None);
     }
 
     /// Lets the machines read from the mirrors, or sends those to where a successor has `opened`.
@@ -93,14 +90,15 @@ impl Machine {
             with_mirrors: self.is_dry_run,
         };
         for mirror in plan.mirrors.iter().filter(|one| ids.contains(&id_of(one))) {
+            self.health.remove(&id_of(mirror));
             self.call(Topic::Mirror, mirror, Call::Files(ask.clone().into()));
         }
     }
 
-    pub(super) fn await_mirrors(&mut self) -> Step<()> {
-        let mirrors = &self.rounds.mirrors;
-        let awaits_first = (mirrors.pending.iter()).any(|id| !mirrors.answers.contains_key(id));
-        self.linger(Timer::Mirrors, awaits_first)
+    /// A mirror answers from memory, so one that is quiet is not waited for, any more than a dark one.
+    pub(super) fn await_mirrors(&self) -> Step<()> {
+        let is_due = |id| matches!(self.health_of(id), Health::Unheard | Health::Live);
+        require(!self.rounds.mirrors.pending.iter().any(is_due))
     }
 
     /// Has each machine that has reported search its files and the archive, once.
@@ -171,7 +169,9 @@ impl Machine {
         };
         let points = Vec::from_iter(self.unmerged(&offers).map(|(_, point)| point));
         let required = Vec::from_iter(points.into_iter().chain(self.plan.floor));
-        if !self.holds_all((holder, &best), &required, is_fenced)? {
+        let holds_all = self.holds_all((holder, &best), &required, is_fenced)?;
+        let is_shown = |floor| self.compared(best.signed.end, floor) == Some(Some(true));
+        if !holds_all || !self.plan.floor.is_none_or(is_shown) {
             self.merge(Some(holder), &offers, is_fenced)?;
         }
 
@@ -270,7 +270,7 @@ impl Machine {
             return Ok(false);
         }
         let claims = self.claims(is_fenced).into_values().take(MOST_CLAIMS);
-        let wanted = points.iter().copied().chain(claims.filter(|_| !is_fenced));
+        let wanted = points.iter().copied().chain(claims);
         let is_unknown = |point: &Checkpoint| self.holds(end, *point).is_none();
         let unknown = Vec::from_iter(BTreeSet::from_iter(wanted.filter(is_unknown)));
         if !unknown.is_empty() {
@@ -288,13 +288,18 @@ impl Machine {
             .all(|point| self.holds(end, *point) == Some(true)))
     }
 
-    /// Whether the history that ends at `end` holds `point`, if that is known. A lost segment must
-    /// not make two copies of one history look like two, so what cannot be read is taken as held.
-    pub(super) fn holds(&self, end: Checkpoint, point: Checkpoint) -> Option<bool> {
+    /// Whether the history that ends at `end` holds `point`, once that has been asked. The answer is
+    /// `None` where that part of it cannot be read.
+    pub(super) fn compared(&self, end: Checkpoint, point: Checkpoint) -> Option<Option<bool>> {
         match point.seqno >= end.seqno {
-            true => Some(point == end),
-            false => (self.sources.held.get(&(end, point))).map(|held| *held != Some(false)),
+            true => Some(Some(point == end)),
+            false => self.sources.held.get(&(end, point)).copied(),
         }
+    }
+
+    /// The same for telling copies apart: a lost segment must not make one history look like two.
+    pub(super) fn holds(&self, end: Checkpoint, point: Checkpoint) -> Option<bool> {
+        self.compared(end, point).map(|held| held != Some(false))
     }
 
     /// Has one machine read every disk that offers a history, the archive and the best mirrors that

@@ -1,45 +1,13 @@
-//! A recovery's plan on its way through the operators' hands.
+//! Holds a command's flags to the plan that the operators have approved.
 
 use std::path::Path;
 
 use anyhow::{bail, ensure};
+use kedge_books::Member;
 use kedge_books::Plan::{Drill, Recovery};
-use kedge_books::{Member, Principal, Proposal};
-use kedge_recovery::{Attestation, Plan, Preview};
-use kedge_trust::{BanksFollow, Completeness, RecoveryPlan};
+use kedge_recovery::Plan;
 
 use crate::admin::approve;
-
-/// What the operators are to approve, so that `plan` does what `preview` says.
-pub fn proposal(plan: &Plan, preview: &Preview) -> Proposal {
-    let accept_loss_after = match preview.completeness {
-        Completeness::LossAccepted { after, .. } => Some(after),
-        _ => plan.attestation.accept_loss_after,
-    };
-    let planned = RecoveryPlan {
-        onto: preview.onto.iter().map(Into::into).collect(),
-        sites: preview.sites.clone(),
-        sites_needed: preview.sites_needed,
-        floor: preview.floor,
-        disks_intact: plan.attestation.disks_intact,
-        accept_loss_after,
-        without_archive: plan.without_archive,
-        supersedes: plan.supersedes.clone(),
-        banks_follow: match preview.settings.follows_approved {
-            true => BanksFollow::Approved,
-            false => BanksFollow::Lossless,
-        },
-    };
-    let planned = match plan.drill {
-        true => Drill(planned),
-        false => Recovery(planned),
-    };
-    let operators = preview.settings.operators.iter();
-    Proposal {
-        holders: operators.map(|key| (*key, Principal::Operator)).collect(),
-        ..Proposal::new(preview.identity, preview.version, planned)
-    }
-}
 
 /// Makes `plan` the approved one in `path`. The flags that it was made from may only repeat that.
 pub fn adopt(plan: &mut Plan, path: &Path) -> anyhow::Result<()> {
@@ -67,16 +35,6 @@ pub fn adopt(plan: &mut Plan, path: &Path) -> anyhow::Result<()> {
         && plan.replicas.as_ref().is_none_or(is_onto)
         && !onto.iter().any(has_moved);
     ensure!(agrees, approve::differs(path, &proposal));
-    plan.sites
-        .retain(|name, _| onto.iter().all(|one| one.name != *name));
-    plan.sites.extend(approved.sites);
-    plan.replicas = Some(onto);
-    plan.attestation = Attestation {
-        disks_intact: approved.disks_intact,
-        accept_loss_after: approved.accept_loss_after,
-    };
-    (plan.sites_needed, plan.floor) = (approved.sites_needed, approved.floor);
-    (plan.without_archive, plan.supersedes) = (approved.without_archive, approved.supersedes);
-    plan.approval = Some(proposal);
+    plan.adopt(proposal);
     Ok(())
 }

@@ -55,10 +55,7 @@ fn a_fence_whose_replica_has_restarted_since_does_not_count() {
         kedge("recover").with("--config", &relayed).refused()
     });
     assert_eq!(refusal.code, "too_few_replicas");
-    assert!(
-        refusal.message.contains("confirm their fences"),
-        "{refusal:?}"
-    );
+    assert!(refusal.message.contains(&node.name), "{refusal:?}");
     assert_eq!(fs::read(cluster.identity()).unwrap(), identity);
 
     kedge("recover").with("--config", &settings).ok();

@@ -5,6 +5,7 @@ mod archive;
 mod archive_mishaps;
 mod copies;
 mod counting;
+mod disasters;
 mod disks;
 mod doctored;
 mod drills;

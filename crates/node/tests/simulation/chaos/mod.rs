@@ -166,7 +166,6 @@ impl Chaos {
                 assert!(recovered.is_ok(), "{recovered:?}\n{}", world.describe());
             }
         }
-        world.may_adopt_with_fewer = true;
         world.finish();
     }
 }

@@ -12,12 +12,15 @@ use super::{SEEDS, busy};
 use crate::runner::for_seeds;
 use crate::world::{Machine, OPERATOR, Outcome, Process, SECOND, TICK, World};
 
-fn approvers() -> [OwnKey; 2] {
+pub(super) fn approvers() -> [OwnKey; 2] {
     [[51; 32], [52; 32]].map(OwnKey::from_seed)
 }
 
 fn two_of_three(seed: u64, replicas: usize) -> World {
-    let mut world = busy(seed, replicas);
+    with_approvals(busy(seed, replicas))
+}
+
+pub(super) fn with_approvals(mut world: World) -> World {
     let added = approvers().map(|key| Change::AddOperator {
         key: key.fingerprint(),
     });

@@ -4,6 +4,7 @@
 mod approvals;
 mod clocks;
 mod corruption;
+mod disasters;
 mod every_write;
 mod forgetful_disks;
 mod latecomers;

@@ -24,7 +24,7 @@ const NEAR: [usize; 5] = [0, 1, 2, 3, 4];
 const THIRD: Range<usize> = 5..7;
 const SPARES: Range<usize> = 7..9;
 
-fn four_sites(seed: u64) -> World {
+pub(super) fn four_sites(seed: u64) -> World {
     let shape = Shape {
         spares: SPARES.len(),
         ..Shape::of(7)

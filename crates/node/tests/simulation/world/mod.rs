@@ -80,9 +80,6 @@ pub struct World {
     pub banks: Banks,
     /// The certificate that the banks were first given.
     pub first_anchor: Anchor,
-    /// Whether a rerun may have had fewer disks than the record that it adopted rests on. Too few
-    /// can then sign its succession.
-    pub may_adopt_with_fewer: bool,
 }
 
 impl World {
@@ -140,7 +137,6 @@ impl World {
         Self {
             now: Duration::ZERO,
             first_anchor: anchor.clone(),
-            may_adopt_with_fewer: false,
             time: surroundings.time.clone(),
             machines: members.iter().cloned().map(build).collect(),
             operator: Operator::new(anchor, members, net.clone(), random.random()),

@@ -118,16 +118,6 @@ impl Operator {
         self.commands[run.0].result.as_ref()
     }
 
-    /// How many times a command published a successor that an earlier one had recorded.
-    pub fn adoptions(&self) -> usize {
-        let adoptions = |command: &Command| {
-            let passed = command.passed.lock();
-            let adopts = |steps: &&[_]| *steps == [Milestone::Fence, Milestone::Record];
-            passed.windows(2).filter(adopts).count()
-        };
-        self.commands.iter().map(adoptions).sum()
-    }
-
     /// How many commands ran to their end and opened a service.
     pub fn recoveries(&self) -> usize {
         let opened = |command: &&Command| matches!(command.result, Some(Ok(_)));

@@ -1,0 +1,335 @@
+//! Disasters that leave too few disks, recovered by the runbook. A lost machine is paused, so that it
+//! is dark and refuses no connection.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use super::busy_cluster;
+use crate::harness::{Cluster, Kedge, Node, Witness, eventually, kedge};
+
+const APPROVALS: &str = "--banks 1 --operators 3 --operators-needed 2 --banks-follow approved";
+
+/// A bank that pays through `kedge pay`, from a certificate of its own that nobody replaces.
+struct Bank<'a>(&'a Cluster, PathBuf);
+
+impl<'a> Bank<'a> {
+    fn of(cluster: &'a Cluster) -> Self {
+        fs::create_dir(cluster.dir().join("gateway")).unwrap();
+        let bank = Self(cluster, cluster.save_identity("gateway/service.pem"));
+        bank.pay().ok();
+        bank
+    }
+
+    fn pay(&self) -> Kedge {
+        let urls = Vec::from_iter(self.0.replicas().into_iter().map(|node| node.url));
+        let keys = self.0.dir().join("banks/bank01");
+        kedge("pay --from account-0 --to account-1 --amount 1 --currency EUR --timeout 120")
+            .with("--reference", format!("{:x}", rand::random::<u64>()))
+            .with("--url", urls.join(","))
+            .with("--identity", &self.1)
+            .with("--cert", keys.with_extension("pem"))
+            .with("--key", keys.with_extension("key"))
+    }
+}
+
+/// Kills its machines in the end, which could not be stopped while they are paused.
+struct Dark(Vec<Node>);
+
+impl Dark {
+    fn of(nodes: impl IntoIterator<Item = Node>) -> Self {
+        let nodes = Vec::from_iter(nodes);
+        nodes.iter().for_each(|node| node.signal(Signal::STOP));
+        Self(nodes)
+    }
+}
+
+impl Drop for Dark {
+    fn drop(&mut self) {
+        self.0.iter().for_each(Node::kill);
+    }
+}
+
+fn error_of(command: Kedge) -> Value {
+    let output = command.arg("--json").output();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    serde_json::from_slice::<Value>(&output.stdout).unwrap()["error"].take()
+}
+
+/// The first dry run's error, once every one of these `sources` is in it.
+fn shortfall(cluster: &Cluster, sources: usize) -> Value {
+    eventually("the sources answer", || {
+        let error = error_of(cluster.recover().arg("--dry-run"));
+        (error["sources"].as_array()?.len() >= sources).then_some(error)
+    })
+}
+
+fn accepting(cluster: &Cluster, error: &Value) -> Kedge {
+    assert_eq!(error["code"], "too_few_ledgers", "{error}");
+    (cluster.recover()).with("--accept-loss-after", error["last"].to_string())
+}
+
+fn names(list: &Value) -> Vec<&str> {
+    let all = list.as_array().unwrap().iter();
+    let mut names = Vec::from_iter(all.map(|one| one["name"].as_str().or(one.as_str()).unwrap()));
+    names.sort_unstable();
+    names
+}
+
+fn last_of(report: &Value, kind: &str) -> Option<u64> {
+    let sources = report["sources"].as_array().unwrap().iter();
+    let of_kind = sources.filter(|source| source["kind"] == kind);
+    of_kind.filter_map(|source| source["last"].as_u64()).max()
+}
+
+fn until_current(cluster: &Cluster, seqno: u64) {
+    for node in cluster.nodes() {
+        eventually("it is current", || {
+            (cluster.wait_open(&node)["commit"].as_u64() >= Some(seqno)).then_some(())
+        });
+    }
+}
+
+fn empty_every_replica(cluster: &Cluster) {
+    for node in cluster.replicas() {
+        node.kill();
+        node.empty_disk();
+    }
+}
+
+fn start_unready(cluster: &Cluster) {
+    cluster.start(&cluster.replicas());
+}
+
+#[test]
+fn with_every_replica_lost_warm_spares_take_over_and_a_bank_follows_by_itself() {
+    let cluster = Cluster::up(&format!("--replicas 3 --spares 3 --mirrors 1 {APPROVALS}"));
+    let witness = Witness::of(&cluster);
+    let bank = Bank::of(&cluster);
+    let last = witness.pay(20);
+    until_current(&cluster, last);
+    let _dark = Dark::of(cluster.replicas());
+
+    let error = shortfall(&cluster, 4);
+    assert_eq!(error["following"], "approved");
+    assert_eq!(error["last"], last);
+    assert_eq!(
+        [last_of(&error, "spare"), last_of(&error, "mirror")],
+        [Some(last); 2]
+    );
+    let message = error["message"].as_str().unwrap();
+    assert!(message.lines().all(|line| line.len() < 200), "{message}");
+
+    let report = cluster.carry_out(|| accepting(&cluster, &error));
+    assert_eq!(names(&report["onto"]), ["spare1", "spare2", "spare3"]);
+    assert_eq!(
+        (&report["following"], &report["path"]),
+        (&json!("approved"), &json!("memory"))
+    );
+    bank.pay().ok();
+    let settings = fs::read_to_string(cluster.dir().join("operator.toml")).unwrap();
+    let settings: Value = toml::from_str(&settings).unwrap();
+    assert_eq!(names(&settings["replicas"]), names(&report["onto"]));
+    let mirror = cluster.node("mirror1");
+    assert_eq!(
+        cluster.wait_open(&mirror)["fingerprint"],
+        report["fingerprint"]
+    );
+    witness.move_to(vec![cluster.node("spare1").url]);
+    witness.check();
+}
+
+#[test]
+fn a_plan_spreads_the_seats_over_sites_and_lowers_sites_needed_to_those_that_are_left() {
+    let shape = "--replicas 3 --spares 4 --sites a,b,c,c,c,d,e --sites-needed 3";
+    let cluster = Cluster::up(&format!("{shape} {APPROVALS}"));
+    let witness = Witness::of(&cluster);
+    until_current(&cluster, witness.pay(20));
+    let _dark = Dark::of(["replica1", "replica2", "spare4"].map(|name| cluster.node(name)));
+
+    let error = shortfall(&cluster, 4);
+    let said = accepting(&cluster, &error).arg("--dry-run").ok();
+    assert_eq!(names(&said["onto"]), ["replica3", "spare1", "spare3"]);
+    assert_eq!(
+        (&said["sites_needed"], &said["operators_needed"]),
+        (&json!(2), &json!(2))
+    );
+    assert!(said["warnings"].to_string().contains("spare4"), "{said}");
+    let report = cluster.carry_out(|| accepting(&cluster, &error));
+    witness.move_to(vec![cluster.node("spare1").url]);
+    witness.pay(1);
+    witness.check();
+    let unseated = cluster.node("spare2");
+    eventually("the spare that is left follows", || {
+        (cluster.wait_open(&unseated)["fingerprint"] == report["fingerprint"]).then_some(())
+    });
+}
+
+#[test]
+fn empty_machines_get_from_a_mirror_what_the_archive_lacks() {
+    let cluster = Cluster::empty();
+    let (archive, earlier) = (cluster.dir().join("store"), cluster.dir().join("earlier"));
+    fs::create_dir(&archive).unwrap();
+    (cluster.command("up").with("--archive", &archive))
+        .words(&format!(
+            "--replicas 3 --mirrors 2 --snapshot-every 50 {APPROVALS}"
+        ))
+        .ok();
+    let witness = Witness::of(&cluster);
+    let bank = Bank::of(&cluster);
+    cluster.carry_out(|| cluster.change(&format!("bank add late {}", "ab".repeat(32))));
+    witness.pay(120);
+    eventually("the archive fills", || {
+        (cluster.wait_open(&cluster.leader())["unarchived"] == 0).then_some(())
+    });
+    // From here on the archive takes nothing.
+    fs::rename(&archive, &earlier).unwrap();
+    witness.pay(120);
+    bank.pay().ok();
+    let last = witness.pay(1);
+    until_current(&cluster, last);
+    empty_every_replica(&cluster);
+    for node in cluster.replicas() {
+        forget_everything(&node);
+    }
+    start_unready(&cluster);
+    let _dark = Dark::of([cluster.node("mirror2")]);
+
+    let unread = eventually("the machines answer", || {
+        Some(error_of(cluster.recover().arg("--dry-run")))
+            .filter(|it| it["code"] == "archive_unread")
+    });
+    assert!(unread["last"].is_null(), "{unread}");
+    fs::rename(&earlier, &archive).unwrap();
+    let error = shortfall(&cluster, 2);
+    assert_eq!(
+        (&error["last"], &error["silent_mirrors"]),
+        (&json!(last), &json!(["mirror2"]))
+    );
+    assert!(last_of(&error, "archive") < Some(last - 100), "{error}");
+    let report = cluster.carry_out(|| accepting(&cluster, &error));
+    assert_eq!(report["following"], "approved", "{report}");
+    bank.pay().ok();
+    witness.check();
+}
+
+/// Leaves what a machine that has never served has beside its data.
+fn forget_everything(node: &Node) {
+    fs::remove_file(node.data.with_file_name("operators")).unwrap();
+}
+
+fn archived(folder: &Path) -> (Cluster, Witness) {
+    let cluster = Cluster::empty();
+    let archive = cluster.dir().join(folder);
+    fs::create_dir(&archive).unwrap();
+    let up = cluster.command("up --replicas 3 --banks 1 --snapshot-every 50");
+    up.with("--archive", &archive).ok();
+    let witness = Witness::of(&cluster);
+    witness.pay(60);
+    cluster.settle();
+    (cluster, witness)
+}
+
+#[test]
+fn no_loss_is_named_or_accepted_while_the_archive_is_unmounted() {
+    let (cluster, witness) = archived(Path::new("store"));
+    let last = cluster.wait_open(&cluster.leader())["commit"].clone();
+    cluster.crash();
+    cluster.replicas()[1..].iter().for_each(Node::empty_disk);
+    fs::rename(cluster.dir().join("store"), cluster.dir().join("elsewhere")).unwrap();
+    fs::create_dir(cluster.dir().join("store")).unwrap();
+
+    let accept = format!("recover --accept-loss-after {last}");
+    for words in ["recover --dry-run", "recover", &accept] {
+        let refusal = cluster.command(words).refused();
+        assert_eq!(refusal.code, "archive_unread", "{refusal:?}");
+        assert!(!refusal.message.contains("--accept-loss"), "{refusal:?}");
+    }
+    cluster.command(&accept).arg("--without-archive").ok();
+    witness.check();
+}
+
+#[test]
+fn going_back_to_an_earlier_certificate_records_the_loss_from_where_its_successor_left() {
+    let (cluster, witness) = archived(Path::new("store"));
+    let (first, nodes) = (cluster.save_identity("first.pem"), cluster.replicas());
+    let parting = cluster.wait_open(&cluster.leader())["commit"].clone();
+    cluster.crash();
+    let [early, late] = [0, 100].map(|payments| {
+        cluster.start(&nodes);
+        (0..payments).for_each(|_| _ = witness.pay(1));
+        cluster.settle();
+        cluster.crash();
+        (
+            nodes
+                .iter()
+                .map(|node| crate::harness::Backup::of(&node.data))
+                .collect::<Vec<_>>(),
+            crate::harness::Backup::of(&cluster.dir().join("store")),
+        )
+    });
+    let put_back = |(disks, _): &(Vec<crate::harness::Backup>, _), count: usize| {
+        nodes.iter().for_each(Node::empty_disk);
+        for (node, disk) in nodes.iter().zip(disks).take(count) {
+            disk.restore(&node.data);
+        }
+    };
+    put_back(&early, 3);
+    early.1.restore(&cluster.dir().join("store"));
+    let successor = cluster.command("recover").ok()["fingerprint"].take();
+    eventually("the archive holds the successor", || {
+        (cluster.wait_open(&cluster.leader())["unarchived"] == 0).then_some(())
+    });
+    cluster.crash();
+
+    put_back(&late, 1);
+    let back = || cluster.command("recover").with("--identity", &first);
+    assert_eq!(back().refused().code, "stale_identity");
+    let superseding = || back().with("--supersede", successor.as_str().unwrap());
+    assert_eq!(error_of(superseding())["last"], parting);
+    let report = superseding()
+        .with("--accept-loss-after", parting.to_string())
+        .ok();
+    assert_eq!(report["completeness"]["loss_accepted"]["after"], parting);
+    witness.check();
+}
+
+#[test]
+fn a_record_whose_disks_are_then_lost_is_still_followed() {
+    for step in ["record", "publish"] {
+        let (cluster, witness) = busy_cluster(7);
+        let bank = Bank::of(&cluster);
+        let killed = cluster.recover().with("--die-after", step).output();
+        assert_eq!(killed.status.code(), None);
+        for node in &cluster.replicas()[..3] {
+            node.kill();
+            node.empty_disk();
+        }
+        let report = cluster.command("recover").ok();
+        assert_eq!(report["followed"], true, "{report}");
+        bank.pay().ok();
+        witness.check();
+    }
+}
+
+#[test]
+fn planning_into_a_signed_file_keeps_its_signatures() {
+    let cluster = Cluster::up(&format!("--replicas 3 {APPROVALS}"));
+    let plan = cluster.planned(cluster.recover(), "plan.json", &[1, 2]);
+    let signed = fs::read(&plan).unwrap();
+    let replan = |flags| cluster.recover().words(flags).with("--plan", &plan).ok();
+    replan("--dry-run");
+    assert_eq!(fs::read(&plan).unwrap(), signed);
+
+    let said = replan("--dry-run --disks-intact");
+    assert!(
+        said["warnings"].to_string().contains("had signed"),
+        "{said}"
+    );
+    let mut files = fs::read_dir(cluster.dir()).unwrap().flatten();
+    assert!(
+        files.any(|file| file.path() != plan && fs::read(file.path()).is_ok_and(|it| it == signed))
+    );
+}

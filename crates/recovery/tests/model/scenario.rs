@@ -1,0 +1,274 @@
+//! A disaster as stateright sees it: what may happen in a state, and what must hold.
+
+use std::fmt;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use kedge_recovery::{Ending, Plan};
+use kedge_trust::Completeness;
+use stateright::{Model, Property};
+
+use crate::Safeguard;
+use crate::command::{Command, Step};
+use crate::world::*;
+
+pub const NOTHING_LOST: &str = "no acknowledgement is lost unless the link says so";
+pub const ALL_FOUND_IS_KEPT: &str = "all that a source shows to be committed is kept";
+pub const ONE_SUCCESSOR: &str = "no identity has two published successors";
+pub const BANKS_FOLLOW: &str = "the last run opens, and every step to it is signed";
+pub const OPENS: &str = "a successor opens";
+
+#[derive(Clone, Default)]
+pub struct Scenario {
+    pub world: World,
+    pub without: Option<Safeguard>,
+    /// For each run of the command, the nodes that it cannot reach.
+    pub runs: Vec<&'static [usize]>,
+    pub runs_overlap: bool,
+    /// The operator makes a plan by two dry runs, accepts the loss that the first names, and gives
+    /// every run that plan. Otherwise each run is the plain command.
+    pub is_planned: bool,
+    pub budget: Budget,
+    /// What no link may lack, although it accepts a loss.
+    pub must_keep: &'static str,
+    pub must_be_followed: bool,
+    /// A run is killed only once the first replica, which keeps its disk, has its record.
+    pub dies_after_a_record: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct Budget {
+    pub payments: u8,
+    pub kills: u8,
+    /// Of the second replica, at any time before the last run.
+    pub emptyings: u8,
+    /// Emptyings that come only while no command runs.
+    pub losses: u8,
+}
+
+#[derive(Clone, Hash)]
+pub struct State {
+    pub world: World,
+    commands: Vec<Command>,
+    plan: Unhashed<Option<Plan>>,
+    budget: Budget,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Run,
+    Step(usize, Step),
+    Kill(usize),
+    /// The first replica leads, and commits a payment with all that serve but this one.
+    Pay {
+        without: usize,
+    },
+    Empty(usize),
+    Rejoin(usize),
+    MirrorCatchesUp,
+}
+
+impl Scenario {
+    fn plain(&self, world: &World, attempt: u64) -> Plan {
+        let members = |places: std::ops::Range<usize>| places.map(member).collect();
+        Plan {
+            spares: members(world.replicas..world.nodes.len()),
+            mirrors: world.mirror.iter().map(|_| member(MIRROR)).collect(),
+            ..Plan::new(
+                KEYS[world.newest].1.clone(),
+                members(0..world.replicas),
+                attempt,
+            )
+        }
+    }
+
+    /// The runbook's steps up to the approvals. `None` if a dry run refuses for good.
+    fn approved(&self, world: &mut World) -> Option<Plan> {
+        let mut plan = self.plain(world, 0);
+        let mut dry_run = |plan: &Plan| {
+            Command::start((plan.clone(), true), self.runs[0], world, self.without)
+                .ending
+                .0
+        };
+        let Ending::Refused(refused) = dry_run(&plan)? else {
+            panic!("a plan for a disaster that loses nothing");
+        };
+        plan.attestation.accept_loss_after = Some(refused.loss?.last);
+        let Ending::Previewed(preview) = dry_run(&plan)? else {
+            panic!("the loss that was named is refused");
+        };
+        plan.adopt(plan.proposal(&preview));
+        Some(plan)
+    }
+}
+
+impl Model for Scenario {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut world = self.world.clone();
+        let plan = self.is_planned.then(|| self.approved(&mut world)).flatten();
+        vec![State {
+            world,
+            commands: Vec::new(),
+            plan: Unhashed(plan),
+            budget: self.budget,
+        }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let State { world, budget, .. } = state;
+        let (is_idle, runs_left) = (state.is_idle(), self.runs.len() - state.commands.len());
+        if runs_left > 0
+            && (is_idle || self.runs_overlap)
+            && self.is_planned == state.plan.0.is_some()
+        {
+            actions.push(Action::Run);
+        }
+        for (number, command) in state.commands.iter().enumerate() {
+            actions.extend(
+                command
+                    .steps()
+                    .into_iter()
+                    .map(|step| Action::Step(number, step)),
+            );
+            let fence = (world.nodes[0].disks.get(&0)).and_then(|disk| disk.fence.as_ref());
+            let is_recorded = fence.is_some_and(|fence| fence.record.is_some());
+            let may_die = command.is_running()
+                && (is_recorded || !self.dies_after_a_record)
+                && budget.kills > 0
+                && runs_left > 0;
+            actions.extend(may_die.then_some(Action::Kill(number)));
+        }
+        let serving = world.serving();
+        let commits = |count: usize| serving.contains(&0) && count > world.replicas / 2;
+        for at in 1..world.replicas {
+            let others = serving.iter().filter(|other| **other != at).count();
+            if budget.payments > 0 && runs_left > 0 && commits(others) {
+                actions.push(Action::Pay { without: at });
+            }
+            if (budget.emptyings > 0 && runs_left > 0 && at == 1)
+                || (budget.losses > 0 && is_idle && runs_left == 1)
+            {
+                actions.push(Action::Empty(at));
+            }
+            if world.nodes[at].disks.is_empty() && commits(others) {
+                actions.push(Action::Rejoin(at));
+            }
+        }
+        actions.extend(world.relayed.as_ref().map(|_| Action::MirrorCatchesUp));
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut next = state.clone();
+        let (world, budget) = (&mut next.world, &mut next.budget);
+        match action {
+            Action::Run => {
+                let number = state.commands.len();
+                let plain = self.plain(world, number as u64);
+                let plan = state.plan.0.clone().map_or(plain, |plan| Plan {
+                    attempt: number as u64,
+                    ..plan
+                });
+                let command = Command::start((plan, false), self.runs[number], world, self.without);
+                next.commands.push(command);
+            }
+            Action::Step(number, step) => next.commands[number].take(step, world, self.without),
+            Action::Kill(number) => {
+                budget.kills -= 1;
+                next.commands[number].kill();
+            }
+            Action::Pay { without } => {
+                budget.payments -= 1;
+                let mut log = world.disk(0, 0).log.clone()?;
+                log.text.push('p');
+                world.acknowledged.push(log.text.clone());
+                for at in world.serving().into_iter().filter(|at| *at != without) {
+                    world.disk(at, 0).log = Some(log.clone());
+                }
+            }
+            Action::Empty(at) => {
+                let left = if budget.emptyings > 0 {
+                    &mut budget.emptyings
+                } else {
+                    &mut budget.losses
+                };
+                *left -= 1;
+                world.nodes[at].disks.clear();
+                world.nodes[at].start += 1;
+            }
+            Action::Rejoin(at) => *world.disk(at, 0) = world.disk(0, 0).clone(),
+            Action::MirrorCatchesUp => world.mirror = world.relayed.take(),
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NOTHING_LOST, |_, state: &State| {
+                let keeps = |one: &Identity, told: &String| match one.completeness {
+                    Completeness::LossAccepted { after, .. } => {
+                        shared(&one.endorsed, told) >= told.len().min(after.0 as usize)
+                    }
+                    _ => one.endorsed.starts_with(told),
+                };
+                (state.published(0))
+                    .all(|one| state.world.acknowledged.iter().all(|it| keeps(one, it)))
+            }),
+            Property::always(ALL_FOUND_IS_KEPT, |scenario: &Self, state: &State| {
+                let keeps = |one: &Identity| {
+                    one.endorsed.starts_with(scenario.must_keep)
+                        && one.endorsed.starts_with(&one.mirrored)
+                };
+                state.published(0).all(keeps)
+            }),
+            Property::always(ONE_SUCCESSOR, |_, state: &State| {
+                (0..=state.world.successors.len()).all(|parent| state.published(parent).count() < 2)
+            }),
+            Property::always(BANKS_FOLLOW, |scenario: &Self, state: &State| {
+                let is_over = state.commands.len() == scenario.runs.len() && state.is_idle();
+                !(scenario.must_be_followed && is_over) || state.is_followed()
+            }),
+            Property::sometimes(OPENS, |_, state: &State| {
+                let opened =
+                    |command: &Command| matches!(command.ending.0, Some(Ending::Opened(_)));
+                state.commands.iter().any(opened)
+            }),
+        ]
+    }
+}
+
+impl State {
+    fn is_idle(&self) -> bool {
+        !self.commands.iter().any(Command::is_running)
+    }
+
+    fn published(&self, parent: usize) -> impl Iterator<Item = &Identity> {
+        (self.world.successors.iter()).filter(move |one| one.is_published && one.parent == parent)
+    }
+
+    fn is_followed(&self) -> bool {
+        let successor = |identity: usize| self.world.successors.get(identity.checked_sub(1)?);
+        let newest = successor(self.world.newest);
+        let mut steps = std::iter::successors(newest, |one| successor(one.parent));
+        newest.is_some_and(|one| one.has_opened) && steps.all(|one| one.is_signed)
+    }
+
+    fn digest(&self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        self.hash(&mut hasher);
+        hasher.finish()
+    }
+}
+
+impl PartialEq for State {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest() == other.digest()
+    }
+}
+
+impl fmt::Debug for State {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.world.fmt(f)
+    }
+}
