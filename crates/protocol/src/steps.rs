@@ -55,8 +55,8 @@ pub struct Look {
     pub anchor: String,
 }
 
-/// Looks for the furthest history that the anchor signed, in the archive and on the disk. A log that
-/// the [`DiskReport`] gave from memory is left out. Changes nothing durable.
+/// Looks for the furthest history that the anchor signed, in the archive and on the disk. Changes
+/// nothing durable.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Search {
     pub anchor: String,
@@ -64,6 +64,8 @@ pub struct Search {
     pub supersedes: Vec<Fingerprint>,
     /// The machines that may read this one's files, for a merge of their own.
     pub readers: Vec<Fingerprint>,
+    /// The [`DiskReport`] gave the log from memory, so the disk need not be read.
+    pub skips_disk: bool,
     pub merge: Option<Merge>,
 }
 

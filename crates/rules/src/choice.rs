@@ -18,12 +18,16 @@ use super::disks::{self, Attestation, LogSummaries, LogSummary, TooFew};
 /// A leader is voted out, and appends on until it has gone. Its log is the longest, but no replica
 /// takes the word of one that has left, so none would sign for it. Where the voters' disks hold all
 /// that was acknowledged, theirs is taken.
+///
+/// Never one with an earlier membership: the fences would be confirmed on the old voters, while a
+/// new one has forgotten its fence, and goes on paying with the leader.
 pub fn counted(logs: &LogSummaries) -> Option<(ReplicaId, &LogSummary)> {
     let (holder, best) = best_among(logs, |_| true)?;
-    let is_whole = |log| without_loss(logs, log, false).is_ok();
+    let is_whole = |log: &LogSummary| without_loss(logs, log, false).is_ok();
     let of_voters = (!best.quorum.contains(&holder) && is_whole(best))
         .then(|| best_among(logs, |id| best.quorum.contains(id)));
-    (of_voters.flatten().filter(|(_, log)| is_whole(log))).or(Some((holder, best)))
+    let is_as_good = |(_, log): &(_, &LogSummary)| log.quorum == best.quorum && is_whole(log);
+    (of_voters.flatten().filter(is_as_good)).or(Some((holder, best)))
 }
 
 fn best_among(

@@ -106,11 +106,7 @@ impl Replica {
     }
 
     /// What the identity signed of the log in memory, up to the entry `last`.
-    pub(super) fn loaded_end(
-        &self,
-        identity: &Fingerprint,
-        last: Option<EntryId>,
-    ) -> Option<SignedEnd> {
+    fn loaded_end(&self, identity: &Fingerprint, last: Option<EntryId>) -> Option<SignedEnd> {
         let mut log = self.ledger.loaded(identity)?.tail()?;
         log.truncate_after(last?);
         let signed = signed_end(&log)?;

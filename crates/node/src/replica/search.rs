@@ -93,12 +93,8 @@ impl Replica {
     pub(super) fn search(&self, step: Search, merged: Merged) -> Result<Searched, Refusal> {
         let (anchor, disk) = (Anchor::from_pem(step.anchor.as_bytes())?, self.offered());
         let (identity, archive) = (anchor.fingerprint(), self.host.archive_source());
-        let last = (self.ledger.loaded(&identity)).and_then(|open| open.summary().last);
-        // A disk that does not count may be a backup, whose other files can tell more than its log.
-        let counts = self.host.durable_state.get().counts_for.contains(&identity);
-        let is_reported = merged.is_none() && counts && self.loaded_end(&identity, last).is_some();
         let (mut disks, mirrors) = merged.unwrap_or_default();
-        if !is_reported && disks.iter().all(|one| one.label() != disk.label()) {
+        if !step.skips_disk && disks.iter().all(|one| one.label() != disk.label()) {
             disks.push(disk.clone());
         }
         let wanted = kedge_restore::Search {
@@ -115,7 +111,7 @@ impl Replica {
         let mut found = search(disks);
         // The archive's newest entries may follow a segment that only this disk has.
         let is_clean = |found: &Furthest| found.warnings.len() == found.unread.len();
-        if is_reported && archive.is_some() && !found.as_ref().is_ok_and(is_clean) {
+        if step.skips_disk && archive.is_some() && !found.as_ref().is_ok_and(is_clean) {
             found = search(vec![disk.clone()]);
         }
         let end_on = |source: &Arc<dyn FileSource>| {

@@ -32,6 +32,8 @@ pub struct Sources {
     pub tips: BTreeMap<ReplicaId, Tip>,
     /// Whether the history with the first end holds the second checkpoint, if that can be read.
     pub held: BTreeMap<(Checkpoint, Checkpoint), Option<bool>>,
+    /// The machines whose last search left their disks out.
+    skipped: Ids,
     /// What the comparison that is under way asks.
     comparing: Vec<(Checkpoint, Checkpoint)>,
     /// Each source's point that a merge has taken into account.
@@ -101,21 +103,44 @@ impl Machine {
         require(!self.rounds.mirrors.pending.iter().any(is_due))
     }
 
-    /// Has each machine that has reported search its files and the archive, once.
+    /// Has each machine that has reported search its files and the archive, once; and once more if it
+    /// skipped its disk, and its log is no longer in memory.
     pub(super) fn start_searches(&mut self) {
         self.ask_mirrors();
-        let reported = &self.rounds.looks.answered() | &self.rounds.fences.answered();
-        let fresh = reported.into_iter();
-        let fresh = Ids::from_iter(fresh.filter(|id| !self.rounds.searches.was_asked(id)));
-        self.ask(Topic::Search, fresh, self.search_step());
+        for id in &self.rounds.looks.answered() | &self.rounds.fences.answered() {
+            let searches = &self.rounds.searches;
+            let has_missed = self.sources.skipped.contains(&id) && !self.skips_disk(&id);
+            if !searches.was_asked(&id) || (has_missed && !searches.pending.contains(&id)) {
+                self.rounds.searches.answers.remove(&id);
+                self.ask_to_search(id);
+            }
+        }
     }
 
-    pub(super) fn search_step(&self) -> Search {
+    pub(super) fn ask_to_search(&mut self, id: ReplicaId) {
+        let skips_disk = self.skips_disk(&id);
+        match skips_disk {
+            true => self.sources.skipped.insert(id),
+            false => self.sources.skipped.remove(&id),
+        };
+        self.ask(Topic::Search, [id], self.search_step(skips_disk, None));
+    }
+
+    /// A disk that does not count may be a backup, whose other files can tell more than its log.
+    fn skips_disk(&self, id: &ReplicaId) -> bool {
+        let newest = (self.rounds.fences.answers.get(id)).or(self.rounds.looks.answers.get(id));
+        newest
+            .and_then(DiskReport::found)
+            .is_some_and(|found| found.log.counts)
+    }
+
+    fn search_step(&self, skips_disk: bool, merge: Option<Merge>) -> Search {
         Search {
             anchor: self.plan.anchor.pem().into(),
             supersedes: self.plan.supersedes.iter().copied().collect(),
             readers: self.plan.machines().map(|member| member.key).collect(),
-            merge: None,
+            skips_disk,
+            merge,
         }
     }
 
@@ -350,10 +375,7 @@ impl Machine {
             mirrors: plan.mirrors.iter().filter(is_wanted).cloned().collect(),
             floor: plan.floor,
         };
-        let step = Search {
-            merge: Some(merge),
-            ..self.search_step()
-        };
+        let step = self.search_step(false, Some(merge));
         self.sources.merged.extend(covered);
         self.ask(Topic::Merge, [reader], step);
         require(self.rounds.merges.pending.is_empty())?;
