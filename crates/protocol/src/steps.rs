@@ -33,6 +33,7 @@ requests! {
         Look(Look) -> DiskReport,
         Search(Search) -> Searched,
         Compare(CompareRoots) -> Vec<Option<bool>>,
+        Prefetch(Prefetch) -> (),
         Rehearse(Rehearse) -> Settings,
         Fence(RaiseFence) -> DiskReport,
         Prepare(Prepare) -> Prepared,
@@ -66,6 +67,8 @@ pub struct Search {
     pub readers: Vec<Fingerprint>,
     /// The [`DiskReport`] gave the log from memory, so the disk need not be read.
     pub skips_disk: bool,
+    /// One machine reads an archive for all that share it.
+    pub reads_archive: bool,
     pub merge: Option<Merge>,
 }
 
@@ -84,8 +87,8 @@ pub struct Searched {
     pub found: Result<Found, Refusal>,
     /// How far the searcher's own files lead.
     pub on_disk: Option<Seqno>,
-    /// How far its archive leads, or why that could not be read.
-    pub archived: Result<Seqno, String>,
+    /// How far its archive leads, or why that could not be read, if it was asked to read it.
+    pub archived: Option<Result<Seqno, String>>,
 }
 
 /// A history that a recovery could restore.
@@ -119,6 +122,14 @@ pub struct CompareRoots {
 pub struct FetchFound {
     pub end: Checkpoint,
     pub skip: usize,
+}
+
+/// Has a machine begin to fetch into its memory what `holder` has found, while operators approve.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Prefetch {
+    pub anchor: String,
+    pub holder: Member,
+    pub end: Checkpoint,
 }
 
 /// Restores a log beside whatever the replica is doing. Changes nothing.
@@ -306,6 +317,8 @@ pub struct DiskReport {
     pub departed: Vec<Fingerprint>,
     /// The archive that it is set to use.
     pub archive: Option<String>,
+    /// Whether an earlier search read that archive, so that the next has less to read.
+    pub has_searched: bool,
     /// The highest checkpoint that each bank has shown it.
     pub claims: Vec<(String, Checkpoint)>,
     /// What is wrong with this disk, or with this identity.
@@ -427,6 +440,7 @@ impl RecoveryStep {
             Self::Look(_)
             | Self::Search(_)
             | Self::Compare(_)
+            | Self::Prefetch(_)
             | Self::AwaitLineage(_)
             | Self::EndDrill(_)
             | Self::Rehearse(_)

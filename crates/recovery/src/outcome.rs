@@ -257,7 +257,9 @@ impl fmt::Display for Preview {
         for Warning { code, message } in &self.warnings {
             writeln!(f, "Warning ({code}): {message}")?;
         }
-        writeln!(f, "It would stop {}.", self.stops.join(", "))?;
+        if !self.completeness.is_drill() {
+            writeln!(f, "It would stop {}.", self.stops.join(", "))?;
+        }
         writeln!(
             f,
             "It would restore the ledger of identity {} from {}, which now ends at seqno {}.",

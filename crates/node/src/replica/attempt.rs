@@ -116,6 +116,9 @@ impl Attempt {
         let others = (step.sources.iter()).filter(|source| source.key != replica.host.setup.key);
         others.for_each(|other| replica.host.connection(other).warm());
         let (reader, own_anchor) = (replica.clone(), anchor.clone());
+        if step.choices.from_files {
+            replica.searches.forget_fetched();
+        }
         let own = match step.found {
             Some(end) => Some(replica.fetch_found(&anchor, &step.holder, end).await?),
             None => offload(move || reader.read_log(&own_anchor)).await.ok(),

@@ -65,6 +65,7 @@ impl Replica {
                 .copied()
                 .collect(),
             archive: self.host.archive_source().map(|archive| archive.label()),
+            has_searched: self.searches.has_read_archive(),
             claims: self.claims.highest(&identity),
             trouble,
             signed: None,

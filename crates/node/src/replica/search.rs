@@ -6,12 +6,13 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use kedge_books::Member;
 use kedge_local::Summary;
 use kedge_protocol::steps::{
-    CompareRoots, FetchFound, Found, Rehearse, Search, Searched, Settings,
+    CompareRoots, FetchFound, Found, Prefetch, Rehearse, Search, Searched, Settings,
 };
 use kedge_protocol::{Refusal, Request};
 use kedge_restore::{Furthest, Sources, furthest_with, holds, restore, verify_blocks};
@@ -34,6 +35,10 @@ pub(super) struct Searches {
     found: Mutex<VecDeque<(Checkpoint, Arc<Tail>)>>,
     /// The machines of the operator's last search.
     readers: Mutex<BTreeSet<Fingerprint>>,
+    has_read_archive: AtomicBool,
+    /// What was last fetched, with its holder's key and its end. A fetch holds the lock throughout,
+    /// so that a second one waits for it.
+    fetched: tokio::sync::Mutex<Option<(Fingerprint, Checkpoint, Tail)>>,
 }
 
 /// The disks to search in place of this one's alone, and the mirrors.
@@ -44,9 +49,19 @@ impl Searches {
         self.readers.lock().contains(key)
     }
 
+    pub fn has_read_archive(&self) -> bool {
+        self.has_read_archive.load(Relaxed)
+    }
+
     pub fn forget(&self) {
+        self.has_read_archive.store(false, Relaxed);
+        self.forget_fetched();
         self.found.lock().clear();
         self.readers.lock().clear();
+    }
+
+    pub fn forget_fetched(&self) {
+        let _unless_under_way = self.fetched.try_lock().map(|mut fetched| fetched.take());
     }
 
     pub fn part(&self, wanted: &FetchFound) -> Option<(Head, Vec<Entry>)> {
@@ -92,7 +107,9 @@ impl Replica {
     /// Blocks.
     pub(super) fn search(&self, step: Search, merged: Merged) -> Result<Searched, Refusal> {
         let (anchor, disk) = (Anchor::from_pem(step.anchor.as_bytes())?, self.offered());
-        let (identity, archive) = (anchor.fingerprint(), self.host.archive_source());
+        let archive = self.host.archive_source().filter(|_| step.reads_archive);
+        let identity = anchor.fingerprint();
+        (self.searches.has_read_archive).fetch_or(archive.is_some(), Relaxed);
         let (mut disks, mirrors) = merged.unwrap_or_default();
         if !step.skips_disk && disks.iter().all(|one| one.label() != disk.label()) {
             disks.push(disk.clone());
@@ -127,10 +144,8 @@ impl Replica {
         };
         Ok(Searched {
             on_disk: end_on(&disk),
-            archived: unread.map_or(
-                Ok(archive.as_ref().and_then(end_on).unwrap_or_default()),
-                Err,
-            ),
+            archived: (archive.as_ref())
+                .map(|it| unread.map_or(Ok(end_on(it).unwrap_or_default()), Err)),
             found: (found.map(|found| self.keep_found(&identity, found))).map_err(Refusal::from),
         })
     }
@@ -178,6 +193,13 @@ impl Replica {
         if holder.key == self.host.setup.key {
             return Ok(Tail::clone(&*self.searches.get(end).ok_or_else(gone)?));
         }
+        let mut fetched = self.searches.fetched.lock().await;
+        if let Some((.., log)) = fetched
+            .as_ref()
+            .filter(|it| (it.0, it.1) == (holder.key, end))
+        {
+            return Ok(log.clone());
+        }
         let (connection, mut log) = (self.host.connection(holder), None::<Tail>);
         let log = loop {
             let skip = log.iter().flat_map(Tail::entries).count();
@@ -195,7 +217,18 @@ impl Replica {
             log = Some(longer);
         };
         let anchor = anchor.clone();
-        Ok(offload(move || verify_blocks(&anchor, &log).map(|()| log)).await?)
+        let log = offload(move || verify_blocks(&anchor, &log).map(|()| log)).await?;
+        *fetched = Some((holder.key, end, log.clone()));
+        Ok(log)
+    }
+
+    pub(super) fn prefetch(self: Arc<Self>, step: Prefetch) -> Result<(), Refusal> {
+        let anchor = Anchor::from_pem(step.anchor.as_bytes())?;
+        tokio::spawn(async move {
+            let fetching = self.fetch_found(&anchor, &step.holder, step.end);
+            self.stopping.run_until_cancelled(fetching).await;
+        });
+        Ok(())
     }
 
     /// Restores a log as a recovery would. Blocks.

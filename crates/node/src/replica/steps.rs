@@ -10,8 +10,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{
-    AwaitArchive, AwaitLineage, AwaitOpen, CompareRoots, Deliver, EndDrill, Look, Open, Record,
-    Rehearse, Search, Verdict, Vitals, Watch,
+    AwaitArchive, AwaitLineage, AwaitOpen, CompareRoots, Deliver, EndDrill, Look, Open, Prefetch,
+    Record, Rehearse, Search, Verdict, Vitals, Watch,
 };
 use kedge_protocol::{RecoveryStep, Reply, Request, Successor};
 use kedge_rules::clearance::Clearance;
@@ -90,6 +90,7 @@ impl Replica {
             RecoveryStep::EndDrill(_) => {
                 async move { EndDrill::reply(replica.end_drill().await) }.boxed()
             }
+            RecoveryStep::Prefetch(step) => done(Prefetch::reply(replica.prefetch(step))),
             RecoveryStep::Rehearse(step) => {
                 replica.read_flushed(identity, |replica| Rehearse::reply(replica.rehearse(step)))
             }

@@ -87,12 +87,15 @@ impl Machine {
             let Some(archive) = &report.archive else {
                 continue;
             };
-            let read = match self.rounds.searches.answers.get(id) {
-                Some(searched) => searched.archived.clone().map(drop),
-                None => Err(format!("{} did not search {archive}", self.plan.name(id))),
-            };
-            let known = archives.entry(archive).or_insert(read.clone());
-            *known = known.clone().or(read);
+            let searched = self.rounds.searches.answers.get(id);
+            let known = (archives.entry(archive))
+                .or_insert_with(|| Err(format!("no machine searched {archive}")));
+            if let Some(read) = searched
+                .and_then(|it| it.archived.clone())
+                .filter(|_| known.is_err())
+            {
+                *known = read.map(drop);
+            }
         }
         archives.into_values().filter_map(Result::err).collect()
     }

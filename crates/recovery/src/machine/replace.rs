@@ -78,7 +78,7 @@ impl Machine {
         }
         self.ask_mirrors();
         if fenced.choice.is_lossy() && !self.plan.drill {
-            self.ask_to_search(fenced.choice.holder);
+            self.search_archives_again();
         }
         self.prepare(&fenced, &fenced.members);
         Ok(Phase::Restore(fenced.into()))

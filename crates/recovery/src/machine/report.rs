@@ -121,8 +121,10 @@ impl Machine {
             {
                 note(kind, plan.name(id), seqno);
             }
-            if let Some((archive, Ok(seqno))) =
-                report.archive.as_ref().zip(searched.map(|it| &it.archived))
+            if let Some((archive, Ok(seqno))) = report
+                .archive
+                .as_ref()
+                .zip(searched.and_then(|it| it.archived.as_ref()))
             {
                 note(SourceKind::Archive, archive, *seqno);
             }

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_books::Member;
-use kedge_protocol::steps::{CompareRoots, Found, LogEnd, Merge, Search, Searched};
+use kedge_protocol::steps::{CompareRoots, Found, LogEnd, Merge, Prefetch, Search, Searched};
 use kedge_protocol::{AskSource, Call, DiskReport, Refusal, SourceReport};
 use kedge_rules::fence::Ballot;
 use kedge_store::ReplicaId;
@@ -34,6 +34,8 @@ pub struct Sources {
     pub held: BTreeMap<(Checkpoint, Checkpoint), Option<bool>>,
     /// The machines whose last search left their disks out.
     skipped: Ids,
+    /// Those that were asked to read their archive.
+    archive_readers: Ids,
     /// What the comparison that is under way asks.
     comparing: Vec<(Checkpoint, Checkpoint)>,
     /// Each source's point that a merge has taken into account.
@@ -103,27 +105,75 @@ impl Machine {
         require(!self.rounds.mirrors.pending.iter().any(is_due))
     }
 
-    /// Has each machine that has reported search its files and the archive, once; and once more if it
-    /// skipped its disk, and its log is no longer in memory.
+    /// Has each machine that has reported search its own files, and one of them each archive.
     pub(super) fn start_searches(&mut self) {
         self.ask_mirrors();
+        let readers = self.archive_readers();
         for id in &self.rounds.looks.answered() | &self.rounds.fences.answered() {
             let searches = &self.rounds.searches;
+            // Its log was in memory when it searched, and is no longer.
             let has_missed = self.sources.skipped.contains(&id) && !self.skips_disk(&id);
-            if !searches.was_asked(&id) || (has_missed && !searches.pending.contains(&id)) {
+            let is_due = !searches.was_asked(&id) || has_missed || readers.contains(&id);
+            if is_due && !searches.pending.contains(&id) {
+                self.sources.archive_readers.extend(readers.get(&id));
                 self.rounds.searches.answers.remove(&id);
                 self.ask_to_search(id);
             }
         }
     }
 
-    pub(super) fn ask_to_search(&mut self, id: ReplicaId) {
+    /// A further machine for each archive that none has read or is reading. It is the one that read
+    /// it for an earlier command, or else the one with the longest log, which has least to read.
+    fn archive_readers(&self) -> Ids {
+        let (looks, searches) = (&self.rounds.looks, &self.rounds.searches);
+        let has_tried = |id: &ReplicaId| self.sources.archive_readers.contains(id);
+        let will_do = |id: &ReplicaId| match searches.answers.get(id) {
+            Some(searched) => matches!(searched.archived, Some(Ok(_))),
+            None => searches.pending.contains(id) && self.is_live(id),
+        };
+        let mut sharing = BTreeMap::<&str, Vec<(&ReplicaId, &DiskReport)>>::new();
+        for (id, report) in &looks.answers {
+            let archive = report.archive.as_deref();
+            archive.inspect(|archive| sharing.entry(archive).or_default().push((id, report)));
+        }
+        let is_complete = !(looks.pending.iter()).any(|id| self.is_live(id));
+        let next = |machines: Vec<(&ReplicaId, &DiskReport)>| {
+            let is_read = machines.iter().any(|(id, _)| has_tried(id) && will_do(id));
+            let untried = machines
+                .into_iter()
+                .filter(|(id, _)| !is_read && !has_tried(id));
+            let (id, report) = untried.max_by_key(|(_, it)| {
+                (
+                    it.has_searched,
+                    it.log_summary.as_ref().map(|log| log.seqno),
+                )
+            })?;
+            (is_complete || report.has_searched || report.signed_end.is_some()).then_some(*id)
+        };
+        sharing.into_values().filter_map(next).collect()
+    }
+
+    /// Asks the machines that have read an archive whether it has gained anything.
+    pub(super) fn search_archives_again(&mut self) {
+        let has_read = |(_, it): &(_, &Searched)| matches!(it.archived, Some(Ok(_)));
+        let readers = self.rounds.searches.answers.iter().filter(has_read);
+        for id in Ids::from_iter(readers.map(|(id, _)| *id)) {
+            self.ask_to_search(id);
+        }
+    }
+
+    fn ask_to_search(&mut self, id: ReplicaId) {
         let skips_disk = self.skips_disk(&id);
         match skips_disk {
             true => self.sources.skipped.insert(id),
             false => self.sources.skipped.remove(&id),
         };
-        self.ask(Topic::Search, [id], self.search_step(skips_disk, None));
+        let step = Search {
+            skips_disk,
+            reads_archive: self.sources.archive_readers.contains(&id),
+            ..self.search_step(None)
+        };
+        self.ask(Topic::Search, [id], step);
     }
 
     /// A disk that does not count may be a backup, whose other files can tell more than its log.
@@ -134,12 +184,13 @@ impl Machine {
             .is_some_and(|found| found.log.counts)
     }
 
-    fn search_step(&self, skips_disk: bool, merge: Option<Merge>) -> Search {
+    fn search_step(&self, merge: Option<Merge>) -> Search {
         Search {
             anchor: self.plan.anchor.pem().into(),
             supersedes: self.plan.supersedes.iter().copied().collect(),
             readers: self.plan.machines().map(|member| member.key).collect(),
-            skips_disk,
+            skips_disk: false,
+            reads_archive: true,
             merge,
         }
     }
@@ -173,8 +224,17 @@ impl Machine {
         self.check_nothing_is_withheld(is_fenced)?;
         self.start_searches();
         let (searches, rounds) = (&self.rounds.searches, &self.rounds);
-        let awaits_first = (searches.pending.iter()).any(|id| !searches.answers.contains_key(id));
-        require(!awaits_first && rounds.comparisons.pending.is_empty())?;
+        // A quiet machine is done without if it had only an archive to read, as another then does.
+        let is_due = |id: &ReplicaId| self.is_live(id) || !self.sources.skipped.contains(id);
+        let mut first = (searches.pending.iter()).filter(|id| !searches.answers.contains_key(id));
+        require(!first.any(is_due) && rounds.comparisons.pending.is_empty())?;
+        let looks = &self.rounds.looks;
+        let is_unassigned = self.sources.archive_readers.is_empty()
+            && looks
+                .answers
+                .values()
+                .any(|report| report.archive.is_some());
+        require(!is_unassigned)?;
         require(rounds.merges.pending.is_empty())?;
         if let Some(stale) = self
             .search_failures()
@@ -208,10 +268,18 @@ impl Machine {
         let holders = Ids::from_iter(same().map(|(id, _)| *id).chain([holder]));
         let on_disks = same().all(|(_, one)| one.is_on_disk);
         let mut forks = best.forks.clone();
-        let of_same = same().flat_map(|(_, one)| &one.forks);
-        forks.extend(of_same.filter(|fork| !best.forks.contains(fork)).cloned());
+        let is_held =
+            |one: &&(_, Found)| self.holds(best.signed.end, one.1.signed.end) == Some(true);
+        let of_held = offers
+            .iter()
+            .filter(is_held)
+            .flat_map(|(_, one)| &one.forks);
+        forks.extend(of_held.filter(|fork| !best.forks.contains(fork)).cloned());
         forks.dedup_by_key(|fork| fork.end);
         let warnings = self.search_warnings(&best);
+        if self.is_dry_run && !best.is_in_memory {
+            self.prefetch(holder, best.signed.end)?;
+        }
         Ok(Choice {
             sole_holders: (same().filter(|_| on_disks).map(|(id, _)| *id)).collect(),
             holder,
@@ -227,6 +295,20 @@ impl Machine {
             adopts: None,
             warnings,
         })
+    }
+
+    /// Sets the machines that have no log fetching the history, while the operators approve.
+    fn prefetch(&mut self, holder: ReplicaId, end: Checkpoint) -> Step<()> {
+        let (looks, asked) = (&self.rounds.looks.answers, &self.rounds.prefetches);
+        let lacks = |id: &&ReplicaId| looks[id].log_summary.is_none() && !asked.was_asked(id);
+        let empty = Ids::from_iter(looks.keys().filter(lacks).copied());
+        let step = Prefetch {
+            anchor: self.plan.anchor.pem().into(),
+            holder: self.plan.machine(&holder).expect("it was asked").clone(),
+            end,
+        };
+        self.ask(Topic::Prefetch, empty, step);
+        require(!(self.rounds.prefetches.pending.iter()).any(|id| self.is_live(id)))
     }
 
     /// Each machine's log in memory and what it found in files, the most trusted first.
@@ -375,7 +457,7 @@ impl Machine {
             mirrors: plan.mirrors.iter().filter(is_wanted).cloned().collect(),
             floor: plan.floor,
         };
-        let step = self.search_step(false, Some(merge));
+        let step = self.search_step(Some(merge));
         self.sources.merged.extend(covered);
         self.ask(Topic::Merge, [reader], step);
         require(self.rounds.merges.pending.is_empty())?;

@@ -97,6 +97,7 @@ impl Nodes<'_> {
             RecoveryStep::Look(_) => Look::reply(Ok(self.report(at, identity, None))),
             RecoveryStep::Search(step) => Search::reply(Ok(self.search(at, identity, &step))),
             RecoveryStep::Compare(step) => CompareRoots::reply(Ok(self.compare(identity, &step))),
+            RecoveryStep::Prefetch(_) => Prefetch::reply(Ok(())),
             RecoveryStep::Rehearse(_) => Rehearse::reply(Ok(Settings::default())),
             RecoveryStep::Fence(RaiseFence { ballot, .. }) => {
                 self.world
@@ -207,6 +208,7 @@ impl Nodes<'_> {
             signed_end: log.map(Log::signed),
             departed: Vec::new(),
             archive: self.world.archive.as_ref().map(|_| "archive".into()),
+            has_searched: false,
             claims: Vec::new(),
             trouble: disk.replaced_by.map(|_| refusal(Code::StaleIdentity)),
             signed: signed.map(Signed::new),
@@ -256,7 +258,7 @@ impl Nodes<'_> {
         let archive = world
             .archive
             .clone()
-            .filter(|(_, is_readable)| *is_readable);
+            .filter(|(_, is_readable)| *is_readable && step.reads_archive);
         logs.extend(
             archive
                 .iter()
@@ -305,11 +307,13 @@ impl Nodes<'_> {
         Searched {
             found: found.ok_or_else(|| refusal(Code::UnknownIdentity)),
             on_disk: None,
-            archived: if is_unread {
-                Err("unread".into())
-            } else {
-                Ok(Seqno(0))
-            },
+            archived: step.reads_archive.then(|| {
+                if is_unread {
+                    Err("unread".into())
+                } else {
+                    Ok(Seqno(0))
+                }
+            }),
         }
     }
 

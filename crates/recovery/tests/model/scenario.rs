@@ -45,11 +45,11 @@ pub struct Budget {
     pub losses: u8,
 }
 
-#[derive(Clone, Hash)]
+#[derive(Clone)]
 pub struct State {
     pub world: World,
     commands: Vec<Command>,
-    plan: Unhashed<Option<Plan>>,
+    plan: Option<Plan>,
     budget: Budget,
 }
 
@@ -111,7 +111,7 @@ impl Model for Scenario {
         vec![State {
             world,
             commands: Vec::new(),
-            plan: Unhashed(plan),
+            plan,
             budget: self.budget,
         }]
     }
@@ -121,7 +121,7 @@ impl Model for Scenario {
         let (is_idle, runs_left) = (state.is_idle(), self.runs.len() - state.commands.len());
         if runs_left > 0
             && (is_idle || self.runs_overlap)
-            && self.is_planned == state.plan.0.is_some()
+            && self.is_planned == state.plan.is_some()
         {
             actions.push(Action::Run);
         }
@@ -166,7 +166,7 @@ impl Model for Scenario {
             Action::Run => {
                 let number = state.commands.len();
                 let plain = self.plain(world, number as u64);
-                let plan = state.plan.0.clone().map_or(plain, |plan| Plan {
+                let plan = state.plan.clone().map_or(plain, |plan| Plan {
                     attempt: number as u64,
                     ..plan
                 });
@@ -258,6 +258,12 @@ impl State {
         let mut hasher = DefaultHasher::new();
         self.hash(&mut hasher);
         hasher.finish()
+    }
+}
+
+impl Hash for State {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (&self.world, &self.commands, self.budget).hash(hasher);
     }
 }
 
