@@ -42,7 +42,7 @@ We wrote a signed statement on a nonce, and deleted it. The TLS handshake is alr
 
 ## A leader that was just replaced
 
-In 29 of 40 simulated runs, a recovery within half a second of the leader's removal was unsigned. Three runs on real processes with no load never showed it. The outgoing leader had the longest log, the command chose it, and the signers ignore the report of a replica that has left. Believing such reports would give retired keys a say. Instead the best voter's log is taken where the voters suffice: 0 of 40.
+In 29 of 40 simulated runs, a recovery within half a second of the leader's removal was unsigned. Three runs on real processes with no load never showed it. The outgoing leader had the longest log, the command chose it, and the signers ignore the report of a replica that has left. Believing such reports would give retired keys a say. Instead the best voter's log is taken where the voters suffice: 0 of 40. Our first rule took it even if its membership was an earlier one, and the recovery's model lost an acknowledgement that way. It must have the same voters.
 
 ## What the model says
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_trust::{
-    Approval, BanksFollow, Fingerprint, Hash, RecoveryPlan, Signature, Signed, Statement,
+    Approval, BanksFollow, Fingerprint, Hash, Policy, RecoveryPlan, Signature, Signed, Statement,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,14 +15,14 @@ use crate::wire;
 
 /// How many operators must approve, and how many plans they have. It is part of the state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Policy {
+pub struct Threshold {
     pub needed: u32,
     pub version: u64,
     /// The plan that was approved last.
     pub last: Option<Hash>,
 }
 
-impl Default for Policy {
+impl Default for Threshold {
     fn default() -> Self {
         Self {
             needed: 1,
@@ -32,7 +32,7 @@ impl Default for Policy {
     }
 }
 
-impl Policy {
+impl Threshold {
     /// Takes up a change that the directory has accepted.
     pub fn follow(&mut self, change: &Change) {
         match change {
@@ -143,19 +143,19 @@ impl Directory {
 
     /// The policy that the replicas of `identity` are to sign, unless it is their last already.
     /// There is none while banks follow only lossless recoveries, but for the one that says so.
-    pub fn due_policy(&self, identity: Fingerprint) -> Option<kedge_trust::Policy> {
+    pub fn due_policy(&self, identity: Fingerprint) -> Option<Policy> {
         let last = self.lineage().policy_of(&identity);
         let was_approved = last.is_some_and(|last| last.banks_follow == BanksFollow::Approved);
         let roster = (self.lineage().last_roster()).filter(|roster| {
             roster.identity == identity && (was_approved || self.follows_approved())
         })?;
-        let due = kedge_trust::Policy {
+        let due = Policy {
             identity,
-            version: self.policy().version,
+            version: self.threshold().version,
             roster: roster.hash(),
             banks_follow: self.banks_follow(),
             operators: self.operators(),
-            needed: self.policy().needed,
+            needed: self.threshold().needed,
             spares: self.spares().map(Into::into).collect(),
         };
         (last != Some(&due)).then_some(due)
@@ -197,7 +197,7 @@ impl Directory {
         identity: Fingerprint,
         changes: &'a [Change],
     ) -> Result<&'a [Change], String> {
-        let policy = self.policy();
+        let threshold = self.threshold();
         let is_approval = |change: &Change| matches!(change, Change::Approved(_));
         let (approval, rest) = match changes {
             [Change::Approved(approval), rest @ ..] if !rest.iter().any(is_approval) => {
@@ -206,8 +206,8 @@ impl Directory {
             _ if changes.iter().any(is_approval) => {
                 return Err("a request has one approval at most, before its changes".into());
             }
-            _ if policy.needed > 1 && changes.iter().any(|change| self.guards(change)) => {
-                return Err(policy.unapproved());
+            _ if threshold.needed > 1 && changes.iter().any(|change| self.guards(change)) => {
+                return Err(threshold.unapproved());
             }
             _ => return Ok(changes),
         };
@@ -217,13 +217,13 @@ impl Directory {
                 "the approval is not of these changes under identity {identity}"
             ));
         }
-        if policy.last == Some(plan) && policy.version.checked_sub(1) == Some(version) {
+        if threshold.last == Some(plan) && threshold.version.checked_sub(1) == Some(version) {
             return Ok(&[]);
         }
-        if version != policy.version {
-            return Err(outdated(version, policy.version));
+        if version != threshold.version {
+            return Err(outdated(version, threshold.version));
         }
-        policy.check_signers(approval, &self.operators())?;
+        threshold.check_signers(approval, &self.operators())?;
         Ok(changes)
     }
 }

@@ -14,7 +14,7 @@ use kedge_trust::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::approvals::Policy;
+use crate::approvals::Threshold;
 use crate::limits::{self, MAX_BANKS, MAX_KEYS, MAX_URL_BYTES};
 use crate::placement::Placement;
 use crate::wire::{self, Malformed};
@@ -214,7 +214,7 @@ pub struct Directory {
     #[serde(skip)]
     pub(crate) lineage: Arc<LineageRecords>,
     #[serde(skip)]
-    policy: Policy,
+    threshold: Threshold,
     #[serde(skip)]
     pub(crate) placement: Placement,
 }
@@ -232,7 +232,7 @@ struct Additions {
 #[derive(Serialize, Deserialize)]
 enum Section {
     Lineage(LineageRecords),
-    Policy(Policy),
+    Threshold(Threshold),
     Placement(Placement),
 }
 
@@ -246,7 +246,7 @@ impl Default for Directory {
             snapshot_every: Self::DEFAULT_SNAPSHOT_EVERY,
             additions: Additions::default(),
             lineage: Arc::default(),
-            policy: Policy::default(),
+            threshold: Threshold::default(),
             placement: Placement::default(),
         }
     }
@@ -317,8 +317,8 @@ impl Directory {
         &self.lineage
     }
 
-    pub fn policy(&self) -> Policy {
-        self.policy
+    pub fn threshold(&self) -> Threshold {
+        self.threshold
     }
 
     /// From format 3 on, a state stores the lineage apart.
@@ -331,8 +331,8 @@ impl Directory {
         if with_lineage && *self.lineage != LineageRecords::default() {
             sections.push(Section::Lineage((*self.lineage).clone()));
         }
-        if self.policy != Policy::default() {
-            sections.push(Section::Policy(self.policy));
+        if self.threshold != Threshold::default() {
+            sections.push(Section::Threshold(self.threshold));
         }
         if self.placement != Placement::default() {
             sections.push(Section::Placement(self.placement.clone()));
@@ -357,7 +357,7 @@ impl Directory {
             (section, unread) = wire::unpack_first(unread, UNREADABLE)?;
             match section {
                 Section::Lineage(records) => directory.lineage = Arc::new(records),
-                Section::Policy(policy) => directory.policy = policy,
+                Section::Threshold(threshold) => directory.threshold = threshold,
                 Section::Placement(placement) => directory.placement = placement,
             }
         }
@@ -391,9 +391,9 @@ impl Directory {
                 ))
             }
             Change::OperatorsNeeded(_) | Change::Approved(_) | Change::Reopened => {
-                let before = self.policy;
-                self.policy.follow(change);
-                Ok(self.policy != before)
+                let before = self.threshold;
+                self.threshold.follow(change);
+                Ok(self.threshold != before)
             }
             Change::Roster(roster) => Arc::make_mut(&mut self.lineage).add_roster(roster),
             Change::Succession(signed) => Arc::make_mut(&mut self.lineage).add_succession(signed),
@@ -515,10 +515,12 @@ impl Directory {
             Some(Principal::Operator) if self.keys_of(&Principal::Operator).count() == 1 => Err(
                 format!("{key} is the last operator key; add another before revoking it"),
             ),
-            Some(Principal::Operator) if self.operators().len() <= self.policy.needed as usize => {
+            Some(Principal::Operator)
+                if self.operators().len() <= self.threshold.needed as usize =>
+            {
                 Err(format!(
                     "without {key} there would be fewer operators than the {} that must approve; add another first",
-                    self.policy.needed
+                    self.threshold.needed
                 ))
             }
             Some(node @ (Principal::Replica(_) | Principal::Spare(_) | Principal::Mirror(_))) => {

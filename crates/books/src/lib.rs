@@ -32,7 +32,7 @@ mod wire;
 pub use account::{
     Account, AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount, Origin,
 };
-pub use approvals::{Plan, Policy, Proposal, outdated};
+pub use approvals::{Plan, Proposal, Threshold, outdated};
 pub use batch::Batch;
 pub use block::{Block, HashedBlock, Records, TILE};
 pub use directory::{Change, Directory, Member, Principal};

@@ -79,6 +79,6 @@ impl Directory {
     /// Refuses settings that contradict each other. A request may pass through such, but not end there.
     pub fn check_settings(&self) -> Result<(), String> {
         check_sites_needed(self.sites_needed(), self.sites().len())?;
-        (self.banks_follow()).check(self.policy().needed, self.operators().len())
+        (self.banks_follow()).check(self.threshold().needed, self.operators().len())
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use kedge_books::{Change, Directory, Member, Policy, Proposal};
+use kedge_books::{Change, Directory, Member, Proposal, Threshold};
 use kedge_restore::{FirstSegment, Fork, Options, Report, Warning};
 use kedge_rules::disks::LogSummary;
 use kedge_rules::fence::{Ballot, Fence};
@@ -146,7 +146,7 @@ pub struct Rehearse {
 /// What a plan must know of the directory.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Settings {
-    pub policy: Policy,
+    pub threshold: Threshold,
     pub operators: BTreeSet<Fingerprint>,
     pub follows_approved: bool,
     pub sites_needed: u32,
@@ -155,7 +155,7 @@ pub struct Settings {
 impl Settings {
     pub fn of(directory: &Directory) -> Self {
         Self {
-            policy: directory.policy(),
+            threshold: directory.threshold(),
             operators: directory.operators(),
             follows_approved: directory.follows_approved(),
             sites_needed: directory.sites_needed(),
@@ -307,7 +307,7 @@ pub struct DiskReport {
     /// The later identity that the replica itself saw open.
     pub replaced_by: Option<Fingerprint>,
     /// How many operators it knows to be needed, if it has ever served.
-    pub policy: Option<Policy>,
+    pub threshold: Option<Threshold>,
     /// The newest policy that it has noted as signed.
     pub signed_policy: Option<kedge_trust::Policy>,
     /// If the state is loaded: its settings, and what the identity signed of the log.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use kedge_books::{Change, Member, Policy};
+use kedge_books::{Change, Member, Threshold};
 use kedge_store::EntryId;
 use kedge_trust::{Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ use crate::safeguards::Safeguard::{LoggedKeysCount, PeersVouchForKeys};
 pub struct OperatorsAt {
     pub seqno: Seqno,
     pub keys: BTreeSet<Fingerprint>,
-    pub policy: Policy,
+    pub threshold: Threshold,
 }
 
 /// All that one replica knows of one identity's operators.
@@ -27,7 +27,7 @@ pub struct OperatorsView {
     pub committed: OperatorsAt,
     /// The keys once the rest of its log is applied too.
     pub keys: BTreeSet<Fingerprint>,
-    pub policy: Policy,
+    pub threshold: Threshold,
     /// Where its log ends.
     pub end: (Option<EntryId>, Seqno),
 }
@@ -42,19 +42,19 @@ impl OperatorsView {
         changes: impl IntoIterator<Item = &'a (Seqno, Change)>,
         end: (Option<EntryId>, Seqno),
     ) -> Self {
-        let (mut keys, mut policy) = (committed.keys.clone(), committed.policy);
+        let (mut keys, mut threshold) = (committed.keys.clone(), committed.threshold);
         for (seqno, change) in changes {
             match change {
                 _ if *seqno <= committed.seqno || !LoggedKeysCount.is_kept() => {}
                 Change::AddOperator { key } => _ = keys.insert(*key),
                 Change::RevokeKey { key } => _ = keys.remove(key),
-                other => policy.follow(other),
+                other => threshold.follow(other),
             }
         }
         Self {
             committed,
             keys,
-            policy,
+            threshold,
             end,
         }
     }
@@ -97,9 +97,9 @@ pub fn operators_after<'a>(
     }
     is_named_by_root.then(|| OperatorsAt {
         keys: [caller].into(),
-        policy: Policy {
+        threshold: Threshold {
             needed: 1,
-            ..newest.policy
+            ..newest.threshold
         },
         ..*newest
     })

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use kedge_books::{Member, Plan, Policy, Proposal, outdated};
+use kedge_books::{Member, Plan, Proposal, Threshold, outdated};
 use kedge_trust::{Completeness, Fingerprint, RecoveryPlan};
 use serde::{Deserialize, Serialize};
 
@@ -24,9 +24,9 @@ pub enum Subject {
 pub fn approved<'a>(
     proposal: Option<&'a Proposal>,
     subject: Subject,
-    (operators, policy): (&BTreeSet<Fingerprint>, &Policy),
+    (operators, threshold): (&BTreeSet<Fingerprint>, &Threshold),
 ) -> Result<&'a RecoveryPlan, String> {
-    let proposal = proposal.ok_or_else(|| policy.unapproved())?;
+    let proposal = proposal.ok_or_else(|| threshold.unapproved())?;
     let Plan::Recovery(plan) = &proposal.plan else {
         return Err("the approved plan is not a recovery".into());
     };
@@ -37,7 +37,7 @@ pub fn approved<'a>(
             proposal.identity
         ));
     }
-    policy.check_signers(&proposal.approval(), operators)?;
+    threshold.check_signers(&proposal.approval(), operators)?;
     Ok(plan)
 }
 
@@ -45,16 +45,16 @@ pub fn approved<'a>(
 pub fn check_drill(
     proposal: &Proposal,
     identity: Fingerprint,
-    (operators, policy): (&BTreeSet<Fingerprint>, &Policy),
+    (operators, threshold): (&BTreeSet<Fingerprint>, &Threshold),
 ) -> Result<(), String> {
     if !matches!(proposal.plan, Plan::Drill(_)) || proposal.identity != identity {
         return Err("the approved plan is not for a drill of this identity".into());
     }
-    check_version(proposal, Subject::Same, (policy, true))?;
-    policy.check_signers(&proposal.approval(), operators)
+    check_version(proposal, Subject::Same, (threshold, true))?;
+    threshold.check_signers(&proposal.approval(), operators)
 }
 
-/// Refuses a plan for another version than the directory's. `policy` `is_current` if it is a
+/// Refuses a plan for another version than the directory's. `threshold` `is_current` if it is a
 /// confirmed one, or the recovered ledger's. Otherwise it may lag, and objects only to an older plan.
 ///
 /// One operator has a plan approved for a version far ahead. A replica is removed, as it was stolen.
@@ -62,12 +62,12 @@ pub fn check_drill(
 pub fn check_version(
     proposal: &Proposal,
     subject: Subject,
-    (policy, is_current): (&Policy, bool),
+    (threshold, is_current): (&Threshold, bool),
 ) -> Result<(), String> {
     let differs =
-        proposal.version < policy.version || is_current && proposal.version > policy.version;
+        proposal.version < threshold.version || is_current && proposal.version > threshold.version;
     match subject == Subject::Same && differs {
-        true => Err(outdated(proposal.version, policy.version)),
+        true => Err(outdated(proposal.version, threshold.version)),
         false => Ok(()),
     }
 }

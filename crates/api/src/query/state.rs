@@ -110,8 +110,8 @@ fn listing(view: &View) -> Listing {
         sites_needed: directory.sites_needed(),
         banks_follow: directory.banks_follow(),
         snapshot_every: directory.snapshot_every(),
-        operators_needed: directory.policy().needed,
-        version: directory.policy().version,
+        operators_needed: directory.threshold().needed,
+        version: directory.threshold().version,
         as_of: view.seqno(),
     };
     for (key, holder) in directory.keys() {

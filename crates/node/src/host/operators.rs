@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
-use kedge_books::{Directory, Policy, Principal};
+use kedge_books::{Directory, Principal, Threshold};
 use kedge_protocol::Refusal;
 use kedge_rules::admission::OperatorsAt;
 use kedge_tasks::offload;
@@ -28,12 +28,12 @@ pub struct OperatorsNote {
     keys: BTreeSet<Fingerprint>,
     /// Stored after the rest, and only if it is not the default, so a note of 0.1.0 keeps its bytes.
     #[serde(skip)]
-    pub(super) policy: Policy,
+    pub(super) threshold: Threshold,
 }
 
 impl OperatorsNote {
-    pub(super) fn with_policy(self, policy: Policy) -> Self {
-        Self { policy, ..self }
+    pub(super) fn with_threshold(self, threshold: Threshold) -> Self {
+        Self { threshold, ..self }
     }
 }
 
@@ -70,13 +70,13 @@ impl Operators {
     pub fn noted(&self) -> Option<(Fingerprint, OperatorsAt)> {
         let note = self.note.load_full()?;
         let (seqno, keys) = (note.seqno, note.keys.clone());
-        let policy = note.policy;
+        let threshold = note.threshold;
         Some((
             note.identity,
             OperatorsAt {
                 seqno,
                 keys,
-                policy,
+                threshold,
             },
         ))
     }
@@ -90,7 +90,7 @@ impl Operators {
         let note = self.note.load();
         let listed = directory.keys_of(&Principal::Operator);
         note.as_ref().is_some_and(|note| {
-            listed.eq(note.keys.iter().copied()) && note.policy == directory.policy()
+            listed.eq(note.keys.iter().copied()) && note.threshold == directory.threshold()
         })
     }
 
@@ -120,7 +120,7 @@ impl Operators {
             identity,
             seqno,
             keys,
-            policy: directory.policy(),
+            threshold: directory.threshold(),
         };
         self.vault.put_operators(&note)?;
         self.note.store(Some(Arc::new(note)));

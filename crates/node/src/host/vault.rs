@@ -100,9 +100,9 @@ impl Vault for KeyFolder {
 
     fn operators(&self) -> Result<Option<OperatorsNote>, Refusal> {
         let folder = LocalDisk::new(&self.0);
-        let join = |(note, policy)| OperatorsNote::with_policy(note, policy);
-        let with_policy = read_note(&folder, OPERATORS).map(|found| found.map(join));
-        with_policy.or_else(|_| read_note(&folder, OPERATORS)).map_err(|error| {
+        let join = |(note, threshold)| OperatorsNote::with_threshold(note, threshold);
+        let with_threshold = read_note(&folder, OPERATORS).map(|found| found.map(join));
+        with_threshold.or_else(|_| read_note(&folder, OPERATORS)).map_err(|error| {
             let message = format!(
                 "{error}. Check that operator.pem is the operator's current certificate, then remove {}",
                 self.0.join(OPERATORS).display()
@@ -113,9 +113,9 @@ impl Vault for KeyFolder {
 
     fn put_operators(&self, note: &OperatorsNote) -> Result<(), Refusal> {
         let folder = LocalDisk::new(&self.0);
-        Ok(match note.policy == Default::default() {
+        Ok(match note.threshold == Default::default() {
             true => write_note(&folder, OPERATORS, note),
-            false => write_note(&folder, OPERATORS, &(note, note.policy)),
+            false => write_note(&folder, OPERATORS, &(note, note.threshold)),
         }?)
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::{Change, Member, Plan, Policy, Proposal};
+use kedge_books::{Change, Member, Plan, Proposal, Threshold};
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{LogEnd, Mint};
 use kedge_protocol::{CallRoll, Request as _, Roll};
@@ -47,12 +47,12 @@ impl Replica {
         let is_real = !self.host.setup.is_drill();
         // A replica that does not know how many operators are needed would take one for enough.
         self.own_view(self.anchor.load_full()).await;
-        let view = (self.known_operators()).filter(|view| is_real && view.policy.needed > 1);
+        let view = (self.known_operators()).filter(|view| is_real && view.threshold.needed > 1);
         let RecoveryStep::Fence(fence) = step else {
             let Some(view) = view else { return Ok(()) };
             let proposal = self
                 .approved(&identity)
-                .ok_or_else(|| not_approved(view.policy.unapproved()))?;
+                .ok_or_else(|| not_approved(view.threshold.unapproved()))?;
             return match step {
                 RecoveryStep::Install(step) if !is_planned(&proposal, &step.minted) => {
                     Err(unplanned())
@@ -62,10 +62,10 @@ impl Replica {
         };
         if let Some(view) = view {
             let proposal = fence.approval.as_ref();
-            let proposal = proposal.ok_or_else(|| not_approved(view.policy.unapproved()))?;
+            let proposal = proposal.ok_or_else(|| not_approved(view.threshold.unapproved()))?;
             let check_signers = |subject| {
                 let approved =
-                    approvals::approved(Some(proposal), subject, (&view.keys, &view.policy));
+                    approvals::approved(Some(proposal), subject, (&view.keys, &view.threshold));
                 approved.map_err(not_approved)
             };
             // Seeing any successor open retires an identity, and drops its fence.
@@ -73,10 +73,10 @@ impl Replica {
             let subject = |saw_open| {
                 approvals::subject(named, identity, state.fences.contains_key(&named), saw_open)
             };
-            let check_version = |policy| {
-                approvals::check_version(proposal, subject(false), policy).map_err(not_approved)
+            let check_version = |threshold| {
+                approvals::check_version(proposal, subject(false), threshold).map_err(not_approved)
             };
-            check_version((&view.policy, false))?;
+            check_version((&view.threshold, false))?;
             let plan = check_signers(subject(false))?;
             // Neither question is put in an ordinary recovery, which so waits for no peer.
             if named != identity {
@@ -85,8 +85,8 @@ impl Replica {
                 check_signers(subject(
                     has_served || self.has_any_served(identity, plan).await,
                 ))?;
-            } else if proposal.version > view.policy.version
-                && let Some(confirmed) = self.confirmed_policy(&identity).await
+            } else if proposal.version > view.threshold.version
+                && let Some(confirmed) = self.confirmed_threshold(&identity).await
             {
                 approvals::check_version(proposal, Subject::Same, (&confirmed, true))
                     .map_err(not_approved)?;
@@ -116,10 +116,10 @@ impl Replica {
     }
 
     /// The version of a service that still commits.
-    async fn confirmed_policy(&self, identity: &Fingerprint) -> Option<Policy> {
+    async fn confirmed_threshold(&self, identity: &Fingerprint) -> Option<Threshold> {
         let engine = (self.engine(identity)).filter(|engine| engine.is_led(ROLL_TIMEOUT))?;
         timeout(ROLL_TIMEOUT, engine.catch_up()).await.ok()?.ok()?;
-        Some(engine.core.directory.load().policy())
+        Some(engine.core.directory.load().threshold())
     }
 
     /// Whether this replica may put its name to `successor`. One that it has recorded before was
@@ -150,25 +150,25 @@ impl Replica {
         step: &Mint,
         operators: &NewOperators,
     ) -> Result<Vec<Change>, Refusal> {
-        let (identity, policy) = (finished.head().key.fingerprint(), operators.policy);
+        let (identity, threshold) = (finished.head().key.fingerprint(), operators.threshold);
         let proposal = self.approved(&identity);
         if self.host.setup.is_drill() {
-            let check = |it| approvals::check_drill(&it, identity, (&operators.keys, &policy));
+            let check = |it| approvals::check_drill(&it, identity, (&operators.keys, &threshold));
             proposal.map_or(Ok(()), check).map_err(not_approved)?;
             return Ok(Vec::new());
         }
-        if policy.needed == 1 {
+        if threshold.needed == 1 {
             return Ok(Vec::new());
         }
         let last_term = log.last().map(|last| last.term);
         let subject = match &proposal {
             Some(one) if one.identity == identity => Subject::Same,
-            Some(one) if last_term == Some(Term(0)) && policy.last == Some(one.plan.hash()) => {
+            Some(one) if last_term == Some(Term(0)) && threshold.last == Some(one.plan.hash()) => {
                 Subject::UnopenedSuccessor
             }
             _ => Subject::Other,
         };
-        let plan = approvals::approved(proposal.as_ref(), subject, (&operators.keys, &policy));
+        let plan = approvals::approved(proposal.as_ref(), subject, (&operators.keys, &threshold));
         let plan = plan.map_err(not_approved)?;
         let adds_nothing = step.changes.is_empty()
             && !step.replace_keys
@@ -180,7 +180,7 @@ impl Replica {
             proposal.as_ref().expect("it is approved"),
             finished.executor.committed(),
         );
-        approvals::check_version(proposal, subject, (&policy, true)).map_err(not_approved)?;
+        approvals::check_version(proposal, subject, (&threshold, true)).map_err(not_approved)?;
         let approved = ApprovedPlan {
             plan: plan.clone(),
             approval: proposal.approval(),

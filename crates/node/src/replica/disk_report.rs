@@ -49,7 +49,7 @@ impl Replica {
             token_holder: None,
             fence: durable_state.fences.get(&identity).cloned(),
             replaced_by: durable_state.opened.filter(|_| trouble.is_some()),
-            policy: (self.known_operators().map(|view| view.policy))
+            threshold: (self.known_operators().map(|view| view.threshold))
                 .filter(|_| self.host.operators.noted().is_some()),
             signed_policy: (durable_state.lineages.get(&identity))
                 .and_then(|noted| noted.policy_of(&identity).cloned()),

@@ -66,7 +66,7 @@ impl Running {
         status.set_format(engine.core.applied.borrow().format);
         status.site = Some(engine.core.directory.load().site_of(&status.name).into());
         status.too_few_sites = engine.shortfall().is_some();
-        status.directory_version = engine.core.directory.load().policy().version;
+        status.directory_version = engine.core.directory.load().threshold().version;
         status.term = engine.term().0;
         status.leader = engine.leader().map(|leader| leader.name);
         status.snapshot_bytes_served += served.snapshot_bytes;

@@ -70,9 +70,9 @@ fn opening_changes(old: &Directory, step: &Mint, new: &NewOperators) -> Vec<Chan
     let needed = match own.iter().rfind(is_own_count) {
         Some(Change::OperatorsNeeded(needed)) => *needed,
         _ if step.completeness.is_drill() => 1,
-        _ => new.policy.needed,
+        _ => new.threshold.needed,
     };
-    let before = old.policy().needed;
+    let before = old.threshold().needed;
     let is_changing = needed != before || !revoked.is_empty();
     let lowered = (is_changing && before > 1).then_some(Change::OperatorsNeeded(1));
     let raised = (is_changing && needed > 1).then_some(Change::OperatorsNeeded(needed));
@@ -219,7 +219,7 @@ fn add_first_policy(
     }
     if (after
         .banks_follow()
-        .check(after.policy().needed, after.operators().len()))
+        .check(after.threshold().needed, after.operators().len()))
     .is_err()
     {
         changes.push(Change::BanksFollow(BanksFollow::Lossless));

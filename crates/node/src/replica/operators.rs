@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kedge_books::{Change, Detail, Directory, Member, Policy, Principal, Transaction};
+use kedge_books::{Change, Detail, Directory, Member, Principal, Threshold, Transaction};
 use kedge_protocol::Refusal;
 use kedge_protocol::{AskOperators, Request};
 use kedge_restore::{Finished, verify_blocks};
@@ -38,7 +38,7 @@ pub struct Admission {
 /// The operators of the identity that a recovery opens.
 pub struct NewOperators {
     pub keys: BTreeSet<Fingerprint>,
-    pub policy: Policy,
+    pub threshold: Threshold,
     /// On the word of root alone.
     pub are_replaced: bool,
 }
@@ -60,11 +60,11 @@ pub fn changes_in<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<(Seqn
 }
 
 fn operators_at(seqno: Seqno, directory: &Directory) -> OperatorsAt {
-    let (keys, policy) = (directory.operators(), directory.policy());
+    let (keys, threshold) = (directory.operators(), directory.threshold());
     OperatorsAt {
         seqno,
         keys,
-        policy,
+        threshold,
     }
 }
 
@@ -166,12 +166,15 @@ impl Replica {
         let after =
             |by_root| admission::operators_after(caller, &recovered, notes.clone(), by_root);
         let are_replaced = after(false).is_none();
-        let operators =
-            after(is_named_by_root).map(|OperatorsAt { keys, policy, .. }| NewOperators {
+        let operators = after(is_named_by_root).map(
+            |OperatorsAt {
+                 keys, threshold, ..
+             }| NewOperators {
                 keys,
-                policy,
+                threshold,
                 are_replaced,
-            });
+            },
+        );
         operators.ok_or_else(|| {
             let message = format!(
                 "the recovered ledger does not list key {caller} as an operator's at its end, seqno \
@@ -220,7 +223,7 @@ impl Replica {
                     .copied()
                     .chain([setup.operator]))
                 .collect(),
-                policy: Policy::default(),
+                threshold: Threshold::default(),
             },
         }
     }

@@ -10,7 +10,7 @@ mod scenarios;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kedge_books::{Policy, Proposal};
+use kedge_books::{Proposal, Threshold};
 use kedge_rules::approvals::{self, Choice, Subject};
 use kedge_rules::consent::Consent;
 use kedge_trust::majority;
@@ -230,9 +230,9 @@ impl Scenario {
     fn mint(&self, world: &mut World, identity: Identity) -> Option<()> {
         if !matches!(identity, Identity::Drill | Identity::ThiefsKey) {
             let version = world.version * u64::from(identity != Identity::FromBackup);
-            let recovered = Policy {
+            let recovered = Threshold {
                 version,
-                ..Policy::default()
+                ..Threshold::default()
             };
             let proposal: &Proposal = evidence::proposal(identity.plan());
             let is_current = !self.lacks(Safeguard::ExactVersion);

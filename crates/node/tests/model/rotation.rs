@@ -77,7 +77,7 @@ fn operators(is_changed: bool) -> OperatorsAt {
     OperatorsAt {
         seqno: Seqno(seqno),
         keys: [key].into(),
-        policy: Default::default(),
+        threshold: Default::default(),
     }
 }
 

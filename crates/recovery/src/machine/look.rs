@@ -140,24 +140,24 @@ impl Machine {
 
     /// Refuses what the replicas would, before any that knows less has been fenced.
     fn check_approved(&self) -> Result<(), Refusal> {
-        let (plan, policy) = (&self.plan, self.settings().policy);
+        let (plan, threshold) = (&self.plan, self.settings().threshold);
         let is_drill = |it: &Proposal| matches!(it.plan, kedge_books::Plan::Drill(_));
         if (plan.approval.as_ref()).is_some_and(|it| is_drill(it) != plan.drill) {
             let why = "a drill's plan goes with --drill, and no other plan does";
             return Err(Refusal::new(Code::NotApproved, why));
         }
-        if policy.needed == 1 || (plan.drill && plan.approval.is_none()) {
+        if threshold.needed == 1 || (plan.drill && plan.approval.is_none()) {
             return Ok(());
         }
         let check = |proposal: &Proposal| {
             if proposal.identity == plan.anchor.fingerprint() {
-                approvals::check_version(proposal, Subject::Same, (&policy, false))?;
+                approvals::check_version(proposal, Subject::Same, (&threshold, false))?;
             }
             // Only the replicas know who the operators are.
             let approval = proposal.approval();
-            policy.check_signers(&approval, &approval.signers())
+            threshold.check_signers(&approval, &approval.signers())
         };
-        let checked = (plan.approval.as_ref()).map_or_else(|| Err(policy.unapproved()), check);
+        let checked = (plan.approval.as_ref()).map_or_else(|| Err(threshold.unapproved()), check);
         checked.map_err(|why| Refusal::new(Code::NotApproved, why))
     }
 
@@ -165,7 +165,7 @@ impl Machine {
     /// in no other way what the operators must approve.
     fn rehearse(&mut self, choice: &Choice) -> Step<()> {
         if !self.rounds.rehearsals.was_asked(&choice.holder) {
-            let is_unknown = self.is_dry_run && !self.knows_policy();
+            let is_unknown = self.is_dry_run && !self.knows_threshold();
             if self.plan.choices.receipts.is_empty() && !is_unknown {
                 return Ok(());
             }

@@ -22,28 +22,30 @@ impl Machine {
         let reports = || self.rounds.looks.answers.values();
         let loaded = reports().filter_map(|report| report.settings.as_ref());
         let loaded = loaded.chain(self.rounds.rehearsals.answers.values());
-        let mut settings =
-            (loaded.max_by_key(|one| one.policy.version).cloned()).unwrap_or_else(|| Settings {
+        let mut settings = (loaded.max_by_key(|one| one.threshold.version).cloned())
+            .unwrap_or_else(|| Settings {
                 follows_approved: self.plan.anchor.policy().is_some(),
                 ..Settings::default()
             });
-        let noted = reports().filter_map(|report| report.policy);
-        let newest = noted.chain([settings.policy]);
-        settings.policy = (newest.max_by_key(|one| (one.version, one.needed))).unwrap_or_default();
+        let noted = reports().filter_map(|report| report.threshold);
+        let newest = noted.chain([settings.threshold]);
+        settings.threshold =
+            (newest.max_by_key(|one| (one.version, one.needed))).unwrap_or_default();
         // A policy is signed only where banks follow approvals, and may be later than any note.
         if let Some(signed) = self.signed_policy()
-            && signed.version >= settings.policy.version
+            && signed.version >= settings.threshold.version
         {
-            (settings.policy.version, settings.policy.needed) = (signed.version, signed.needed);
+            (settings.threshold.version, settings.threshold.needed) =
+                (signed.version, signed.needed);
             settings.follows_approved = signed.banks_follow == BanksFollow::Approved;
             settings.operators = signed.operators;
         }
         settings
     }
 
-    pub(super) fn knows_policy(&self) -> bool {
+    pub(super) fn knows_threshold(&self) -> bool {
         let mut reports = self.rounds.looks.answers.values();
-        reports.any(|report| report.policy.is_some()) || self.signed_policy().is_some()
+        reports.any(|report| report.threshold.is_some()) || self.signed_policy().is_some()
     }
 
     /// The newest policy that the replicas signed, of those that machines have noted and mirrors show.
@@ -227,7 +229,7 @@ impl Machine {
     }
 
     pub(super) fn preview(&self, choice: &Choice, onto: Vec<Member>) -> Preview {
-        let policy = self.settings().policy;
+        let threshold = self.settings().threshold;
         let floor = choice.signed.map(|signed| signed.committed);
         Preview {
             identity: self.plan.anchor.fingerprint(),
@@ -243,8 +245,8 @@ impl Machine {
             stops: self.names_of(&self.rounds.looks.answered()),
             sites: self.sites_of(&onto),
             sites_needed: self.sites_needed(&onto),
-            operators_needed: if self.plan.drill { 1 } else { policy.needed },
-            version: policy.version,
+            operators_needed: if self.plan.drill { 1 } else { threshold.needed },
+            version: threshold.version,
             settings: self.settings(),
             warnings: self.warnings(choice, &onto, false),
             onto,

@@ -202,7 +202,7 @@ impl Nodes<'_> {
                 record: record.map(with_successor),
             }),
             replaced_by: disk.replaced_by.map(|later| KEYS[later].1.fingerprint()),
-            policy: Some(Default::default()),
+            threshold: Some(Default::default()),
             signed_policy: None,
             settings: log.map(|_| Settings::default()),
             signed_end: log.map(Log::signed),
