@@ -9,10 +9,13 @@
 //! when a source could not be read.
 
 mod choose;
+mod known;
 mod mirror;
 mod runs;
 mod scan;
 mod unread;
+
+use std::sync::Arc;
 
 use kedge_ledger::{Meter, Reader, place, read_all};
 use kedge_rules::histories::SignedEnd;
@@ -23,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::choose::signed_end;
 use self::choose::{Chosen, choose, logs_in};
+use self::known::Known;
 use self::scan::Scan;
 pub use self::unread::Unread;
 use self::unread::Watched;
@@ -72,6 +76,10 @@ pub struct Search {
     pub floor: Option<Checkpoint>,
     /// Successors that the operators have abandoned.
     pub supersedes: Vec<Fingerprint>,
+    /// Logs of the anchor's that this process has verified. They are no sources, and only spare reads.
+    pub known: Vec<Tail>,
+    /// Likewise the disk that holds the sealed segments before them.
+    pub own_disk: Option<Arc<dyn FileSource>>,
 }
 
 /// Something wrong with a source's files.
@@ -105,12 +113,16 @@ pub fn furthest_with(
 ) -> Result<Furthest, Error> {
     let watched = Watched::new(sources);
     let reader = Reader::new(watched.sources.sources.clone());
+    let known = Known::new(&search.known, search.own_disk.clone());
+    let spare = |all: &Sources| Vec::from_iter(all.sources.iter().map(|it| known.spare(it)));
+    let (spared, mirrors) = (spare(&watched.sources), spare(&search.mirrors));
     let look = |lists_all| {
-        let mut scans = scan_all(&watched.sources, anchor, lists_all);
+        let mut scans = scan_all(&spared, (anchor, &known), lists_all);
         let logs = logs_in(&scans);
-        let mirrors = search.mirrors.sources.iter().map(|mirror| &**mirror);
+        known.add(&logs);
+        let mirrors = mirrors.iter().map(|mirror| &**mirror);
         scans.extend(read_all(&Vec::from_iter(mirrors), |mirror| {
-            Scan::of_mirror(*mirror, anchor, &reader, &logs)
+            Scan::of_mirror(*mirror, (anchor, &known), &reader, &logs)
         }));
         (choose(&mut scans, &reader, anchor, search.floor), scans)
     };
@@ -223,15 +235,23 @@ pub fn drill(
 
 /// Archives come last: a node's own disk is the better witness, and an object store need list
 /// nothing below what the others hold.
-fn scan_all<'a>(sources: &'a Sources, anchor: &Anchor, lists_all: bool) -> Vec<Scan<'a>> {
-    let all = sources.sources.iter().map(|source| &**source);
-    let (stores, mut others): (Vec<_>, Vec<_>) = all.partition(|source| source.is_object_store());
-    others.sort_by_key(|source| source.is_archive());
-    let mut scans = read_all(&others, |source| Scan::of(*source, anchor, None, lists_all));
+fn scan_all<'a>(
+    sources: &'a [Arc<dyn FileSource>],
+    trusted: (&Anchor, &Known),
+    lists_all: bool,
+) -> Vec<Scan<'a>> {
+    let all = sources.iter().map(|source| &**source);
+    let (archives, others): (Vec<_>, Vec<_>) =
+        all.partition(|source| source.is_archive() || source.is_object_store());
+    let mut scans = read_all(&others, |source| {
+        Scan::of(*source, trusted, None, lists_all)
+    });
+    trusted.1.add(&logs_in(&scans));
     let starts = scans.iter().flat_map(|scan| &scan.offers);
     let from = starts.map(|offer| offer.head().first()).max();
-    scans.extend(read_all(&stores, |source| {
-        Scan::of(*source, anchor, from, lists_all)
+    scans.extend(read_all(&archives, |source| {
+        let from = from.filter(|_| source.is_object_store());
+        Scan::of(*source, trusted, from, lists_all)
     }));
     scans
 }

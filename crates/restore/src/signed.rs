@@ -30,14 +30,29 @@ pub fn verify_blocks(anchor: &Anchor, tail: &Tail) -> Result<(), Error> {
 
 /// The same for one segment's entries, whichever identity `head` names.
 pub(crate) fn check_blocks(head: &Head, entries: &[Entry]) -> Result<(), FalseBlock> {
-    let hashed = entries.par_iter().filter_map(|entry| {
+    check_blocks_after(head, entries, 0)
+}
+
+/// The same, where the first `verified` entries have passed already.
+pub(crate) fn check_blocks_after(
+    head: &Head,
+    entries: &[Entry],
+    verified: usize,
+) -> Result<(), FalseBlock> {
+    if verified == entries.len() {
+        return Ok(());
+    }
+    let hashed = entries.par_iter().enumerate().filter_map(|(place, entry)| {
         let block = entry.block()?;
         let range = CompactRange::of_leaves(block.first.index(), &block.leaf_hashes());
         Some((
             entry.id.index,
             block,
             range,
-            signed_header(head, &block.signature),
+            match place < verified {
+                true => BlockHeader::peek(&block.signature).map_err(|error| error.to_string()),
+                false => signed_header(head, &block.signature),
+            },
         ))
     });
     let mut tree = head.start.clone();

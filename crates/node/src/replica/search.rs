@@ -118,6 +118,8 @@ impl Replica {
             mirrors,
             floor: step.merge.and_then(|merge| merge.floor),
             supersedes: step.supersedes,
+            known: self.verified_logs(&anchor),
+            own_disk: Some(disk.clone()),
         };
         let set_aside: Arc<dyn FileSource> = Arc::new(LostLogs(self.host.setup.disk.clone()));
         let search = |disks: Vec<_>| {
@@ -148,6 +150,14 @@ impl Replica {
                 .map(|it| unread.map_or(Ok(end_on(it).unwrap_or_default()), Err)),
             found: (found.map(|found| self.keep_found(&identity, found))).map_err(Refusal::from),
         })
+    }
+
+    /// The log in memory, and what earlier searches found.
+    fn verified_logs(&self, anchor: &Anchor) -> Vec<Tail> {
+        let own = (self.ledger.loaded(&anchor.fingerprint())).and_then(|open| open.tail());
+        let found = self.searches.found.lock().clone().into_iter();
+        let logs = found.map(|(_, log)| Tail::clone(&log)).chain(own);
+        logs.filter(|log| log.head().key == anchor.key()).collect()
     }
 
     fn keep_found(&self, identity: &Fingerprint, found: Furthest) -> Found {

@@ -7,6 +7,7 @@ use kedge_ledger::{Reader, Tree, place};
 use kedge_store::{FileSource, Tail};
 use kedge_trust::{Anchor, Checkpoint, Seqno};
 
+use super::known::Known;
 use super::scan::{Offer, Origin, keep_signed};
 use crate::Error;
 use crate::identities::open_names;
@@ -26,7 +27,12 @@ pub(super) struct Mirrored {
 
 impl Mirrored {
     /// Reads `mirror`'s files, newest first, until they join the sealed ledger or one of `logs`.
-    pub fn read(mirror: &dyn FileSource, anchor: &Anchor, reader: &Reader, logs: &[Tail]) -> Self {
+    pub fn read(
+        mirror: &dyn FileSource,
+        (anchor, known): (&Anchor, &Known),
+        reader: &Reader,
+        logs: &[Tail],
+    ) -> Self {
         let signed = mirror.read(COMMIT, 0..LONGEST_COMMIT).ok();
         let mut found = Mirrored {
             committed: signed.and_then(|signed| Checkpoint::verify(&signed, anchor).ok()),
@@ -39,7 +45,7 @@ impl Mirrored {
         names.retain(|name| name.is_open_under(&anchor.fingerprint()));
         let mut newest: Option<Tail> = None;
         for name in names.iter().rev().take(MOST_FILES) {
-            let file = match found.signed_part(mirror, anchor, &name.to_string()) {
+            let file = match found.signed_part(mirror, (anchor, known), &name.to_string()) {
                 Some(file) => file,
                 None => continue,
             };
@@ -73,14 +79,14 @@ impl Mirrored {
     fn signed_part(
         &mut self,
         mirror: &dyn FileSource,
-        anchor: &Anchor,
+        trusted: (&Anchor, &Known),
         name: &str,
     ) -> Option<Tail> {
         let read = Tail::of_file(mirror, name).map_err(|it| Error::reading(mirror, Seqno(0), it));
         let mut file = read.map_err(|error| self.problems.push(error)).ok()?;
         (file.damage, file.torn) = (None, None);
         self.problems
-            .extend(keep_signed(mirror, anchor, &mut file).err());
+            .extend(keep_signed(mirror, trusted, &mut file).err());
         let has_block = file.entries().any(|entry| entry.block().is_some());
         has_block.then_some(file)
     }

@@ -8,6 +8,7 @@ use kedge_store::{
 };
 use kedge_trust::{Anchor, Seqno};
 
+use super::known::{Known, as_far_as};
 use super::{Cure, Fault};
 use crate::Error;
 use crate::signed::check_blocks;
@@ -70,14 +71,21 @@ impl Runs {
 /// run in which it ends. A run that fails is reported, and others take its place.
 pub(super) fn assemble(
     source: &dyn FileSource,
-    anchor: &Anchor,
+    (anchor, known): (&Anchor, &Known),
     mut names: Vec<UnsealedName>,
     faults: &mut Vec<Fault>,
 ) -> Option<(OpenSegment, UnsealedName)> {
     let newest = names.first()?.clone();
+    if let Some(segment) = beyond_known(source, known, &names)
+        && segment.head.key == anchor.key()
+        && known.check(&segment).is_ok()
+    {
+        return Some((segment, newest));
+    }
     let (mut read, faults_before) = (HashMap::new(), faults.len());
     let found = loop {
-        let chosen = cover(&names);
+        let start = names.iter().map(|name| name.indexes.start).min();
+        let chosen = cover(&names, start.unwrap_or_default());
         let unread: Vec<_> = chosen
             .iter()
             .filter(|name| !read.contains_key(*name))
@@ -115,14 +123,33 @@ fn cure_of(run: &UnsealedName) -> Cure {
     }
 }
 
-/// The fewest runs that lead furthest from the earliest entry.
-fn cover(names: &[UnsealedName]) -> Vec<UnsealedName> {
+/// The segment to the end of the newest run, with only those runs read that add to what is known.
+/// `None` if that fails in any way, as it does where the archive holds another history.
+fn beyond_known(
+    source: &dyn FileSource,
+    known: &Known,
+    names: &[UnsealedName],
+) -> Option<OpenSegment> {
+    let newest = names.first().filter(|newest| !newest.indexes.is_empty())?;
+    let mut segment = known.segment(newest.first)?;
+    let next = |segment: &OpenSegment| {
+        Index::after((segment.entries.last().map(|last| last.id)).or(segment.head.previous)).0
+    };
+    if newest.indexes.end <= next(&segment) {
+        (segment, _) = as_far_as(source, &newest.to_string(), segment)?;
+    } else {
+        for run in read_all(&cover(names, next(&segment)), |name| {
+            Unsealed::read(source, name)
+        }) {
+            segment.extend(&run.ok()?.entries).ok()?;
+        }
+    }
+    (next(&segment) == newest.indexes.end).then_some(segment)
+}
+
+/// The fewest runs that lead furthest from the entry `next`.
+fn cover(names: &[UnsealedName], mut next: u64) -> Vec<UnsealedName> {
     let mut chosen: Vec<UnsealedName> = Vec::new();
-    let mut next = names
-        .iter()
-        .map(|name| name.indexes.start)
-        .min()
-        .unwrap_or_default();
     loop {
         let adds = |name: &&UnsealedName| {
             name.indexes.start <= next && (name.indexes.end > next || chosen.is_empty())
@@ -130,7 +157,7 @@ fn cover(names: &[UnsealedName]) -> Vec<UnsealedName> {
         let Some(best) = names
             .iter()
             .filter(adds)
-            .max_by_key(|name| name.indexes.end)
+            .max_by_key(|name| (name.indexes.end, name.indexes.start.min(next)))
         else {
             return chosen;
         };

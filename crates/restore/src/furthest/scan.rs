@@ -10,6 +10,7 @@ use kedge_store::{
 use kedge_trust::{Anchor, BlockHeader, Checkpoint, Code, Seqno};
 
 use super::choose::headers;
+use super::known::Known;
 use super::mirror::Mirrored;
 use super::runs::{self, Runs};
 use super::{Cure, Fault};
@@ -64,12 +65,12 @@ impl<'a> Scan<'a> {
     /// Unless it `lists_all`, segments are listed only from the source's log, its newest run or `from`.
     pub fn of(
         source: &'a dyn FileSource,
-        anchor: &Anchor,
+        (anchor, known): (&Anchor, &Known),
         from: Option<Seqno>,
         lists_all: bool,
     ) -> Self {
         let mut scan = Scan::empty(source);
-        if let Err(error) = scan.look(anchor, from, lists_all) {
+        if let Err(error) = scan.look((anchor, known), from, lists_all) {
             scan.fault(error, Cure::Unneeded);
         }
         scan
@@ -78,11 +79,11 @@ impl<'a> Scan<'a> {
     /// What `mirror` adds to the sealed ledger and to the other sources' `logs`.
     pub fn of_mirror(
         mirror: &'a dyn FileSource,
-        anchor: &Anchor,
+        trusted: (&Anchor, &Known),
         reader: &Reader,
         logs: &[Tail],
     ) -> Self {
-        let found = Mirrored::read(mirror, anchor, reader, logs);
+        let found = Mirrored::read(mirror, trusted, reader, logs);
         let warn = |problem: Error| Warning::new(Code::SourceUnread, problem);
         Scan {
             offers: Vec::from_iter(found.offer),
@@ -110,7 +111,12 @@ impl<'a> Scan<'a> {
         }
     }
 
-    fn look(&mut self, anchor: &Anchor, from: Option<Seqno>, lists_all: bool) -> Result<(), Error> {
+    fn look(
+        &mut self,
+        (anchor, known): (&Anchor, &Known),
+        from: Option<Seqno>,
+        lists_all: bool,
+    ) -> Result<(), Error> {
         let source = self.source;
         match HighWaterMark::read(source).map_err(|error| Error::reading(source, Seqno(0), error)) {
             Ok(mark) => self.mark = mark,
@@ -133,7 +139,7 @@ impl<'a> Scan<'a> {
             None => names_on(source)?,
         };
         for names in runs.own {
-            match runs::assemble(source, anchor, names, &mut self.faults) {
+            match runs::assemble(source, (anchor, known), names, &mut self.faults) {
                 Some((segment, last)) => self.offers.push(Offer {
                     origin: Origin::Runs(Tail::new(segment.head, segment.entries)),
                     file: place(source, last),
@@ -141,7 +147,7 @@ impl<'a> Scan<'a> {
                 None => self.needs_listing |= !self.has_all_names,
             }
         }
-        let has_log = self.open_segments(anchor);
+        let has_log = self.open_segments(anchor, known);
         self.sealed_tips(anchor, has_log);
         let sealed = self
             .offers
@@ -171,7 +177,7 @@ impl<'a> Scan<'a> {
     }
 
     /// Offers the anchor's log as far as it is sound, and says whether there is one.
-    fn open_segments(&mut self, anchor: &Anchor) -> bool {
+    fn open_segments(&mut self, anchor: &Anchor, known: &Known) -> bool {
         let (source, identity) = (self.source, anchor.fingerprint());
         let own = self
             .names
@@ -220,7 +226,7 @@ impl<'a> Scan<'a> {
             );
             self.warnings.push(Warning::new(Code::LogTorn, message));
         }
-        if let Err(error) = keep_signed(source, anchor, &mut tail) {
+        if let Err(error) = keep_signed(source, (anchor, known), &mut tail) {
             self.fault(error, unreadable);
         }
         if let Some(last) = tail.segments.last() {
@@ -350,7 +356,7 @@ impl Offer {
 /// Cuts `tail` back to the blocks that the anchor signed, which may leave it no segment.
 pub(super) fn keep_signed(
     source: &dyn FileSource,
-    anchor: &Anchor,
+    (anchor, known): (&Anchor, &Known),
     tail: &mut Tail,
 ) -> Result<(), Error> {
     for (position, segment) in tail.segments.iter_mut().enumerate() {
@@ -362,7 +368,7 @@ pub(super) fn keep_signed(
             tail.segments.truncate(position);
             return Err(Error::damaged(file, first, "it is another identity's"));
         }
-        if let Err(block) = check_blocks(&segment.head, &segment.entries) {
+        if let Err(block) = known.check(segment) {
             segment.entries.retain(|entry| entry.id.index < block.index);
             tail.segments.truncate(position + 1);
             return Err(Error::damaged(file, block.seqno, block.problem));

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use bytes::Bytes;
+use kedge_ledger::Meter;
 use kedge_restore::{Search, Sources, furthest, furthest_with};
-use kedge_store::{Archive, FileSource, LocalDisk};
+use kedge_store::{Archive, FileSource, LocalDisk, Tail, Unsealed};
 use kedge_trust::{Code, Seqno};
 
 use super::branch::Branch;
@@ -292,4 +293,54 @@ fn an_audit_passes_over_the_snapshots_of_a_branch_whose_loss_was_accepted() {
         warned(&report, "unused_files").contains(".snapshot"),
         "{report}"
     );
+}
+
+#[test]
+fn what_a_search_knows_already_is_not_read_again_and_a_clone_still_shows() {
+    let history = History::synth("--size 600KB --accounts 50 --snapshot-every 1000000");
+    let [archive, mirror] = ["archive", "mirror"].map(|name| history.path(name));
+    let (mut service, mut clone) = (Branch::of(&history), Branch::of(&history));
+    let (mut logs, mut uploaded) = (Vec::new(), service.tail.segments[0].entries.len());
+    service.upload(&archive);
+    for _ in 0..40 {
+        (0..4).for_each(|_| _ = service.open(50, "a-rather-long-name-for-an-account", 500, 1));
+        let open = &service.tail.segments[0];
+        let (head, entries) = (open.head.clone(), open.entries[uploaded..].to_vec());
+        let run = Unsealed { head, entries };
+        fs::write(archive.join(run.name()), run.encode()).unwrap();
+        uploaded = open.entries.len();
+        logs.push(service.tail.clone());
+    }
+    let archived = service.end();
+    service.open(50, "last", 10, 1).write_log(&mirror);
+    let whole = fs::metadata(mirror.join(service.tail.head().open_name().to_string()));
+    let whole = whole.unwrap().len();
+
+    let search = |known: &[Tail], mirrors: &[&Path]| {
+        let meter = Meter::default();
+        let metered = |Sources { sources }| Sources {
+            sources: sources.iter().map(|source| meter.on(source)).collect(),
+        };
+        let search = Search {
+            known: known.to_vec(),
+            mirrors: metered(folders(mirrors)),
+            ..Search::default()
+        };
+        let found = furthest_with(&metered(folders(&[&archive])), &service.anchor, &search);
+        (found.unwrap().signed.end, 100 * meter.bytes() / whole)
+    };
+    let expect = |(end, percent), due, most| assert!(end == due && percent <= most, "{percent}%");
+    expect(search(&[], &[&mirror]), service.end(), 110);
+    expect(search(&[service.tail.clone()], &[]), archived, 5);
+    expect(search(&logs[39..], &[&mirror]), service.end(), 8);
+    expect(search(&logs[37..38], &[]), archived, 8);
+    // Of another history, longer or shorter, nothing is taken for the archive's.
+    for blocks in [3, 200] {
+        (0..blocks).for_each(|_| _ = clone.open(50, "clone", 5, 1));
+        expect(
+            search(&[clone.tail.clone()], &[&mirror]),
+            service.end(),
+            320,
+        );
+    }
 }

@@ -1,0 +1,150 @@
+//! Entries that this process has verified already, and so need neither fetch nor verify again.
+//!
+//! An open segment is tens of megabytes, and every source holds nearly the same one. A signed root
+//! fixes all that comes before it. So a file that ends in a block which is known holds nothing new,
+//! and one that goes on from a known block is read only from there.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kedge_ledger::{Reader, Tree};
+use kedge_store::{Entry, FileSource, Index, OpenSegment, SegmentName, Tail, Unsealed};
+use kedge_trust::Seqno;
+use parking_lot::Mutex;
+
+use crate::signed::{FalseBlock, check_blocks_after};
+
+/// How much of a file's end is read to find its last block: usually the first, at most the second.
+const ENDS: [u64; 2] = [128 << 10, 4 << 20];
+
+pub(super) struct Known {
+    segments: Mutex<Vec<OpenSegment>>,
+    /// Of this node's own sealed segments.
+    own: Reader,
+}
+
+impl Known {
+    pub fn new(logs: &[Tail], own: Option<Arc<dyn FileSource>>) -> Arc<Self> {
+        let known = Arc::new(Known {
+            segments: Mutex::default(),
+            own: Reader::new(Vec::from_iter(own)),
+        });
+        known.add(logs);
+        known
+    }
+
+    pub fn add(&self, verified: &[Tail]) {
+        let segments = verified.iter().flat_map(|log| log.segments.iter().cloned());
+        self.segments.lock().extend(segments);
+    }
+
+    /// Checks that the identity of `segment` signed those of its blocks that are not known.
+    pub fn check(&self, OpenSegment { head, entries }: &OpenSegment) -> Result<(), FalseBlock> {
+        let all = self.segments.lock().clone();
+        let shared = all.iter().filter(|known| known.head == *head).map(|known| {
+            let pairs = known.entries.iter().zip(entries);
+            pairs.take_while(|(known, entry)| known == entry).count()
+        });
+        check_blocks_after(head, entries, shared.max().unwrap_or(0))
+    }
+
+    /// The longest copy at hand of the segment that begins at `first`. It is yet to be checked.
+    pub fn segment(&self, first: Seqno) -> Option<OpenSegment> {
+        let all = self.segments.lock().clone();
+        let same = all.iter().filter(|known| known.head.first() == first);
+        let sealed_since = || {
+            let later = all.iter().find(|known| known.head.first() > first)?;
+            let segment = self
+                .own
+                .segment(&Tree::committed(&later.head), first)
+                .ok()?;
+            let (_, entries) = self.own.all_entries(&segment, |_, _| Ok(())).ok()?;
+            let head = segment.head().clone();
+            (head.first() == first && head.key == later.head.key)
+                .then_some(OpenSegment { head, entries })
+        };
+        (same.max_by_key(|known| known.entries.len()).cloned()).or_else(sealed_since)
+    }
+
+    /// `source`, on which a whole open segment is read only as far as it is not known.
+    pub fn spare(self: &Arc<Self>, source: &Arc<dyn FileSource>) -> Arc<dyn FileSource> {
+        Arc::new(Spared(source.clone(), self.clone()))
+    }
+}
+
+/// `known` cut back to where the file `name` ends, if it holds that file's last block, and the
+/// file's length.
+pub(super) fn as_far_as(
+    source: &dyn FileSource,
+    name: &str,
+    mut known: OpenSegment,
+) -> Option<(OpenSegment, u64)> {
+    let read_end = |count| {
+        let (end, length) = source.read_end(name, count).ok()?;
+        let mut starts = (0..end.len()).filter(|at| end[*at] == 0xFF);
+        let mut rest = end.slice(starts.find(|at| Entry::take(&mut end.slice(*at..)).is_ok())?..);
+        let last = Vec::from_iter(std::iter::from_fn(|| Entry::take(&mut rest).ok()));
+        (last.iter().any(|entry| entry.block().is_some())).then_some((last, length))
+    };
+    let (last, length) = ENDS.into_iter().find_map(read_end)?;
+    let start = (last[0].id.index.0).checked_sub(Index::after(known.head.previous).0)? as usize;
+    known.entries.truncate(start.saturating_add(last.len()));
+    (known.entries.get(start..)? == last).then_some((known, length))
+}
+
+struct Spared(Arc<dyn FileSource>, Arc<Known>);
+
+impl Spared {
+    fn whole(&self, name: &str) -> Option<Bytes> {
+        let open @ SegmentName::Open { first, .. } = SegmentName::parse(name)? else {
+            return None;
+        };
+        let mut known = (self.1.segment(first)).filter(|known| known.head.open_name() == open)?;
+        let encode = |OpenSegment { head, entries }| Unsealed { head, entries }.encode();
+        if let Some((same, length)) = as_far_as(&*self.0, name, known.clone()) {
+            return Some(encode(same)).filter(|bytes| bytes.len() as u64 == length);
+        }
+        let last = (known.entries.iter()).rposition(|entry| entry.block().is_some())?;
+        let block = known.entries.split_off(last).swap_remove(0);
+        let before = encode(known);
+        let rest = self.0.read(name, before.len() as u64..u64::MAX).ok()?;
+        (Entry::take(&mut rest.clone()).ok()? == block).then(|| [before, rest].concat().into())
+    }
+}
+
+impl FileSource for Spared {
+    fn label(&self) -> String {
+        self.0.label()
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        self.0.list(folder)
+    }
+
+    fn list_after(&self, folder: &str, after: &str, limit: usize) -> io::Result<Vec<String>> {
+        self.0.list_after(folder, after, limit)
+    }
+
+    fn list_unsealed(&self) -> io::Result<Vec<String>> {
+        self.0.list_unsealed()
+    }
+
+    fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let whole = (range == (0..u64::MAX)).then(|| self.whole(name));
+        whole.flatten().map_or_else(|| self.0.read(name, range), Ok)
+    }
+
+    fn read_end(&self, name: &str, count: u64) -> io::Result<(Bytes, u64)> {
+        self.0.read_end(name, count)
+    }
+
+    fn is_object_store(&self) -> bool {
+        self.0.is_object_store()
+    }
+
+    fn is_archive(&self) -> bool {
+        self.0.is_archive()
+    }
+}
