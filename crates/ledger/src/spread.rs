@@ -21,8 +21,9 @@ const STORE_SHARE: usize = 8;
 /// A source that has failed this many more reads than it has served is asked last.
 const MOST_MISSES: i64 = 2;
 
-/// Reads at once. A cold store answers each in tens of milliseconds, on one of many servers.
-const FAR_READS: usize = 64;
+/// Reads at once. A cold store answers each in tens of milliseconds, on one of many servers, and
+/// terms that opened over a long history lie in hundreds of segments.
+const FAR_READS: usize = 256;
 const NEAR_READS: usize = 12;
 
 /// Chooses sources for one batch of reads.

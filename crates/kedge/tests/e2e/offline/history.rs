@@ -73,7 +73,7 @@ impl History {
 
     pub fn signer(&self, epoch: Epoch) -> Signer {
         let pem = fs::read(self.certificate(epoch.0).with_extension("key")).unwrap();
-        let ledger = self.segments()[0].head().ledger;
+        let ledger = self.tail().head().ledger;
         Signer {
             key: Arc::new(ServiceKey::from_pem(pem).unwrap()),
             ledger,
