@@ -43,3 +43,7 @@ The second row compares unlike builds, and we did not find out how much of it is
 - Dropping the wait for stragglers altogether would have been a loss: with two rolled-back disks and all seven starting together, the old wait let the good disks win. So the wait now runs from each process's start, beside its restore, and a restoring replica reports its signed commit point. The roll call waits for it only if that is beyond the best log. Half a second of the first row is this wait; a restore that takes longer hides it.
 - The first measurement gave 3.1 s. A ledger too young for any snapshot asked the dark peers for theirs. A log that starts the ledger now asks nobody.
 - We considered no longer presuming silent replicas healthy after some seconds, which would end the wait when two are cleared, two suspect and one silent. It would also let three rolled-back disks and two laggards call the roll while the two holders are merely cut off. So the wait stays, and the status explains it.
+
+## Two roll calls at one opening
+
+On separate machines a recovery took 0.9 s to open instead of 0.17. The replica that the recovery names calls the roll at once; but with all seven present, so did the one with the lowest id, from answers that were a 12 ms trip old. They voided each other's promises, and the next call waits half a second. With two replicas 12 ms from the rest, 9 of 300 simulated seeds did so. In a recovered epoch the others now give the named one that half second.

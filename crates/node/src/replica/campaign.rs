@@ -54,6 +54,10 @@ pub async fn run(engine: &Engine, candidacy: Candidacy, rolls: &Rolls) {
         ask(id, Permit { candidacy, start }.under(identity))
     });
     gather(permits, enough, GRACE).await;
+    // It has promised a rival meanwhile, and would stand in a term for which nobody has a permit.
+    if engine.term() != before {
+        return;
+    }
     tracing::info!(
         "{} replicas answered the roll; standing in term {}",
         promised.len() + 1,

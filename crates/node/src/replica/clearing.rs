@@ -227,8 +227,10 @@ impl Clearing<'_> {
                 let is_new = roll_call::is_new_epoch(&answers);
                 let first = first && is_new;
                 let everyone = || rolls.values().map(|(_, roll)| roll).chain([&own]);
-                let may_come =
-                    !all_present && everyone().any(|roll| roll.serving_for < START_SPREAD);
+                // A recovery has told one replica to call this roll, and a rival would void its votes.
+                let is_anothers = is_new && self.engine.core.ledger.head.epoch.0 > 0;
+                let may_come = (!all_present || is_anothers)
+                    && everyone().any(|roll| roll.serving_for < START_SPREAD);
                 let is_under_way = everyone()
                     .any(|roll| roll.promised_ago.is_some_and(|ago| ago < ROLL_CALL_TIME));
                 let is_due = first || (candidacy.replica == host.id && !may_come && !is_under_way);

@@ -293,3 +293,19 @@ fn through_random_faults_all_that_is_applied_anywhere_is_held_in_three_sites() {
         world.until_open(SPARES);
     });
 }
+
+#[test]
+fn a_new_identity_opens_on_its_first_roll_call_wherever_that_is_called() {
+    for_seeds(60..90, |seed| {
+        let mut world = World::new(seed, Shape::of(7));
+        let far = [seed as usize % 7, (seed as usize + 1) % 7];
+        let near = Vec::from_iter((0..7).filter(|place| !far.contains(place)));
+        world
+            .net
+            .set_apart(&world.keys(&far), &world.keys(&near), 3 * TICK);
+        world.until_acknowledged(5);
+        world.recover(|_| {}).unwrap();
+        world.until_open(0..7);
+        assert_eq!(world.status(0).term, 2);
+    });
+}
