@@ -26,6 +26,11 @@ A process that is paused with the lock must not stop payments. After 0.5 s the o
 which makes it unknown. They then read it once more, and a follower looks whether it is still linked after
 writing it, so one of the two sees the other.
 
+At first every check of a connection took the lock too, twice, and waiters polled it every 100 µs. On separate
+machines, 14 clients that started at once on one folder paid 1.5 to 2.5 s after the opening, against 0.09 s
+for release 0.2.0. Checks now read without the lock, and take it only to write. On one machine with syncs slowed
+to 15 ms, failed tries for the lock fell from 12,000-22,000 to 2,100-2,500. The delay itself did not show there.
+
 ## Unknown, and known again
 
 An unknown checkpoint that stayed so would halt every bank that had ever rebooted. A replica's reply is
@@ -50,8 +55,9 @@ bytes, so a confirmed read over that session shows the same, also from a replica
 for seven dark replicas would have used up the whole time allowed after the opening. A client has been
 probing them since its payments stalled, so the time for which a probe has been open counts towards the wait.
 
-With seven replicas dropping every packet and five spares, three Rust and three Python banks paid again 0.13
-to 0.26 s after the first spare opened. That was one run of a debug build, on one machine at a load of 125.
+With seven replicas dropping every packet and five spares, three Rust banks paid again 0.10 to 0.19 s after
+the first spare opened, and three Python banks 0.10 to 0.26 s. Those are four runs of a debug build, on one
+machine at a load of 70 to 125.
 
 ## A certificate in the file
 

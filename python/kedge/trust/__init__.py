@@ -71,7 +71,8 @@ class Trust:
 
     def held(self) -> Held:
         """What is believed, after another look at the files."""
-        with self.folder.updating():
+        self.folder.refresh()
+        with self.folder.lock:
             return self._held()
 
     def learn(self, held: Held, followed: "Followed") -> None:
@@ -90,11 +91,12 @@ class Trust:
     def stay(self, held: Held, owed: Checkpoint | None) -> int | None:
         """Takes a check under the identity that is held. None if the service has moved on."""
         folder = self.folder
-        with folder.updating():
+        with folder.lock:
             if folder.era != held.ticket.era or self._signed():
                 return None
             folder.state = replace(folder.state, owed=owed)
-            return folder.era
+        folder.refresh()
+        return held.ticket.era
 
     def adopt(self, held: Held, followed: "Followed") -> int | None:
         """Stops the parent's replies, then reads the checkpoints, then checks that each was proved.

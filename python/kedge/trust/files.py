@@ -21,7 +21,7 @@ if not CANNOT_FOLLOW:
 
 LOCK_TIMEOUT = 0.5
 """A process that was paused while it held the lock must not stop the others' payments."""
-LOCK_POLL = 0.0001
+SHORTEST_POLL, LONGEST_POLL = 0.0001, 0.002
 
 
 class Files:
@@ -55,7 +55,8 @@ class Files:
         folder, deadline = os.open(self.state.parent, os.O_RDONLY), time.monotonic() + LOCK_TIMEOUT
         try:
             while not _try_lock(folder, deadline):
-                time.sleep(LOCK_POLL)
+                waited = time.monotonic() - deadline + LOCK_TIMEOUT
+                time.sleep(min(max(waited / 4, SHORTEST_POLL), LONGEST_POLL))
             yield
         finally:
             # A child that another thread has forked meanwhile would otherwise keep the lock.

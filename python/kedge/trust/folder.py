@@ -86,6 +86,17 @@ class Folder:
                 self._save()
 
     def refresh(self) -> None:
+        """Takes the folder's lock only to write. In an outage every client checks every node many
+        times a second, and replies need that lock."""
+        with self.lock, suppress(OSError):
+            self._reread()
+            is_written = self.files.is_apart or self._in_file == self.state.anchor
+            if is_written and self.state == self._stored:
+                with RecordFile(self.files.record) as file:
+                    record = file.read()
+                    if record and record == file.stored and self.ticket(self.era).is_for(record):
+                        self.record, self.is_recording, self._has_begun = record, True, True
+                        return
         with self.updating():
             pass
 

@@ -49,7 +49,7 @@ class Record:
 class RecordFile:
     def __init__(self, path: Path, create: bool = False) -> None:
         self._handle = os.open(path, os.O_RDWR | (os.O_CREAT if create else 0), 0o666)
-        self._stored: Record | None = None
+        self.stored: Record | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -59,18 +59,18 @@ class RecordFile:
 
     def read(self) -> Record | None:
         """What it holds, in doubt if the machine may have lost a later write; None if damaged."""
-        sector, self._stored = os.pread(self._handle, SECTOR, 0), None
+        sector, self.stored = os.pread(self._handle, SECTOR, 0), None
         with suppress(ValueError, LookupError, TypeError):
             found = json.loads(sector)
-            self._stored = Record(**found | {"checkpoint": checkpoint_from(found["checkpoint"])})
-        if not self._stored or self._stored.boot == boot():
-            return self._stored
-        doubt = self._stored.doubt if self._stored.synced else new_doubt()
-        return replace(self._stored, boot=boot(), doubt=doubt)
+            self.stored = Record(**found | {"checkpoint": checkpoint_from(found["checkpoint"])})
+        if not self.stored or self.stored.boot == boot():
+            return self.stored
+        doubt = self.stored.doubt if self.stored.synced else new_doubt()
+        return replace(self.stored, boot=boot(), doubt=doubt)
 
     def write(self, record: Record) -> None:
         """Fails if another process has removed the file, because it could not get the lock."""
-        before, self._stored = self._stored, record
+        before, self.stored = self.stored, record
         if record != before:
             found = vars(record) | {"checkpoint": checkpoint_to(record.checkpoint)}
             os.pwrite(self._handle, f"{json.dumps(found):{SECTOR - 1}}\n".encode(), 0)

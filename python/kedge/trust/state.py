@@ -79,11 +79,9 @@ class State:
         merged = self
         is_behind = theirs.identity in self.earlier and self.identity not in theirs.earlier
         if (theirs.decisions, theirs.identity) == (self.decisions, self.identity):
+            # Two that each kept their own fields would rewrite the file in turn for ever.
             checkpoint = newest(self.checkpoint, theirs.checkpoint)
-            merged = self.pinning(theirs.pins)
-            merged = replace(
-                merged, checkpoint=checkpoint, owed=theirs.owed, replaces=theirs.replaces
-            )
+            merged = replace(theirs.pinning(self.pins), checkpoint=checkpoint)
         elif (theirs.decisions, not is_behind) > (self.decisions, False):
             merged = theirs
         return replace(merged, follow=theirs.follow or self.follow)
@@ -97,7 +95,7 @@ class State:
                 return ()
             return roster["version"], policy["version"] if policy else -1
 
-        return replace(self, **pins) if rank(pins) and rank(pins) >= rank(self.pins) else self
+        return replace(self, **pins) if rank(pins) > rank(self.pins) else self
 
 
 def newest(*checkpoints: Checkpoint | None) -> Checkpoint | None:

@@ -54,7 +54,7 @@ impl Ticket {
         (self.identity, self.decisions) == (other.identity, other.decisions)
     }
 
-    fn is_for(&self, record: &Record) -> bool {
+    pub(super) fn is_for(&self, record: &Record) -> bool {
         (record.identity, record.decisions) == (self.identity, self.decisions)
     }
 

@@ -19,8 +19,8 @@ use crate::{Error, tls};
 const LONGEST_STATE: usize = 1 << 20;
 /// A process that was paused while it held the lock must not stop the others' payments.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
-/// A reply holds the lock for microseconds.
-const LOCK_POLL: Duration = Duration::from_micros(100);
+/// A reply holds the lock for microseconds, and a new state for milliseconds.
+const LOCK_POLLS: [Duration; 2] = [Duration::from_micros(100), Duration::from_millis(2)];
 
 pub(super) struct Files {
     pub(super) certificate: PathBuf,
@@ -77,7 +77,7 @@ impl Files {
         loop {
             match folder.try_lock() {
                 Err(TryLockError::WouldBlock) if began.elapsed() < LOCK_TIMEOUT => {
-                    std::thread::sleep(LOCK_POLL);
+                    std::thread::sleep((began.elapsed() / 4).clamp(LOCK_POLLS[0], LOCK_POLLS[1]));
                 }
                 locked => return Ok(locked.map(|()| Lock(folder))?),
             }

@@ -64,7 +64,7 @@ pub(super) fn path_beside(state: &Path) -> PathBuf {
     state.with_added_extension("seen")
 }
 
-/// The open file, for as long as its folder is locked.
+/// The open file. It is written only under its folder's lock.
 pub(super) struct RecordFile {
     file: File,
     stored: Option<Record>,
@@ -96,6 +96,11 @@ impl RecordFile {
             record.doubt = Some(Doubt::new());
         }
         Some(record)
+    }
+
+    /// What it holds, if that was written since the machine started.
+    pub(super) fn into_current(self) -> Option<Record> {
+        self.stored.filter(|record| record.boot == *BOOT)
     }
 
     /// A record that says it is synced, and the first after it that does not, must reach the disk.

@@ -35,12 +35,39 @@ impl InFiles {
 impl Trust {
     /// Brings belief and the files up to date with each other. Blocks.
     pub(crate) fn save(&self) -> io::Result<()> {
+        if self.is_in_step() {
+            return Ok(());
+        }
         let (lock, mut in_files) = (self.files.lock(), self.in_files.lock());
         self.reread(&mut in_files);
         self.write(&mut in_files, &lock?).map(drop)
     }
 
-    /// The same for a caller that goes on in memory.
+    /// Reads the files without the lock, and says whether there is nothing to write. In an outage
+    /// every client checks every node hundreds of times a second, and replies need that lock.
+    fn is_in_step(&self) -> bool {
+        let mut in_files = self.in_files.lock();
+        self.reread(&mut in_files);
+        let file = RecordFile::open(&self.record_path, false);
+        let Some(record) = file.ok().and_then(RecordFile::into_current) else {
+            return false;
+        };
+        let mut belief = self.belief.lock();
+        let is_in_step = in_files.state.as_ref() == Some(&belief.state)
+            && (self.files.is_apart || in_files.certificate == belief.anchor)
+            && belief.ticket().is_for(&record)
+            && (record.shared || !self.is_beside_running_stack());
+        if is_in_step {
+            (belief.record, in_files.is_recording, in_files.has_begun) = (record, true, true);
+        }
+        is_in_step
+    }
+
+    fn is_beside_running_stack(&self) -> bool {
+        self.own_stack.as_ref().is_some_and(|stack| stack.is_running)
+    }
+
+    /// Saves, for a caller that otherwise goes on in memory.
     pub(crate) fn refresh(&self) {
         if let Err(error) = self.save() {
             self.warn(&mut self.in_files.lock(), &error);
@@ -126,10 +153,7 @@ impl Trust {
             .filter(|found| found.decisions == state.decisions)
             .unwrap_or_else(|| Record::in_doubt(state.identity, state.decisions));
         (record.identity, record.shared) = (state.identity, is_shared);
-        record.shared |= self
-            .own_stack
-            .as_ref()
-            .is_some_and(|stack| stack.is_running);
+        record.shared |= self.is_beside_running_stack();
         file.write(&record)?;
         in_files.has_begun = true;
         if before.as_ref() != Some(&state) {

@@ -105,9 +105,10 @@ impl State {
         let is_behind =
             self.earlier.contains(&theirs.identity) && !theirs.earlier.contains(&self.identity);
         if is_same {
-            self.pin(theirs.pins);
-            self.checkpoint = self.checkpoint.max(theirs.checkpoint);
-            (self.owed, self.replaces) = (theirs.owed, theirs.replaces);
+            // Two that each kept their own fields would rewrite the file in turn for ever.
+            let own = std::mem::replace(self, theirs);
+            self.pin(own.pins);
+            self.checkpoint = self.checkpoint.max(own.checkpoint);
         } else if (theirs.decisions, !is_behind) > (self.decisions, false) {
             *self = theirs;
         }
@@ -121,7 +122,7 @@ impl State {
             let policy = pins.policy.as_ref();
             Some((roster.version, policy.map(|policy| policy.version)))
         };
-        if rank(&pins).is_some() && rank(&pins) >= rank(&self.pins) {
+        if rank(&pins) > rank(&self.pins) {
             self.pins = pins;
         }
     }

@@ -240,7 +240,8 @@ impl Cluster {
 
     /// Keeps two commands from starting one node twice, or losing each other's `cluster.json`.
     pub(super) fn take_turn(&self) -> std::io::Result<File> {
-        let folder = File::open(self.folder.path())?;
+        // Clients' replies wait for the lock on the cluster's own folder.
+        let folder = File::open(self.folder.path().join("nodes"))?;
         folder.lock()?;
         Ok(folder)
     }
