@@ -183,7 +183,12 @@ class Check:
             with suppress(Broken, ValueError):
                 claimed = claimed or follower.claimed_in(self._ask("/v1/succession").json())
         advice = f"After a recovery, put the operator's new certificate in {self._file}"
-        if claimed:
+        if halted.is_drill:
+            advice = (
+                "That machine runs a drill. Call the service's own nodes, and never put a drill's "
+                f"certificate in {self._file}"
+            )
+        elif claimed:
             advice = (
                 f"Stop paying, and have the operator confirm that the service is identity "
                 f"{claimed}. Then run `kedge follow --once --accept {claimed}` on {self._file}, "
@@ -192,6 +197,7 @@ class Check:
         # A replica that lags may lack the newest roster.
         may_lag = is_vouched and halted.code == "succession_invalid"
         told = Halted(halted.code, f"{self._url}: {halted.message}. {advice}", claimed)
+        told.is_drill = halted.is_drill
         return Disqualified(told, is_listed and not may_lag)
 
     @property

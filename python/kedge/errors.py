@@ -53,3 +53,4 @@ class Halted(KedgeError):
         self.message = message
         self.claimed = claimed
         self.in_doubt = False
+        self.is_drill = False

@@ -13,7 +13,7 @@ from kedge.model import Checkpoint, Json
 from kedge.transport import Answered, NotSent, Response
 from kedge.verifier import Anchor, Rejected
 from kedge.verifier.checkpoint import holds, verified
-from kedge.verifier.formats import MALFORMED
+from kedge.verifier.formats import MALFORMED, Link
 from kedge.verifier.succession import Followed, verify
 
 Ask = Callable[[str], Response]
@@ -49,7 +49,11 @@ def trace(ask: Ask, held: Anchor, pins: Json, is_vouched: bool) -> Followed | No
         # A replica that has just started may not have its rosters yet.
         if is_vouched and not lineage.get("links") and not pins.get("roster"):
             return None
-        raise _if_open(ask, Halted(why.code, why.message, claimed_in(lineage))) from why
+        halted = Halted(why.code, why.message, claimed_in(lineage))
+        with suppress(*MALFORMED):
+            links = [Link.read(bytes.fromhex(link)) for link in lineage["links"]]
+            halted.is_drill = any(link.completeness[0] == "drill" for link in links)
+        raise _if_open(ask, halted) from why
 
 
 def check_objections(

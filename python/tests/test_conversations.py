@@ -44,6 +44,7 @@ def test_a_recorded_conversation(talk):
         outcome = verdict(talk, CASES[talk["case"]])
     except Halted as halted:
         outcome = halted.code
+        assert halted.is_drill == (talk["case"] == "a-drill")
     except (Answered, Broken, NotSent):
         outcome = "later"
     assert outcome == talk["bank"]

@@ -70,6 +70,7 @@ pub struct Halted {
     pub(crate) is_credible: bool,
     /// Whether the certificate that is held names no roster.
     pub(crate) is_by_hand: bool,
+    pub(crate) is_drill: bool,
     pub(crate) file: PathBuf,
 }
 
@@ -99,6 +100,11 @@ impl fmt::Display for Halted {
         }
         let (file, claimed) = (self.file.display(), self.claimed);
         match claimed {
+            _ if self.is_drill => write!(
+                out,
+                "That machine runs a drill. Call the service's own nodes, and never put a drill's \
+                 certificate in {file}"
+            ),
             Some(claimed) => write!(
                 out,
                 "Stop paying, and have the operator confirm that the service is identity {claimed}. \

@@ -183,7 +183,7 @@ impl<'a> Asked<'a> {
             self.connection,
             format!("https://{}", self.connection.address),
         );
-        let kedge_follower::Halted { halt, claimed, why } = match stop {
+        let kedge_follower::Halted { halt, claimed, why, is_drill } = match stop {
             Stop::Halt(halted) => *halted,
             Stop::Later(failure) => return failure,
             Stop::ParentCommits => {
@@ -206,6 +206,7 @@ impl<'a> Asked<'a> {
         Failure::Halted(Box::new(Halted {
             is_credible: is_listed && !may_lag,
             is_by_hand,
+            is_drill,
             halt,
             why,
             claimed: claimed.map(|claimed| claimed.fingerprint()),

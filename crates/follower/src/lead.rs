@@ -2,7 +2,7 @@
 
 use kedge_trust::{Anchor, Code, Halt, Lineage, Pins, Roster, Route, Unfollowed};
 
-use crate::{Node, Refused, Stop};
+use crate::{Halted, Node, Refused, Stop};
 
 /// An identity that the lineage verifies to: the one that is held, or a successor. It is adopted
 /// only through [`Lead::prove`].
@@ -50,7 +50,12 @@ pub async fn trace<N: Node>(node: &N, held: &Anchor, pins: &Pins) -> Result<Lead
         }
         Err(Unfollowed { halt, why }) => {
             let why = Some(why).filter(|why| !halt.to_string().contains(why));
-            let stop = Stop::halt(halt, lineage.claimed(held).ok(), why);
+            let stop = Stop::Halt(Box::new(Halted {
+                halt,
+                claimed: lineage.claimed(held).ok(),
+                why,
+                is_drill: (lineage.links.iter()).any(|link| link.claims().completeness.is_drill()),
+            }));
             Err(stop.if_open(node).await)
         }
     }

@@ -66,11 +66,13 @@ pub struct Halted {
     pub claimed: Option<Anchor>,
     /// The check that failed, where `halt` only repeats what a link admits.
     pub why: Option<String>,
+    /// Whether a link says that the claimed identity is a practice copy.
+    pub is_drill: bool,
 }
 
 impl<E> Stop<E> {
     fn halt(halt: Halt, claimed: Option<Anchor>, why: Option<String>) -> Self {
-        Self::Halt(Box::new(Halted { halt, claimed, why }))
+        Self::Halt(Box::new(Halted { halt, claimed, why, is_drill: false }))
     }
 
     /// This, if `node` is open. One that does not list the caller's key will never say.

@@ -253,7 +253,10 @@ impl Replay<'_> {
             Ok((true, _)) => "follows",
             Ok((false, proved)) if proved.owed.is_some() => "owes",
             Ok((false, _)) => "stays",
-            Err(Stop::Halt(halted)) => halted.halt.code().name(),
+            Err(Stop::Halt(halted)) => {
+                assert_eq!(halted.is_drill, self.1.name == "a-drill");
+                halted.halt.code().name()
+            }
             Err(Stop::Later(_) | Stop::ParentCommits) => "later",
         }
     }

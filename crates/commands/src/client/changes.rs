@@ -52,7 +52,7 @@ impl Changer {
             Some((_, version)) => (version, BTreeMap::new()),
             None => (client.directory().await).map(|now| (now.version, holders(&now)))?,
         };
-        let identity = folder::anchor_in(&self.connection.settings()?.anchor)?.fingerprint();
+        let identity = client.identity();
         let proposal = Proposal {
             holders,
             ..Proposal::new(identity, version, Plan::Changes(changes.to_vec()))
