@@ -266,6 +266,7 @@ class Client:
     def send(self, path: str, data: bytes | None, hold: float = 0) -> Response:
         """The same for a body that is encoded already."""
         began, route = time.monotonic(), self._route
+        self._trust.folder.is_closed = False
         deadline = began + self._patience + hold
         in_doubt = is_repeated = False
         while node := route.connect(began, deadline):

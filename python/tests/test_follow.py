@@ -5,6 +5,7 @@ import shutil
 import socket
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import pytest
@@ -147,3 +148,15 @@ def test_an_older_certificate_and_a_moved_link_keep_the_checkpoint(cluster, held
     for path in (held, link):
         with bank(cluster, path) as client, pytest.raises(Halted, match="history_diverged"):
             client.channel("next", sequence=0).pay(ONE)
+
+
+def test_a_closed_client_makes_no_more_files(cluster, held):
+    before = set(threading.enumerate())
+    with bank(cluster, held) as client:
+        client.channel("closed").pay(ONE)
+    for made in held.parent.glob("*.state*"):
+        made.unlink()
+    for thread in set(threading.enumerate()) - before:
+        thread.join()
+    del client
+    assert list(held.parent.iterdir()) == [held]

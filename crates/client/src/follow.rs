@@ -183,7 +183,12 @@ impl<'a> Asked<'a> {
             self.connection,
             format!("https://{}", self.connection.address),
         );
-        let kedge_follower::Halted { halt, claimed, why, is_drill } = match stop {
+        let kedge_follower::Halted {
+            halt,
+            claimed,
+            why,
+            is_drill,
+        } = match stop {
             Stop::Halt(halted) => *halted,
             Stop::Later(failure) => return failure,
             Stop::ParentCommits => {

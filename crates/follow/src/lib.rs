@@ -286,7 +286,13 @@ impl Search {
         })
     }
 
-    fn halted(&self, source: &str, Halted { halt, claimed, why, .. }: &Halted) {
+    fn halted(
+        &self,
+        source: &str,
+        Halted {
+            halt, claimed, why, ..
+        }: &Halted,
+    ) {
         let Some(claimed) = claimed.as_ref().filter(|claimed| **claimed != self.held) else {
             return;
         };

@@ -72,7 +72,12 @@ pub struct Halted {
 
 impl<E> Stop<E> {
     fn halt(halt: Halt, claimed: Option<Anchor>, why: Option<String>) -> Self {
-        Self::Halt(Box::new(Halted { halt, claimed, why, is_drill: false }))
+        Self::Halt(Box::new(Halted {
+            halt,
+            claimed,
+            why,
+            is_drill: false,
+        }))
     }
 
     /// This, if `node` is open. One that does not list the caller's key will never say.

@@ -57,7 +57,7 @@ class Folder:
         self.record = Record(state.identity, state.decisions)
         self.era = 0
         self.own: Checkpoint | None = None
-        self.is_recording = self._has_begun = self._has_warned = False
+        self.is_closed = self.is_recording = self._has_begun = self._has_warned = False
         self.after_fork()
 
     def after_fork(self) -> None:
@@ -77,6 +77,7 @@ class Folder:
                     locks.enter_context(self.files.locked())
                     is_locked = True
             locks.enter_context(self.lock)
+            is_locked &= not self.is_closed
             self._reread()
             if is_locked:
                 self._save()
@@ -142,12 +143,15 @@ class Folder:
         self._flush_soon()
 
     def close(self) -> None:
-        """Leaves the record synced, so that it still counts after the machine is restarted."""
-        if self.own:
+        """Leaves the record synced, so that it still counts after the machine is restarted. Threads
+        that are still running then make no file."""
+        if self.own and not self.is_closed:
             with self.updating() as is_locked:
                 self.state = replace(self.state, checkpoint=newest(self.state.checkpoint, self.own))
                 if is_locked and self.is_recording:
                     self.rewrite_record(replace(self.record, synced=True))
+        with self.lock:
+            self.is_closed = True
 
     def _store(self, ticket: Ticket, checkpoint: Checkpoint) -> Record | None:
         """The record that holds `checkpoint`, or None once there is none that lacks it."""

@@ -64,7 +64,9 @@ impl Trust {
     }
 
     fn is_beside_running_stack(&self) -> bool {
-        self.own_stack.as_ref().is_some_and(|stack| stack.is_running)
+        self.own_stack
+            .as_ref()
+            .is_some_and(|stack| stack.is_running)
     }
 
     /// Saves, for a caller that otherwise goes on in memory.

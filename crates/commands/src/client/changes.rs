@@ -13,7 +13,7 @@ use kedge_trust::{Code, Fingerprint};
 use serde_json::json;
 
 use super::connection::Connection;
-use crate::admin::{approve, folder};
+use crate::admin::approve;
 use crate::output::{Output, Refusal};
 
 /// A connection, and the flags for a change that several operators must approve.

@@ -88,7 +88,10 @@ impl Engine {
         let acknowledgement = self.sequence(key, request).await?;
         if is_change {
             // The reply leaves just before the directory is published, and no policy is due until then.
-            let (seqno, mut applied) = (acknowledgement.checkpoint.map(|it| it.seqno), self.core.applied.subscribe());
+            let (seqno, mut applied) = (
+                acknowledgement.checkpoint.map(|it| it.seqno),
+                self.core.applied.subscribe(),
+            );
             let published = applied.wait_for(|applied| Some(applied.seqno) >= seqno);
             if !matches!(timeout(COMMIT_TIMEOUT, published).await, Ok(Ok(_))) {
                 return Err(Refusal::outcome_unknown());
