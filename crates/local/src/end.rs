@@ -2,15 +2,10 @@
 //!
 //! The log is the node's own, cut or extended by the few entries that it lacks, or else a whole copy
 //! of another's. The state is the one in memory if that log holds its commit point, whatever its
-//! size, and is restored otherwise. No source of entries is trusted: a false one only costs time.
+//! size, and is restored otherwise. Entries that are fetched are verified before they are executed.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use async_trait::async_trait;
-use futures::StreamExt;
-use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
 use kedge_protocol::steps::LogEnd;
 use kedge_protocol::{FetchEntries, Refusal};
 use kedge_restore::{Finished, Options, Report, Sources, holds, verify_blocks};
@@ -18,29 +13,21 @@ use kedge_rules::discard;
 use kedge_store::{Draft, Entry, EntryId, FileSource, Head, Index, Tail};
 use kedge_tasks::offload;
 use kedge_trust::merkle::CompactRange;
-use kedge_trust::{Anchor, Checkpoint, Code};
+use kedge_trust::{Anchor, Checkpoint, Code, Hash};
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
 
-use crate::ledger::entries_after;
+use crate::ledger::{entries_after, last_root};
 use crate::open::Books;
 use crate::{LocalLedger, OpenLedger, Supply};
-
-/// Each source of entries is asked this long after the one before it, unless one has answered.
-const HEDGE: Duration = Duration::from_millis(100);
-
-/// A replica, a spare or a mirror that may hold entries which this node lacks.
-#[async_trait]
-pub trait EntrySource: Send + Sync {
-    /// Gives up by itself on a peer that is silent.
-    async fn entries(&self, wanted: FetchEntries) -> Option<Vec<Entry>>;
-}
 
 /// Where an epoch is to end.
 #[derive(Clone)]
 pub struct Goal {
     pub anchor: Anchor,
     pub end: LogEnd,
+    /// The root there. Disks that were rolled back can use a term again, and end another history
+    /// with the same entry and seqno.
+    pub root: Option<Hash>,
     /// The name of a node whose log ends there.
     pub holder: String,
     /// The best log among the other fenced disks, if there are any.
@@ -52,6 +39,15 @@ pub struct Goal {
     pub options: Options,
 }
 
+impl Goal {
+    /// `log` as far as the goal, if it leads there.
+    fn cut(&self, mut log: Tail) -> Option<Tail> {
+        log.truncate_after(self.end.last()?);
+        let has_root = self.root.is_none_or(|root| last_root(&log) == Some(root));
+        (log.head().key == self.anchor.key() && self.end.is_end_of(&log) && has_root).then_some(log)
+    }
+}
+
 /// Why an epoch was not ended with one log.
 enum Unended {
     /// The anchor did not sign that log as it stands, so another may do.
@@ -61,18 +57,20 @@ enum Unended {
 
 impl LocalLedger {
     /// The verified state at the goal, with the epoch ended. `own` is this node's [log](Self::log),
-    /// or one that it has found. The loan must have been taken back. The log's files stay as they are.
+    /// or one that it has found, and `fetch` asks the holder for entries. The loan must have been taken
+    /// back. The log's files stay as they are.
     pub async fn end_epoch(
         &self,
         goal: Goal,
         own: Option<Tail>,
-        (entry_sources, mut supply): (&[Arc<dyn EntrySource>], Supply),
+        fetch: impl AsyncFnOnce(FetchEntries) -> Option<Vec<Entry>>,
+        mut supply: Supply,
     ) -> Result<Finished, Refusal> {
-        let joined = own.zip(goal.end.last());
-        let joined = joined.map(|(own, last)| self.joined_logs(own, last, &goal, entry_sources));
-        let mut joined = joined.unwrap_or_default();
-        while let Some(log) = joined.next().await {
-            let Some(log) = log else { continue };
+        let joined = match own {
+            Some(own) => self.join(own, &goal, fetch).await,
+            None => None,
+        };
+        if let Some(log) = joined {
             match self.end_with(log, &goal, &supply).await {
                 Ok(finished) => return Ok(finished),
                 Err(Unended::Failed(refusal)) => return Err(refusal),
@@ -96,26 +94,18 @@ impl LocalLedger {
         Some(tokio::spawn(offload(write)))
     }
 
-    /// `own` made to end at `last`: cut if it reaches so far, and otherwise as each source extends it.
+    /// `own` made to end at the goal: cut if it reaches so far, and otherwise extended.
     ///
     /// After a crash under load the logs differ by a few entries. Those are all that cross the
     /// network, where the holder's open segment may be tens of megabytes.
-    fn joined_logs<'a>(
+    async fn join(
         &self,
         mut own: Tail,
-        last: EntryId,
-        goal: &'a Goal,
-        sources: &'a [Arc<dyn EntrySource>],
-    ) -> FuturesUnordered<BoxFuture<'a, Option<Tail>>> {
-        let ending = move |mut log: Tail| {
-            log.truncate_after(last);
-            (log.head().key == goal.anchor.key() && goal.end.is_end_of(&log)).then_some(log)
-        };
-        let logs = FuturesUnordered::<BoxFuture<_>>::new();
-        let cut = ending(own.clone());
-        let delay = u32::from(cut.is_some());
-        if cut.is_some() {
-            logs.push(Box::pin(async { cut }));
+        goal: &Goal,
+        fetch: impl AsyncFnOnce(FetchEntries) -> Option<Vec<Entry>>,
+    ) -> Option<Tail> {
+        if let Some(cut) = goal.cut(own.clone()) {
+            return Some(cut);
         }
         // What follows the commit point may be a deposed leader's, so it is asked for again.
         let applied = (self.loaded(&goal.anchor.fingerprint())).map(|it| it.applied.borrow().entry);
@@ -131,19 +121,8 @@ impl LocalLedger {
             Some(_) => FetchEntries::beyond(own.last_id(), &[]),
             None => FetchEntries::beyond(open.head.previous, &open.entries),
         };
-        let own = Arc::new(own);
-        for (place, source) in (delay..).zip(sources) {
-            let (own, wanted) = (own.clone(), wanted.clone());
-            logs.push(Box::pin(async move {
-                if place > 0 {
-                    sleep(HEDGE * place).await;
-                }
-                let (lacking, mut log) = (source.entries(wanted).await?, Tail::clone(&own));
-                log.extend(lacking).ok()?;
-                ending(log)
-            }));
-        }
-        logs
+        own.extend(fetch(wanted).await?).ok()?;
+        goal.cut(own)
     }
 
     async fn end_with(&self, log: Tail, goal: &Goal, supply: &Supply) -> Result<Finished, Unended> {
@@ -254,11 +233,10 @@ fn finish(
 
 /// The goal's log from a peer's files. Blocks.
 fn whole_log(supply: &Supply, goal: &Goal) -> Result<Tail, Refusal> {
-    let Goal { anchor, end, .. } = goal;
     let copy_on = |peer: &Arc<dyn FileSource>| {
-        let mut log = Tail::read(&**peer, &anchor.fingerprint()).ok()??;
+        let mut log = goal.cut(Tail::read(&**peer, &goal.anchor.fingerprint()).ok()??)?;
         log.damage = None;
-        (end.is_end_of(&log) && verify_blocks(anchor, &log).is_ok()).then_some(log)
+        verify_blocks(&goal.anchor, &log).is_ok().then_some(log)
     };
     supply.peers.iter().find_map(copy_on).ok_or_else(|| {
         let (place, holder) = (supply.keep_on.label(), &goal.holder);

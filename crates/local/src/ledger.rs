@@ -165,19 +165,22 @@ impl OpenLedger {
 
 impl From<&Tail> for Summary {
     fn from(tail: &Tail) -> Self {
-        let root = match tail.entries().rev().find_map(Entry::block) {
-            Some(block) => BlockHeader::peek(&block.signature).ok().map(|it| it.root),
-            None => Some(tail.head().start.root()),
-        };
         Self {
             last: tail.last_id(),
             seqno: tail.last_seqno(),
-            root,
+            root: last_root(tail),
             committed: discard::signed_commit(tail.entries(), &tail.head().key),
             membership: tail.membership().unzip().1.unwrap_or_default(),
             directory: None,
             unapplied: tail.entries().cloned().collect(),
         }
+    }
+}
+
+pub(crate) fn last_root(tail: &Tail) -> Option<Hash> {
+    match tail.entries().rev().find_map(Entry::block) {
+        Some(block) => BlockHeader::peek(&block.signature).ok().map(|it| it.root),
+        None => Some(tail.head().start.root()),
     }
 }
 

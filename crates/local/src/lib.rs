@@ -24,7 +24,7 @@ use kedge_books::Directory;
 use kedge_protocol::Refusal;
 use kedge_trust::{Chain, Fingerprint, Seqno};
 
-pub use end::{EntrySource, Goal};
+pub use end::Goal;
 pub use ledger::{LocalLedger, Summary};
 pub use open::{Applied, Loaded, OpenLedger};
 pub use own_segment::OwnSegment;

@@ -352,6 +352,8 @@ pub struct Prepare {
     pub ballot: Ballot,
     pub holder: Member,
     pub log: LogEnd,
+    /// The tree's root at that end.
+    pub root: Option<Hash>,
     /// Set if it is no replica's own log, but one that the holder has found.
     pub found: Option<Checkpoint>,
     /// Where the best log among the other fenced disks ends.

@@ -165,10 +165,11 @@ impl Replica {
 
     /// The drill for a stream from the holder of `key`. An operator's first stream makes it.
     async fn guest_for(self: &Arc<Self>, key: Fingerprint) -> Result<Arc<Guest>, Refusal> {
+        let may_begin = self.drill.guest.load().is_none() && self.admits_to_recover(&key).await;
         let mut streams = self.drill.streams.lock().await;
         let guest = match (self.drill.guest.load_full(), self.drill_folder()) {
             (Some(guest), _) => guest,
-            (None, Some(folder)) if self.admits_to_recover(&key).await => {
+            (None, Some(folder)) if may_begin || self.may_recover(&key) => {
                 if self.runs_the_service() {
                     let message = format!(
                         "a drill would stop {}, on which the service itself runs; name only \

@@ -3,30 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
-use kedge_local::{EntrySource, Goal, Supply};
-use kedge_protocol::{Connection, FetchEntries, Prepare, Refusal, Request};
+use kedge_local::{Goal, Supply};
+use kedge_protocol::{FetchEntries, Prepare, Refusal, Request};
 use kedge_restore::{Finished, Options};
-use kedge_store::{Entry, FileSource, Tail};
-use kedge_trust::{Anchor, Fingerprint};
+use kedge_store::{FileSource, Tail};
+use kedge_trust::Anchor;
 
 use super::job::SupervisorJob;
 use super::{Replica, files};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Another node's log of one identity.
-struct PeerLog(Arc<Connection>, Fingerprint);
-
-#[async_trait]
-impl EntrySource for PeerLog {
-    async fn entries(&self, wanted: FetchEntries) -> Option<Vec<Entry>> {
-        self.0
-            .ask(&wanted.under(self.1), FETCH_TIMEOUT)
-            .await
-            .ok()?
-    }
-}
 
 impl Replica {
     /// Ends the anchor's epoch where `step` says. `own` is this replica's log, if it is whole.
@@ -39,10 +25,12 @@ impl Replica {
     ) -> Result<Finished, Refusal> {
         let host = &self.host;
         let peers = (step.sources.iter()).filter(|source| source.key != host.setup.key);
-        let holder = (step.holder.key != host.setup.key).then(|| {
-            let log = PeerLog(host.connection(&step.holder), anchor.fingerprint());
-            Arc::new(log) as Arc<dyn EntrySource>
-        });
+        let (holder, identity) = (step.holder.clone(), anchor.fingerprint());
+        let fetch = async move |wanted: FetchEntries| {
+            let connection = (holder.key != host.setup.key).then(|| host.connection(&holder))?;
+            let call = wanted.under(identity);
+            connection.ask(&call, FETCH_TIMEOUT).await.ok()?
+        };
         let disk: Arc<dyn FileSource> = host.setup.disk.clone();
         let import = self.import.lock().clone();
         let supply = Supply {
@@ -58,6 +46,7 @@ impl Replica {
             floor: self.approved_floor(&anchor.fingerprint()),
             anchor,
             end: step.log,
+            root: step.root,
             holder: step.holder.name,
             shared: step.shared,
             from_files: choices.from_files
@@ -70,7 +59,6 @@ impl Replica {
                 ..choices.into_options()
             },
         };
-        let sources = (holder.as_slice(), supply);
-        self.ledger.end_epoch(goal, own, sources).await
+        self.ledger.end_epoch(goal, own, fetch, supply).await
     }
 }

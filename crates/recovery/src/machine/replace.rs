@@ -99,6 +99,8 @@ impl Machine {
             ballot: fenced.ballot,
             holder: sources[0].clone(),
             log: choice.end,
+            root: (choice.signed.map(|signed| signed.end.root))
+                .or_else(|| reports.get(&choice.holder)?.root),
             found: choice.found(),
             shared: (others.filter_map(|(_, report)| report.log_summary.as_ref()?.last)).max(),
             sources,

@@ -242,3 +242,15 @@ fn every_certificate_that_is_replaced_is_kept() {
         assert_eq!(fs::read(site.office().join(name)).unwrap(), old);
     }
 }
+
+#[test]
+fn a_drill_on_empty_machines_is_no_obstacle_to_a_real_recovery_onto_them() {
+    let (mut site, witness) = Site::paying();
+    site.prepare_spares();
+    site.recover("--drill --onto r3,r4,r5").ok();
+    witness.pay(5);
+    site.recover("--onto r3,r4,r5").ok();
+    witness.move_to(site.urls[3..].to_vec());
+    witness.pay(5);
+    witness.check();
+}

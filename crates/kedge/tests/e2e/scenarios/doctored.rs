@@ -60,6 +60,7 @@ impl Command<'_> {
             ballot,
             holder: members[holder].clone(),
             log: LogEnd::Entry(log.last, log.seqno),
+            root: None,
             found: None,
             shared: log.last,
             sources: vec![members[holder].clone()],
@@ -200,6 +201,7 @@ fn no_step_of_one_operator_stops_a_service_that_needs_two() {
         approval: None,
     };
     let prepare = Prepare {
+        root: None,
         found: None,
         anchor: pem.clone(),
         ballot,

@@ -13,7 +13,7 @@ use kedge_trust::{Code, Seqno};
 
 use super::busy;
 use crate::runner::for_seeds;
-use crate::world::{Machine, OPERATOR, SECOND, World};
+use crate::world::{Machine, OPERATOR, SECOND, Shape, World};
 
 impl World {
     /// Commits `count` transactions that differ with `mark`, and gives the last seqno.
@@ -146,6 +146,51 @@ fn good_disks_that_return_after_a_recovery_raise_an_alarm_and_keep_what_it_lost(
             }
             let held = (fork.0 + 1..=committed.0).filter(|_| good.contains(&place));
             assert_eq!(seqnos, Vec::from_iter(held));
+        }
+    });
+}
+
+/// Five disks go back, use a term again and commit as much as the other two hold, so that all seven
+/// logs may end with the same entry and seqno. The operator chooses the history of the two.
+#[test]
+fn a_history_is_told_from_its_twin_by_its_root() {
+    for_seeds(0..6, |seed| {
+        let shape = Shape {
+            snapshot_every: 10_000,
+            ..Shape::of(7)
+        };
+        let mut world = World::new(seed, shape);
+        world.until_acknowledged(10);
+        world.come_to_rest();
+        let fork = world.status(0).commit;
+        let backups: Vec<_> = world.machines.iter().map(|one| one.disk.backup()).collect();
+        let run = |world: &mut World, side: &[usize], mark: u64| {
+            world.machines.iter_mut().for_each(Machine::kill);
+            for &place in side {
+                world.machines[place].swap_disk(backups[place].backup());
+            }
+            world.start(side.to_vec());
+            world.until_open(side.to_vec());
+            world.commit_changes(side, 3, 9_000 + mark);
+            let log = kedge_restore::own_log(&world.machines[side[0]].disk, &world.anchor());
+            kedge_restore::signed_end(&log.unwrap()).unwrap()
+        };
+        let first = run(&mut world, &[0, 1, 2, 3, 4, 5, 6], 0);
+        let second = run(&mut world, &[2, 3, 4, 5, 6], 2);
+        assert!(first.end.seqno == second.end.seqno && first.end != second.end);
+        world.mend();
+        world.expect("the loss is noticed", |world| {
+            (0..7).all(|place| world.status(place).state == Readiness::Recovering)
+        });
+
+        let choose = |plan: &mut kedge_recovery::Plan| {
+            (plan.floor, plan.attestation.accept_loss_after) = (Some(first.end), Some(fork));
+        };
+        world.recover(choose).unwrap();
+        world.until_open(0..7);
+        for machine in &world.machines {
+            let log = kedge_restore::own_log(&machine.disk, &world.anchor()).unwrap();
+            assert_eq!(log.head().start.root(), first.end.root);
         }
     });
 }
