@@ -8,8 +8,9 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use kedge_history::{History, Maintenance, Pace, Settings, Vetted};
+use kedge_local::lost;
 use kedge_restore::{Options, Sources, audit, inspect, own_log, restore};
-use kedge_store::{MemoryDisk, ReplicaId, Sealed, SegmentName, write_atomic};
+use kedge_store::{Hole, MemoryDisk, ReplicaId, Sealed, SegmentName, Tail, write_atomic};
 use kedge_trust::{Format, Seqno};
 
 use crate::sample::SAMPLE;
@@ -73,8 +74,28 @@ pub fn run(input: &[u8]) {
         )
         .unwrap();
     }
+    mends_and_sets_aside(&disk.backup());
     restores_only_the_true_state(&disk);
     serves_only_the_true_history(disk);
+}
+
+/// These only have to end, since a restore verifies whatever they leave.
+fn mends_and_sets_aside(disk: &MemoryDisk) {
+    if let Ok(Some(own)) = Tail::read(disk, &SAMPLE.anchor.fingerprint())
+        && let Some(hole) = own
+            .damage
+            .as_ref()
+            .and_then(|damage| Hole::at(disk, damage))
+    {
+        drop(hole.fill(disk, &own, &own));
+    }
+    drop(lost::note_beyond(disk, SAMPLE.chain.links()));
+    let began = SAMPLE.chain.links().last().map(|link| link.claims().last);
+    if let Ok(Some(branch)) = lost::beyond(disk, began.unwrap_or_default().next()) {
+        drop(lost::read(disk, &branch, |_| {
+            Ok::<_, kedge_store::Error>(())
+        }));
+    }
 }
 
 fn restores_only_the_true_state(disk: &Arc<MemoryDisk>) {
