@@ -20,8 +20,16 @@ from kedge_checker.record import Admission, Refusal, Restore
 
 VOTERS = "aaabbcc"
 SPARES = "ddddd"
+SITES_NEEDED = 3
 SHAPE = (
-    *("--sites", ",".join(VOTERS + SPARES), "--spares", len(SPARES), "--sites-needed", 3),
+    *(
+        "--sites",
+        ",".join(VOTERS + SPARES),
+        "--spares",
+        len(SPARES),
+        "--sites-needed",
+        SITES_NEEDED,
+    ),
     *("--operators", 3, "--operators-needed", 2, "--banks-follow", "approved"),
 )
 """The flags of `kedge cluster up`."""
@@ -144,6 +152,9 @@ class SiteDisasters:
                 stage.operators.change("replica", "add", node.name)
                 cluster.write_off([], [*cluster.replicas, node])
         cluster.site.wait_until_open()
+        policy = cluster.program.must("policy", "--dir", cluster.directory)
+        if policy["sites_needed"] < SITES_NEEDED:
+            stage.operators.change("policy", "--sites-needed", SITES_NEEDED)
         stage.destroy_former()
         for node in cluster.nodes:
             if not stage.backup(node).exists():
