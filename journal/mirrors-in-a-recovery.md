@@ -57,3 +57,8 @@ identity that was revived holds more than the successor does, so the proof fails
 
 The first test of asking before a roll call failed because a restarted replica's directory is that of its last cut,
 which listed no mirror. It now also takes addresses from its open segment.
+
+Running the in-memory storms through the whole node showed an old fault. A starting mirror looked for a successor
+each second, which warmed its paths to the replicas; a gateway then took them for fast, gave up early on the first
+replica's offer, and fetched another snapshot than the fleet (3 of 80 runs of one seed). A mirror now looks only
+once something has failed.

@@ -112,6 +112,8 @@ struct MirrorStatus {
     checkpoint: Option<(Checkpoint, Bytes)>,
     /// Whether it had caught up when it last checked with a replica.
     current: bool,
+    /// Whether anything has failed since it was last current, or since it started.
+    has_trouble: bool,
     /// When it first became current.
     open_since: Option<SystemTime>,
     /// Why it is not current.
@@ -124,7 +126,7 @@ struct MirrorStatus {
 impl MirrorStatus {
     /// Records a check that the mirror is current.
     fn checked(&mut self, refusal: Option<&Refusal>) {
-        self.current = refusal.is_none();
+        (self.current, self.has_trouble) = (refusal.is_none(), refusal.is_some());
         let message = refusal.map(Refusal::to_string);
         if let Some(message) = message.as_ref().filter(|_| message != self.message) {
             tracing::info!("this mirror is not current: {message}");

@@ -46,19 +46,25 @@ impl Lookout<'_> {
     pub async fn successor(&self) -> Found {
         let home = &self.mirror.home;
         let looks = [
-            self.while_not_current(|| self.machines()).boxed(),
-            self.while_not_current(|| home.contacts.mirrors_and_others().0)
+            self.while_in_trouble(|| self.machines()).boxed(),
+            self.while_in_trouble(|| home.contacts.mirrors_and_others().0)
                 .boxed(),
             self.after_news().boxed(),
         ];
         select_all(looks).await.0
     }
 
-    async fn while_not_current(&self, nodes: impl Fn() -> Vec<Member>) -> Found {
+    /// A mirror that is only starting does not look. Looks would warm its paths to the replicas, whose
+    /// slowness tells a gateway how long to wait for the offer that the whole fleet takes.
+    async fn while_in_trouble(&self, nodes: impl Fn() -> Vec<Member>) -> Found {
         loop {
             sleep(jittered(LOOK_EVERY)).await;
-            let is_current = self.mirror.mirror_status.lock().current;
-            if !is_current && let Some(found) = self.look(&nodes()).await {
+            let mirror = self.mirror;
+            let has_trouble = mirror.mirror_status.lock().has_trouble;
+            let is_stalled = mirror.is_rejoining() && !mirror.mirror_status.lock().current;
+            if (has_trouble || is_stalled)
+                && let Some(found) = self.look(&nodes()).await
+            {
                 return found;
             }
         }

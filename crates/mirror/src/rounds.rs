@@ -125,7 +125,7 @@ impl Mirror {
         if matches!(setback, Setback::Diverged(_)) && mirror_status.alarms.len() < ALARMS_KEPT {
             mirror_status.alarms.push(message.clone());
         }
-        mirror_status.current = false;
+        (mirror_status.current, mirror_status.has_trouble) = (false, true);
         mirror_status.message = Some(message);
     }
 
@@ -186,7 +186,10 @@ impl Mirror {
                 introduction.floor = introduction.floor.map(|floor| floor.max(least));
                 self.join(introduction, asked.elapsed()).await
             }
-            Err(refusal) if first => Ok(self.resume_alone().await.ok_or(refusal)?),
+            Err(refusal) if first => {
+                self.mirror_status.lock().has_trouble = true;
+                Ok(self.resume_alone().await.ok_or(refusal)?)
+            }
             Err(refusal) => Err(refusal.into()),
         }
     }
