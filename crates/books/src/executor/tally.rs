@@ -146,9 +146,15 @@ impl Executor {
         self.assert_all_committed();
         let (books, mut reader) = (&mut self.books, Reader::new(tally));
         let (time, mut blocks) = (reader.time()?, Reader::new(reader.long()?));
+        let mut unopened = Vec::new();
         while !blocks.is_empty() {
-            take_records(books, &wire::unpack(blocks.long()?, MISFIT.0)?)?;
+            take_records(
+                books,
+                &wire::unpack(blocks.long()?, MISFIT.0)?,
+                &mut unopened,
+            )?;
         }
+        open_all(books, &mut unopened);
         let mut channels = Reader::new(reader.long()?);
         while !channels.is_empty() {
             let bank = books.state.directory.bank_number(channels.short()?);
@@ -164,14 +170,31 @@ impl Executor {
     }
 }
 
-/// Takes a block from which the payments are left out.
-fn take_records(books: &mut IndexedState, block: &Block) -> Result<(), Malformed> {
+/// Opens the accounts whose terms are `unopened`, each a `medium`.
+fn open_all(books: &mut IndexedState, unopened: &mut Vec<u8>) {
+    let (before, mut terms) = (books.state.account_count(), Reader::new(unopened));
+    (books.state.accounts).open_all(std::iter::from_fn(|| terms.medium().ok()));
+    books.index.extend(&books.state.accounts, before);
+    unopened.clear();
+}
+
+/// Takes a block from which the payments are left out. Accounts wait to be opened together.
+fn take_records(
+    books: &mut IndexedState,
+    block: &Block,
+    unopened: &mut Vec<u8>,
+) -> Result<(), Malformed> {
     format::follow(&mut books.state, block).map_err(|_| MISFIT)?;
-    let effects = &mut Effects::begin(&books.state, 0);
+    let (effects, mut encoded) = (&mut Effects::begin(&books.state, 0), Vec::new());
     for leaf in block.records() {
         match record::open(leaf)? {
-            (Kind::Account, body) => _ = books.open(&AccountRecord::read(body)?, effects),
+            (Kind::Account, body) => {
+                encoded.clear();
+                (books.terms_of(&AccountRecord::read(body)?).ok_or(MISFIT)?).put(&mut encoded);
+                unopened.put_medium(&encoded);
+            }
             (Kind::AccountChange, body) => {
+                open_all(books, unopened);
                 _ = books.change_account(
                     &RecordedAccountChange::read(body)?.request(),
                     None,

@@ -219,17 +219,17 @@ impl Accounts {
 
     /// Opens accounts with these encoded terms.
     pub fn open_all<'a>(&mut self, terms: impl Iterator<Item = &'a [u8]>) {
-        let mut terms = terms.peekable();
-        while terms.peek().is_some() {
-            let (chunk, slot) = AccountNumber::new(self.len()).place();
-            let mut encoded = Vec::new();
-            terms
-                .by_ref()
-                .take(CHUNK - slot)
-                .for_each(|one| encoded.extend_from_slice(one));
-            self.chunks.resize_with(chunk + 1, Chunk::default);
-            self.chunks[chunk].open(&encoded).expect("we encoded it");
+        let (first, slot) = AccountNumber::new(self.len()).place();
+        let terms = Vec::from_iter(terms);
+        if terms.is_empty() {
+            return;
         }
+        let (topping, rest) = terms.split_at(terms.len().min(CHUNK - slot));
+        let shares = Vec::from_iter([topping].into_iter().chain(rest.chunks(CHUNK)));
+        self.chunks
+            .resize_with(first + shares.len(), Chunk::default);
+        let chunks = self.chunks[first..].par_iter_mut().zip(shares);
+        chunks.for_each(|(chunk, share)| chunk.open(&share.concat()).expect("we encoded it"));
     }
 
     /// Each chunk's balances, all of which count as changed.

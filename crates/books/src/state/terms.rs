@@ -248,6 +248,10 @@ impl TermsColumn {
 
     pub(super) fn extend(&mut self, encoded: &[u8]) -> Result<(), Malformed> {
         self.forget_derived();
+        if self.len() == 0 {
+            self.rows = Arc::new(Rows::of(encoded)?);
+            return Ok(());
+        }
         let rows = Arc::make_mut(&mut self.rows);
         rows.extend(encoded)?;
         if rows.len == CHUNK {
