@@ -41,9 +41,24 @@ Whether the store or the replicas set that rate was not measured.
 
 ## What it does not do
 
-With every delta damaged, each replica executes its way to its ranges, and the replay is no quicker than undivided. `rehearse` is not divided, since it already checks each segment on every core.
+`rehearse` is not divided, since it already checks each segment on every core.
 
 ## The audit
 
 An audit seals each segment again, which is serial, so it gives ranges to threads in the same way. On the same 9.7 GB, at a load of 135 to 220, one run each: 45.3 s and 2.2 GB
 before, 21.5 s and 6.7 GB after, with the same processor time. `rehearse --full-replay` took 12.1 s.
+
+## Tallies, and one divider
+
+With every delta damaged, the last replica executed the whole ledger to reach its range. The design's bounds on each account's
+starting balance would need no second read, but are a second path through the rules. A *tally* has no rules: it adds up what the leaves
+claim, and the state that it gives is only a hint, as a delta's is. Executing each range from that hint, and comparing digests,
+stays the one check. It reads the ledger twice between the replicas.
+
+Tallies are by id, so their size follows the accounts touched. With 16 ranges each they would have come to gigabytes, so there is then one range each.
+
+On 20 GB with seven replicas on one machine it took 33 to 35 s, against 8.4 to 9.4 with deltas and 23.5 for one replica alone:
+four times, and not the two that we wanted. That version opened the 10 million accounts of the tallies one by one, on every replica.
+
+The audit's threads now use the replicas' divider. Each applies deltas itself, where one thread ran ahead for all: 26 GB read in place
+of 23, and 8.8 GB of memory in place of 7.3. It also hashed every leaf twice, and now once. Together, 14.6 s became 13.0.
