@@ -167,6 +167,19 @@ impl Entry {
         Ok(entries)
     }
 
+    /// The first run of whole entries in some bytes from the middle or the end of a file.
+    pub fn all_within(bytes: &Bytes) -> Vec<Self> {
+        // Each try may take a checksum of all the rest, so a file of false headers gets only a few.
+        const TRIES: usize = 8;
+        let starts = (0..bytes.len()).filter(|at| frame::claims_layout(&bytes[*at..], Kind::Entry));
+        let from = |start: usize| {
+            let mut rest = bytes.slice(start..);
+            Vec::from_iter(std::iter::from_fn(|| Self::take(&mut rest).ok()))
+        };
+        let mut runs = starts.take(TRIES).map(from);
+        runs.find(|run| !run.is_empty()).unwrap_or_default()
+    }
+
     /// Takes the first frame off `bytes`.
     pub fn take(bytes: &mut Bytes) -> Result<Self, FrameError> {
         Self::decode_body(frame::take(bytes, Kind::Entry)?)

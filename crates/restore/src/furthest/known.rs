@@ -83,9 +83,7 @@ pub(super) fn as_far_as(
 ) -> Option<(OpenSegment, u64)> {
     let read_end = |count| {
         let (end, length) = source.read_end(name, count).ok()?;
-        let mut starts = (0..end.len()).filter(|at| end[*at] == 0xFF);
-        let mut rest = end.slice(starts.find(|at| Entry::take(&mut end.slice(*at..)).is_ok())?..);
-        let last = Vec::from_iter(std::iter::from_fn(|| Entry::take(&mut rest).ok()));
+        let last = Entry::all_within(&end);
         (last.iter().any(|entry| entry.block().is_some())).then_some((last, length))
     };
     let (last, length) = ENDS.into_iter().find_map(read_end)?;
