@@ -399,6 +399,7 @@ pub struct Prepared {
     /// The hash of the last cut's manifest, which also covers the log's unsigned entries.
     pub manifest: Option<Hash>,
     pub has_archive: bool,
+    pub sites_needed: u32,
 }
 
 impl Prepared {

@@ -71,6 +71,7 @@ pub enum Code {
     NotChecked,
     NotArchived,
     ArchiveNotSet,
+    SitesLowered,
     HandOutCertificate,
 
     // Following a recovery.

@@ -215,7 +215,7 @@ pub struct Recovery {
     /// how many `disks` took part `of` how many.
     #[schema(value_type = Object)]
     pub completeness: Completeness,
-    /// The ledger's time there. Null in format 1, or while that part of the ledger is out of reach.
+    /// When it opened. Null if it never did, in format 1, or while that part of the ledger is out of reach.
     #[schema(value_type = Option<String>, format = DateTime, required)]
     pub time: Option<Time>,
     /// For a bank, and only at a loss: whether it has acknowledged it.

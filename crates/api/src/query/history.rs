@@ -266,14 +266,14 @@ impl Ledger {
         let recovery = |link: &Link| {
             let claims = link.claims();
             // A reader must learn of a loss even while the segment with its time is out of reach.
-            let opening = self.history.leaf(claims.last.next()).ok().flatten();
+            let time = self.history.opened_at(claims.last).ok().flatten();
             let concerned = bank.filter(|_| claims.lost_after().is_some());
             Recovery {
                 epoch: claims.epoch,
                 fingerprint: link.signer().fingerprint(),
                 last: claims.last,
                 completeness: claims.completeness,
-                time: opening.and_then(|leaf| Transaction::decode(&leaf).ok()?.time),
+                time,
                 acknowledged: concerned.map(|bank| {
                     self.committed
                         .directory

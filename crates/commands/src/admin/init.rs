@@ -47,6 +47,13 @@ impl Arguments {
                 "Give each bank its two files from banks/, and service.pem.",
             )
         };
+        let operator = OperatorConfig {
+            description: fs::canonicalize(&self.config)
+                .ok()
+                .filter(|path| path.is_file()),
+            ..OperatorConfig::load(&folder.config())?
+        };
+        write_operator_config(&folder.config(), operator)?;
         let fingerprint = folder::anchor_in(&folder.identity())?.fingerprint();
         let mut text = format!("The service's identity is {fingerprint}.\n");
         for node in &nodes {
@@ -96,6 +103,7 @@ pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<M
         identity: folder::IDENTITY.into(),
         certificate: folder::OPERATOR_CERTIFICATE.into(),
         key: folder::OPERATOR_KEY.into(),
+        description: None,
         replicas: Vec::new(),
         spares: Vec::new(),
         mirrors: Vec::new(),
@@ -304,6 +312,15 @@ pub fn write_operator_config(path: &Path, mut operator: OperatorConfig) -> anyho
         &mut operator.key,
     ] {
         *file = file.strip_prefix(folder).unwrap_or(file).into();
+    }
+    if let Some(file) = &mut operator.description {
+        // The runbook has it beside the folder, and a copy of both must not refer to the original.
+        let beside = file.strip_prefix(folder.parent().unwrap_or(folder));
+        *file = match (file.strip_prefix(folder), beside) {
+            (Ok(inside), _) => inside.into(),
+            (_, Ok(beside)) => Path::new("..").join(beside),
+            _ => file.clone(),
+        };
     }
     write_settings(path.into(), "recover", &operator)
 }

@@ -1,5 +1,6 @@
 //! `kedge recover`: turns the operator's files and flags into a recovery [`Plan`], and runs it.
 
+mod files;
 mod plan_file;
 
 use std::num::NonZeroU32;
@@ -134,20 +135,6 @@ impl Arguments {
     }
 }
 
-/// Makes the spares that now serve replicas in the operator's file, and drops those that were lost.
-fn update_config(path: &Path, outcome: &Outcome) -> anyhow::Result<()> {
-    let before = OperatorConfig::load(path)?;
-    let mut after = before.clone();
-    (after.replicas).retain(|replica| !outcome.lost.contains(&replica.name));
-    after.sites.retain(|name, _| !outcome.lost.contains(name));
-    let seated = (after.spares).extract_if(.., |spare| outcome.onto.contains(spare));
-    after.replicas.extend(seated);
-    match after == before {
-        true => Ok(()),
-        false => init::write_operator_config(path, after),
-    }
-}
-
 impl Recovery {
     /// From the operator's file `config`.
     pub fn new(config: &Path, flags: &Flags) -> anyhow::Result<Self> {
@@ -237,7 +224,7 @@ impl Recovery {
         let outcome = recovery::recover(plan, self.network(), &self.published).await;
         let mut outcome = outcome.map_err(|refused| self.explain(refused))?;
         if !self.plan.drill
-            && let Err(error) = update_config(&self.config, &outcome)
+            && let Err(error) = files::update(&self.config, &outcome)
         {
             let message = format!("{error:#}; list the new replicas there, and drop the lost ones");
             (outcome.report.warnings).push(Warning::new(Code::IoError, message));

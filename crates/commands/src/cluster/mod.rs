@@ -135,13 +135,15 @@ impl Cluster {
     pub fn add(&self, role: NodeRole, site: Option<String>) -> anyhow::Result<Member> {
         self.listing()?;
         let _turn = self.take_turn()?;
+        let (taken, address) = (self.listing()?.all_names(), ports::free(1)?[0]);
         let mut description = ClusterConfig::load(&self.description())?;
         let machines = match role {
             NodeRole::Replica => &mut description.replicas,
             NodeRole::Spare => &mut description.spares,
             NodeRole::Mirror => &mut description.mirrors,
         };
-        let new = machine(role, machines.len() + 1, ports::free(1)?[0]);
+        let mut numbered = (1..).map(|number| machine(role, number, address));
+        let new = (numbered.find(|one| !taken.contains(&one.name))).expect("numbers have no end");
         machines.push(Machine { site, ..new });
         let description = checked(description)?;
         let mut nodes = init::add_nodes(&self.folder, &description)?;

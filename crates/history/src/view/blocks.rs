@@ -2,10 +2,13 @@
 
 use kedge_books::Block;
 use kedge_store::{Entry, Head, Index};
-use kedge_trust::Seqno;
+use kedge_trust::{Seqno, Time};
 
 use super::History;
 use crate::Error;
+
+/// More than an opening takes, unless it imports another service.
+const OPENING_BYTES: usize = 32 << 10;
 
 impl History {
     /// The block that holds `seqno` and some that follow it: about `max_bytes` of them, and none
@@ -21,7 +24,16 @@ impl History {
         Ok(blocks.filter(wanted).cloned().collect())
     }
 
-    /// The same as entries, from the one after the transactions before, with their segment's head.
+    /// When the epoch that follows `last` opened: the time of its first leader's first block. Its
+    /// opening only repeats the time before, since no one machine's clock may set the ledger's.
+    pub fn opened_at(&self, last: Seqno) -> Result<Option<Time>, Error> {
+        let entries = self.entries_from(last.next(), OPENING_BYTES)?;
+        let mut led =
+            (entries.iter().flat_map(|(_, entries)| entries)).filter(|it| it.id.term.0 > 0);
+        Ok(led.find_map(|entry| entry.block()?.stamp?.time.known()))
+    }
+
+    /// The blocks as entries, from the one after the transactions before, with their segment's head.
     pub fn entries_from(
         &self,
         seqno: Seqno,

@@ -16,6 +16,9 @@ pub struct OperatorConfig {
     pub identity: PathBuf,
     pub certificate: PathBuf,
     pub key: PathBuf,
+    /// The `cluster.toml` that the nodes were last prepared from, which a recovery keeps true.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub description: Option<PathBuf>,
     /// Every replica that has been prepared, whether or not it votes today.
     pub replicas: Vec<Member>,
     /// Machines that a recovery may put in the places of lost replicas.
@@ -54,7 +57,8 @@ impl Settings for OperatorConfig {
         for node in self.nodes() {
             check_url(&node.url)?;
         }
-        for path in [&mut self.identity, &mut self.certificate, &mut self.key] {
+        let files = [&mut self.identity, &mut self.certificate, &mut self.key];
+        for path in files.into_iter().chain(&mut self.description) {
             *path = folder.join(&*path);
         }
         Ok(())

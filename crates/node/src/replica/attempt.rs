@@ -131,6 +131,7 @@ impl Attempt {
         let prepared = Prepared {
             report: finished.report.clone(),
             manifest: finished.sealer.manifest().map(Manifest::hash),
+            sites_needed: finished.executor.committed().directory().sites_needed(),
             has_archive: replica.host.setup.archive.is_some(),
             replicas: (finished
                 .executor

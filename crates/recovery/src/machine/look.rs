@@ -122,7 +122,11 @@ impl Machine {
             let report = looks.answers.get(&id_of(member))?;
             let is_unfit =
                 |why| matches!(Obstacle::of(why), Obstacle::Storage | Obstacle::Replaced);
-            let is_fit = !report.trouble.iter().any(is_unfit);
+            let is_removed = looks
+                .answers
+                .values()
+                .any(|one| one.departed.contains(&member.key));
+            let is_fit = !is_removed && !report.trouble.iter().any(is_unfit);
             is_fit.then(|| (member.clone(), report.settings.is_some()))
         });
         let is_dead = |id: &ReplicaId| match (looks.answers.get(id), looks.refusals.get(id)) {

@@ -224,6 +224,23 @@ impl Machine {
             );
             all.push(Warning::new(Code::TooFewReplicas, message));
         }
+        let restored = self
+            .rounds
+            .restores
+            .answers
+            .values()
+            .map(|one| one.sites_needed);
+        let before = restored.max().unwrap_or(self.settings().sites_needed);
+        let now = self
+            .sites_needed(members)
+            .unwrap_or(self.sites_left(members));
+        if now < before && !plan.drill {
+            let message = format!(
+                "sites_needed falls from {before} to {now}, so fewer sites hold each payment. Once \
+                 the sites are rebuilt, raise it with `kedge policy --sites-needed {before}`"
+            );
+            all.push(Warning::new(Code::SitesLowered, message));
+        }
         all.extend(choice.warnings.iter().cloned());
         all
     }

@@ -376,6 +376,7 @@ impl Nodes<'_> {
                 .collect(),
             manifest: None,
             has_archive: false,
+            sites_needed: 1,
         })
     }
 

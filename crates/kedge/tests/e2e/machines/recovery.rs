@@ -254,3 +254,28 @@ fn a_drill_on_empty_machines_is_no_obstacle_to_a_real_recovery_onto_them() {
     witness.pay(5);
     witness.check();
 }
+
+#[test]
+fn a_plan_seats_the_live_machine_with_the_only_backup_and_no_dead_one() {
+    let (mut site, witness) = Site::paying();
+    site.prepare_spares();
+    for number in [0, 1, 2] {
+        site.destroy(number);
+    }
+    let last = offered_loss(&site.recover("").refused().message);
+    let report = site.recover(&format!("--accept-loss-after {last}")).ok();
+    let onto = Vec::from_iter(
+        report["onto"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|one| &one["name"]),
+    );
+    assert_eq!(onto[0], "r3");
+    assert_eq!(
+        (onto.len(), &report["lost"]),
+        (3, &json!(["r0", "r1", "r2"]))
+    );
+    witness.move_to(site.urls[3..].to_vec());
+    witness.check();
+}

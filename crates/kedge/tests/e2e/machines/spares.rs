@@ -11,7 +11,7 @@ use crate::harness::{Witness, kedge};
 /// Five replicas and two spares, of which two of three operators have charge.
 fn with_spares() -> (Site, Witness) {
     let mut site = Site::new(7);
-    let mut text = "banks = ['bank01']\noperators = 3\noperators_needed = 2\n".to_owned();
+    let mut text = "# Ours.\nbanks = ['bank01']\noperators = 3\noperators_needed = 2\n".to_owned();
     for (number, url) in site.urls.iter().enumerate() {
         let (table, listen) = (
             ["replicas", "spares"][number / 5],
@@ -91,6 +91,10 @@ fn a_spare_takes_a_lost_replicas_place_and_the_operators_file_says_so() {
         let settings: Value = toml::from_str(&fs::read_to_string(&path).unwrap()).unwrap();
         assert_eq!(names(&settings["replicas"]), onto);
         assert_eq!(settings["identity"], "service.pem");
+        let described = fs::read_to_string(site.lender.dir().join("described.toml")).unwrap();
+        assert!(described.starts_with("# Ours.\n"), "{described}");
+        let described: Value = toml::from_str(&described).unwrap();
+        assert_eq!(names(&described["replicas"]), onto);
     }
     witness.move_to(site.urls[5..].to_vec());
     witness.pay(5);

@@ -2,13 +2,13 @@
 //! is dark and refuses no connection.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::busy_cluster;
-use crate::harness::{Cluster, Kedge, Node, Witness, eventually, kedge};
+use crate::harness::{Backup, Cluster, Kedge, Node, Witness, eventually, kedge};
 
 const APPROVALS: &str = "--banks 1 --operators 3 --operators-needed 2 --banks-follow approved";
 
@@ -99,10 +99,6 @@ fn empty_every_replica(cluster: &Cluster) {
     }
 }
 
-fn start_unready(cluster: &Cluster) {
-    cluster.start(&cluster.replicas());
-}
-
 #[test]
 fn with_every_replica_lost_warm_spares_take_over_and_a_bank_follows_by_itself() {
     let cluster = Cluster::up(&format!("--replicas 3 --spares 3 --mirrors 1 {APPROVALS}"));
@@ -132,6 +128,11 @@ fn with_every_replica_lost_warm_spares_take_over_and_a_bank_follows_by_itself() 
     let settings = fs::read_to_string(cluster.dir().join("operator.toml")).unwrap();
     let settings: Value = toml::from_str(&settings).unwrap();
     assert_eq!(names(&settings["replicas"]), names(&report["onto"]));
+    let described = fs::read_to_string(cluster.dir().join("cluster.toml")).unwrap();
+    let described: Value = toml::from_str(&described).unwrap();
+    assert_eq!(names(&described["replicas"]), names(&report["onto"]));
+    assert_eq!(cluster.node("spare1").role, "replica");
+    assert_eq!(cluster.command("add --spare").ok()["name"], "spare4");
     let mirror = cluster.node("mirror1");
     assert_eq!(
         cluster.wait_open(&mirror)["fingerprint"],
@@ -158,6 +159,10 @@ fn a_plan_spreads_the_seats_over_sites_and_lowers_sites_needed_to_those_that_are
     );
     assert!(said["warnings"].to_string().contains("spare4"), "{said}");
     let report = cluster.carry_out(|| accepting(&cluster, &error));
+    assert!(
+        report["warnings"].to_string().contains("--sites-needed 3"),
+        "{report}"
+    );
     witness.move_to(vec![cluster.node("spare1").url]);
     witness.pay(1);
     witness.check();
@@ -194,7 +199,7 @@ fn empty_machines_get_from_a_mirror_what_the_archive_lacks() {
     for node in cluster.replicas() {
         forget_everything(&node);
     }
-    start_unready(&cluster);
+    cluster.start(&cluster.replicas());
     let _dark = Dark::of([cluster.node("mirror2")]);
 
     let unread = eventually("the machines answer", || {
@@ -220,9 +225,9 @@ fn forget_everything(node: &Node) {
     fs::remove_file(node.data.with_file_name("operators")).unwrap();
 }
 
-fn archived(folder: &Path) -> (Cluster, Witness) {
+fn archived() -> (Cluster, Witness) {
     let cluster = Cluster::empty();
-    let archive = cluster.dir().join(folder);
+    let archive = cluster.dir().join("store");
     fs::create_dir(&archive).unwrap();
     let up = cluster.command("up --replicas 3 --banks 1 --snapshot-every 50");
     up.with("--archive", &archive).ok();
@@ -234,7 +239,7 @@ fn archived(folder: &Path) -> (Cluster, Witness) {
 
 #[test]
 fn no_loss_is_named_or_accepted_while_the_archive_is_unmounted() {
-    let (cluster, witness) = archived(Path::new("store"));
+    let (cluster, witness) = archived();
     let last = cluster.wait_open(&cluster.leader())["commit"].clone();
     cluster.crash();
     cluster.replicas()[1..].iter().for_each(Node::empty_disk);
@@ -253,7 +258,7 @@ fn no_loss_is_named_or_accepted_while_the_archive_is_unmounted() {
 
 #[test]
 fn going_back_to_an_earlier_certificate_records_the_loss_from_where_its_successor_left() {
-    let (cluster, witness) = archived(Path::new("store"));
+    let (cluster, witness) = archived();
     let (first, nodes) = (cluster.save_identity("first.pem"), cluster.replicas());
     let parting = cluster.wait_open(&cluster.leader())["commit"].clone();
     cluster.crash();
@@ -265,12 +270,12 @@ fn going_back_to_an_earlier_certificate_records_the_loss_from_where_its_successo
         (
             nodes
                 .iter()
-                .map(|node| crate::harness::Backup::of(&node.data))
+                .map(|node| Backup::of(&node.data))
                 .collect::<Vec<_>>(),
-            crate::harness::Backup::of(&cluster.dir().join("store")),
+            Backup::of(&cluster.dir().join("store")),
         )
     });
-    let put_back = |(disks, _): &(Vec<crate::harness::Backup>, _), count: usize| {
+    let put_back = |(disks, _): &(Vec<Backup>, _), count: usize| {
         nodes.iter().for_each(Node::empty_disk);
         for (node, disk) in nodes.iter().zip(disks).take(count) {
             disk.restore(&node.data);
@@ -331,5 +336,53 @@ fn planning_into_a_signed_file_keeps_its_signatures() {
     let mut files = fs::read_dir(cluster.dir()).unwrap().flatten();
     assert!(
         files.any(|file| file.path() != plan && fs::read(file.path()).is_ok_and(|it| it == signed))
+    );
+}
+
+#[test]
+fn a_removed_replica_that_still_runs_has_no_veto_and_gets_no_seat() {
+    let (cluster, witness) = busy_cluster(4);
+    let (removed, next) = (cluster.node("replica4"), cluster.dir().join("next"));
+    removed.kill();
+    cluster.change("replica remove replica4").ok();
+    kedge("key new").arg(&next).ok();
+    let rotate = cluster
+        .change("key rotate")
+        .arg(cluster.dir().join("operator.pem"));
+    rotate.arg(next.with_extension("pem")).ok();
+    for ending in ["pem", "key"] {
+        let own = cluster.dir().join("operator").with_extension(ending);
+        fs::rename(next.with_extension(ending), own).unwrap();
+    }
+    let last = witness.pay(1);
+    for node in &cluster.replicas()[..3] {
+        eventually("it is current", || {
+            (cluster.wait_open(node)["commit"].as_u64() >= Some(last)).then_some(())
+        });
+    }
+    cluster.crash();
+    cluster.replicas()[1..3].iter().for_each(Node::empty_disk);
+
+    let error = error_of(cluster.command("recover"));
+    assert_eq!(error["code"], "too_few_ledgers", "{error}");
+    let accept = format!("recover --accept-loss-after {}", error["last"]);
+    let report = cluster.command(&accept).ok();
+    assert_eq!(names(&report["onto"]), ["replica1", "replica2", "replica3"]);
+}
+
+#[test]
+fn a_recoverys_time_is_when_it_opened() {
+    let (cluster, witness) = busy_cluster(3);
+    let time_of =
+        |seqno: u64| witness.read(&format!("/v1/transactions/{seqno}")).json()["time"].take();
+    let before = time_of(witness.pay(1));
+    cluster.crash();
+    cluster.command("recover").ok();
+    let after = time_of(witness.pay(1));
+    let opened = witness.read("/v1/recoveries").json()["recoveries"][0]["time"].take();
+    let [before, opened, after] = [&before, &opened, &after].map(|time| time.as_str().unwrap());
+    assert!(
+        before < opened && opened <= after,
+        "{before} {opened} {after}"
     );
 }
