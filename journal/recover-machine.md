@@ -8,7 +8,7 @@ The command was async code with nine grace periods. Calls went on only while som
 
 `Machine` takes events and gives actions. It holds no instant: it starts named timers, and a separate detector turns signs of life into five states of health. That let the model drive it with no clock. Each phase is a function that is run again after every event, and returns the next phase, "wait", "begin again" or a refusal, so `?` reads like the old `await`.
 
-One function waits for "enough". It begins again only if silence is to blame. A first version did so after a restart too; that made the model's search of a forgotten fence run for minutes, and a restart is rare, so the command refuses and says to run it again, as before.
+One function waits for "enough". It begins again only if silence is to blame. After a fenced replica's restart it refuses and says to run it again, as before.
 
 It is more code than what it replaced, not less: about 4,000 lines for 2,400. The search of other sources, the seating, the findings and their wording are new, and the phases themselves are about as long as before.
 
@@ -52,7 +52,7 @@ Random seed 94 still failed after that, because its survivors had restarted befo
 
 - Once the restart model called the product's `choice::counted`, it lost an acknowledged payment at once. That rule had just learnt to prefer a voter's log to an outgoing leader's, and the voter's could have an earlier membership, on whose voters the fences were then confirmed.
 - A replica decided for itself whether its disk needed searching. One that finished loading between the look and the search was in neither, and a clone's history in the archive won in 4 of 24 seeds. My first guess, an unsigned commit point, was wrong. The command now says what it has.
-- Two mistakes were the model's own. Leaving out "fences are confirmed" by giving every node's first start made the second run refuse too, so no bug showed.
+- One mistake was the model's own. Leaving out "fences are confirmed" by giving every node's first start made the second run refuse too, so no bug showed.
 
 ## One certificate for a plan
 

@@ -158,6 +158,18 @@ mod tests {
     }
 
     #[test]
+    fn a_mirror_that_shakes_hands_and_never_answers_is_soon_quiet_after_each_call() {
+        let mut detector = Detector::new(ms(250), ms(800));
+        detector.watch_anew(FAR, ms(0));
+        detector.heard(FAR, ms(10), None);
+        for call in [10, 60_000] {
+            detector.watch_anew(FAR, ms(call));
+            assert_eq!(detector.change(ms(call)), Some((FAR, Health::Live)));
+            assert_eq!(detector.change(ms(call + 800)), Some((FAR, Health::Quiet)));
+        }
+    }
+
+    #[test]
     fn a_restart_ends_a_machines_calls_and_then_it_is_live_again() {
         let mut detector = after_one_answer(10);
         detector.heard(NEAR, ms(20), Some(Start(2)));

@@ -27,6 +27,9 @@ use super::{Replica, files};
 const KEPT: usize = 3;
 /// A part of a history ends with the entry that takes it past this.
 const PART_BYTES: usize = 8 << 20;
+/// A mirror that drips its bytes holds up a merge no longer than this. An honest one keeps a
+/// gigabyte at most.
+const MIRROR_LIMIT: Duration = Duration::from_secs(20);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -100,7 +103,13 @@ impl Replica {
             false => files::of_peer(&self.host, node, &self.stopping),
         };
         let merge = step.merge.as_ref()?;
-        let sources = merge.mirrors.iter().map(open).collect();
+        let overdue = self.stopping.child_token();
+        let of_mirror = |mirror| files::of_peer(&self.host, mirror, &overdue);
+        let sources = merge.mirrors.iter().map(of_mirror).collect();
+        tokio::spawn(async move {
+            tokio::time::sleep(MIRROR_LIMIT).await;
+            overdue.cancel();
+        });
         Some((merge.disks.iter().map(open).collect(), Sources { sources }))
     }
 

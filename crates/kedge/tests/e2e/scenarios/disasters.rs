@@ -8,7 +8,9 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::busy_cluster;
-use crate::harness::{Backup, Cluster, Kedge, Node, Witness, eventually, kedge};
+use crate::harness::{
+    Backup, Cluster, Kedge, Node, Witness, alter, eventually, files_under, kedge,
+};
 
 const APPROVALS: &str = "--banks 1 --operators 3 --operators-needed 2 --banks-follow approved";
 
@@ -173,13 +175,13 @@ fn a_plan_spreads_the_seats_over_sites_and_lowers_sites_needed_to_those_that_are
 }
 
 #[test]
-fn empty_machines_get_from_a_mirror_what_the_archive_lacks() {
+fn empty_machines_get_what_the_archive_lacks_from_the_one_mirror_that_is_neither_dark_nor_false() {
     let cluster = Cluster::empty();
     let (archive, earlier) = (cluster.dir().join("store"), cluster.dir().join("earlier"));
     fs::create_dir(&archive).unwrap();
     (cluster.command("up").with("--archive", &archive))
         .words(&format!(
-            "--replicas 3 --mirrors 2 --snapshot-every 50 {APPROVALS}"
+            "--replicas 3 --mirrors 5 --snapshot-every 50 {APPROVALS}"
         ))
         .ok();
     let witness = Witness::of(&cluster);
@@ -201,6 +203,12 @@ fn empty_machines_get_from_a_mirror_what_the_archive_lacks() {
     }
     cluster.start(&cluster.replicas());
     let _dark = Dark::of([cluster.node("mirror2")]);
+    // These go on showing the true header, and supply other bytes.
+    for name in ["mirror1", "mirror3", "mirror4"] {
+        for file in files_under(&cluster.node(name).data.join("ledger")) {
+            alter(&file, |bytes| bytes.reverse());
+        }
+    }
 
     let unread = eventually("the machines answer", || {
         Some(error_of(cluster.recover().arg("--dry-run")))
@@ -208,7 +216,7 @@ fn empty_machines_get_from_a_mirror_what_the_archive_lacks() {
     });
     assert!(unread["last"].is_null(), "{unread}");
     fs::rename(&earlier, &archive).unwrap();
-    let error = shortfall(&cluster, 2);
+    let error = shortfall(&cluster, 5);
     assert_eq!(
         (&error["last"], &error["silent_mirrors"]),
         (&json!(last), &json!(["mirror2"]))
