@@ -14,7 +14,7 @@ use kedge_local::Summary;
 use kedge_protocol::steps::{
     CompareRoots, FetchFound, Found, Prefetch, Rehearse, Search, Searched, Settings,
 };
-use kedge_protocol::{Refusal, Request};
+use kedge_protocol::{Connection, Refusal, Request};
 use kedge_restore::{Furthest, Sources, furthest_with, holds, restore, verify_blocks};
 use kedge_store::{Entry, FileSource, Head, LostLogs, Tail};
 use kedge_tasks::offload;
@@ -219,7 +219,10 @@ impl Replica {
         {
             return Ok(log.clone());
         }
-        let (connection, mut log) = (self.host.connection(holder), None::<Tail>);
+        // The usual connection may date from before the holder knew this machine, and carries the
+        // small calls that must not wait behind these.
+        let connection = Connection::new(self.host.setup.network.clone(), holder.clone());
+        let mut log = None::<Tail>;
         let log = loop {
             let skip = log.iter().flat_map(Tail::entries).count();
             let call = FetchFound { end, skip }.under(anchor.fingerprint());
