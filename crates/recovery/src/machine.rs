@@ -19,10 +19,12 @@
 mod choose;
 mod conclude;
 mod look;
+mod mirrors;
 mod refusals;
 mod replace;
 mod report;
 mod search;
+mod searchers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use kedge_books::Member;
 use kedge_protocol::steps::{AwaitArchive, AwaitLineage, AwaitOpen, Deliver, Open, Record};
 use kedge_protocol::{Minted, Refusal, Successor};
 use kedge_rules::quorum::Quorum;
@@ -139,7 +140,7 @@ impl Machine {
         tracing::info!("recorded and published identity {identity}");
         self.emit(Action::Passed(Milestone::Publish));
         if concluding.minted.is_none() {
-            // It is recovered in turn, and its disks are enough: nothing more is lost or attested.
+            // The plan's floor lies in the parent, whose end is now fixed.
             let plan = Arc::make_mut(&mut self.plan);
             (plan.anchor, plan.floor) = (concluding.anchor.clone(), None);
             return Ok(self.begin_again());
@@ -149,13 +150,27 @@ impl Machine {
     }
 
     fn hand_over(&mut self, concluding: &Concluding, ids: Ids) {
-        let installed = self.rounds.installs.answered();
-        let minter = concluding.minted.as_ref().map(|(minter, _)| *minter);
-        let first = minter.filter(|id| installed.contains(id) && self.is_live(id));
+        // The first to call the roll leads, and commits soonest from the site with the most seats.
+        let (plan, members) = (&self.plan, &concluding.successor.replicas);
+        let is_ready = |one: &&Member| {
+            self.rounds.installs.answers.contains_key(&id_of(one)) && self.is_live(&id_of(one))
+        };
+        let seats = |one: &&Member| {
+            members
+                .iter()
+                .filter(|it| plan.site(it) == plan.site(one))
+                .count()
+        };
+        let first = members
+            .iter()
+            .rev()
+            .filter(is_ready)
+            .max_by_key(seats)
+            .map(id_of);
         for id in ids {
             let step = Open {
                 certificate: concluding.anchor.pem().into(),
-                first: Some(id) == first.or(installed.first().copied()),
+                first: Some(id) == first,
                 lineage: concluding.signed.clone(),
             };
             self.ask(Topic::Open, [id], step);

@@ -1,6 +1,6 @@
 //! With too few disks: the furthest history that the identity signed, on any source.
 //!
-//! Every machine says how far its own files and the archive lead, and every mirror what it claims.
+//! The machines say how far their own files and the archive lead, and every mirror what it claims.
 //! Nearly always one machine's history holds all the others, which it shows by their roots. If it
 //! does not, that machine reads the sources itself, and ranks them by [`kedge_rules::histories`].
 //! A mirror's word only ever starts such a merge, so a lie costs time and nothing else.
@@ -9,21 +9,20 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_books::Member;
-use kedge_protocol::steps::{CompareRoots, Found, LogEnd, Merge, Prefetch, Search, Searched};
-use kedge_protocol::{AskSource, Call, DiskReport, Refusal, SourceReport};
+use kedge_protocol::steps::{CompareRoots, Found, LogEnd, Merge, Prefetch, Searched};
+use kedge_protocol::{DiskReport, Refusal};
 use kedge_rules::fence::Ballot;
 use kedge_store::ReplicaId;
-use kedge_trust::{BlockHeader, Checkpoint, Completeness, Term};
+use kedge_trust::{Checkpoint, Completeness};
 
 use super::choose::Choice;
+use super::mirrors::{MOST_CLAIMS, Tip};
 use super::{Machine, Step, Stop, Ticket, Topic, require};
 use crate::round::Obstacle;
-use crate::{Health, Ids, Plan, id_of};
+use crate::{Ids, id_of};
 
 /// A merge reads from this many mirrors at most.
 const MIRRORS_READ: usize = 3;
-/// A mirror cannot make the command compare more claims than this.
-const MOST_CLAIMS: usize = 256;
 
 /// What the command has learnt of the sources in this attempt.
 #[derive(Clone, Default)]
@@ -33,9 +32,9 @@ pub struct Sources {
     /// Whether the history with the first end holds the second checkpoint, if that can be read.
     pub held: BTreeMap<(Checkpoint, Checkpoint), Option<bool>>,
     /// The machines whose last search left their disks out.
-    skipped: Ids,
+    pub skipped: Ids,
     /// Those that were asked to read their archive.
-    archive_readers: Ids,
+    pub archive_readers: Ids,
     /// What the comparison that is under way asks.
     comparing: Vec<(Checkpoint, Checkpoint)>,
     /// Each source's point that a merge has taken into account.
@@ -44,157 +43,7 @@ pub struct Sources {
     best_merge: Option<(ReplicaId, Found)>,
 }
 
-/// What the identity signed, of all that a mirror says.
-#[derive(Clone, Copy)]
-pub struct Tip {
-    pub end: Option<(Term, Checkpoint)>,
-    pub committed: Option<Checkpoint>,
-}
-
-impl Tip {
-    fn of(plan: &Plan, report: &SourceReport) -> Self {
-        let header = (report.header.as_ref())
-            .and_then(|signed| BlockHeader::verify(signed, &plan.anchor.key()).ok());
-        let end = |BlockHeader {
-                       term, size, root, ..
-                   }| (term, Checkpoint { seqno: size, root });
-        Self {
-            end: header.map(end),
-            committed: (report.checkpoint.as_ref())
-                .and_then(|signed| Checkpoint::verify(signed, &plan.anchor).ok()),
-        }
-    }
-
-    fn points(self) -> impl Iterator<Item = Checkpoint> {
-        self.end
-            .map(|(_, end)| end)
-            .into_iter()
-            .chain(self.committed)
-    }
-}
-
 impl Machine {
-    /// Asks every mirror that has not been asked. A drill calls none.
-    pub(super) fn ask_mirrors(&mut self) {
-        let all = self.plan.mirrors.iter().filter(|_| !self.plan.drill);
-        let fresh = Ids::from_iter(
-            all.map(id_of)
-                .filter(|id| !self.rounds.mirrors.was_asked(id)),
-        );
-        self.call_mirrors(&fresh, None);
-    }
-
-    /// Lets the machines read from the mirrors, or sends those to where a successor has `opened`.
-    pub(super) fn call_mirrors(&mut self, ids: &Ids, opened: Option<Vec<Member>>) {
-        let plan = self.plan.clone();
-        let ask = AskSource {
-            identity: plan.anchor.fingerprint(),
-            has_opened: opened.is_some(),
-            replicas: opened.unwrap_or_else(|| plan.machines().cloned().collect()),
-            with_mirrors: self.is_dry_run,
-        };
-        for mirror in plan.mirrors.iter().filter(|one| ids.contains(&id_of(one))) {
-            self.health.remove(&id_of(mirror));
-            self.call(Topic::Mirror, mirror, Call::Files(ask.clone().into()));
-        }
-    }
-
-    /// A mirror answers from memory, so one that is quiet is not waited for, any more than a dark one.
-    pub(super) fn await_mirrors(&self) -> Step<()> {
-        let is_due = |id| matches!(self.health_of(id), Health::Unheard | Health::Live);
-        require(!self.rounds.mirrors.pending.iter().any(is_due))
-    }
-
-    /// Has each machine that has reported search its own files, and one of them each archive.
-    pub(super) fn start_searches(&mut self) {
-        self.ask_mirrors();
-        let readers = self.archive_readers();
-        for id in &self.rounds.looks.answered() | &self.rounds.fences.answered() {
-            let searches = &self.rounds.searches;
-            // Its log was in memory when it searched, and is no longer.
-            let has_missed = self.sources.skipped.contains(&id) && !self.skips_disk(&id);
-            let is_due = !searches.was_asked(&id) || has_missed || readers.contains(&id);
-            if is_due && !searches.pending.contains(&id) {
-                self.sources.archive_readers.extend(readers.get(&id));
-                self.rounds.searches.answers.remove(&id);
-                self.ask_to_search(id);
-            }
-        }
-    }
-
-    /// A further machine for each archive that none has read or is reading. It is the one that read
-    /// it for an earlier command, or else the one with the longest log, which has least to read.
-    fn archive_readers(&self) -> Ids {
-        let (looks, searches) = (&self.rounds.looks, &self.rounds.searches);
-        let has_tried = |id: &ReplicaId| self.sources.archive_readers.contains(id);
-        let will_do = |id: &ReplicaId| match searches.answers.get(id) {
-            Some(searched) => matches!(searched.archived, Some(Ok(_))),
-            None => searches.pending.contains(id) && self.is_live(id),
-        };
-        let mut sharing = BTreeMap::<&str, Vec<(&ReplicaId, &DiskReport)>>::new();
-        for (id, report) in &looks.answers {
-            let archive = report.archive.as_deref();
-            archive.inspect(|archive| sharing.entry(archive).or_default().push((id, report)));
-        }
-        let is_complete = !(looks.pending.iter()).any(|id| self.is_live(id));
-        let next = |machines: Vec<(&ReplicaId, &DiskReport)>| {
-            let is_read = machines.iter().any(|(id, _)| has_tried(id) && will_do(id));
-            let untried = machines
-                .into_iter()
-                .filter(|(id, _)| !is_read && !has_tried(id));
-            let (id, report) = untried.max_by_key(|(_, it)| {
-                (
-                    it.has_searched,
-                    it.log_summary.as_ref().map(|log| log.seqno),
-                )
-            })?;
-            (is_complete || report.has_searched || report.signed_end.is_some()).then_some(*id)
-        };
-        sharing.into_values().filter_map(next).collect()
-    }
-
-    /// Asks the machines that have read an archive whether it has gained anything.
-    pub(super) fn search_archives_again(&mut self) {
-        let has_read = |(_, it): &(_, &Searched)| matches!(it.archived, Some(Ok(_)));
-        let readers = self.rounds.searches.answers.iter().filter(has_read);
-        for id in Ids::from_iter(readers.map(|(id, _)| *id)) {
-            self.ask_to_search(id);
-        }
-    }
-
-    fn ask_to_search(&mut self, id: ReplicaId) {
-        let skips_disk = self.skips_disk(&id);
-        match skips_disk {
-            true => self.sources.skipped.insert(id),
-            false => self.sources.skipped.remove(&id),
-        };
-        let step = Search {
-            skips_disk,
-            reads_archive: self.sources.archive_readers.contains(&id),
-            ..self.search_step(None)
-        };
-        self.ask(Topic::Search, [id], step);
-    }
-
-    /// A disk that does not count may be a backup, whose other files can tell more than its log.
-    fn skips_disk(&self, id: &ReplicaId) -> bool {
-        let newest = (self.rounds.fences.answers.get(id)).or(self.rounds.looks.answers.get(id));
-        newest
-            .and_then(DiskReport::found)
-            .is_some_and(|found| found.log.counts)
-    }
-
-    fn search_step(&self, merge: Option<Merge>) -> Search {
-        Search {
-            anchor: self.plan.anchor.pem().into(),
-            supersedes: self.plan.supersedes.iter().copied().collect(),
-            readers: self.plan.machines().map(|member| member.key).collect(),
-            skips_disk: false,
-            reads_archive: true,
-            merge,
-        }
-    }
-
     /// Takes up a reply that has just come.
     pub(super) fn note_source(&mut self, Ticket { node, topic }: Ticket) {
         let (rounds, sources) = (&mut self.rounds, &mut self.sources);
@@ -482,18 +331,5 @@ impl Machine {
                 });
             named.chain(round.refusals.values().cloned())
         })
-    }
-
-    /// The highest checkpoint that each bank has claimed to any node.
-    pub(super) fn claims(&self, is_fenced: bool) -> BTreeMap<&str, Checkpoint> {
-        let on_nodes = (self.reports(is_fenced).answers.values()).flat_map(|one| &one.claims);
-        let mirrors = self.rounds.mirrors.answers.values();
-        let on_mirrors = mirrors.flat_map(|one| one.claims.iter().take(MOST_CLAIMS));
-        let mut highest = BTreeMap::new();
-        for (bank, claim) in on_nodes.chain(on_mirrors) {
-            let known = highest.entry(bank.as_str()).or_insert(*claim);
-            *known = (*claim).max(*known);
-        }
-        highest
     }
 }

@@ -1,0 +1,88 @@
+//! What the command asks of mirrors, and how little of their answers it believes.
+
+use std::collections::BTreeMap;
+
+use kedge_books::Member;
+use kedge_protocol::{AskSource, Call, SourceReport};
+use kedge_trust::{BlockHeader, Checkpoint, Term};
+
+use super::{Machine, Step, Topic, require};
+use crate::{Health, Ids, Plan, id_of};
+
+/// A mirror cannot make the command compare more claims than this.
+pub const MOST_CLAIMS: usize = 256;
+
+/// What the identity signed, of all that a mirror says.
+#[derive(Clone, Copy)]
+pub struct Tip {
+    pub end: Option<(Term, Checkpoint)>,
+    pub committed: Option<Checkpoint>,
+}
+
+impl Tip {
+    pub fn of(plan: &Plan, report: &SourceReport) -> Self {
+        let header = (report.header.as_ref())
+            .and_then(|signed| BlockHeader::verify(signed, &plan.anchor.key()).ok());
+        let end = |BlockHeader {
+                       term, size, root, ..
+                   }| (term, Checkpoint { seqno: size, root });
+        Self {
+            end: header.map(end),
+            committed: (report.checkpoint.as_ref())
+                .and_then(|signed| Checkpoint::verify(signed, &plan.anchor).ok()),
+        }
+    }
+
+    pub fn points(self) -> impl Iterator<Item = Checkpoint> {
+        self.end
+            .map(|(_, end)| end)
+            .into_iter()
+            .chain(self.committed)
+    }
+}
+
+impl Machine {
+    /// Asks every mirror that has not been asked. A drill calls none.
+    pub(super) fn ask_mirrors(&mut self) {
+        let all = self.plan.mirrors.iter().filter(|_| !self.plan.drill);
+        let fresh = Ids::from_iter(
+            all.map(id_of)
+                .filter(|id| !self.rounds.mirrors.was_asked(id)),
+        );
+        self.call_mirrors(&fresh, None);
+    }
+
+    /// Lets the machines read from the mirrors, or sends those to where a successor has `opened`.
+    pub(super) fn call_mirrors(&mut self, ids: &Ids, opened: Option<Vec<Member>>) {
+        let plan = self.plan.clone();
+        let ask = AskSource {
+            identity: plan.anchor.fingerprint(),
+            has_opened: opened.is_some(),
+            replicas: opened.unwrap_or_else(|| plan.machines().cloned().collect()),
+            with_mirrors: self.is_dry_run,
+        };
+        for mirror in plan.mirrors.iter().filter(|one| ids.contains(&id_of(one))) {
+            self.health.remove(&id_of(mirror));
+            self.call(Topic::Mirror, mirror, Call::Files(ask.clone().into()));
+        }
+    }
+
+    /// A mirror answers from memory, so one that is quiet is not waited for, any more than a dark one.
+    pub(super) fn await_mirrors(&self) -> Step<()> {
+        let is_due = |id| matches!(self.health_of(id), Health::Unheard | Health::Live);
+        require(!self.rounds.mirrors.pending.iter().any(is_due))
+    }
+
+    /// The highest checkpoint that each bank has claimed to any node.
+    pub(super) fn claims(&self, is_fenced: bool) -> BTreeMap<&str, Checkpoint> {
+        let on_nodes = (self.reports(is_fenced).answers.values()).flat_map(|one| &one.claims);
+        let mirrors = self.rounds.mirrors.answers.values();
+        let on_mirrors = mirrors.flat_map(|one| one.claims.iter().take(MOST_CLAIMS));
+        let mut highest = BTreeMap::new();
+        for (bank, claim) in on_nodes.chain(on_mirrors) {
+            let known = highest.entry(bank.as_str()).or_insert(*claim);
+            *known = (*claim).max(*known);
+        }
+        highest
+    }
+}

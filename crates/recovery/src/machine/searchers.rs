@@ -1,0 +1,102 @@
+//! Which machine searches what: each its own files, and one of them each archive.
+
+use std::collections::BTreeMap;
+
+use kedge_protocol::DiskReport;
+use kedge_protocol::steps::{Merge, Search, Searched};
+use kedge_store::ReplicaId;
+
+use super::{Machine, Topic};
+use crate::Ids;
+
+impl Machine {
+    /// Has each machine that has reported search its own files, and one of them each archive.
+    pub(super) fn start_searches(&mut self) {
+        self.ask_mirrors();
+        let readers = self.archive_readers();
+        for id in &self.rounds.looks.answered() | &self.rounds.fences.answered() {
+            let searches = &self.rounds.searches;
+            // Its log was in memory when it searched, and is no longer.
+            let has_missed = self.sources.skipped.contains(&id) && !self.skips_disk(&id);
+            let is_due = !searches.was_asked(&id) || has_missed || readers.contains(&id);
+            if is_due && !searches.pending.contains(&id) {
+                self.sources.archive_readers.extend(readers.get(&id));
+                self.rounds.searches.answers.remove(&id);
+                self.ask_to_search(id);
+            }
+        }
+    }
+
+    /// A further machine for each archive that none has read or is reading. It is the one that read
+    /// it for an earlier command, or else the one with the longest log, which has least to read.
+    fn archive_readers(&self) -> Ids {
+        let (looks, searches) = (&self.rounds.looks, &self.rounds.searches);
+        let has_tried = |id: &ReplicaId| self.sources.archive_readers.contains(id);
+        let will_do = |id: &ReplicaId| match searches.answers.get(id) {
+            Some(searched) => matches!(searched.archived, Some(Ok(_))),
+            None => searches.pending.contains(id) && self.is_live(id),
+        };
+        let mut sharing = BTreeMap::<&str, Vec<(&ReplicaId, &DiskReport)>>::new();
+        for (id, report) in &looks.answers {
+            let archive = report.archive.as_deref();
+            archive.inspect(|archive| sharing.entry(archive).or_default().push((id, report)));
+        }
+        let is_complete = !(looks.pending.iter()).any(|id| self.is_live(id));
+        let next = |machines: Vec<(&ReplicaId, &DiskReport)>| {
+            let is_read = machines.iter().any(|(id, _)| has_tried(id) && will_do(id));
+            let untried = machines
+                .into_iter()
+                .filter(|(id, _)| !is_read && !has_tried(id));
+            let (id, report) = untried.max_by_key(|(_, it)| {
+                (
+                    it.has_searched,
+                    it.log_summary.as_ref().map(|log| log.seqno),
+                )
+            })?;
+            (is_complete || report.has_searched || report.signed_end.is_some()).then_some(*id)
+        };
+        sharing.into_values().filter_map(next).collect()
+    }
+
+    /// Asks the machines that have read an archive whether it has gained anything.
+    pub(super) fn search_archives_again(&mut self) {
+        let has_read = |(_, it): &(_, &Searched)| matches!(it.archived, Some(Ok(_)));
+        let readers = self.rounds.searches.answers.iter().filter(has_read);
+        for id in Ids::from_iter(readers.map(|(id, _)| *id)) {
+            self.ask_to_search(id);
+        }
+    }
+
+    fn ask_to_search(&mut self, id: ReplicaId) {
+        let skips_disk = self.skips_disk(&id);
+        match skips_disk {
+            true => self.sources.skipped.insert(id),
+            false => self.sources.skipped.remove(&id),
+        };
+        let step = Search {
+            skips_disk,
+            reads_archive: self.sources.archive_readers.contains(&id),
+            ..self.search_step(None)
+        };
+        self.ask(Topic::Search, [id], step);
+    }
+
+    /// A disk that does not count may be a backup, whose other files can tell more than its log.
+    fn skips_disk(&self, id: &ReplicaId) -> bool {
+        let newest = (self.rounds.fences.answers.get(id)).or(self.rounds.looks.answers.get(id));
+        newest
+            .and_then(DiskReport::found)
+            .is_some_and(|found| found.log.counts)
+    }
+
+    pub(super) fn search_step(&self, merge: Option<Merge>) -> Search {
+        Search {
+            anchor: self.plan.anchor.pem().into(),
+            supersedes: self.plan.supersedes.iter().copied().collect(),
+            readers: self.plan.machines().map(|member| member.key).collect(),
+            skips_disk: false,
+            reads_archive: true,
+            merge,
+        }
+    }
+}
