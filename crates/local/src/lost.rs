@@ -109,6 +109,8 @@ fn compare_one(
     }
     // The branch began in segments that this disk no longer has.
     let after = shared.unwrap_or(vouched.min(Seqno(head_now.start.size().saturating_sub(1))));
+    // Whatever shares the root at which the link ends shares all before it.
+    is_exact |= end.is_some() && shared == Some(next.last);
     let committed = committed(disk, log);
     let fate = ended::fate(after, (committed, log.last_seqno()), accepted);
     Ok(EndedLog {
@@ -236,7 +238,8 @@ fn alarm(branch: &LostBranch) -> String {
     );
     match branch.is_accepted {
         true => format!(
-            "{held}, as the operators accepted. `kedge lost --data DIR` lists it for the banks"
+            "{held}, as the operators accepted. `kedge lost --data DIR` lists it for the banks. \
+             A restart of the node ends this alarm"
         ),
         false => format!(
             "committed transactions are lost: {held}. No recovery admits that, so it counted disks \

@@ -41,7 +41,7 @@ pub struct Arguments {
     /// The data directory of a replica, a spare or a mirror, which may be running
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// Only the payments that this bank sent, and the accounts opened for it
+    /// Only the payments that this bank sent, not those to it, and the accounts opened for it
     #[arg(long, value_name = "NAME")]
     bank: Option<String>,
     /// For a node that has not run since the recovery: the seqno from which the service went on
@@ -111,7 +111,11 @@ impl Arguments {
                 text += "This node has set nothing aside. If it has not yet run with the newest \
                          certificate, start it so, or give --after."
             }
-            None => text += "None of it is that bank's.",
+            None => text += "That bank sent none of it.",
+        }
+        if self.bank.is_some() && !branches.is_empty() {
+            text += "\nPayments TO its accounts are listed under their senders: leave out --bank, \
+                     and look for those accounts in the column `to`.";
         }
         let report = json!({"branches": branches, "count": count, "transactions": transactions});
         out.print(&report, text)

@@ -110,6 +110,9 @@ fn what_lies_beyond_an_accepted_loss_is_kept_and_saved_as_text() {
     });
     assert_eq!(listed["transactions"], unheard["transactions"]);
     assert_eq!(listed["branches"][0]["accepted"], true);
+    assert_eq!(listed["branches"][0]["exact"], true);
+    let payee = kedge("lost --bank bank02").with("--data", &good.data);
+    assert!(payee.text().contains("Payments TO its accounts"));
 
     let file = cluster.dir().join("lost.csv");
     let save = kedge("lost --bank bank01").with("--data", &good.data);
