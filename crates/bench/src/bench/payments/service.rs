@@ -11,6 +11,7 @@ use kedge_client::wire::{AccountResult, MAX_ITEMS};
 use kedge_commands::client::connection::from_folder;
 use kedge_commands::cluster::Cluster;
 use kedge_commands::output::Output;
+use kedge_node::config::OperatorConfig;
 use kedge_trust::Seqno;
 use tokio::runtime::Handle;
 
@@ -89,12 +90,18 @@ impl Service {
         copies: Option<&Path>,
     ) -> anyhow::Result<Self> {
         let operator = Client::new(from_folder(&cluster.folder, None)?)?;
+        let mirrors = OperatorConfig::load(&cluster.folder.config())?.mirrors;
         let client = |bank| {
             let mut settings = from_folder(&cluster.folder, Some(&bank_name(bank)))?;
             settings.patience = LONGEST_OUTAGE;
             settings.follower = traffic.spread.then_some(bank);
             match copies {
-                Some(folder) => crate::own_copy::client(settings, folder, &bank_name(bank)),
+                Some(folder) => {
+                    // With every replica and spare lost, only a mirror can show it the way.
+                    let near = mirrors.iter().cycle().skip(bank).take(mirrors.len().min(2));
+                    settings.urls.extend(near.map(|mirror| mirror.url.clone()));
+                    crate::own_copy::client(settings, folder, &bank_name(bank))
+                }
                 None => Ok(Client::new(settings)?),
             }
         };
