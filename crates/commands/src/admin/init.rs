@@ -44,7 +44,7 @@ impl Arguments {
             found(&folder, &cluster)?;
             (
                 nodes,
-                "Give each bank its two files from banks/, and service.pem.",
+                "Give each bank its two files from banks/, service.pem and every node's URL.",
             )
         };
         let operator = OperatorConfig {

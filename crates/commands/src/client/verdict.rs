@@ -125,13 +125,18 @@ fn stopped(replicas: &[&Witness]) -> String {
             names(old.map(|status| status.name.as_str()))
         );
     }
-    let words = match (answered.count(), replicas.len()) {
+    let words = match (answered.clone().count(), replicas.len()) {
         (0, _) => "No payment can commit from here: no replica answered.".into(),
         (answered, asked) => format!(
             "No payment can commit: {answered} of {asked} replicas answered, and none could confirm a commit."
         ),
     };
-    words + &advice.map_or_else(String::new, |advice| format!(" One says: {advice}."))
+    let said = advice.map_or_else(String::new, |advice| format!(" One says: {advice}."));
+    let next = match answered.count() < kedge_trust::majority(replicas.len()) {
+        true => " Bring the others back. If they are lost, run `kedge recover --dry-run`.",
+        false => "",
+    };
+    words + &said + next
 }
 
 fn of_others(nodes: &[&Witness], what: &str) -> Option<String> {
