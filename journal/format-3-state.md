@@ -30,7 +30,8 @@ lineage, each recovery sliced all links again, and each epoch's first snapshot h
 
 Each list is now in pages of 32, and a delta holds only new items. One list for all kinds would be simpler, but format 2 had not
 kept their order, and a state must not depend on its path. Only the last 32 epochs keep their first snapshot.
-In the store's test, 200 recoveries take 2.5 MB of segments early on and 3.2 MB after 800. Hashing the lineage at a cut still grows with its length.
+After 250, 500, 750 and 1,000 recoveries of three local replicas, one's data took 5.1, 10.2, 15.7 and 21.9 MB. Each 250 took 47, 68, 77 and
+73 s, on a busy machine. Hashing the lineage at a cut still grows with its length.
 
 ## A lost segment
 
