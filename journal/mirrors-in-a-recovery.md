@@ -62,3 +62,6 @@ Running the in-memory storms through the whole node showed an old fault. A start
 each second, which warmed its paths to the replicas; a gateway then took them for fast, gave up early on the first
 replica's offer, and fetched another snapshot than the fleet (3 of 80 runs of one seed). A mirror now looks only
 once something has failed.
+
+A mirror that had slept fetched the newer policy and still followed a lapsed plan. It had been killed before it
+noted a roster, and the verifier ignores all pins without one. It now takes the roster that came with the policy.

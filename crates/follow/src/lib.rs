@@ -21,8 +21,8 @@ use kedge_books::Member;
 use kedge_follower::{Halted, Lead, Node, Seen, Stop, trace};
 use kedge_peer::{Network, Race};
 use kedge_trust::{
-    Anchor, Chain, Checkpoint, Code, Epoch, Fingerprint, Followed, Lineage, Link, Pins, Policy,
-    Roster, Route,
+    Anchor, Chain, Checkpoint, Code, Epoch, Fingerprint, Followed, Lineage, Link, Pins, Roster,
+    Route,
 };
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -34,7 +34,9 @@ pub use self::pins::{read_parent, write_parent};
 /// How long a node has to answer before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(100);
 /// How long nodes that are asked all at once have to answer.
-const CANVASS: Duration = Duration::from_millis(250);
+pub const CANVASS: Duration = Duration::from_millis(250);
+/// How long they have to show a newer policy to a node that may have slept through one.
+pub const AFTER_SLEEP: Duration = Duration::from_secs(2);
 
 /// A successor that the old replicas signed, the operators approved or a person chose. It may not
 /// be open.
@@ -74,8 +76,8 @@ pub struct Search {
 struct Progress {
     /// Where the next look begins. It differs from node to node, so that the load is even.
     turn: usize,
-    /// The newest that any node has shown for the identity that is held.
-    policy: Option<Policy>,
+    /// The newest policy that any node has shown for the identity that is held.
+    pins: Pins,
     halt: Option<String>,
     alarm: Option<String>,
 }
@@ -101,11 +103,12 @@ impl Search {
     }
 
     /// Asks `nodes` until one answers. A whole fleet looks during an outage, so each look asks few,
-    /// and the next begins elsewhere. `witnesses` are those who may know of a newer policy.
+    /// and the next begins elsewhere. `witnesses` are those who may know of a newer policy,
+    /// with how long they have to say so.
     pub async fn look(
         &self,
         nodes: &[Member],
-        witnesses: &[Member],
+        (witnesses, within): (&[Member], Duration),
         pins: &Pins,
     ) -> Option<Successor> {
         let mut turns = self.in_turn(nodes);
@@ -119,7 +122,7 @@ impl Search {
                 Heard::NoSuccessor => return None,
                 Heard::Successor(lead, told_by) => {
                     if lead.is_approved() {
-                        self.hear_all(witnesses, pins).await;
+                        self.hear_all(witnesses, within, pins).await;
                     }
                     return self.judge(*lead, told_by, pins);
                 }
@@ -127,9 +130,12 @@ impl Search {
         }
     }
 
-    /// Asks all of `nodes` at once, and waits for none beyond a quarter of a second.
+    /// Asks all of `nodes` at once, and waits long only if one tells of an approved successor.
     pub async fn canvass(&self, nodes: &[Member], pins: &Pins) -> Option<Successor> {
-        let mut leads = self.hear_all(nodes, pins).await;
+        let mut leads = self.hear_all(nodes, CANVASS, pins).await;
+        if leads.iter().any(|(lead, _)| lead.is_approved()) {
+            self.hear_all(nodes, AFTER_SLEEP, pins).await;
+        }
         leads.sort_by_key(|(lead, _)| lead.lineage().map(|lineage| lineage.links.len()));
         (leads.into_iter().rev()).find_map(|(lead, told_by)| self.judge(lead, told_by, pins))
     }
@@ -218,9 +224,14 @@ impl Search {
         nodes[first..].iter().chain(&nodes[..first])
     }
 
-    async fn hear_all(&self, nodes: &[Member], pins: &Pins) -> Vec<(Lead, Member)> {
+    async fn hear_all(
+        &self,
+        nodes: &[Member],
+        within: Duration,
+        pins: &Pins,
+    ) -> Vec<(Lead, Member)> {
         let asked = FuturesUnordered::from_iter(nodes.iter().map(|node| self.ask(node, pins)));
-        let heard: Vec<_> = asked.take_until(sleep(CANVASS)).collect().await;
+        let heard: Vec<_> = asked.take_until(sleep(within)).collect().await;
         let lead = |heard| match heard {
             Heard::Successor(lead, told_by) => Some((*lead, told_by)),
             _ => None,
@@ -240,11 +251,8 @@ impl Search {
                 return Heard::Successor(Box::new(lead), node.clone());
             }
             Ok(lead) => {
-                let (shown, known) = (
-                    lead.pins().and_then(|pins| pins.policy),
-                    &mut self.progress.lock().policy,
-                );
-                *known = newest(known.take(), shown);
+                let known = &mut self.progress.lock().pins;
+                *known = with_newest_policy(known, &lead.pins().unwrap_or_default());
             }
             Err(Stop::Later(Unanswered(None))) => return Heard::Nothing,
             Err(Stop::Halt(halted)) => self.halted(&node.name, &halted),
@@ -254,14 +262,8 @@ impl Search {
     }
 
     fn judge(&self, lead: Lead, told_by: Member, pins: &Pins) -> Option<Successor> {
-        let policy = newest(pins.policy.clone(), self.progress.lock().policy.clone());
-        let (lineage, pins) = (
-            lead.lineage()?.clone(),
-            Pins {
-                policy,
-                ..pins.clone()
-            },
-        );
+        let pins = with_newest_policy(pins, &self.progress.lock().pins);
+        let lineage = lead.lineage()?.clone();
         let followed = match lineage.verify(&self.held, &pins) {
             Ok(Route::Signed(followed)) => followed,
             Ok(Route::Approved(provisional)) => provisional.whatever_it_lost(),
@@ -324,10 +326,14 @@ async fn lacks(
     }
 }
 
-fn newest(one: Option<Policy>, other: Option<Policy>) -> Option<Policy> {
-    one.into_iter()
-        .chain(other)
-        .max_by_key(|policy| policy.version)
+/// A pinned policy counts only beside a pinned roster.
+fn with_newest_policy(own: &Pins, shown: &Pins) -> Pins {
+    let policies = shown.policy.iter().chain(&own.policy);
+    Pins {
+        roster: own.roster.clone().or(shown.roster.clone()),
+        policy: policies.max_by_key(|policy| policy.version).cloned(),
+        parent: own.parent.clone(),
+    }
 }
 
 /// The replicas of `roster`.

@@ -7,7 +7,7 @@ use futures::future::select_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kedge_books::Member;
-use kedge_follow::{Proof, Search, Successor};
+use kedge_follow::{AFTER_SLEEP, CANVASS, Proof, Search, Successor};
 use kedge_trust::{Anchor, Checkpoint, Parent, Pins};
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
@@ -106,7 +106,12 @@ impl Lookout<'_> {
         witnesses.shuffle(&mut rand::rng());
         witnesses.truncate(WITNESSES);
         witnesses.extend(self.mirror.home.contacts.mirrors_and_others().0);
-        let successor = self.search.look(nodes, &witnesses, &self.pins()).await?;
+        let was_current = self.mirror.mirror_status.lock().open_since.is_some();
+        let within = if was_current { CANVASS } else { AFTER_SLEEP };
+        let successor = self
+            .search
+            .look(nodes, (&witnesses, within), &self.pins())
+            .await?;
         self.prove(successor).await
     }
 
@@ -143,9 +148,14 @@ impl Lookout<'_> {
         let anchor: &Anchor = &self.mirror.swarm.anchor;
         let own = self.mirror.home.known.borrow().lineage.clone();
         let own = own.and_then(|own| own.accept(anchor).ok());
+        let (own, seen) = (
+            own.map(|own| own.pins()).unwrap_or_default(),
+            self.noted.or_later(self.mirror),
+        );
+        let rosters = own.roster.into_iter().chain(seen.roster);
         Pins {
-            roster: self.noted.or_later(self.mirror).roster,
-            policy: own.and_then(|own| own.policy().cloned()),
+            roster: rosters.max_by_key(|roster| roster.version),
+            policy: own.policy,
             parent: self.parent.clone(),
         }
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::{Change, Member};
-use kedge_follow::{Proof, Search, Successor, members, read_parent, write_parent};
+use kedge_follow::{AFTER_SLEEP, Proof, Search, Successor, members, read_parent, write_parent};
 use kedge_protocol::Refusal;
 use kedge_rules::discard;
 use kedge_store::{Entry, Tail};
@@ -53,7 +53,7 @@ impl Replica {
             if !commits {
                 nodes.extend(self.addresses());
                 // A canvass gives up on a node that is far away or busy.
-                found = search.look(&nodes, &nodes, &pins).await;
+                found = search.look(&nodes, (&nodes, AFTER_SLEEP), &pins).await;
             }
             if found.is_none() {
                 found = search.canvass(&nodes, &pins).await;

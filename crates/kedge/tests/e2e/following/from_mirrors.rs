@@ -1,5 +1,8 @@
 //! Every replica is lost for good. The archive and the mirrors remain.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+use kedge_trust::{Anchor, Checkpoint};
+use kedge_wire::checkpoint_to_header;
 use rustix::process::Signal;
 
 use super::nodes::{assert_current, log_of, wake};
@@ -31,11 +34,25 @@ fn what_only_a_restarted_mirror_holds_is_recovered_and_a_bank_follows_through_a_
     eventually("it has noted the service", || {
         restarted.data.join("known").exists().then_some(())
     });
+    let account = format!("{}/v1/accounts/payer", restarted.url);
+    let read = || cluster.bank("bank01").0.get(&account);
+    let headers = eventually("a read", || {
+        let reply = read().send().ok().filter(|reply| reply.status() == 200)?;
+        Some(reply.headers().clone())
+    });
+    let signed = BASE64_STANDARD
+        .decode(&headers["Kedge-Signed-Checkpoint"])
+        .unwrap();
+    let anchor = Anchor::from_pem(&std::fs::read(cluster.identity()).unwrap()).unwrap();
+    let seen = Checkpoint::verify(&signed, &anchor).unwrap();
+    assert!(seen.seqno.0 >= paid && headers["Kedge-Checkpoint"] == checkpoint_to_header(seen));
     old.iter().chain([&restarted]).for_each(Node::kill);
     let _ = std::fs::remove_dir_all(archive.path().join("unsealed"));
     let _running = wake(&restarted);
     eventually("the mirror is back", || cluster.status(&restarted));
     behind.signal(Signal::CONT);
+    let claim = read().header("Kedge-Checkpoint", checkpoint_to_header(seen));
+    assert_eq!(claim.send().unwrap().status(), 503);
 
     let onto = || {
         cluster
@@ -50,7 +67,10 @@ fn what_only_a_restarted_mirror_holds_is_recovered_and_a_bank_follows_through_a_
         .1;
     let last: u64 = offered.split_whitespace().next().unwrap().parse().unwrap();
     assert!(last >= paid, "{refusal:?}");
-    cluster.carry_out(|| onto().with("--accept-loss-after", last.to_string()));
+    let accepting = || onto().with("--accept-loss-after", last.to_string());
+    let banks = accepting().arg("--dry-run").ok()["banks"].take();
+    assert_eq!(banks[0]["seen"], seen.seqno.0, "{banks}");
+    cluster.carry_out(accepting);
 
     let new = cluster.replicas().split_off(old.len());
     witness.move_to(new.iter().map(|node| node.url.clone()).collect());

@@ -145,10 +145,17 @@ fn a_mirror_in_an_outage_blames_no_key_and_fails_its_health_check() {
 }
 
 #[test]
-fn a_mirror_that_saw_a_later_policy_refuses_a_lapsed_plan_with_an_alarm() {
-    let (cluster, witness) = up(&format!("--replicas 3 --mirrors 1 {APPROVING}"));
+fn mirrors_that_saw_or_are_shown_a_later_policy_refuse_a_lapsed_plan_with_an_alarm() {
+    let (cluster, witness) = up(&format!("--replicas 3 --mirrors 2 {APPROVING}"));
     let (mirror, caller) = (cluster.node("mirror1"), cluster.operator());
     let held = holds(&mirror);
+    let asleep = cluster.node("mirror2");
+    assert_current(&cluster, &witness, &asleep);
+    eventually("it has noted its peers and its certificate", || {
+        let is_noted = |note| asleep.data.join(note).exists();
+        (is_noted("contacts") && is_noted("known")).then_some(())
+    });
+    asleep.kill();
     cluster.settle();
     let last = cluster.wait_open(&cluster.leader())["commit"].to_string();
     cluster.replicas().iter().for_each(Node::kill);
@@ -170,5 +177,10 @@ fn a_mirror_that_saw_a_later_policy_refuses_a_lapsed_plan_with_an_alarm() {
     cluster.carry_out(|| cluster.recover().with("--accept-loss-after", &last));
     mirror.signal(Signal::CONT);
     says(&caller, &mirror, "alarms", "a plan that has lapsed");
-    assert_eq!(holds(&mirror), held);
+    let _running = wake(&asleep);
+    eventually("the sleeper refuses too", || {
+        assert_eq!([holds(&mirror), holds(&asleep)], [held; 2]);
+        let alarms = caller.get(&asleep.url, "/v1/status").ok()?.json()["alarms"].to_string();
+        alarms.contains("a plan that has lapsed").then_some(())
+    });
 }
