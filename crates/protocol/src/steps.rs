@@ -9,7 +9,7 @@ use kedge_restore::{FirstSegment, Fork, Options, Report, Warning};
 use kedge_rules::disks::LogSummary;
 use kedge_rules::fence::{Ballot, Fence};
 use kedge_rules::histories::SignedEnd;
-use kedge_store::{Entry, EntryId};
+use kedge_store::{Entry, EntryId, ReplicaId};
 use kedge_trust::{
     Checkpoint, Completeness, Fingerprint, Hash, Lineage, Seqno, Signature, Signed, Term,
 };
@@ -149,6 +149,8 @@ pub struct Settings {
     pub threshold: Threshold,
     pub operators: BTreeSet<Fingerprint>,
     pub follows_approved: bool,
+    /// The site of each replica and spare.
+    pub sites: Vec<(ReplicaId, String)>,
     pub sites_needed: u32,
 }
 
@@ -157,6 +159,14 @@ impl Settings {
         Self {
             threshold: directory.threshold(),
             operators: directory.operators(),
+            sites: (directory.log_holders())
+                .map(|node| {
+                    (
+                        ReplicaId::of(&node.key),
+                        directory.site_of(&node.name).into(),
+                    )
+                })
+                .collect(),
             follows_approved: directory.follows_approved(),
             sites_needed: directory.sites_needed(),
         }
@@ -302,7 +312,7 @@ pub struct DiskReport {
     /// The term of the replica's durable vote.
     pub voted: Term,
     /// The leader with which it left a token as it stopped, if it has not been cleared since.
-    pub token_holder: Option<kedge_store::ReplicaId>,
+    pub token_holder: Option<ReplicaId>,
     pub fence: Option<Fence<Successor>>,
     /// The later identity that the replica itself saw open.
     pub replaced_by: Option<Fingerprint>,

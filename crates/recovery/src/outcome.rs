@@ -30,9 +30,9 @@ pub struct Outcome {
     pub onto: Vec<Member>,
     /// The parent's replicas that did not answer, and are not among those.
     pub lost: Vec<String>,
-    /// Whether an archive is known to hold the opening.
+    /// Whether any new replica has an archive, which then gets the opening.
     #[serde(skip)]
-    pub is_archived: bool,
+    pub has_archive: bool,
     /// Where the time went, in order, up to the first commit.
     pub steps: Vec<StepTime>,
 }
@@ -222,7 +222,10 @@ impl fmt::Display for Findings {
         }
         if !self.banks.is_empty() && self.banks.iter().all(|claim| claim.found == Some(true)) {
             let count = self.banks.len();
-            writeln!(f, "All that {count} banks claim to have seen is found.")?;
+            writeln!(
+                f,
+                "All that the banks claim to have seen is found ({count} have said)."
+            )?;
         }
         f.write_str(match self.following {
             Following::Replicas => "Banks and mirrors follow by themselves.",
@@ -262,8 +265,8 @@ impl fmt::Display for Preview {
         }
         writeln!(
             f,
-            "It would restore the ledger of identity {} from {}, which now ends at seqno {}.",
-            self.identity, self.holder, self.seqno
+            "It would restore the ledger of identity {} up to seqno {}, as {} has found it.",
+            self.identity, self.seqno, self.holder
         )?;
         writeln!(f, "{}.", grounds(self.completeness))?;
         if !self.completeness.is_drill() {

@@ -229,7 +229,7 @@ impl Recovery {
             let message = format!("{error:#}; list the new replicas there, and drop the lost ones");
             (outcome.report.warnings).push(Warning::new(Code::IoError, message));
         }
-        if !(self.plan.drill || self.plan.import.is_some() || outcome.is_archived) {
+        if !(self.plan.drill || self.plan.import.is_some() || outcome.has_archive) {
             let kept = self.published.keep_opening(self.network(), &outcome.onto);
             outcome.report.warnings.extend(kept.await.err());
         }

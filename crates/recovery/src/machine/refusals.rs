@@ -7,6 +7,7 @@ use kedge_protocol::steps::{Found, Prepared};
 use kedge_protocol::{Refusal, Successor};
 use kedge_restore::{Fork, Warning};
 use kedge_rules::choice;
+use kedge_rules::sites::Sites;
 use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Code, Completeness, Seqno};
 
@@ -260,7 +261,10 @@ impl Machine {
                  banks, with {accept}"
             );
         } else {
-            lines = vec![format!("only {disks} of the {of} replicas' disks count.")];
+            lines = vec![match disks {
+                0 => format!("none of the {of} replicas' disks counts."),
+                _ => format!("only {disks} of the {of} replicas' disks count."),
+            }];
             lines.push(self.absences(absent.filter(is_absent).collect(), is_fenced));
             way_on = match (
                 choice::lossless(&logs, false),
@@ -290,8 +294,14 @@ impl Machine {
                         .into()
                 }
                 (None, None) => format!(
-                    "Later payments may have been acknowledged. Bring more replicas back; or, if the \
-                     others will never start again with their data, accept the loss with {accept}"
+                    "{}\nBring more replicas back; or, if the others will never start again with \
+                     their data, accept the loss with {accept}",
+                    match self.have_whole_sites(is_fenced) {
+                        true =>
+                            "Every node of enough sites is here, so no acknowledged payment is \
+                                 missing unless one of their disks was rolled back.",
+                        false => "Later payments may have been acknowledged.",
+                    }
                 ),
             };
         }
@@ -329,6 +339,17 @@ impl Machine {
             refusal: Refusal::new(code, lines.join("\n")),
             loss: Some(LossToAccept { last, findings }.into()),
         }
+    }
+
+    /// Whether `sites_needed` let nothing be acknowledged without one of the logs that are here.
+    fn have_whole_sites(&self, is_fenced: bool) -> bool {
+        let (settings, logs) = (
+            self.settings(),
+            log_summaries(&self.reports(is_fenced).answers),
+        );
+        let nodes = settings.sites.iter().map(|(id, site)| (*id, site.as_str()));
+        Sites::new(nodes, settings.sites_needed)
+            .meet_every_release(|id| logs.get(id).is_some_and(|log| log.counts))
     }
 
     /// The successor that an interrupted run recorded has a bare majority of its disks left.

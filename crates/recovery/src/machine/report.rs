@@ -341,7 +341,7 @@ impl Machine {
         };
         let lost = restored[minter].replicas.iter().filter(is_lost);
         Outcome {
-            is_archived: !archivings.answers.is_empty(),
+            has_archive: restored.values().any(|one| one.has_archive),
             report,
             completeness,
             followed: findings.following != Following::ByHand,

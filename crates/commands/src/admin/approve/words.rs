@@ -13,9 +13,18 @@ pub fn in_words(proposal: &Proposal) -> String {
     )];
     match &proposal.plan {
         Plan::Changes(changes) => lines.extend(changes.iter().map(|one| change(one, proposal))),
-        Plan::Recovery(plan) => lines.extend(recovery(plan)),
+        Plan::Recovery(plan) => {
+            lines.push("end that identity, and give the next one's key to these replicas".into());
+            lines.extend(recovery(plan));
+            let followed =
+                "have banks follow by themselves: you attest that the other replicas are dead";
+            lines.extend((plan.banks_follow == BanksFollow::Approved).then(|| followed.into()));
+        }
         Plan::Drill(plan) => {
-            lines.push("as a DRILL, on a copy, and with no effect on the service itself:".into());
+            lines.push(
+                "as a DRILL, with no effect on the service itself, open a copy on these machines"
+                    .into(),
+            );
             lines.extend(recovery(plan));
         }
     }
@@ -32,10 +41,9 @@ fn recovery(plan: &RecoveryPlan) -> Vec<String> {
         accept_loss_after,
         without_archive,
         supersedes,
-        banks_follow,
+        banks_follow: _,
     } = plan;
-    let mut lines = vec!["end that identity, and give the next one's key to these replicas".into()];
-    lines.extend(onto.iter().map(|one| format!("  {}", node(&one.into()))));
+    let mut lines = Vec::from_iter(onto.iter().map(|one| format!("  {}", node(&one.into()))));
     lines.extend(sites.iter().map(|(name, site)| in_site(name, site)));
     lines.extend(sites_needed.map(needs_sites));
     lines.extend(floor.map(|floor| {
@@ -54,8 +62,6 @@ fn recovery(plan: &RecoveryPlan) -> Vec<String> {
     let abandon =
         |one| format!("ABANDON the earlier successor or plan {one}, with all its payments");
     lines.extend(supersedes.iter().map(abandon));
-    let followed = "have banks follow by themselves: you attest that the other replicas are dead";
-    lines.extend((*banks_follow == BanksFollow::Approved).then(|| followed.into()));
     lines
 }
 

@@ -103,7 +103,9 @@ fn empty_every_replica(cluster: &Cluster) {
 
 #[test]
 fn with_every_replica_lost_warm_spares_take_over_and_a_bank_follows_by_itself() {
-    let cluster = Cluster::up(&format!("--replicas 3 --spares 3 --mirrors 1 {APPROVALS}"));
+    let cluster = Cluster::up(&format!(
+        "--replicas 3 --spares 3 --sites a,a,a,s --sites-needed 2 --mirrors 1 {APPROVALS}"
+    ));
     let witness = Witness::of(&cluster);
     let bank = Bank::of(&cluster);
     let last = witness.pay(20);
@@ -118,6 +120,10 @@ fn with_every_replica_lost_warm_spares_take_over_and_a_bank_follows_by_itself() 
         [Some(last); 2]
     );
     let message = error["message"].as_str().unwrap();
+    assert!(
+        message.contains("Every node of enough sites is here"),
+        "{message}"
+    );
     assert!(message.lines().all(|line| line.len() < 200), "{message}");
 
     let report = cluster.carry_out(|| accepting(&cluster, &error));
@@ -153,6 +159,13 @@ fn a_plan_spreads_the_seats_over_sites_and_lowers_sites_needed_to_those_that_are
     let _dark = Dark::of(["replica1", "replica2", "spare4"].map(|name| cluster.node(name)));
 
     let error = shortfall(&cluster, 4);
+    // A payment could have been acknowledged by the three sites that are dark.
+    assert!(
+        error["message"]
+            .to_string()
+            .contains("may have been acknowledged"),
+        "{error}"
+    );
     let said = accepting(&cluster, &error).arg("--dry-run").ok();
     assert_eq!(names(&said["onto"]), ["replica3", "spare1", "spare3"]);
     assert_eq!(
