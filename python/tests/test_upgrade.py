@@ -13,8 +13,9 @@ from kedge import NewAccount, Payment
 from kedge.verifier import Anchor, verify_receipt
 from real_cluster import Cluster, check_with_public_libraries
 
-RELEASED = os.environ.get("KEDGE_RELEASED")
-pytestmark = pytest.mark.skipif(not RELEASED, reason="needs release 0.1.0 in KEDGE_RELEASED")
+RELEASES = os.environ.get("KEDGE_RELEASES")
+RELEASED = f"{RELEASES}/0.1.0"
+pytestmark = pytest.mark.skipif(not RELEASES, reason="needs release 0.1.0 in KEDGE_RELEASES")
 
 # What a bank wrote against that release's documents.
 RELEASED_BANK = """

@@ -44,7 +44,7 @@ impl Arguments {
             found(&folder, &cluster)?;
             (
                 nodes,
-                "Give each bank its two files from banks/, service.pem and every node's URL.",
+                "Give each bank service.pem, every node's URL and its two files from banks/, and delete its key there.",
             )
         };
         let operator = OperatorConfig {

@@ -1,6 +1,6 @@
 //! A service that release 0.1.0 made goes on under this program.
 //!
-//! `KEDGE_RELEASED` names a folder in which that release is unpacked and built, as `.ci/run` does.
+//! `KEDGE_RELEASES` names a folder in which `0.1.0/` is unpacked and built, as `.ci/run` does.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -11,9 +11,9 @@ use crate::harness::{Backup, Cluster, Kedge, Node, Witness, eventually, kedge, s
 
 /// `kedge WORDS`, by the released program.
 fn released(words: &str) -> Kedge {
-    let folder = std::env::var_os("KEDGE_RELEASED").expect("KEDGE_RELEASED is set");
+    let folder = std::env::var_os("KEDGE_RELEASES").expect("KEDGE_RELEASES is set");
     Kedge(Command::new(
-        Path::new(&folder).join("target/release/kedge"),
+        Path::new(&folder).join("0.1.0/target/release/kedge"),
     ))
     .words(words)
 }
@@ -119,7 +119,7 @@ fn fill_segments(witness: &Witness) {
 }
 
 #[test]
-#[ignore = "needs release 0.1.0 in KEDGE_RELEASED"]
+#[ignore = "needs release 0.1.0 in KEDGE_RELEASES"]
 fn a_released_service_opens_whole_goes_on_in_format_2_and_recovers_from_a_format_1_snapshot() {
     let cluster = Cluster::empty();
     let archive = cluster.dir().join("archive");
@@ -244,7 +244,7 @@ fn a_released_service_opens_whole_goes_on_in_format_2_and_recovers_from_a_format
 }
 
 #[test]
-#[ignore = "needs release 0.1.0 in KEDGE_RELEASED"]
+#[ignore = "needs release 0.1.0 in KEDGE_RELEASES"]
 fn no_payment_is_taken_in_format_1_although_a_voter_still_runs_the_released_program() {
     let cluster = Cluster::empty();
     released_on(&cluster, "up --replicas 5 --banks 1 --snapshot-every 50");
@@ -276,7 +276,7 @@ fn no_payment_is_taken_in_format_1_although_a_voter_still_runs_the_released_prog
 }
 
 #[test]
-#[ignore = "needs release 0.1.0 in KEDGE_RELEASED"]
+#[ignore = "needs release 0.1.0 in KEDGE_RELEASES"]
 fn the_first_thing_that_this_program_does_to_a_released_service_may_be_to_recover_it() {
     let cluster = Cluster::empty();
     released_on(&cluster, "up --replicas 3 --banks 1 --snapshot-every 50");
@@ -301,7 +301,7 @@ fn the_first_thing_that_this_program_does_to_a_released_service_may_be_to_recove
 }
 
 #[test]
-#[ignore = "needs release 0.1.0 in KEDGE_RELEASED"]
+#[ignore = "needs release 0.1.0 in KEDGE_RELEASES"]
 fn the_status_in_the_middle_of_an_upgrade_advises_no_recovery() {
     let cluster = Cluster::empty();
     released_on(&cluster, "up --replicas 3 --banks 1");
