@@ -89,3 +89,9 @@ out a millisecond or two. 200 and 50 million accounts have not been measured on 
 | --- | --- | --- |
 | Zipf | 13.3, 9.0, 31.0 | 10.0, 9.2, 16.4 |
 | uniform | 21.9, 10.4, 21.1 | 70.1, 16.1, 31.1 |
+
+## What the salt and the time cost the books
+
+Format 2's salt and time add 0.2 bytes to a payment in blocks of 200. They add about 20 ns to the
+hashing of leaves of mixed lengths, and 52 ns to those of the example `speed`, each of which then takes one more
+block of SHA-256 (the best of 3,000 rounds on one core).
