@@ -16,6 +16,7 @@ mod statement;
 mod times;
 mod vetted;
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -23,8 +24,9 @@ use kedge_books::{Signer, TILE};
 use kedge_ledger::{Reader, Tree};
 use kedge_store::{Archive, Disk, FileSource, OpenPart};
 use kedge_trust::merkle::{self, CompactRange, Frontier, Nodes};
-use kedge_trust::{Chain, Hash, Link, Receipt, Seqno, Sidecar};
-use parking_lot::RwLock;
+use kedge_trust::{Chain, Hash, Link, Receipt, Seqno, Sidecar, Time};
+use lru::LruCache;
+use parking_lot::{Mutex, RwLock};
 
 pub use consistency::Consistency;
 pub use page::Page;
@@ -33,6 +35,8 @@ pub use statement::Subject;
 pub use vetted::Vetted;
 
 use crate::Error;
+
+const TIMES_KEPT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
 /// The committed ledger up to one seqno. Cheap to clone; its reads block.
 #[derive(Clone)]
@@ -50,6 +54,8 @@ struct Files {
     reader: RwLock<Reader>,
     chain: Chain,
     vetted: Vetted,
+    /// The times of the sealed transactions that searches have lately met.
+    times: Mutex<LruCache<Seqno, Option<Time>>>,
 }
 
 /// A transaction with its RFC 9162 inclusion proof.
@@ -76,6 +82,7 @@ impl History {
             archive,
             chain,
             vetted,
+            times: Mutex::new(LruCache::new(TIMES_KEPT)),
         };
         let history = History {
             files: Arc::new(files),

@@ -9,7 +9,19 @@ use crate::Error;
 impl History {
     /// The time of the transaction at `seqno`, if there is one and it has one.
     pub fn time_of(&self, seqno: Seqno) -> Result<Option<Time>, Error> {
-        Ok(self.leaf(seqno)?.and_then(|leaf| time_in(&leaf)))
+        let known = self.files.times.lock().get(&seqno).copied();
+        if let Some(time) = known.filter(|_| self.holds(seqno)) {
+            return Ok(time);
+        }
+        Ok(self.leaf(seqno)?.and_then(|leaf| self.note_time(seqno, &leaf)))
+    }
+
+    fn note_time(&self, seqno: Seqno, leaf: &[u8]) -> Option<Time> {
+        let time = time_in(leaf);
+        if self.open_at(seqno).is_none() {
+            self.files.times.lock().put(seqno, time);
+        }
+        time
     }
 
     /// The time of the last transaction, if that is still in memory.
@@ -22,6 +34,14 @@ impl History {
     /// A transaction that has no time counts as earlier than any.
     pub fn first_at(&self, time: Time, from: Seqno) -> Result<Seqno, Error> {
         let (mut low, mut high, mut step) = (from.0, self.seqno().0 + 1, 1u64);
+        // A statement asks for the same two times with each page, and each probe may be a far read.
+        for (seqno, known) in self.files.times.lock().iter() {
+            match *known < Some(time) {
+                _ if !self.holds(*seqno) => {}
+                true => low = low.max(seqno.0 + 1),
+                false => (high, step) = (high.min(seqno.0), u64::MAX),
+            }
+        }
         while high.saturating_sub(low) > TILE {
             // Back from the end in growing steps, so that a recent time needs no old segment.
             let back = step.min((high - low) / 2);
@@ -36,6 +56,9 @@ impl History {
         }
         let rest = self.select(Seqno(low)..=Seqno(high - 1), |_, _| true)?;
         let earlier = rest.partition_point(|leaf| time_in(leaf) < Some(time));
+        for (seqno, leaf) in (low..).zip(&rest).skip(earlier.saturating_sub(1)).take(2) {
+            self.note_time(Seqno(seqno), leaf);
+        }
         Ok(Seqno(low + earlier as u64))
     }
 
