@@ -13,7 +13,9 @@ impl History {
         if let Some(time) = known.filter(|_| self.holds(seqno)) {
             return Ok(time);
         }
-        Ok(self.leaf(seqno)?.and_then(|leaf| self.note_time(seqno, &leaf)))
+        Ok(self
+            .leaf(seqno)?
+            .and_then(|leaf| self.note_time(seqno, &leaf)))
     }
 
     fn note_time(&self, seqno: Seqno, leaf: &[u8]) -> Option<Time> {
