@@ -58,7 +58,8 @@ stays the one check. It reads the ledger twice between the replicas.
 Tallies are by id, so their size follows the accounts touched. With 16 ranges each they would have come to gigabytes, so there is then one range each.
 
 On 20 GB with seven replicas on one machine it took 33 to 35 s, against 8.4 to 9.4 with deltas and 23.5 for one replica alone:
-four times, and not the two that we wanted. That version opened the 10 million accounts of the tallies one by one, on every replica.
+four times, and not the two that we wanted. We blamed opening the tallies' 10 million accounts one by one. Opening them in bulk gave 31 to 32 s,
+so the cost lies elsewhere, and has not been profiled. Every replica looks up every tally's ids, which does not grow with the ledger.
 
 The audit's threads now use the replicas' divider. Each applies deltas itself, where one thread ran ahead for all: 26 GB read in place
 of 23, and 8.8 GB of memory in place of 7.3. It also hashed every leaf twice, and now once. Together, 14.6 s became 13.0.

@@ -21,7 +21,7 @@ We had expected about 1.5 s there. The log showed 127 MB in the first second and
 leave their terms in hundreds of small reads, which waited behind 64 others. Now 256 are in flight. Storing terms in larger batches
 would cut the requests, and was not tried.
 
-Laying out the rows on one thread made a full replay a tenth slower (7.6 to 8.4 s) at the same processor time. Chunks now open in parallel.
+Laying out the rows on one thread made a full replay a tenth slower (7.6 to 8.4 s) at the same processor time. With chunks opened in parallel it took 7.4.
 
 ## The lineage
 
