@@ -207,7 +207,7 @@ fn init_takes_the_sample_file_and_never_replaces_a_service() {
             .as_array()
             .unwrap()
             .len(),
-        7
+        12
     );
     let before = Backup::of(dir.path());
     assert_eq!(
