@@ -17,7 +17,7 @@ use kedge_restore::Warning;
 use kedge_trust::{Checkpoint, Code, Fingerprint, Seqno};
 use rustix::process::{Signal, getpid, kill_process};
 
-use super::certificate::Published;
+use super::certificate::{Published, opening_beside};
 use super::folder::{self, Folder};
 use super::{approve, init};
 use crate::output::{Output, Refusal};
@@ -283,11 +283,19 @@ impl Recovery {
         if !refusal.is(Code::UnknownIdentity) || !earlier.exists() {
             return refused;
         }
-        let message = format!(
-            "{refusal}.\nIf every disk was lost just after the recovery that made this certificate, \
-             the way back is the certificate before it: add --identity {}",
-            earlier.display()
-        );
+        let opening = opening_beside(self.published.path());
+        let message = match opening.exists() {
+            true => format!(
+                "{refusal}.\nIf the backup is from before the recovery that made this certificate, \
+                 copy the contents of {} into the same data directory, and run this command again",
+                opening.display()
+            ),
+            false => format!(
+                "{refusal}.\nIf every disk was lost just after the recovery that made this \
+                 certificate, the way back is the certificate before it: add --identity {}",
+                earlier.display()
+            ),
+        };
         Refusal::new(refusal.code, message).into()
     }
 

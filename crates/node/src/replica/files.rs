@@ -35,8 +35,18 @@ pub fn of_peer(host: &Host, peer: &Member, cancelled: &CancellationToken) -> Arc
 
 /// The files of the node at the other end of `connection`.
 pub fn files_over(connection: Connection, cancelled: &CancellationToken) -> Arc<dyn FileSource> {
+    impatient_files(connection, cancelled, READ_TIMEOUT)
+}
+
+/// The same, given up on once nothing has moved for `idle_timeout`.
+pub fn impatient_files(
+    connection: Connection,
+    cancelled: &CancellationToken,
+    idle_timeout: Duration,
+) -> Arc<dyn FileSource> {
     Arc::new(PeerSource {
         connection,
+        idle_timeout,
         runtime: Handle::current(),
         cancelled: cancelled.clone(),
         silent_since: Mutex::default(),
@@ -45,6 +55,7 @@ pub fn files_over(connection: Connection, cancelled: &CancellationToken) -> Arc<
 
 struct PeerSource {
     connection: Connection,
+    idle_timeout: Duration,
     runtime: Handle,
     cancelled: CancellationToken,
     silent_since: Mutex<Option<Instant>>,
@@ -66,7 +77,7 @@ impl PeerSource {
         }
         let call = TypedCall::for_files(request);
         let asking = || {
-            let asking = self.connection.ask(&call, READ_TIMEOUT);
+            let asking = self.connection.ask(&call, self.idle_timeout);
             self.runtime
                 .block_on(self.cancelled.run_until_cancelled(asking))
         };

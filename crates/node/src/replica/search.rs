@@ -30,6 +30,8 @@ const PART_BYTES: usize = 8 << 20;
 /// A mirror that drips its bytes holds up a merge no longer than this. An honest one keeps a
 /// gigabyte at most.
 const MIRROR_LIMIT: Duration = Duration::from_secs(20);
+/// One of several mirrors is passed over once it has stalled for this long.
+const MIRROR_IDLE: Duration = Duration::from_secs(1);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -104,7 +106,15 @@ impl Replica {
         };
         let merge = step.merge.as_ref()?;
         let overdue = self.stopping.child_token();
-        let of_mirror = |mirror| files::of_peer(&self.host, mirror, &overdue);
+        let idle_timeout = if merge.mirrors.len() > 1 {
+            MIRROR_IDLE
+        } else {
+            FETCH_TIMEOUT
+        };
+        let of_mirror = |mirror: &Member| {
+            let connection = Connection::new(self.host.setup.network.clone(), mirror.clone());
+            files::impatient_files(connection, &overdue, idle_timeout)
+        };
         let sources = merge.mirrors.iter().map(of_mirror).collect();
         tokio::spawn(async move {
             tokio::time::sleep(MIRROR_LIMIT).await;

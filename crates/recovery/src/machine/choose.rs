@@ -200,7 +200,11 @@ impl Machine {
             Fate::NoneRecorded | Fate::Unopened(_) => None,
         };
         let partings = (found.forks.iter().map(|fork| fork.after)).chain(lost.and_then(parting));
-        let last = choice::last_kept(&logs, &found.log, partings);
+        let last = choice::last_kept(
+            &logs,
+            &found.log,
+            partings.chain(self.partings_on_mirrors()),
+        );
         let lowest = match found.signed {
             _ if plan.approval.is_some() && plan.floor.is_some() => Seqno(0),
             // A leader that has lost its majority may still be adding to its log.

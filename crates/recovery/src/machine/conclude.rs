@@ -238,8 +238,8 @@ impl Machine {
             let installed = self.rounds.installs.answered();
             self.ask_under(identity, Topic::Archived, installed, AwaitArchive);
         }
-        if concluding.signed.is_none() {
-            let step = AwaitLineage(self.held.fingerprint());
+        if concluding.signed.is_none() || self.origin() != self.plan.anchor.fingerprint() {
+            let step = AwaitLineage(self.origin());
             self.ask_under(identity, Topic::Lineage, opened, step);
         }
         Ok(Phase::Aftermath(concluding))

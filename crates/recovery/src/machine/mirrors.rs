@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use kedge_books::Member;
-use kedge_protocol::{AskSource, Call, SourceReport};
-use kedge_trust::{BlockHeader, Checkpoint, Term};
+use kedge_protocol::{AskSource, Call, Refusal, SourceReport};
+use kedge_restore::Warning;
+use kedge_trust::{BlockHeader, Checkpoint, Code, Lineage, Link, Pins, Seqno, Term};
 
 use super::{Machine, Step, Topic, require};
 use crate::{Health, Ids, Plan, id_of};
@@ -58,13 +59,80 @@ impl Machine {
         let ask = AskSource {
             identity: plan.anchor.fingerprint(),
             has_opened: opened.is_some(),
+            // It brings their lineages, which a recovery whose disks suffice can do without.
+            with_mirrors: opened.is_none() && (self.is_dry_run || self.may_lose()),
             replicas: opened.unwrap_or_else(|| plan.machines().cloned().collect()),
-            with_mirrors: self.is_dry_run,
         };
         for mirror in plan.mirrors.iter().filter(|one| ids.contains(&id_of(one))) {
             self.health.remove(&id_of(mirror));
             self.call(Topic::Mirror, mirror, Call::Files(ask.clone().into()));
         }
+    }
+
+    fn may_lose(&self) -> bool {
+        self.plan.attestation.accept_loss_after.is_some() || self.rounds.fences.answers.is_empty()
+    }
+
+    /// Each mirror that says it has gone on to a later identity, with the steps that lead there.
+    fn gone_on(&self) -> impl Iterator<Item = (&str, &Lineage)> {
+        let answers = self.rounds.mirrors.answers.iter();
+        let lineages =
+            answers.filter_map(|(id, it)| Some((self.plan.name(id), it.lineage.as_ref()?)));
+        lineages.filter(|(_, lineage)| !lineage.links.is_empty())
+    }
+
+    fn is_superseded(&self, lineage: &Lineage) -> bool {
+        (lineage.links.iter())
+            .any(|link| self.plan.supersedes.contains(&link.signer().fingerprint()))
+    }
+
+    /// Refuses an identity whose successor a mirror has followed, by the replicas' own word.
+    ///
+    /// Every disk is lost after a recovery, and a backup is of the identity before. The operator goes
+    /// back to that certificate, and accepts a loss after its end. The mirrors hold all that followed.
+    pub(super) fn check_mirrors_current(&self) -> Result<(), Refusal> {
+        let mut followed = self
+            .gone_on()
+            .filter(|(_, lineage)| !self.is_superseded(lineage));
+        let later = followed.find_map(|(name, lineage)| {
+            lineage.verify(&self.plan.anchor, &Pins::default()).ok()?;
+            Some((name, lineage.links.last()?.signer().fingerprint()))
+        });
+        later.map_or(Ok(()), |(name, later)| {
+            let message = format!(
+                "identity {} was succeeded by {later}, which {name} has followed, so that mirror may \
+                 hold later payments; recover with the newest certificate",
+                self.plan.anchor.fingerprint()
+            );
+            Err(Self::superseding_hint(Refusal::new(Code::StaleIdentity, message)))
+        })
+    }
+
+    /// Anyone can mint a successor, so one that nobody vouches for stops nothing.
+    pub(super) fn unvouched_successor(&self) -> Option<Warning> {
+        let (name, lineage) = self
+            .gone_on()
+            .find(|(_, lineage)| !self.is_superseded(lineage))?;
+        let message = format!(
+            "{name} says that it has gone on to the LATER identity {}. If that is so, it may hold \
+             later payments: recover with that certificate",
+            lineage.links.last()?.signer().fingerprint()
+        );
+        Some(Warning::new(Code::StaleIdentity, message))
+    }
+
+    /// Where the successors that mirrors have followed, and the operators abandon, left the history.
+    pub(super) fn partings_on_mirrors(&self) -> impl Iterator<Item = Seqno> {
+        let abandoned = self
+            .gone_on()
+            .filter(|(_, lineage)| self.is_superseded(lineage));
+        let first = abandoned.filter_map(|(_, lineage)| lineage.links.first());
+        let named =
+            first.filter(|link| self.plan.supersedes.contains(&link.signer().fingerprint()));
+        let signed = named
+            .filter(|link| link.check_signature().is_ok())
+            .map(Link::claims);
+        signed.map(|link| link.lost_after().unwrap_or(link.last))
     }
 
     /// A mirror answers from memory, so one that is quiet is not waited for, any more than a dark one.

@@ -7,6 +7,7 @@ use kedge_protocol::steps::{Found, Prepared};
 use kedge_protocol::{Refusal, Successor};
 use kedge_restore::{Fork, Warning};
 use kedge_rules::choice;
+use kedge_rules::quorum::Quorum;
 use kedge_rules::sites::Sites;
 use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Code, Completeness, Seqno};
@@ -16,7 +17,7 @@ use super::choose::{Choice, log_summaries, with_tokens_out};
 use crate::outcome::{LossToAccept, names};
 use crate::round::Obstacle;
 use crate::seats::are_enough;
-use crate::{Refused, id_of};
+use crate::{Ids, Refused, id_of};
 
 impl Machine {
     fn trouble_of(&self, id: &ReplicaId, is_fenced: bool) -> Option<Refusal> {
@@ -52,13 +53,26 @@ impl Machine {
 
     /// With too few disks, refuses while any machine has one that could yet take part. No loss is
     /// offered or accepted then: the ledger on it may be whole.
-    pub(super) fn check_nothing_is_withheld(&self, is_fenced: bool) -> Result<(), Refusal> {
-        let reports = self.reports(is_fenced).answers.values();
-        let departed = BTreeSet::from_iter(reports.flat_map(|report| &report.departed));
-        let listed = self
-            .plan
-            .machines()
-            .filter(|one| !departed.contains(&one.key));
+    ///
+    /// A removed replica has no say. Where no disk remembers its removal, it is one that the `found`
+    /// history does not list, while a majority of those that it does list take the operator's key.
+    pub(super) fn check_nothing_is_withheld(
+        &self,
+        found: Option<&Found>,
+        is_fenced: bool,
+    ) -> Result<(), Refusal> {
+        let reports = &self.reports(is_fenced).answers;
+        let departed = BTreeSet::from_iter(reports.values().flat_map(|report| &report.departed));
+        let current = found.map(|found| Ids::from_iter(found.replicas.iter().map(id_of)));
+        let current = current
+            .filter(|ids| Quorum::new([ids.clone()]).may_elect(|id| reports.contains_key(id)));
+        let has_left = |one: &Member| {
+            let is_unlisted = current
+                .as_ref()
+                .is_some_and(|ids| !ids.contains(&id_of(one)));
+            departed.contains(&one.key) || (is_unlisted && !self.plan.is_spare(&id_of(one)))
+        };
+        let listed = self.plan.machines().filter(|one| !has_left(one));
         let troubles =
             Vec::from_iter(listed.filter_map(|one| self.trouble_of(&id_of(one), is_fenced)));
         let of_kind = |obstacle: Obstacle| troubles.iter().filter(move |why| obstacle.is(why));
@@ -454,6 +468,7 @@ impl Machine {
         });
         (named.chain(failed.map(|why| Warning::new(why.code, why.message))))
             .chain(unread.take(1))
+            .chain(self.unvouched_successor())
             .collect()
     }
 

@@ -7,7 +7,7 @@ use kedge_protocol::Minted;
 use kedge_protocol::steps::Settings;
 use kedge_restore::Warning;
 use kedge_store::ReplicaId;
-use kedge_trust::{BanksFollow, Code, Completeness, Lineage, Pins, Route, Seqno};
+use kedge_trust::{BanksFollow, Code, Completeness, Fingerprint, Lineage, Pins, Route, Seqno};
 
 use super::Machine;
 use super::choose::Choice;
@@ -270,6 +270,11 @@ impl Machine {
         }
     }
 
+    /// The identity that the operators set out to end, before any that a rerun went through.
+    pub(super) fn origin(&self) -> Fingerprint {
+        (self.plan.approval.as_ref()).map_or(self.held.fingerprint(), |approved| approved.identity)
+    }
+
     /// `lineage` is all that the new replicas can show a bank.
     pub(super) fn outcome(
         &self,
@@ -281,6 +286,16 @@ impl Machine {
         let (restored, stopped) = (&self.rounds.restores.answers, self.rounds.fences.answered());
         let link = minted.opening.head.link.as_ref();
         let completeness = link.map_or(choice.completeness, |link| link.claims().completeness);
+        // A rerun's own link says nothing of the loss that its first attempt accepted.
+        let steps = lineage
+            .since(self.origin())
+            .map(|since| since.links)
+            .unwrap_or_default();
+        let mut grounds = steps.iter().map(|link| link.claims().completeness);
+        let is_loss = |how: &_| matches!(how, Completeness::LossAccepted { .. });
+        let completeness = grounds.find(is_loss).unwrap_or(completeness);
+        let is_approved = steps.iter().any(|link| !link.claims().may_be_followed())
+            && (lineage.opened.iter()).any(|it| it.statement.certificate == lineage.certificate);
         let mut findings = self.findings(choice, completeness, true);
         let mut report = restored[minter].report.clone();
         report.warnings.extend(self.warnings(choice, members, true));
@@ -288,6 +303,7 @@ impl Machine {
 
         let since = lineage.since(self.held.fingerprint()).unwrap_or(lineage);
         findings.following = match since.verify(&self.held, &Pins::default()) {
+            Ok(Route::Signed(_)) if is_approved => Following::Approved,
             Ok(Route::Signed(_)) => Following::Replicas,
             Ok(Route::Approved(_)) => Following::Approved,
             Err(_) if completeness.is_drill() => Following::ByHand,

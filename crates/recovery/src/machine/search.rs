@@ -70,7 +70,6 @@ impl Machine {
 
     /// The furthest history. Its grounds are left for the caller to fill in.
     pub(super) fn search(&mut self, is_fenced: bool) -> Step<Choice> {
-        self.check_nothing_is_withheld(is_fenced)?;
         self.start_searches();
         let (searches, rounds) = (&self.rounds.searches, &self.rounds);
         // A quiet machine is done without if it had only an archive to read, as another then does.
@@ -84,7 +83,16 @@ impl Machine {
                 .values()
                 .any(|report| report.archive.is_some());
         require(!is_unassigned)?;
+        // The sources that a merge was to read must not pass for read because its machine failed.
+        let has_stalled = rounds.merges.pending.iter().any(|id| !self.is_live(id));
+        if !rounds.merges.refusals.is_empty() || (has_stalled && self.setbacks == 0) {
+            return Err(Stop::Again(
+                rounds.merges.shortfall("read the other sources"),
+            ));
+        }
         require(rounds.merges.pending.is_empty())?;
+        let best = self.best_of(&self.offers(is_fenced));
+        self.check_nothing_is_withheld(best.as_ref().map(|(_, found)| found), is_fenced)?;
         if let Some(stale) = self
             .search_failures()
             .find(|why| Obstacle::Replaced.is(why))
@@ -95,6 +103,7 @@ impl Machine {
         if self.plan.approval.is_none() {
             self.await_mirrors()?;
         }
+        self.check_mirrors_current()?;
 
         let offers = self.offers(is_fenced);
         let (holder, best) = match self.best_of(&offers) {

@@ -246,11 +246,13 @@ fn forget_everything(node: &Node) {
     fs::remove_file(node.data.with_file_name("operators")).unwrap();
 }
 
-fn archived() -> (Cluster, Witness) {
+fn archived(replicas: usize) -> (Cluster, Witness) {
     let cluster = Cluster::empty();
     let archive = cluster.dir().join("store");
     fs::create_dir(&archive).unwrap();
-    let up = cluster.command("up --replicas 3 --banks 1 --snapshot-every 50");
+    let up = cluster.command(&format!(
+        "up --replicas {replicas} --banks 1 --snapshot-every 50"
+    ));
     up.with("--archive", &archive).ok();
     let witness = Witness::of(&cluster);
     witness.pay(60);
@@ -260,7 +262,7 @@ fn archived() -> (Cluster, Witness) {
 
 #[test]
 fn no_loss_is_named_or_accepted_while_the_archive_is_unmounted() {
-    let (cluster, witness) = archived();
+    let (cluster, witness) = archived(3);
     let last = cluster.wait_open(&cluster.leader())["commit"].clone();
     cluster.crash();
     cluster.replicas()[1..].iter().for_each(Node::empty_disk);
@@ -279,7 +281,7 @@ fn no_loss_is_named_or_accepted_while_the_archive_is_unmounted() {
 
 #[test]
 fn going_back_to_an_earlier_certificate_records_the_loss_from_where_its_successor_left() {
-    let (cluster, witness) = archived();
+    let (cluster, witness) = archived(3);
     let (first, nodes) = (cluster.save_identity("first.pem"), cluster.replicas());
     let parting = cluster.wait_open(&cluster.leader())["commit"].clone();
     cluster.crash();
@@ -363,6 +365,16 @@ fn planning_into_a_signed_file_keeps_its_signatures() {
 #[test]
 fn a_removed_replica_that_still_runs_has_no_veto_and_gets_no_seat() {
     let (cluster, witness) = busy_cluster(4);
+    recover_beside_a_removed_replica(&cluster, &witness, 1);
+}
+
+#[test]
+fn nor_has_it_a_veto_when_only_the_archive_remembers_its_removal() {
+    let (cluster, witness) = archived(4);
+    recover_beside_a_removed_replica(&cluster, &witness, 0);
+}
+
+fn recover_beside_a_removed_replica(cluster: &Cluster, witness: &Witness, disks_left: usize) {
     let (removed, next) = (cluster.node("replica4"), cluster.dir().join("next"));
     removed.kill();
     cluster.change("replica remove replica4").ok();
@@ -381,8 +393,13 @@ fn a_removed_replica_that_still_runs_has_no_veto_and_gets_no_seat() {
             (cluster.wait_open(node)["commit"].as_u64() >= Some(last)).then_some(())
         });
     }
+    eventually("any archive has it all", || {
+        (disks_left > 0 || cluster.wait_open(&cluster.leader())["unarchived"] == 0).then_some(())
+    });
     cluster.crash();
-    cluster.replicas()[1..3].iter().for_each(Node::empty_disk);
+    cluster.replicas()[disks_left..3]
+        .iter()
+        .for_each(Node::empty_disk);
 
     let error = error_of(cluster.command("recover"));
     assert_eq!(error["code"], "too_few_ledgers", "{error}");
@@ -406,4 +423,64 @@ fn a_recoverys_time_is_when_it_opened() {
         before < opened && opened <= after,
         "{before} {opened} {after}"
     );
+}
+
+#[test]
+fn a_reruns_report_covers_the_loss_and_the_approvals_of_its_first_attempt() {
+    for step in ["record", "publish"] {
+        let cluster = Cluster::up(&format!("--replicas 3 --spares 3 {APPROVALS}"));
+        until_current(&cluster, Witness::of(&cluster).pay(5));
+        cluster.replicas().iter().for_each(Node::kill);
+        let error = shortfall(&cluster, 3);
+        let plan = cluster.planned(accepting(&cluster, &error), "plan.json", &[1, 2]);
+        let run = || cluster.recover().with("--approved", &plan);
+        assert_eq!(run().with("--die-after", step).output().status.code(), None);
+        let report = run().ok();
+        assert_eq!(report["following"], "approved", "{report}");
+        assert_eq!(
+            report["completeness"]["loss_accepted"]["after"],
+            error["last"]
+        );
+        assert!(
+            report["warnings"].to_string().contains("loss_accepted"),
+            "{report}"
+        );
+    }
+}
+
+#[test]
+fn a_backup_from_before_a_recovery_is_led_to_the_payments_that_a_mirror_took_since() {
+    let cluster = Cluster::up("--replicas 3 --mirrors 1 --banks 1");
+    let (witness, nodes) = (Witness::of(&cluster), cluster.replicas());
+    until_current(&cluster, witness.pay(5));
+    let (first, folder) = (
+        cluster.save_identity("first.pem"),
+        cluster.dir().join("backup"),
+    );
+    kedge("backup")
+        .with("--data", &nodes[0].data)
+        .with("--to", &folder)
+        .ok();
+    cluster.recover().ok();
+    let last = witness.pay(20);
+    until_current(&cluster, last);
+    empty_every_replica(&cluster);
+    let mut backup = Backup::of(&folder);
+    backup.restore(&nodes[0].data);
+
+    let refusal = cluster.command("recover --dry-run").refused();
+    assert!(refusal.message.contains("service.opening"), "{refusal:?}");
+    for node in &nodes {
+        fs::copy(&first, node.data.with_file_name("service.pem")).unwrap();
+    }
+    let refusal = cluster
+        .command("recover --dry-run")
+        .with("--identity", &first)
+        .refused();
+    assert_eq!(refusal.code, "stale_identity", "{refusal:?}");
+    assert!(refusal.message.contains("mirror1"), "{refusal:?}");
+
+    (backup.0).extend(Backup::of(&cluster.identity().with_extension("opening")).0);
+    backup.restore(&nodes[0].data);
+    assert_eq!(error_of(cluster.command("recover --dry-run"))["last"], last);
 }
