@@ -320,6 +320,8 @@ pub struct DiskReport {
     pub threshold: Option<Threshold>,
     /// The newest policy that it has noted as signed.
     pub signed_policy: Option<kedge_trust::Policy>,
+    /// The key that root on its machine has named as the operator's since it last served.
+    pub named_by_root: Option<Fingerprint>,
     /// If the state is loaded: its settings, and what the identity signed of the log.
     pub settings: Option<Settings>,
     pub signed_end: Option<SignedEnd>,

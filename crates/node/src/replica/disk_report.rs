@@ -53,6 +53,7 @@ impl Replica {
                 .filter(|_| self.host.operators.noted().is_some()),
             signed_policy: (durable_state.lineages.get(&identity))
                 .and_then(|noted| noted.policy_of(&identity).cloned()),
+            named_by_root: (self.host.operators.is_overruled()).then_some(self.host.setup.operator),
             settings: None,
             signed_end: None,
             departed: self

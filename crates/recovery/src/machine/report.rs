@@ -17,8 +17,26 @@ use crate::round::Obstacle;
 use crate::{Findings, Following, Ids, Outcome, Preview, ReplicaWork, id_of};
 
 impl Machine {
-    /// The directory's settings, by the newest word on them.
+    /// The settings that this recovery goes by. Operators that root has replaced approve nothing.
     pub(super) fn settings(&self) -> Settings {
+        let mut settings = self.recorded_settings();
+        if let Some(key) = self.replacing_operator() {
+            (settings.threshold.needed, settings.follows_approved) = (1, false);
+            settings.operators = [key].into();
+        }
+        settings
+    }
+
+    /// The key that root has put in the operators' place, if no machine still holds to theirs.
+    fn replacing_operator(&self) -> Option<Fingerprint> {
+        let reports = || self.rounds.looks.answers.values();
+        let key = reports().find_map(|report| report.named_by_root)?;
+        let is_listed = self.recorded_settings().operators.contains(&key);
+        (!is_listed && reports().all(|report| report.threshold.is_none())).then_some(key)
+    }
+
+    /// The directory's settings, by the newest word on them.
+    fn recorded_settings(&self) -> Settings {
         let reports = || self.rounds.looks.answers.values();
         let loaded = reports().filter_map(|report| report.settings.as_ref());
         let loaded = loaded.chain(self.rounds.rehearsals.answers.values());
@@ -91,6 +109,7 @@ impl Machine {
         let settings = self.settings();
         match completeness {
             _ if self.held.roster().is_none() || self.plan.import.is_some() => Following::ByHand,
+            _ if self.replacing_operator().is_some() => Following::ByHand,
             Completeness::Quorum { .. } | Completeness::MajorityRunning { .. } => {
                 Following::Replicas
             }

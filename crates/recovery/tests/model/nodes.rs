@@ -204,6 +204,7 @@ impl Nodes<'_> {
             replaced_by: disk.replaced_by.map(|later| KEYS[later].1.fingerprint()),
             threshold: Some(Default::default()),
             signed_policy: None,
+            named_by_root: None,
             settings: log.map(|_| Settings::default()),
             signed_end: log.map(Log::signed),
             departed: Vec::new(),

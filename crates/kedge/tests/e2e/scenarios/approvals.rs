@@ -334,7 +334,22 @@ fn a_loss_needs_its_own_approval_even_on_machines_that_remember_nothing() {
 
 #[test]
 fn root_on_the_replicas_replaces_lost_operators_and_nobody_follows() {
-    let (cluster, witness) = two_of_three(3);
+    replace_lost_operators("lossless");
+}
+
+#[test]
+fn root_replaces_lost_operators_where_banks_follow_approvals_too() {
+    replace_lost_operators("approved");
+}
+
+fn replace_lost_operators(banks_follow: &str) {
+    let flags = "--replicas 3 --banks 1 --operators 3 --operators-needed 2";
+    let cluster = Cluster::up(&format!("{flags} --banks-follow {banks_follow}"));
+    let witness = Witness::of(&cluster);
+    witness.pay(5);
+    cluster.crash();
+    cluster.start(&cluster.replicas());
+    witness.pay(1);
     cluster.command("down").ok();
     for ending in ["pem", "key"] {
         fs::remove_file(cluster.dir().join("operator").with_extension(ending)).unwrap();
@@ -347,8 +362,12 @@ fn root_on_the_replicas_replaces_lost_operators_and_nobody_follows() {
         )
         .unwrap();
     }
+    let preview = cluster.command("recover --dry-run").ok();
+    assert_eq!(preview["operators_needed"], 1, "{preview}");
+    assert_eq!(preview["following"], "by_hand", "{preview}");
     assert_eq!(cluster.command("recover").ok()["followed"], false);
     let listing = witness.read("/v1/directory").json();
+    assert_eq!(listing["banks_follow"], "lossless");
     assert_eq!(listing["operator"].as_array().unwrap().len(), 1);
     assert_eq!(listing["operators_needed"], 1);
 }
