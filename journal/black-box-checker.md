@@ -230,3 +230,65 @@ What these runs found:
   That is safe and documented, and the runbook has its table deleted, which the checker now does first. But the
   message advises giving that replica the key, not deleting its table.
 - **A race in the checker.** The first fault could come while the clients were still opening their accounts.
+
+## What 0.3.0 promises, and what the checker judges
+
+Listed from P1 to P4 and the manual, by a reader who had not seen the Rust. "Sites" means only under `--sites`.
+
+| promise | check | not judged here |
+| --- | --- | --- |
+| P1: what was acknowledged survives, in order, readable and with a receipt | `survival`, `accounts`, `order`, `recoveries`, `history`, `receipts` | an upgrade in mid-run; wrong clocks; slow disks; an S3 archive |
+| too few disks or a retired certificate are refused | `safeguards` | `--receipts`, `--floor`, `archive_unread` |
+| P2: no snapshot by a bad chain | `chains`, `tampering` | two validly signed branches; a stolen retired key |
+| P3: sidecars change only speed | `tampering` | format 1 |
+| P4: a 503 is never applied; reads are linearizable | `refusals`, the three of reads | statements, past balances, cursors and long polls |
+| a request is applied whole, once and by the rules | `once`, `resends`, `conflicts`, `rules`, `agreement`, `times` | freezes and changed limits |
+| one site may fail; two may be lost with nothing lost | sites: `progress`, `survival` | the spares' site lost with another; the forecasts of `site_losses`; all timings |
+| the archive is enough for all older than 15 s | `archive` | at full load |
+| and for all that a mirror executed; a lying mirror changes nothing | sites: `archive` | a mirror that lies on the wire; new machines, since these keep their keys |
+| banks follow a signed recovery | `following`, by `kedge follow` | the Rust client |
+| banks follow an approved one that holds all they were told | sites: `following`, by `kedge follow --checkpoint` and the Python client | the Rust client; `--checkpoint-file`; a crash of the bank's machine; sleeping through many |
+| exactly those told of a loss halt; the dry run names them; `kedge lost` lists it | sites: `following` | a returning node's alarm; five lost replicas that return together; reconciling |
+| a bank's page beyond a loss is refused until it acknowledges | sites: the reads; `archive` | |
+| nobody follows a drill, a dangling identity or a second successor | sites: `following` | `--supersede`; an old service that still commits |
+| no one operator recovers; an approval serves once, lapses, and has no rival | sites: `outcasts` | too few approvals of a change; root replacing the operators |
+| revoked keys and removed replicas stay out | `outcasts` | revocations under approvals; removed spares and mirrors |
+| a bank learns nothing of others | the reads | what receipts and timing give away |
+
+The lapsed and under-approved plans are refused by the nodes, so no client is ever shown an identity that rests
+on one. That would take a replica that lies.
+
+## Real losses, real clients
+
+The real losses come after the ledger is collected, for the reason above. There the banks are Python clients in
+processes of their own, which call only when asked, so that the checker knows exactly who was told what. Each
+trial also notes that it was one: the log was falsified, the payments were lost, the drill answered a bank that
+had its certificate.
+
+Where the checker was wrong:
+
+- **A killed process goes on sending.** Two sites were cut off, paid, and were killed, and the cut was then
+  healed. Nothing was lost: every survivor had every payment, presumably from the dead processes' send buffers.
+  So the same disaster under load could not have caught a broken `sites_needed`. The cut now outlasts the recovery,
+  and the payments are lost.
+- **Pages beyond a loss.** Every approved recovery records a loss, so banks that page by seqno got `history_lost`.
+  Excusing that code would have hidden a node that never lets go. Each bank now acknowledges, and the judge demands
+  the refusal before that and the page after it.
+- **New clients halted,** rightly: the first disaster came before any replica had answered them.
+- **Clients that shared an interpreter with 50 threads** took 44 s to follow. In their own process they took under 3.
+
+What it found in the product:
+
+- After `--die-after record`, the rerun of an approved recovery reported a quorum, no loss, and that banks would
+  not follow. They did follow, and a loss had been accepted.
+- With its table left in `operator.toml`, a removed replica that had missed a rotation still blocked the recovery
+  from the archive, in one run of two.
+
+## The excuses, read again
+
+| what had been weakened | now |
+| --- | --- |
+| the removed replica | It returns with its keys, stays in `operator.toml`, and runs through the second recovery. That is as strict as the trial's first form, except that it is replaced and not taken back. |
+| the drill's disk | The first is drawn from all replicas, as in 0.1.0, and more follow until one has a snapshot. |
+| `succession_invalid` in a change of replicas | It is allowed nowhere. |
+| the short pause that skipped itself | It cannot skip. A 504 needs a new leader and a resend that pays once, and the test ends only on a 503 or three 200s. |

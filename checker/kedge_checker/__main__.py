@@ -39,7 +39,7 @@ def _run(given: argparse.Namespace) -> int:
 
 
 def _record(given: argparse.Namespace) -> int:
-    offered = load.Load(given.rate, given.bulk_rate, given.seed)
+    offered = load.Load(given.rate, given.bulk_rate, given.seed, given.gateways)
     load.record(_site(given), given.dir, offered, given.seconds)
     return 0
 
@@ -154,6 +154,9 @@ def _parser() -> argparse.ArgumentParser:
 
     recording = add("record", parents=[record, site, clients], help="load a new, running service")
     recording.add_argument("--seconds", type=float, help="default: until SIGTERM or SIGINT")
+    recording.add_argument(
+        "--gateways", action="store_true", help="also Python clients, which must never halt"
+    )
     recording.set_defaults(act=_record)
 
     cutting = add("cut-off", parents=[record], help="note that nodes are cut off for a while")

@@ -9,7 +9,7 @@ import json
 import threading
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TypeVar, get_args
+from typing import Literal, TypeVar, get_args
 
 from kedge.model import Json
 from kedge_checker import digests
@@ -19,6 +19,8 @@ BROKEN = 0
 """In place of an HTTP status: the request was sent, and no answer came."""
 
 OPERATOR = "operator"
+
+TriedCheck = Literal["outcasts", "following", "archive"]
 
 ARCHIVE_LAG = 15.0
 """Seconds within which an acknowledged payment is promised to be in the archive."""
@@ -155,10 +157,11 @@ class Reread:
 
 
 @dataclass(slots=True)
-class Admission:
-    """A trial of a revoked key or a removed replica: what was `found`, and what was `due`."""
+class Trial:
+    """Something that was tried for the sake of `check`: what was `found`, and what was `due`."""
 
-    trial: str
+    check: TriedCheck
+    what: str
     found: str
     due: str
 
@@ -172,6 +175,18 @@ class Followed:
     code: str | None
     allowed: list[str | None]
     output: Json
+
+
+@dataclass(slots=True)
+class LossAcknowledged:
+    """From `start` to `end` a bank acknowledged the loss of a recovery that had ended `since`."""
+
+    bank: str
+    epoch: int
+    after: int
+    since: float
+    start: float
+    end: float
 
 
 @dataclass(slots=True)
@@ -216,8 +231,9 @@ Event = (
     | Refusal
     | Verified
     | Reread
-    | Admission
+    | Trial
     | Followed
+    | LossAcknowledged
     | TotalLoss
     | Stall
     | Final

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from kedge import KedgeError
 from kedge_checker.clients.collect import collect
-from kedge_checker.faults import episodes, sites, tampering, volumes
+from kedge_checker.faults import episodes, impostors, losses, sites, tampering, volumes
 from kedge_checker.faults.cluster import ARCHIVE, Cluster, names
 from kedge_checker.faults.disasters import Disasters
 from kedge_checker.faults.drills import drill
@@ -49,7 +49,8 @@ def run(plan: Plan, no_sandbox: str | None) -> None:
     home = plan.directory / "cluster"
     try:
         program.must(
-            *("cluster", "up", "--dir", home, "--banks", 4, "--replicas", plan.replicas),
+            *("cluster", "up", "--dir", home, "--replicas", plan.replicas),
+            *("--banks", losses.BANKS if plan.sites else 4),
             *("--mirrors", plan.mirrors, "--snapshot-every", plan.snapshot_every),
             *(["--archive", home / ARCHIVE] if plan.archive else []),
             *(["--disk-budget", plan.disk_budget] if plan.disk_budget else []),
@@ -73,8 +74,8 @@ def run(plan: Plan, no_sandbox: str | None) -> None:
                 drill(program, node.data, cluster.sources(), record)
                 if tampering.snapshots(node.data):
                     break
-            if plan.archive and collected and not plan.sites:
-                lose_every_disk(stage, collected)
+            if plan.archive and collected:
+                (losses.strike if plan.sites else lose_every_disk)(stage, collected)
     except (Stalled, KedgeError) as stall:
         record.add(Stall(repr(stall)))
 
@@ -86,6 +87,7 @@ def _strike_under_load(plan: Plan, stage: Stage) -> None:
         *("--keys", site.keys, "--seed", plan.seed),
         *("--rate", plan.rate, "--bulk-rate", plan.bulk_rate),
         *("--replicas", *site.replicas, "--mirrors", *site.mirrors),
+        *["--gateways"] * plan.sites,
     ]
     with subprocess.Popen(list(map(str, command))) as clients:
         try:
@@ -112,16 +114,20 @@ def _schedule(plan: Plan, stage: Stage) -> list[Blow]:
     """Deals faults and disasters from shuffled decks, so that each comes up before any repeats."""
     # Under a disk budget the archive holds the only copy, so harming it is outside the promises.
     spared = [episodes.tamper_with_archive] if plan.disk_budget or not plan.archive else []
-    kinds, recoveries = episodes.ALL, Disasters(stage).all()
+    recoveries = Disasters(stage).all()
     if plan.sites:
         spared.append(episodes.kill_in_a_change)  # Its operator acts alone.
-        kinds, recoveries = [*kinds, sites.lose_a_site], sites.SiteDisasters(stage).all()
-    faults: list[Blow] = [(f.__name__, partial(f, stage)) for f in kinds if f not in spared]
+        recoveries = sites.SiteDisasters(stage).all()
+    faults: list[Blow] = [(f.__name__, partial(f, stage)) for f in episodes.ALL if f not in spared]
     disasters: list[Blow] = [(each.__name__, each) for each in recoveries]
     blows = []
     for deck, count in ((faults, plan.faults), (disasters, plan.recoveries)):
         dealt = _deal(stage.rng, [blow for blow in deck if blow[0] in plan.only] or deck)
         blows += [next(dealt) for _ in range(count)]
+    if plan.sites:
+        always = [episodes.cut_off_leader, sites.lose_a_site]
+        always += [impostors.drill_on_the_spares, impostors.lapsed_plan]
+        blows += [(each.__name__, partial(each, stage)) for each in always]
     stage.rng.shuffle(blows)
     return blows
 

@@ -8,11 +8,11 @@ from kedge_checker import digests
 from kedge_checker.judge import CHECKS, judge
 from kedge_checker.ledger import Ledger, as_lines
 from kedge_checker.record import (
-    Admission,
     Attempt,
     Fault,
     Final,
     Followed,
+    LossAcknowledged,
     Opened,
     Read,
     Record,
@@ -22,6 +22,7 @@ from kedge_checker.record import (
     Restore,
     Stall,
     TotalLoss,
+    Trial,
     Verified,
     Writer,
     acknowledgement,
@@ -96,7 +97,7 @@ class Honest:
         self.final = Final("r", [], dict(balances))
         whole = digests.of_lines(as_lines(self.ledger))
         self.reread = Reread("waves", "r", 1, 4, 3, whole, {"transaction": dict(self.ledger[2])})
-        self.admission = Admission("a revoked key", "403", "403")
+        self.admission = Trial("outcasts", "a revoked key", "403", "403")
         loss = {"completeness": {"loss_accepted": {"after": 6}}}
         requests = [[16.0, 5, 1, True], [9.0, 6, 1, True], [7.0, 7, 1, False]]
         told = {"code": "history_lost", "after": 6}
@@ -133,6 +134,15 @@ def recover_by_a_forged_sidecar(record):
     use(record.recovery, "1.snapshot", "sidecar")
 
 
+def page_beyond_a_loss(record, status, epoch=1, acknowledged=(11, 12), bank="b2"):
+    """The bank reads from seqno 3 at time 9, after a loss of what followed seqno 1."""
+    record.events.append(LossAcknowledged(bank, 1, 1, 0, *acknowledged))
+    record.page.target = "3"
+    if status != 200:
+        record.page.status = status
+        record.page.body = {"error": {"code": "history_lost", "epoch": epoch, "after": 1}}
+
+
 LIES = [
     ("survival", lambda r: r.ledger.pop()),
     ("survival", lambda r: r.ledger[3].update(amount=61)),
@@ -159,6 +169,10 @@ LIES = [
         lambda r: r.page.body.update(seqnos=[3, 4], digest=digests.of_page(r.ledger[2:])),
     ),
     ("replica-reads", lambda r: setattr(r.balance, "caller", "b2")),
+    ("replica-reads", lambda r: page_beyond_a_loss(r, 200)),
+    ("replica-reads", lambda r: page_beyond_a_loss(r, 409, epoch=2)),
+    ("replica-reads", lambda r: page_beyond_a_loss(r, 409, bank="b1")),
+    ("replica-reads", lambda r: page_beyond_a_loss(r, 409, acknowledged=(7, 8))),
     ("mirror-reads", lambda r: r.channel.body.update(sequence=1)),
     ("cut-off-reads", lambda r: r.channel.body.update(sequence=1)),
     ("recoveries", lambda r: r.recovery.report.update(seqno=3)),
@@ -184,6 +198,8 @@ LIES = [
     ("archive", lambda r: r.loss.requests.append([1.0, 6, 1, False])),
     ("archive", lambda r: r.loss.recorded.update(completeness={"quorum": {}})),
     ("archive", lambda r: r.loss.told.clear()),
+    ("following", lambda r: r.events.append(Trial("following", "a loss", "answered", "halted"))),
+    ("archive", lambda r: r.events.append(Trial("archive", "a mirror's payment", "0", "1"))),
     ("progress", lambda r: r.events.append(Stall("no leader"))),
 ]
 
@@ -203,6 +219,13 @@ def test_a_snapshot_that_the_anchor_signed_needs_no_chain():
     record = Honest()
     use(record.drill, "2.snapshot", "sidecar")
     assert record.verdicts()["chains"] == "held"
+
+
+@pytest.mark.parametrize(("status", "acknowledged"), [(409, (11, 12)), (200, (7, 8))])
+def test_a_page_beyond_a_loss_is_refused_until_the_bank_acknowledges_it(status, acknowledged):
+    record = Honest()
+    page_beyond_a_loss(record, status, acknowledged=acknowledged)
+    assert record.verdicts()["replica-reads"] == "held"
 
 
 def test_a_request_is_judged_whole_across_batches(monkeypatch):

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from kedge import NewAccount
 from kedge_checker.clients import workload
+from kedge_checker.clients.gateway import Gateway, introduce
 from kedge_checker.clients.payer import Payer
 from kedge_checker.clients.reader import PATIENCE, Reader
 from kedge_checker.clients.session import Lines, Session
@@ -30,6 +31,8 @@ class Load:
     bulk_rate: float
     """Payments a second besides, in large and plain ones."""
     seed: int
+    gateways: bool
+    """Whether each bank also runs the Python client, which must never halt."""
 
 
 def record(site: Site, directory: Path, load: Load, seconds: float | None) -> None:
@@ -43,19 +46,27 @@ def record(site: Site, directory: Path, load: Load, seconds: float | None) -> No
         for account in session.accounts:
             operator.open_accounts([account, *workload.idle_accounts(account)])
         operator.open_accounts(bulk_accounts)
+    for bank in site.banks() if load.gateways else []:
+        introduce(site, bank)
     for account in session.accounts + bulk_accounts:
         _note_opened(session, account)
 
     # Bulk payers use the busy accounts too, so that the readers see what they do.
     bulk_accounts += [account for account in session.accounts if account.currency == "EUR"]
     fork = multiprocessing.get_context("fork")
-    bulk = []
+    apart = []
     for part in range(BULK_PROCESSES):
         own = Session(
             site, Writer(directory, f"bulk{part}"), session.trusted, accounts=bulk_accounts
         )
-        bulk.append(fork.Process(target=_pay_in_bulk, args=(own, load, part)))
-        bulk[-1].start()
+        apart.append(fork.Process(target=_pay_in_bulk, args=(own, load, part)))
+        apart[-1].start()
+    if load.gateways:
+        own = Session(
+            site, Writer(directory, "gateways"), session.trusted, accounts=session.accounts
+        )
+        apart.append(fork.Process(target=_run_gateways, args=(own, load.seed)))
+        apart[-1].start()
     jobs = [
         *_payers(session, workload.AWKWARD, load.rate, load.seed),
         *(Reader(session, node, load.seed, TIMEOUT).run for node in site.nodes),
@@ -68,9 +79,9 @@ def record(site: Site, directory: Path, load: Load, seconds: float | None) -> No
         session.trust_current_identity()
         time.sleep(0.02)
     session.stop.set()
-    for process in bulk:
+    for process in apart:
         process.terminate()
-    for process in bulk:
+    for process in apart:
         process.join()
     for thread in threads:
         thread.join()
@@ -78,10 +89,19 @@ def record(site: Site, directory: Path, load: Load, seconds: float | None) -> No
 
 def _pay_in_bulk(session: Session, load: Load, part: int) -> None:
     """Runs in a process of its own, since one interpreter cannot carry the whole load."""
-    _stop_on_signals(session)
     payers = _payers(session, workload.BULK, load.bulk_rate, load.seed)
-    for thread in [_start(session, payer) for payer in payers[part::BULK_PROCESSES]]:
-        thread.join()
+    _run_until_signal(session, payers[part::BULK_PROCESSES])
+
+
+def _run_gateways(session: Session, seed: int) -> None:
+    _run_until_signal(session, [Gateway(session, bank, seed).run for bank in session.site.banks()])
+
+
+def _run_until_signal(session: Session, jobs: list[Job]) -> None:
+    _stop_on_signals(session)
+    for thread in [_start(session, job) for job in jobs]:
+        while thread.is_alive():
+            thread.join(0.1)  # A signal that another thread took is handled only between waits.
 
 
 def _stop_on_signals(session: Session) -> None:

@@ -60,6 +60,16 @@ class Site:
         """Where a bank that follows by itself keeps the service's certificate."""
         return self.keys / "banks" / f"{bank}.service"
 
+    def gateway_identity(self, bank: str) -> Path:
+        return self.keys / "gateways" / bank / "service.pem"
+
+    def banks_identities(self) -> list[Path]:
+        """Every copy of the certificate that is to keep itself current."""
+        copies = (
+            place(b) for b in self.banks() for place in (self.own_identity, self.gateway_identity)
+        )
+        return list(filter(Path.exists, copies))
+
     def note_checkpoint(self, caller: str, seqno: int, root: str) -> None:
         """Each process keeps the newest that it was given, as a bank's books would."""
         file = self.keys / "checkpoints" / f"{caller}.{os.getpid()}"

@@ -36,7 +36,7 @@ def _drill(program: Program, data: Path, sources: Sources, record: Writer, scrat
     disks.replace(copy, data)
     rehearse("full replay", {}, "--full-replay")
     rehearse("none", {})
-    for how in tampering.WAYS:
+    for how in tampering.WAYS if tampering.snapshots(data) else []:
         disks.replace(copy / "snapshots", data / "snapshots")
         program.run("sidecars", "--data", copy, *sources.flags)
         forged = tampering.apply(how, rng, copy)

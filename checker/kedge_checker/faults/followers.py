@@ -8,7 +8,7 @@ from collections.abc import Collection
 from pathlib import Path
 
 from kedge_checker.faults import signers
-from kedge_checker.faults.cluster import Cluster
+from kedge_checker.faults.cluster import Cluster, Node, urls
 from kedge_checker.program import PATIENCE, Stalled, finish
 from kedge_checker.record import Followed, Writer
 
@@ -79,6 +79,11 @@ class Followers:
                 raise Stalled(f"{bank} did not follow after {after}: {followed}")
             self._running[bank] = program.start(*self._command(bank))
 
+    def once(self, bank: str, identity: Path, nodes: list[Node], *flags: str) -> None:
+        """Lets `kedge follow` do what it will to a copy of the certificate, given only `nodes`."""
+        command = self._command(bank, identity, ",".join(urls(nodes)))
+        self._cluster.program.run(*command, "--once", "--timeout", 2, *flags)
+
     def _wait(self, bank: str, after: str) -> bool:
         """Whether the bank's follower stopped."""
         current, deadline = (
@@ -93,9 +98,9 @@ class Followers:
             time.sleep(0.02)
         return True
 
-    def _command(self, bank: str, identity: Path | None = None) -> list[object]:
+    def _command(self, bank: str, identity: Path | None = None, at: str = "") -> list[object]:
         keys = self._cluster.site.credentials(bank, identity)
         return [
-            *("follow", "--url", self._urls, "--identity", keys.identity),
+            *("follow", "--url", at or self._urls, "--identity", keys.identity),
             *("--cert", keys.certificate, "--key", keys.key),
         ]

@@ -4,12 +4,17 @@ from collections.abc import Sequence
 from itertools import count
 from pathlib import Path
 
+from kedge.model import Json
 from kedge_checker.faults.cluster import Cluster
+from kedge_checker.program import Stalled
+from kedge_checker.record import Refusal, Writer
 
 
 class Operators:
-    def __init__(self, cluster: Cluster, folder: Path) -> None:
+    def __init__(self, cluster: Cluster, record: Writer, folder: Path) -> None:
         self._cluster = cluster
+        self._record = record
+        self.recover = ["recover", "--config", cluster.directory / "operator.toml"]
         self._files = (folder / f"plan {number}.json" for number in count())
 
     def plan(self, command: Sequence[object], *flags: object) -> Path:
@@ -19,9 +24,25 @@ class Operators:
 
     def approve(self, plan: Path, *numbers: int) -> None:
         for number in numbers:
-            key = self._cluster.directory / "operators" / f"operator{number}"
-            keys = "--cert", key.with_suffix(".pem"), "--key", key.with_suffix(".key")
-            self._cluster.program.must("approve", plan, *keys)
+            self._cluster.program.must(*self.approval(plan, number))
+
+    def approval(self, plan: Path, number: int) -> list[object]:
+        key = self._cluster.directory / "operators" / f"operator{number}"
+        return ["approve", plan, "--cert", f"{key}.pem", "--key", f"{key}.key"]
+
+    def offer(self) -> Json:
+        """The refusal of a dry run with too few disks, which says what could be recovered."""
+        refusal = self._cluster.program.run(*self.recover, "--dry-run").output
+        self._record.add(Refusal("too_few_ledgers", refusal))
+        offer: Json = refusal.get("error", {})
+        if "last" not in offer:
+            raise Stalled(f"the dry run names no seqno to accept: {refusal}")
+        return offer
+
+    def accept(self, after: int) -> Json:
+        plan = self.plan(self.recover, "--accept-loss-after", after)
+        self.approve(plan, 1, 2)
+        return self._cluster.program.must(*self.recover, "--approved", plan)
 
     def change(self, *words: object) -> None:
         command = [*words, "--dir", self._cluster.directory]

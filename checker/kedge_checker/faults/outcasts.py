@@ -9,7 +9,7 @@ from kedge.transport import Broken, Connection, Credentials, NotSent
 from kedge_checker.faults import signers
 from kedge_checker.faults.cluster import Cluster, Node
 from kedge_checker.program import PATIENCE, Stalled
-from kedge_checker.record import Admission, Writer
+from kedge_checker.record import Trial, Writer
 
 DEPARTED = "departed"
 """A bank that no payer uses, whose keys come and go."""
@@ -77,7 +77,7 @@ class Outcasts:
         self.note(f"{who} has the new service key", node in holders, False)
 
     def note(self, trial: str, found: object, due: object) -> None:
-        self._record.add(Admission(trial, str(found), str(due)))
+        self._record.add(Trial("outcasts", trial, str(found), str(due)))
 
     def _change(self, *changes: Json) -> None:
         """Goes by the key that stays, so that a resend after a 504 is still admitted."""

@@ -4,19 +4,23 @@ Each ends in a recovery that two of three operators approve. Nothing that was ac
 lost, and every bank must follow by itself. New machines then take the lost ones' places.
 """
 
+import contextlib
+import shutil
 import signal
+import tempfile
 import time
 from collections.abc import Callable
+from itertools import cycle
 from pathlib import Path
 
 from kedge.model import Json
-from kedge_checker.faults import signers
+from kedge_checker.faults import impostors, signers
 from kedge_checker.faults.cluster import Node, names
 from kedge_checker.faults.disasters import STEPS
 from kedge_checker.faults.network import between
 from kedge_checker.faults.stage import Stage
-from kedge_checker.program import Stalled
-from kedge_checker.record import Admission, Refusal, Restore
+from kedge_checker.program import PATIENCE, Stalled
+from kedge_checker.record import Followed, LossAcknowledged, Restore
 
 VOTERS = "aaabbcc"
 SPARES = "ddddd"
@@ -49,7 +53,8 @@ class SiteDisasters:
     def __init__(self, stage: Stage) -> None:
         self._stage = stage
         self._cluster = stage.cluster
-        self._recover = ["recover", "--config", self._cluster.directory / "operator.toml"]
+        others = [step for step in STEPS if step not in ("mint", "record")]
+        self._deaths = cycle(["mint", None, "record", stage.rng.choice(others), None])
 
     def all(self) -> list[Callable[[], None]]:
         return [
@@ -69,61 +74,105 @@ class SiteDisasters:
     def two_sites_cut_off_first(self) -> None:
         """They hold a majority, and the banks still reach them."""
         victims = self._cluster.in_sites(self._stage.rng.choice(["ab", "ac"]))
-        with self._stage.partition(between(victims, self._stage.others(victims))):
-            self._stage.linger(2.0, 3.0)
-            self._stage.crash(victims)
-        self._lose("two sites that were cut off", victims)
+        self._lose("two sites that were cut off", victims, cut_off=True)
 
     def every_replica(self) -> None:
         self._lose("every replica", list(self._cluster.replicas))
 
-    def _lose(self, what: str, victims: list[Node]) -> None:
+    def _lose(self, what: str, victims: list[Node], cut_off: bool = False) -> None:
         stage, cluster, name = self._stage, self._cluster, f"lose {what}"
-        with stage.fault(name, victims):
+        office = self._copy_office()
+        with stage.fault(name, victims), contextlib.ExitStack() as cut:
+            if (
+                cut_off
+            ):  # It outlasts them, or their sockets would still deliver what they had sent.
+                cut.enter_context(stage.partition(between(victims, stage.others(victims))))
+                stage.linger(2.0, 3.0)
             stage.crash(victims)
-            plan = self._plan()
+            plan = self._plan(victims)
             report = self._carry_out(plan)
+        recovered = time.monotonic()
         seated = [replica["name"] for replica in report["onto"]]
         voters = [node for node in cluster.nodes if node.name in seated]
         cluster.write_off(victims, voters)
+        self._wait_for_gateways(name)
         stage.followers.catch_up_by_checkpoint(name)
         cluster.site.wait_until_open()
-        self._must_be_refused("a plan that has been carried out", plan)
+        self._acknowledge(recovered)
+        impostors.refuse_plan(stage, "a plan that has been carried out", plan)
+        impostors.refuse_second_successor(stage, plan, office, report)
         self._try_returning(stage.rng.choice(victims), report)
         self._rebuild()
 
-    def _plan(self) -> Path:
-        stage = self._stage
-        refusal = self._cluster.program.run(*self._recover, "--dry-run").output
-        stage.record.add(Refusal("too_few_ledgers", refusal))
-        if "last" not in refusal.get("error", {}):
-            raise Stalled(f"the dry run names no seqno to accept: {refusal}")
-        plan = stage.operators.plan(self._recover, "--accept-loss-after", refusal["error"]["last"])
+    def _copy_office(self) -> Path:
+        office = Path(tempfile.mkdtemp(prefix="office ", dir=self._stage.scratch))
+        for name in ("operator.toml", "operator.pem", "operator.key", "service.pem"):
+            shutil.copy(self._cluster.directory / name, office)
+        return office
+
+    def _plan(self, victims: list[Node]) -> Path:
+        stage, operators = self._stage, self._stage.operators
+        offer = operators.offer()
+        named = [bank for bank in offer["banks"] if bank["seen"] > offer["last"]]
+        stage.note("following", "the banks that a dry run names, with nothing lost", named, [])
+        plan = operators.plan(operators.recover, "--accept-loss-after", offer["last"])
         first, second = stage.rng.sample([1, 2, 3], 2)
-        stage.operators.approve(plan, first)
-        self._must_be_refused("a plan with one approval", plan)
-        stage.operators.approve(plan, second)
+        operators.approve(plan, first)
+        impostors.refuse_plan(stage, "a plan with one approval", plan)
+        spares = [node for node in self._cluster.spares if node not in victims]
+        impostors.refuse_rival(stage, first, offer["last"], spares[:3])
+        operators.approve(plan, second)
         return plan
 
     def _carry_out(self, plan: Path) -> Json:
-        """Every second time, the command is killed on its way first."""
-        program, rng = self._cluster.program, self._stage.rng
-        command, killed = [*self._recover, "--approved", plan], 0
-        if rng.random() < 0.5:
-            status = program.run(*command, "--die-after", rng.choice(STEPS)).status
-            killed += status == -signal.SIGKILL
+        """Mostly the command is killed on its way first, which may leave a dangling identity."""
+        stage, program = self._stage, self._cluster.program
+        command, killed, held = [*stage.operators.recover, "--approved", plan], 0, set()
+        known = {signers.of_certificate(self._cluster.site.identity)}
+        if step := next(self._deaths):
+            killed += program.run(*command, "--die-after", step).status == -signal.SIGKILL
+            stage.linger(1.0, 1.5)
+            held = set(map(signers.of_certificate, self._cluster.site.banks_identities()))
         start = time.monotonic()
         report = program.must(*command)
-        done = Restore("recovery", start, time.monotonic(), report, interruptions=killed)
-        self._stage.record.add(done)
+        stage.record.add(Restore("recovery", start, time.monotonic(), report, interruptions=killed))
+        known.add(signers.of_certificate(self._cluster.site.identity))
+        warned = {each["code"] for each in report["warnings"]} & {
+            "loss_accepted",
+            "hand_out_certificate",
+        }
+        said = report["following"], report["followed"], warned
+        stage.note(
+            "following",
+            f"the report, killed after {step}",
+            said,
+            ("approved", True, {"loss_accepted"}),
+        )
+        if killed:
+            stage.note("following", f"dangling identities held after {step}", held - known, set())
         return report
 
-    def _must_be_refused(self, trial: str, plan: Path) -> None:
-        identity = self._cluster.site.identity
-        before = signers.of_certificate(identity)
-        status = self._cluster.program.run(*self._recover, "--approved", plan).status
-        found = status, signers.of_certificate(identity) == before
-        self._stage.record.add(Admission(trial, str(found), str((1, True))))
+    def _wait_for_gateways(self, after: str) -> None:
+        site, deadline = self._cluster.site, time.monotonic() + PATIENCE
+        current = signers.of_certificate(site.identity)
+        for bank in site.banks():
+            while signers.of_certificate(site.gateway_identity(bank)) != current:
+                if time.monotonic() > deadline:
+                    raise Stalled(f"{bank}'s gateway did not follow after {after}")
+                time.sleep(0.02)
+            self._stage.record.add(Followed(bank, f"{after}, in Python", None, [None], {}))
+
+    def _acknowledge(self, since: float) -> None:
+        """The readers page by seqno, which a bank may do again once it has done this."""
+        site = self._cluster.site
+        for bank in site.banks():
+            with site.client(bank, site.replicas) as client:
+                *_, loss = (e for e in client.recoveries() if "loss_accepted" in e["completeness"])
+                epoch, after = loss["epoch"], loss["completeness"]["loss_accepted"]["after"]
+                start = time.monotonic()
+                client.acknowledge(epoch)
+            done = LossAcknowledged(bank, epoch, after, since, start, time.monotonic())
+            self._stage.record.add(done)
 
     def _try_returning(self, node: Node, report: Json) -> None:
         """A machine that was given up for lost comes back with its disk, and is then destroyed."""

@@ -13,7 +13,7 @@ from kedge_checker.faults.cluster import ARCHIVE, Cluster, Node, names, urls
 from kedge_checker.faults.followers import Followers
 from kedge_checker.faults.operators import Operators
 from kedge_checker.faults.outcasts import Outcasts
-from kedge_checker.record import Fault, PowerLoss, Writer
+from kedge_checker.record import Fault, PowerLoss, Trial, TriedCheck, Writer
 
 
 class Skipped(Exception):
@@ -36,7 +36,7 @@ class Stage:
 
     def __post_init__(self) -> None:
         self.followers = Followers(self.cluster, self.record)
-        self.operators = Operators(self.cluster, self.scratch)
+        self.operators = Operators(self.cluster, self.record, self.scratch)
         self.outcasts = Outcasts(self.cluster, self.record, self.scratch / "revoked")
 
     @contextlib.contextmanager
@@ -84,6 +84,9 @@ class Stage:
 
     def others(self, nodes: Sequence[Node]) -> list[Node]:
         return [node for node in self.cluster.nodes if node not in nodes]
+
+    def note(self, check: TriedCheck, what: str, found: object, due: object) -> None:
+        self.record.add(Trial(check, what, str(found), str(due)))
 
     def linger(self, shortest: float = 0.5, longest: float = 3.0) -> None:
         time.sleep(self.rng.uniform(shortest, longest))

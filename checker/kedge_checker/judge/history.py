@@ -9,7 +9,7 @@ from itertools import accumulate, groupby
 from kedge.model import Json
 from kedge_checker import digests
 from kedge_checker.judge.books import Books
-from kedge_checker.record import Attempt, Read, Record, Request
+from kedge_checker.record import Attempt, LossAcknowledged, Read, Record, Request
 
 
 class Floor:
@@ -70,6 +70,7 @@ class History:
         self.acknowledgements = [each for each in record.all(Attempt) if each.status == 200]
         self.acknowledged = {each.request: each for each in reversed(self.acknowledgements)}
         """Each request's first 200."""
+        self.losses = record.all(LossAcknowledged)
         self.books = Books()
         self.applied: dict[str, Applied] = {}
         self.unruly: list[tuple[int, Json, str | None]] = []

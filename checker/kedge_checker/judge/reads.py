@@ -76,9 +76,20 @@ def _channel(history: History, read: Read, floor: int) -> bool:
 
 
 def _page(history: History, read: Read, floor: int) -> bool:
-    if read.status != 200:
-        return False
     books, first = history.books, int(read.target)
+    # A seqno beyond a loss may mean either history, until the bank has acknowledged that loss.
+    beyond = [
+        each for each in history.losses if each.bank == read.caller and first > each.after + 1
+    ]
+    if read.status != 200:
+        error = read.body.get("error", {})
+        told = read.status, *(error.get(name) for name in ("code", "epoch", "after"))
+        return any(
+            told == (409, "history_lost", loss.epoch, loss.after) and read.start < loss.end
+            for loss in beyond
+        )
+    if any(loss.since < read.start and read.end < loss.start for loss in beyond):
+        return False
     seqnos, following = read.body["seqnos"], read.body["next"]
     last = max([floor if following is None else following - 1, *seqnos])
     visible = [

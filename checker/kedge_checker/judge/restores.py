@@ -7,13 +7,13 @@ from kedge_checker.judge.history import History
 from kedge_checker.judge.verdict import Check
 from kedge_checker.record import (
     ARCHIVE_LAG,
-    Admission,
     Followed,
     Refusal,
     Reread,
     Restore,
     Stall,
     TotalLoss,
+    Trial,
     Verified,
 )
 
@@ -95,17 +95,15 @@ def history_stays_readable(history: History) -> Check:
 
 
 def outcasts_stay_out(history: History) -> Check:
-    check = Check("A revoked key or a removed replica stays out, across recoveries")
-    for admission in history.record.all(Admission):
-        check.expect(admission.found == admission.due, admission)
-    return check
+    check = Check("A revoked key, a removed replica or a plan without approval stays out")
+    return _with_trials(check, history, "outcasts")
 
 
 def banks_follow(history: History) -> Check:
     check = Check("A bank follows each recovery by itself, and stops if anything may be lost")
     for followed in history.record.all(Followed):
         check.expect(followed.code in followed.allowed, followed)
-    return check
+    return _with_trials(check, history, "following")
 
 
 def archive_is_enough(history: History) -> Check:
@@ -119,7 +117,7 @@ def archive_is_enough(history: History) -> Check:
             accepted = grounds.get("loss_accepted", {}) if isinstance(grounds, dict) else {}
             check.expect(accepted.get("after") == loss.after, "no loss after", loss.after, account)
         check.expect(loss.told == {"code": "history_lost", "after": loss.after}, loss.told)
-    return check
+    return _with_trials(check, history, "archive")
 
 
 def service_returns(history: History) -> Check:
@@ -127,6 +125,13 @@ def service_returns(history: History) -> Check:
     for stall in history.record.all(Stall):
         check.expect(False, stall.what)
     check.expect(bool(history.ledger), "no ledger was collected")
+    return check
+
+
+def _with_trials(check: Check, history: History, name: str) -> Check:
+    for trial in history.record.all(Trial):
+        if trial.check == name:
+            check.expect(trial.found == trial.due, trial)
     return check
 
 
