@@ -22,7 +22,7 @@ use serde::Serialize;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::{Figures, Service, Traffic, WARM_UP, audit};
-use crate::synth::workload::bank_name;
+use crate::synth::workload::{BANKS, bank_name};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -53,10 +53,10 @@ pub struct Arguments {
 /// Seconds count from the start of the command.
 #[derive(Serialize)]
 pub struct Report {
-    /// The end of the longest time in which nothing was acknowledged.
-    first_payment_seconds: f64,
-    /// When the last bank had its first acknowledgement after that.
-    every_bank_seconds: f64,
+    /// The end of the longest time in which nothing was acknowledged; null if every bank halted.
+    first_payment_seconds: Option<f64>,
+    /// When the last bank had its first acknowledgement after that; null if any halted.
+    every_bank_seconds: Option<f64>,
     /// Whether the banks held only the old certificate.
     banks_followed: bool,
     /// The banks that stopped for a person to decide, and the code of each.
@@ -157,8 +157,8 @@ impl Arguments {
             .take_while(|second| !is_full(second));
         let at_full_rate = started + Duration::from_secs((resumed + slow.count()) as u64);
         Ok(Report {
-            first_payment_seconds: since_due(tally.resumed),
-            every_bank_seconds: since_due(tally.all_resumed()),
+            first_payment_seconds: (tally.halted.len() < BANKS).then(|| since_due(tally.resumed)),
+            every_bank_seconds: is_audited.then(|| since_due(tally.all_resumed())),
             banks_followed,
             banks_halted: BTreeMap::from_iter(
                 halted.map(|(&bank, code)| (bank_name(bank), code.to_string())),
@@ -194,13 +194,14 @@ async fn last_to_open(operator: &Client, nodes: &[Member], patience: Duration) -
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let or_never = |at: Option<f64>| at.map_or("never".to_owned(), |at| format!("{at:.2} s"));
         write!(
             f,
-            "first payment: {:.2} s; every bank: {:.2} s; the command ended: {:.2} s\n\
+            "first payment: {}; every bank: {}; the command ended: {:.2} s\n\
              longest silence: {:.2} s; full rate: {:.2} s after the first payment\n\
              audited: {} payments; lost: {}; banks that halted: {}",
-            self.first_payment_seconds,
-            self.every_bank_seconds,
+            or_never(self.first_payment_seconds),
+            or_never(self.every_bank_seconds),
             self.command_seconds,
             self.longest_silence_seconds,
             self.full_rate_after_seconds,
