@@ -122,6 +122,8 @@ pub struct CompareRoots {
 pub struct FetchFound {
     pub end: Checkpoint,
     pub skip: usize,
+    /// Stands for what is skipped. The answer is `None` if the holder's history begins otherwise.
+    pub skipped: Option<kedge_trust::Hash>,
 }
 
 /// Has a machine begin to fetch into its memory what `holder` has found, while operators approve.

@@ -16,9 +16,9 @@ use kedge_protocol::steps::{
 };
 use kedge_protocol::{Connection, Refusal, Request};
 use kedge_restore::{Furthest, Sources, furthest_with, holds, restore, verify_blocks};
-use kedge_store::{Entry, FileSource, Head, LostLogs, Tail};
+use kedge_store::{Entry, FileSource, Head, LostLogs, Payload, Tail};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint};
+use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
 use parking_lot::Mutex;
 
 use super::{Replica, files};
@@ -71,6 +71,12 @@ impl Searches {
 
     pub fn part(&self, wanted: &FetchFound) -> Option<(Head, Vec<Entry>)> {
         let (log, mut bytes) = (self.get(wanted.end)?, 0);
+        if wanted
+            .skipped
+            .is_some_and(|theirs| theirs != beginning(&log, wanted.skip))
+        {
+            return None;
+        }
         let fits = |entry: &&Entry| {
             let before = bytes;
             bytes += entry.encoded_len();
@@ -94,6 +100,20 @@ impl Searches {
         found.truncate(KEPT);
         log
     }
+}
+
+/// Stands for the head and the first `count` entries of a verified log. A block's signature fixes its
+/// transactions, so those are left out.
+fn beginning(log: &Tail, count: usize) -> Hash {
+    let mut bytes = log.head().encode();
+    for entry in log.entries().take(count) {
+        let mut entry = entry.clone();
+        if let Payload::Block(block) = &mut entry.payload {
+            block.records.clear();
+        }
+        entry.encode(&mut bytes);
+    }
+    Hash::sha256(&bytes)
 }
 
 impl Replica {
@@ -232,14 +252,19 @@ impl Replica {
         // The usual connection may date from before the holder knew this machine, and carries the
         // small calls that must not wait behind these.
         let connection = Connection::new(self.host.setup.network.clone(), holder.clone());
-        let mut log = None::<Tail>;
+        // An earlier fetch serves as far as it goes, although its holder or its end was another.
+        let mut log = fetched.as_ref().map(|(.., log)| log.clone());
+        let mut is_earlier = log.is_some();
         let log = loop {
             let skip = log.iter().flat_map(Tail::entries).count();
-            let call = FetchFound { end, skip }.under(anchor.fingerprint());
-            let (head, entries) = connection
-                .ask(&call, FETCH_TIMEOUT)
-                .await?
-                .ok_or_else(gone)?;
+            let skipped = log.as_ref().map(|log| beginning(log, skip));
+            let call = FetchFound { end, skip, skipped }.under(anchor.fingerprint());
+            let part = connection.ask(&call, FETCH_TIMEOUT).await?;
+            if std::mem::take(&mut is_earlier) && part.is_none() {
+                log = None;
+                continue;
+            }
+            let (head, entries) = part.ok_or_else(gone)?;
             let is_last = entries.iter().map(Entry::encoded_len).sum::<usize>() < PART_BYTES;
             let mut longer = log.unwrap_or_else(|| Tail::new(head, Vec::new()));
             longer.extend(entries)?;
@@ -258,7 +283,11 @@ impl Replica {
         let anchor = Anchor::from_pem(step.anchor.as_bytes())?;
         tokio::spawn(async move {
             let fetching = self.fetch_found(&anchor, &step.holder, step.end);
-            self.stopping.run_until_cancelled(fetching).await;
+            match self.stopping.run_until_cancelled(fetching).await {
+                Some(Ok(_)) => tracing::info!("fetched the history up to seqno {}", step.end.seqno),
+                Some(Err(why)) => tracing::warn!("could not fetch the history ahead: {why}"),
+                None => {}
+            }
         });
         Ok(())
     }
@@ -282,5 +311,41 @@ impl Replica {
         let own = [self.offered()].into_iter();
         let sources = own.chain(self.host.archive_source()).collect();
         Sources { sources }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_store::{EntryId, Index};
+    use kedge_trust::merkle::Frontier;
+    use kedge_trust::{Format, LedgerId, ServiceKey, Term};
+
+    use super::*;
+
+    #[test]
+    fn a_holder_goes_on_only_from_a_beginning_that_is_its_own() {
+        let head = Head::genesis(
+            Format::NEWEST,
+            LedgerId([1; 16]),
+            ServiceKey::generate().public(),
+        );
+        let log = |terms: &[u64]| {
+            let blank = |(index, term): (u64, &u64)| Entry {
+                id: EntryId {
+                    term: Term(*term),
+                    index: Index(index),
+                },
+                payload: Payload::Blank,
+            };
+            Tail::new(head.clone(), (0..).zip(terms).map(blank).collect())
+        };
+        let (searches, end) = (Searches::default(), Checkpoint::of(&Frontier::new()));
+        searches.keep(end, log(&[1, 1, 2]));
+        let beyond = |terms: &[u64]| {
+            let (skip, skipped) = (terms.len(), Some(beginning(&log(terms), terms.len())));
+            Some(searches.part(&FetchFound { end, skip, skipped })?.1.len())
+        };
+        assert_eq!([beyond(&[1]), beyond(&[1, 1, 2])], [Some(2), Some(0)]);
+        assert_eq!([beyond(&[1, 2]), beyond(&[1, 1, 2, 2])], [None, None]);
     }
 }
