@@ -51,7 +51,8 @@ for each new machine.
 | Nothing said how to use a spare for one lost machine, grow the service again, or treat a lost machine that returns | each is a step |
 | "Link", "reach" and "rotation" were explained only for maintainers, or nowhere | one page of [words](../docs/words.md) |
 
-It also found these in the program.
+It also found these in the program. The first three were mended, and then tried again the same way; the fourth now
+says that it lists only what the bank sent.
 
 - Told to go back to the earlier certificate, a dry run offered a loss after seqno 101, and did not say that both
   mirrors were at 589 under the later one.
