@@ -48,6 +48,8 @@ Seven disks record a successor, the command dies, and three are emptied. The lin
 
 Random seed 94 still failed after that, because its survivors had restarted before the first attempt, and so were not "running". Marking a replica that had made a checked record did not help: there the record had reached only some. What counts is that a disk has run since the reports that the record carries. If the lost machines' keys are gone too, nobody can countersign, and the certificate goes by hand.
 
+That is not the whole fault. At 8923bac, seeds 52 and 198 fail the same check. In 198, of three replicas one loses its disk and one restarts while the record is being made. The rerun adopts the record, and all three decline to sign it. Seed 52 is an adoption too, among five replicas with a failing disk; its cause was not traced. The check is left strict, and fails.
+
 ## What the model and the simulation found
 
 - Once the restart model called the product's `choice::counted`, it lost an acknowledged payment at once. That rule had just learnt to prefer a voter's log to an outgoing leader's, and the voter's could have an earlier membership, on whose voters the fences were then confirmed.
