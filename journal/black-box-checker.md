@@ -269,8 +269,9 @@ Where the checker was wrong:
 
 - **A killed process goes on sending.** Two sites were cut off, paid, and were killed, and the cut was then
   healed. Nothing was lost: every survivor had every payment, presumably from the dead processes' send buffers.
-  So the same disaster under load could not have caught a broken `sites_needed`. The cut now outlasts the recovery,
-  and the payments are lost.
+  So the same disaster under load could not have caught a broken `sites_needed`. Keeping the cut through the recovery
+  lost the payments, but it delays every new connection, and one command in that time refused a good plan's seqno
+  with `too_few_ledgers`. Now only what the dead sockets hold is dropped.
 - **Pages beyond a loss.** Every approved recovery records a loss, so banks that page by seqno got `history_lost`.
   Excusing that code would have hidden a node that never lets go. Each bank now acknowledges, and the judge demands
   the refusal before that and the page after it.

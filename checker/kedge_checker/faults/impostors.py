@@ -60,7 +60,7 @@ def refuse_plan(stage: Stage, trial: str, plan: Path) -> None:
     before = signers.of_certificate(identity)
     result = stage.cluster.program.run(*stage.operators.recover, "--approved", plan)
     found = result.status, result.code, signers.of_certificate(identity)
-    stage.note("outcasts", trial, found, (1, "not_approved", before))
+    stage.note("outcasts", f"{trial}: {result.output}", found, (1, "not_approved", before))
 
 
 def refuse_rival(stage: Stage, approver: int, after: int, onto: list[Node]) -> None:

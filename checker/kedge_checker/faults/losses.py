@@ -14,7 +14,7 @@ from kedge_checker.clients.gateway import ANSWERED, NO_ANSWER, Teller
 from kedge_checker.clients.reread import reread
 from kedge_checker.faults import forgery, signers
 from kedge_checker.faults.cluster import Node
-from kedge_checker.faults.network import between
+from kedge_checker.faults.network import between, unsent_data_lost
 from kedge_checker.faults.stage import Stage
 from kedge_checker.program import PATIENCE, Stalled
 
@@ -93,13 +93,13 @@ def _lose_payments(stage: Stage, tellers: list[Teller]) -> None:
     told, victims = [payer, crasher, reader], cluster.in_sites("ab")
     stage.operators.change("policy", "--sites-needed", 2)
     kept = _pay_everywhere(stage, tellers, "before the cut")
-    # The cut outlasts them, or their sockets would still deliver what they had sent.
-    with stage.fault(name, victims), stage.partition(between(victims, stage.others(victims))):
-        with stage.archive_unmounted():
+    with stage.fault(name, victims), contextlib.ExitStack() as silence:
+        with stage.archive_unmounted(), stage.partition(between(victims, stage.others(victims))):
             lost = {each.bank: each.insist(f"lost {each.bank}").seqno for each in (payer, crasher)}
             seen = lost | {reader.bank: reader.insist(None).seqno}
             holder = next(node for node in victims if _commit(stage, node) >= max(seen.values()))
             cluster.kill(victims)
+            silence.enter_context(unsent_data_lost())
         stage.crash(victims)
         for teller in (crasher, untold[0]):
             teller.crash()

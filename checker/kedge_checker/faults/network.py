@@ -34,6 +34,14 @@ table inet partition {
   }
 }
 """
+UNSENT = """
+table inet unsent {
+  chain input {
+    type filter hook input priority 0
+    tcp sport . tcp dport { %s } drop
+  }
+}
+"""
 POLL = 0.02
 
 
@@ -65,6 +73,20 @@ def partition(cluster: Cluster, cuts: Cuts) -> Iterator[None]:
         _nft("delete table inet partition")
 
 
+@contextlib.contextmanager
+def unsent_data_lost() -> Iterator[None]:
+    """Enter this before a partition heals, or the sockets of the dead deliver what they hold."""
+    flows = {(0, 0)}
+    for columns in _sockets():
+        if columns[9] == "0" and int(columns[4].partition(":")[0], 16):  # No owner, and a queue.
+            flows.add(_flow(columns))
+    _nft(UNSENT % ", ".join(f"{a} . {b}" for a, b in flows))
+    try:
+        yield
+    finally:
+        _nft("delete table inet unsent")
+
+
 class _Gate:
     def __init__(self, cluster: Cluster, cuts: Cuts) -> None:
         self._cluster = cluster
@@ -81,9 +103,8 @@ class _Gate:
     def _allowed_flows(self) -> Iterator[Flow]:
         owners = _socket_owners()
         nodes = {pid: node for node, pid in self._cluster.pids().items()}
-        for line in Path("/proc/net/tcp").read_text().splitlines()[1:]:
-            columns = line.split()
-            port, server_port = (int(each.partition(":")[2], 16) for each in columns[1:3])
+        for columns in _sockets():
+            port, server_port = _flow(columns)
             server, pid = self._listeners.get(server_port), owners.get(f"socket:[{columns[9]}]")
             if server is None or pid is None:
                 continue
@@ -91,6 +112,15 @@ class _Gate:
                 yield port, server_port
             if (server, nodes.get(pid)) not in self._cuts:
                 yield server_port, port
+
+
+def _sockets() -> list[list[str]]:
+    return [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+
+
+def _flow(columns: list[str]) -> Flow:
+    source, destination = (int(each.partition(":")[2], 16) for each in columns[1:3])
+    return source, destination
 
 
 def _socket_owners() -> dict[str, int]:

@@ -17,7 +17,7 @@ from kedge.model import Json
 from kedge_checker.faults import impostors, signers
 from kedge_checker.faults.cluster import Node, names
 from kedge_checker.faults.disasters import STEPS
-from kedge_checker.faults.network import between
+from kedge_checker.faults.network import between, unsent_data_lost
 from kedge_checker.faults.stage import Stage
 from kedge_checker.program import PATIENCE, Stalled
 from kedge_checker.record import Followed, LossAcknowledged, Restore
@@ -82,12 +82,12 @@ class SiteDisasters:
     def _lose(self, what: str, victims: list[Node], cut_off: bool = False) -> None:
         stage, cluster, name = self._stage, self._cluster, f"lose {what}"
         office = self._copy_office()
-        with stage.fault(name, victims), contextlib.ExitStack() as cut:
-            if (
-                cut_off
-            ):  # It outlasts them, or their sockets would still deliver what they had sent.
-                cut.enter_context(stage.partition(between(victims, stage.others(victims))))
-                stage.linger(2.0, 3.0)
+        with stage.fault(name, victims), contextlib.ExitStack() as silence:
+            if cut_off:
+                with stage.partition(between(victims, stage.others(victims))):
+                    stage.linger(2.0, 3.0)
+                    cluster.kill(victims)
+                    silence.enter_context(unsent_data_lost())
             stage.crash(victims)
             plan = self._plan(victims)
             report = self._carry_out(plan)
