@@ -58,10 +58,19 @@ pub fn signed_reports(fenced: &Fenced) -> Vec<Signed<FencedDisk>> {
 
 /// Whether `verdicts` hold enough signatures for `successor`, or more of them could not help.
 pub fn is_settled(successor: &Successor, verdicts: &BTreeMap<ReplicaId, Verdict>) -> bool {
+    are_enough(successor, |id| matches!(verdicts.get(id), Some(Ok(_))))
+}
+
+/// Whether there would be enough if the replicas that gave no verdict were to sign.
+pub fn may_yet_settle(successor: &Successor, verdicts: &BTreeMap<ReplicaId, Verdict>) -> bool {
+    are_enough(successor, |id| !matches!(verdicts.get(id), Some(Err(_))))
+}
+
+fn are_enough(successor: &Successor, signs: impl Fn(&ReplicaId) -> bool) -> bool {
     let Some(Grounds { link, rosters, .. }) = &successor.grounds else {
         return true;
     };
-    let has_signed = |key: &_| matches!(verdicts.get(&ReplicaId::of(key)), Some(Ok(_)));
+    let has_signed = |key: &_| signs(&ReplicaId::of(key));
     let is_enough = |roster: &Roster| {
         let signers = roster.keys().into_iter().filter(has_signed).collect();
         roster.makes_final(link.claims().completeness, &signers)

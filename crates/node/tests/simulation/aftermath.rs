@@ -169,7 +169,8 @@ impl World {
             assert!(signed.iter().all(|link| is_lossless(&link)), "r{place}");
             let missing =
                 Vec::from_iter(unsigned.iter().filter(is_lossless).map(|one| one.claims()));
-            assert!(missing.is_empty(), "r{place}: nobody signed {missing:?}");
+            let is_explained = missing.len() <= self.operator.attested_adoptions();
+            assert!(is_explained, "r{place}: nobody signed {missing:?}");
             match lineage.follow(&held, None) {
                 Ok(followed) => assert_eq!(*followed.anchor(), self.anchor()),
                 Err(halt) => assert!(!unsigned.is_empty(), "r{place}: {halt}"),

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use kedge_books::Member;
+use kedge_books::Plan::Recovery;
 use kedge_protocol::steps::{AwaitArchive, AwaitLineage, AwaitOpen, Deliver, Open, Record};
 use kedge_protocol::{Minted, Refusal, Successor};
+use kedge_rules::disks::Attestation;
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Code, Lineage};
+use kedge_trust::{Anchor, BanksFollow, Code, Lineage};
 
 use super::{Action, Ending, Fenced, Machine, Phase, Step, Stop, Topic, require};
 use crate::round::Obstacle;
@@ -108,6 +110,9 @@ impl Machine {
                 self.ask_to_record(&concluding, Ids::from_iter(unsigned.map(|(id, _)| *id)));
                 return Ok(Phase::Record(concluding));
             }
+            if concluding.minted.is_none() {
+                self.check_no_signer_is_missed(successor)?;
+            }
         }
         let signed = succession::signed(fenced, successor, &self.rounds.records.answers);
         self.emit(Action::Passed(Milestone::Record));
@@ -120,6 +125,28 @@ impl Machine {
         }
         Arc::make_mut(&mut concluding).signed = signed;
         Ok(Phase::Deliver(concluding))
+    }
+
+    /// Five replicas record a successor, and two lose power. The other three may finish the recovery,
+    /// but its link needs four signatures. Going on would halt every bank, where waiting need not.
+    fn check_no_signer_is_missed(&self, successor: &Successor) -> Result<(), Refusal> {
+        let (plan, verdicts) = (&self.plan, &self.rounds.records.answers);
+        let is_approved = matches!(
+            plan.approval.as_ref().map(|approved| &approved.plan),
+            Some(Recovery(planned)) if planned.banks_follow == BanksFollow::Approved
+        );
+        let is_attested = plan.attestation != Attestation::default();
+        if is_approved || is_attested || !succession::may_yet_settle(successor, verdicts) {
+            return Ok(());
+        }
+        let missed = (plan.contacts.iter()).filter(|one| !verdicts.contains_key(&id_of(one)));
+        let message = format!(
+            "an earlier attempt recorded a successor, which banks follow only once more replicas \
+             have signed for it. Start {}, and run the same command again. If they are lost, add \
+             --disks-intact, and hand the new certificate to the banks",
+            Vec::from_iter(missed.map(|one| one.name.as_str())).join(", ")
+        );
+        Err(Refusal::new(Code::TooFewReplicas, message))
     }
 
     /// The certificate is published only once its replicas can show banks the way to it.

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kedge_store::MemoryDisk;
+use kedge_trust::Code;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -162,7 +163,10 @@ impl Chaos {
                 restored.for_each(|(place, _)| world.machines[*place].empty_disk());
                 world.mend();
                 world.run_for(5 * SECOND);
-                let recovered = world.recover(|plan| plan.attestation.disks_intact = true);
+                let mut recovered = world.recover(|_| {});
+                if (recovered.as_ref()).is_err_and(|why| why.code == Code::TooFewLedgers) {
+                    recovered = world.recover(|plan| plan.attestation.disks_intact = true);
+                }
                 assert!(recovered.is_ok(), "{recovered:?}\n{}", world.describe());
             }
         }

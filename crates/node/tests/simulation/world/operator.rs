@@ -39,6 +39,7 @@ struct Command {
     result: Option<Result<Report, Refusal>>,
     /// Whether another command ran at the same time.
     has_rival: bool,
+    says_disks_intact: bool,
 }
 
 impl Operator {
@@ -72,6 +73,7 @@ impl Operator {
         let passed = Arc::new(Mutex::new(Vec::new()));
         let log = passed.clone();
         plan.passed = Arc::new(move |milestone| log.lock().push(milestone));
+        let says_disks_intact = plan.attestation.disks_intact;
         let (network, certificate) = (self.net.port(self.key), self.certificate.clone());
         let process = Process::new(self.random.random());
         let task = process.spawn(async move {
@@ -93,6 +95,7 @@ impl Operator {
             dies_after,
             result: None,
             has_rival,
+            says_disks_intact,
         });
         Run(self.commands.len() - 1)
     }
@@ -122,6 +125,17 @@ impl Operator {
     pub fn recoveries(&self) -> usize {
         let opened = |command: &&Command| matches!(command.result, Some(Ok(_)));
         self.commands.iter().filter(opened).count()
+    }
+
+    /// How many earlier records were adopted on the operator's word, which no replica signs for.
+    pub fn attested_adoptions(&self) -> usize {
+        let adoptions = |command: &Command| {
+            let passed = command.passed.lock();
+            let count = |step| passed.iter().filter(|one| **one == step).count();
+            count(Milestone::Publish).saturating_sub(count(Milestone::Mint))
+        };
+        let attested = self.commands.iter().filter(|one| one.says_disks_intact);
+        attested.map(adoptions).sum()
     }
 
     pub fn step(&mut self) {
