@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
@@ -186,6 +187,7 @@ fn another_ledgers_archive_is_not_taken_over() {
 #[test]
 fn a_huge_object_in_the_archive_is_replaced_unread() {
     let (cluster, witness, archive) = archiving_cluster("");
+    until_archived(&cluster);
     cluster.command("down").ok();
     let path = oldest(archive.path()).unwrap();
     let good = fs::read(&path).unwrap();
@@ -195,10 +197,20 @@ fn a_huge_object_in_the_archive_is_replaced_unread() {
         .unwrap()
         .set_len(1 << 40)
         .unwrap();
-    cluster.command("up").ok();
-    eventually("it is replaced", || {
-        (fs::metadata(&path).ok()?.len() == good.len() as u64).then_some(())
-    });
+    // Each replica samples a share of the archive as it starts. Shares can overlap, and then rotate.
+    let is_replaced = || fs::metadata(&path).is_ok_and(|it| it.len() == good.len() as u64);
+    for patience in [5, 10, 20, 40] {
+        cluster.command("down").ok();
+        cluster.command("up").ok();
+        let deadline = Instant::now() + Duration::from_secs(patience);
+        eventually("a sample has had its time", || {
+            (is_replaced() || Instant::now() > deadline).then_some(())
+        });
+        if is_replaced() {
+            break;
+        }
+    }
+    assert!(is_replaced());
     witness.check();
 }
 
