@@ -48,7 +48,7 @@ Seven disks record a successor, the command dies, and three are emptied. The lin
 
 Random seed 94 still failed after that, because its survivors had restarted before the first attempt, and so were not "running". Marking a replica that had made a checked record did not help: there the record had reached only some. What counts is that a disk has run since the reports that the record carries. If the lost machines' keys are gone too, nobody can countersign, and the certificate goes by hand.
 
-That is not the whole fault. At 8923bac, seeds 52 and 198 fail the same check. In 198, of three replicas one loses its disk and one restarts while the record is being made. The rerun adopts the record, and all three decline to sign it. That is right: with one disk emptied and another perhaps rolled back, only the operator's `--disks-intact` rules out a rival, and no replica signs on an operator's word. The simulation now tries the plain command first, and excuses only an adoption that needed that flag.
+That is not the whole fault. At 8923bac, seeds 52 and 198 fail the same check. In 198, of three replicas one loses its disk and one restarts while the record is being made. The rerun adopts the record, and all three decline to sign it. That is right: with one disk emptied and another perhaps rolled back, only the operator's `--disks-intact` rules out a rival, and no replica signs on an operator's word. The simulation now tries the plain command first, and excuses only the link of an identity that was then adopted under that flag.
 
 Seed 52 was a fault. Five replicas record, two lose power, and the other three finish the recovery as a running majority, although its link needs four signatures. A verifier that took three would need to know that they had kept running, which is a new signed field. Instead the rerun refuses and names the replicas to start; `--disks-intact` goes on without them.
 

@@ -167,10 +167,12 @@ impl World {
             let (signed, unsigned): (Vec<_>, Vec<_>) = lineage.links.iter().partition(is_signed);
             let is_lossless = |link: &&&Link| link.claims().may_be_followed();
             assert!(signed.iter().all(|link| is_lossless(&link)), "r{place}");
-            let missing =
-                Vec::from_iter(unsigned.iter().filter(is_lossless).map(|one| one.claims()));
-            let is_explained = missing.len() <= self.operator.attested_adoptions();
-            assert!(is_explained, "r{place}: nobody signed {missing:?}");
+            let is_due = |link: &&&Link| {
+                is_lossless(link)
+                    && !(self.operator).adopted_on_its_word(link.signer().fingerprint())
+            };
+            let missing = Vec::from_iter(unsigned.iter().filter(is_due).map(|one| one.claims()));
+            assert!(missing.is_empty(), "r{place}: nobody signed {missing:?}");
             match lineage.follow(&held, None) {
                 Ok(followed) => assert_eq!(*followed.anchor(), self.anchor()),
                 Err(halt) => assert!(!unsigned.is_empty(), "r{place}: {halt}"),

@@ -1,5 +1,6 @@
 //! From a successor that is stored on its replicas to an open service: record, publish, open.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kedge_books::Member;
@@ -108,6 +109,7 @@ impl Machine {
                     .iter()
                     .filter(|(_, it)| it.is_err());
                 self.ask_to_record(&concluding, Ids::from_iter(unsigned.map(|(id, _)| *id)));
+                self.timers.remove(&Timer::Signatures);
                 return Ok(Phase::Record(concluding));
             }
             if concluding.minted.is_none() {
@@ -139,12 +141,17 @@ impl Machine {
         if is_approved || is_attested || !succession::may_yet_settle(successor, verdicts) {
             return Ok(());
         }
-        let missed = (plan.contacts.iter()).filter(|one| !verdicts.contains_key(&id_of(one)));
+        let rosters = successor.grounds.iter().flat_map(|it| &it.rosters);
+        let missed = (rosters.flat_map(|roster| &roster.replicas))
+            .filter(|one| !verdicts.contains_key(&ReplicaId::of(&one.key)));
+        let names = BTreeSet::from_iter(missed.map(|one| one.name.as_str()));
         let message = format!(
             "an earlier attempt recorded a successor, which banks follow only once more replicas \
-             have signed for it. Start {}, and run the same command again. If they are lost, add \
-             --disks-intact, and hand the new certificate to the banks",
-            Vec::from_iter(missed.map(|one| one.name.as_str())).join(", ")
+             have signed for it. There is no word from {}: start them, on empty disks if need be, \
+             see that operator.toml lists them, and run the same command again.\n\
+             If their machines are gone, and no disk of the others was restored or damaged, add \
+             --disks-intact (with approvals, to a new plan), and hand the banks the new certificate",
+            Vec::from_iter(names).join(", ")
         );
         Err(Refusal::new(Code::TooFewReplicas, message))
     }

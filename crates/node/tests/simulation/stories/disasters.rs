@@ -153,6 +153,33 @@ fn a_record_whose_disks_are_then_emptied_is_still_signed_and_followed() {
 }
 
 #[test]
+fn a_rerun_that_lacks_a_signature_names_the_replicas_and_goes_on_with_them_or_on_a_word() {
+    for_seeds(FEW_SEEDS, |seed| {
+        let mut world = busy(seed, 5);
+        world.cut_all_power();
+        world.start(0..5);
+        let plan = world.operator.plan();
+        world.operator.begin(plan, Some(Milestone::Record));
+        world.expect("the command dies", |world| !world.operator.is_busy());
+        world.run_for(SECOND);
+        (3..5).for_each(|place| world.machines[place].kill());
+        let refusal = world.recover(|_| {}).unwrap_err();
+        assert!(
+            refusal.message.contains("no word from r3, r4"),
+            "{refusal:?}"
+        );
+        let is_attested = seed % 2 == 0;
+        if !is_attested {
+            world.start(3..5);
+        }
+        world
+            .recover(|plan| plan.attestation.disks_intact = is_attested)
+            .unwrap();
+        world.audit();
+    });
+}
+
+#[test]
 fn a_clones_history_in_the_archive_gives_way_to_a_real_disk() {
     for_seeds(FEW_SEEDS, |seed| {
         let shape = Shape {

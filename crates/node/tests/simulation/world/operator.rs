@@ -26,6 +26,8 @@ pub struct Operator {
     commands: Vec<Command>,
     /// Whether a command may have fenced an identity that no command has replaced since.
     is_unfinished: bool,
+    /// The identities that a command with `--disks-intact` has adopted.
+    attested: Arc<Mutex<Vec<Fingerprint>>>,
 }
 
 /// Names one run of the recover command.
@@ -39,7 +41,6 @@ struct Command {
     result: Option<Result<Report, Refusal>>,
     /// Whether another command ran at the same time.
     has_rival: bool,
-    says_disks_intact: bool,
 }
 
 impl Operator {
@@ -52,6 +53,7 @@ impl Operator {
             random: StdRng::seed_from_u64(seed),
             commands: Vec::new(),
             is_unfinished: false,
+            attested: Arc::default(),
         }
     }
 
@@ -72,8 +74,16 @@ impl Operator {
     pub fn begin(&mut self, mut plan: Plan, dies_after: Option<Milestone>) -> Run {
         let passed = Arc::new(Mutex::new(Vec::new()));
         let log = passed.clone();
-        plan.passed = Arc::new(move |milestone| log.lock().push(milestone));
+        let (attested, file) = (self.attested.clone(), self.certificate.clone());
         let says_disks_intact = plan.attestation.disks_intact;
+        plan.passed = Arc::new(move |milestone| {
+            let mut log = log.lock();
+            let is_minted = log.ends_with(&[Milestone::Mint, Milestone::Record]);
+            if milestone == Milestone::Publish && says_disks_intact && !is_minted {
+                attested.lock().push(file.get().fingerprint());
+            }
+            log.push(milestone);
+        });
         let (network, certificate) = (self.net.port(self.key), self.certificate.clone());
         let process = Process::new(self.random.random());
         let task = process.spawn(async move {
@@ -95,7 +105,6 @@ impl Operator {
             dies_after,
             result: None,
             has_rival,
-            says_disks_intact,
         });
         Run(self.commands.len() - 1)
     }
@@ -127,15 +136,9 @@ impl Operator {
         self.commands.iter().filter(opened).count()
     }
 
-    /// How many earlier records were adopted on the operator's word, which no replica signs for.
-    pub fn attested_adoptions(&self) -> usize {
-        let adoptions = |command: &Command| {
-            let passed = command.passed.lock();
-            let count = |step| passed.iter().filter(|one| **one == step).count();
-            count(Milestone::Publish).saturating_sub(count(Milestone::Mint))
-        };
-        let attested = self.commands.iter().filter(|one| one.says_disks_intact);
-        attested.map(adoptions).sum()
+    /// Whether `identity` was adopted on the operator's word, which no replica signs for.
+    pub fn adopted_on_its_word(&self, identity: Fingerprint) -> bool {
+        self.attested.lock().contains(&identity)
     }
 
     pub fn step(&mut self) {
