@@ -38,10 +38,14 @@ pub(crate) async fn check(
 ) -> Result<Pass, Failure> {
     let attempts = async {
         for _ in 0..ATTEMPTS {
-            let held = transport.trust.held().await;
+            let (era, held) = (transport.trust.era(), transport.trust.held().await);
             let node = Asked::new(node, &transport.trust);
-            if let Some(pass) = check_once(node, transport, held, confirm).await? {
-                return Ok(pass);
+            match check_once(node, transport, held, confirm).await {
+                Ok(Some(pass)) => return Ok(pass),
+                Ok(None) => {}
+                // A person has accepted the loss meanwhile, and the halt is over what was given up.
+                Err(Failure::Halted(_)) if transport.trust.era() != era => {}
+                Err(failure) => return Err(failure),
             }
         }
         Err(ended(node))
