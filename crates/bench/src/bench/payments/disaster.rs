@@ -106,13 +106,15 @@ impl Arguments {
             ensure!(output.status.success(), "the command failed: {said}");
             Ok((serde_json::from_str(&said).ok(), due.elapsed()))
         };
+        // A history that is being imported has no certificate here yet. Each bank then gets its own
+        // copy, as real ones do, and does not queue for the lock of one folder.
+        let own = (!cluster.folder.identity().exists()).then(|| copies.path());
         let banks = async {
-            // A history that is being imported has no certificate here yet.
             while !cluster.folder.identity().exists() {
                 sleep(Duration::from_millis(2)).await;
             }
             let service =
-                following.map_or_else(|| Service::unprepared(&cluster, &self.traffic, None), Ok)?;
+                following.map_or_else(|| Service::unprepared(&cluster, &self.traffic, own), Ok)?;
             let running = service.start_on_new_channels();
             anyhow::Ok((service, running))
         };
