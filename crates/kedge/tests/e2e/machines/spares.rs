@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::{Site, init};
-use crate::harness::{Witness, kedge};
+use crate::harness::{Witness, eventually, kedge};
 
 /// Five replicas and two spares, of which two of three operators have charge.
 fn with_spares() -> (Site, Witness) {
@@ -82,6 +82,10 @@ fn a_spare_takes_a_lost_replicas_place_and_the_operators_file_says_so() {
             site.stop(number, Signal::KILL);
             site.start(number);
         }
+        // A spare that is still loading gives way to one that is warm.
+        eventually("the first spare is warm", || {
+            (names(&site.recover("--dry-run").ok()["onto"]) == onto).then_some(())
+        });
         let report = recover(&site);
         assert_eq!(names(&report["onto"]), onto);
         assert_eq!(
