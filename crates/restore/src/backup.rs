@@ -59,11 +59,12 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
         damaged: BTreeMap::new(),
         warnings: Vec::new(),
     };
-    copy.sealed_segments(progress)?;
+    copy.sealed_segments(Seqno(u64::MAX), progress)?;
     let mut attempts = 0;
     let (snapshots, tail, unbroken) = loop {
         let (snapshots, tail) = (copy.pieces()?, read_log()?);
-        copy.sealed_segments(progress)?;
+        // One that was sealed since would lead beyond the log, and leave the copy with no end.
+        copy.sealed_segments(tail.head().first(), progress)?;
         let unbroken = unbroken_from(to, &tail)?;
         if unbroken.0 <= 1 || snapshots.iter().any(|it| it.cut().next() >= unbroken) {
             break (snapshots, tail, unbroken);
@@ -197,9 +198,10 @@ struct Copier<'a> {
 }
 
 impl Copier<'_> {
-    fn sealed_segments(&mut self, progress: &Progress) -> Result<(), Error> {
+    /// Copies those that begin before `end`.
+    fn sealed_segments(&mut self, end: Seqno, progress: &Progress) -> Result<(), Error> {
         let mut new = self.unlike_the_backups()?;
-        new.retain(|file| matches!(file.name, SegmentName::Sealed { .. }));
+        new.retain(|file| matches!(file.name, SegmentName::Sealed { first, .. } if first < end));
         progress.begin(Phase::Keeping, new.iter().map(|file| file.length).sum());
         let from = self.from;
         let read = |file: &SegmentFile| {

@@ -246,6 +246,8 @@ fn the_archive_gets_unsealed_payments_each_opening_and_a_snapshot() {
         .join(format!("snapshots/{last:020}.snapshot"));
     for _ in 0..2 {
         eventually("a snapshot is archived", || snapshot.exists().then_some(()));
-        fs::remove_dir_all(archive.path().join("snapshots")).unwrap();
+        eventually("no upload is in the way of its removal", || {
+            fs::remove_dir_all(archive.path().join("snapshots")).ok()
+        });
     }
 }
