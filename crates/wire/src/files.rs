@@ -41,11 +41,13 @@ pub fn create(path: &Path, contents: &[u8], readers: Readers) -> io::Result<()> 
     })
 }
 
-/// Overwrites a secret where it lies. Removing or replacing its file would leave it on the device.
-pub fn overwrite(path: &Path) -> io::Result<()> {
+/// Overwrites a secret where it lies, in one write, with `note` and then zeros. Removing or
+/// replacing its file would leave it on the device.
+pub fn overwrite(path: &Path, note: &str) -> io::Result<()> {
     let mut file = File::options().write(true).open(path)?;
-    let length = file.metadata()?.len();
-    io::copy(&mut io::repeat(0).take(length), &mut file)?;
+    let mut bytes = Vec::from(note);
+    bytes.resize(note.len().max(file.metadata()?.len() as usize), 0);
+    file.write_all(&bytes)?;
     file.sync_all()
 }
 

@@ -10,10 +10,10 @@ use anyhow::{Context, bail};
 use kedge_node::host::{KeyFolder, Vault};
 use kedge_trust::{Code, Fingerprint};
 
-use super::folder;
 use crate::output::Refusal;
 
-/// What takes the place of the node's own key.
+/// What takes the place of the node's own key. It is written by the write that erases the key, or a
+/// crash between the two would leave a removed replica that looks like a broken one.
 const ERASED: &str = "This replica was removed from the service, and erased its keys.\n";
 const NO_IDENTITY: Fingerprint = Fingerprint([0; 32]);
 
@@ -22,14 +22,13 @@ pub fn erase_keys(key: &Path) -> anyhow::Result<()> {
     let erase = || {
         let folder = key.parent().context("the key's path has no folder")?;
         KeyFolder(folder.into()).keep_only(&NO_IDENTITY)?;
-        kedge_wire::files::overwrite(key)?;
-        folder::replace(&fs::canonicalize(key)?, ERASED)
+        anyhow::Ok(kedge_wire::files::overwrite(key, ERASED)?)
     };
     erase().with_context(|| format!("this replica was removed; erase {} by hand", key.display()))
 }
 
 pub fn is_erased(key: &Path) -> bool {
-    fs::read(key).is_ok_and(|text| text == ERASED.as_bytes())
+    fs::read(key).is_ok_and(|text| text.starts_with(ERASED.as_bytes()))
 }
 
 /// Refuses the node `name` if it has erased its key.
@@ -42,4 +41,21 @@ pub fn check_not_erased(name: &str, key: &Path) -> anyhow::Result<()> {
         bail!(Refusal::new(Code::KeyInvalid, message));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A second link shows what the key's own blocks hold, which is all that a crash may leave.
+    #[test]
+    fn the_write_that_erases_a_key_also_says_why() {
+        let folder = tempfile::tempdir().unwrap();
+        let [key, blocks] = ["node.key", "link"].map(|name| folder.path().join(name));
+        fs::write(&key, "secret ".repeat(40)).unwrap();
+        fs::hard_link(&key, &blocks).unwrap();
+        erase_keys(&key).unwrap();
+        assert!(is_erased(&key) && is_erased(&blocks));
+        assert!(!fs::read_to_string(blocks).unwrap().contains("secret"));
+    }
 }

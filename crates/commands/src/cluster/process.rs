@@ -66,7 +66,6 @@ impl Cluster {
             .nodes
             .iter_mut()
             .filter(|node| names.contains(&node.name))
-            .filter(|node| !removal::is_erased(&self.folder.node(&node.name).keys().key))
         {
             node.pid = match self.stayer(&node.name).await? {
                 Some(holder) => Some(holder.pid.as_raw_pid().unsigned_abs()),
@@ -172,6 +171,10 @@ impl Cluster {
     async fn listening(&self, node: &mut Started) -> anyhow::Result<()> {
         while self.holder(&node.name)?.is_none() {
             if node.child.try_wait()?.is_some() {
+                // It was removed from the service, and may have learned that only just now.
+                if removal::is_erased(&self.folder.node(&node.name).keys().key) {
+                    return Ok(());
+                }
                 let message = format!(
                     "{} did not start; {}",
                     node.name,

@@ -91,7 +91,7 @@ impl Vault for KeyFolder {
             let is_ours = hex.is_some_and(|hex| hex.parse::<Fingerprint>().is_ok())
                 && (name.ends_with(".key") || name.ends_with(DRAFT));
             if is_ours && file.path() != kept {
-                files::overwrite(&file.path())?;
+                files::overwrite(&file.path(), "")?;
                 fs::remove_file(file.path())?;
             }
         }
