@@ -38,13 +38,14 @@ pub(crate) async fn check(
 ) -> Result<Pass, Failure> {
     let attempts = async {
         for _ in 0..ATTEMPTS {
-            let (era, held) = (transport.trust.era(), transport.trust.held().await);
-            let node = Asked::new(node, &transport.trust);
+            let held = transport.trust.held().await;
+            let (era, node) = (held.ticket.era, Asked::new(node, &transport.trust));
             match check_once(node, transport, held, confirm).await {
                 Ok(Some(pass)) => return Ok(pass),
                 Ok(None) => {}
-                // A person has accepted the loss meanwhile, and the halt is over what was given up.
-                Err(Failure::Halted(_)) if transport.trust.era() != era => {}
+                // A person has accepted the loss meanwhile, perhaps through another process, and
+                // the halt is over what was given up.
+                Err(Failure::Halted(_)) if transport.trust.held().await.ticket.era != era => {}
                 Err(failure) => return Err(failure),
             }
         }

@@ -20,7 +20,7 @@ const FLUSH_GAP: Duration = Duration::from_millis(250);
 /// What was believed when a request was sent.
 #[derive(Clone, Copy)]
 pub(crate) struct Ticket {
-    pub(super) era: Era,
+    pub(crate) era: Era,
     identity: Fingerprint,
     decisions: u64,
     doubt: Option<Doubt>,

@@ -2,6 +2,7 @@
 
 mod admission;
 mod checkpoints;
+mod decisions;
 mod identity;
 mod retired;
 mod retries;

@@ -17,7 +17,7 @@ use kedge_peer::Stream;
 use kedge_peer::tls::NodeKey;
 use kedge_protocol::Refusal;
 use kedge_trust::{
-    Checkpoint, Epoch, Fingerprint, LedgerId, Seqno, ServiceKey, generate_credentials,
+    Checkpoint, Epoch, Fingerprint, LedgerId, Lineage, Seqno, ServiceKey, generate_credentials,
 };
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -33,7 +33,7 @@ pub struct Node {
     pub url: String,
     pub key: NodeKey,
     pub script: Mutex<Script>,
-    /// Payments of this bank wait until it changes.
+    /// Payments and reads of this bank wait until it changes.
     pub stalled: watch::Sender<Option<&'static str>>,
 }
 
@@ -51,6 +51,8 @@ pub struct Script {
     pub names: Option<Checkpoint>,
     /// Its answer to `GET /v1/checkpoint`.
     pub proves: Option<SignedCheckpoint>,
+    /// Its answer to `GET /v1/succession`.
+    pub lineage: Option<Lineage>,
 }
 
 impl Stage {
@@ -163,6 +165,13 @@ pub async fn until(condition: impl Fn() -> bool) {
         .expect("the test hung");
 }
 
+impl Node {
+    async fn stall(&self, bank: &str) {
+        let mut stalled = self.stalled.subscribe();
+        let _ = stalled.wait_for(|stalled| *stalled != Some(bank)).await;
+    }
+}
+
 #[async_trait]
 impl Service for Node {
     fn status(&self) -> Status {
@@ -184,8 +193,9 @@ impl Service for Node {
         self.script.lock().certificate.clone()
     }
 
-    fn lineage(&self, _: Option<Fingerprint>) -> Result<kedge_trust::Lineage, Refusal> {
-        Err(Refusal::catching_up("it keeps no ledger"))
+    fn lineage(&self, _: Option<Fingerprint>) -> Result<Lineage, Refusal> {
+        let lineage = self.script.lock().lineage.clone();
+        lineage.ok_or_else(|| Refusal::catching_up("it keeps no ledger"))
     }
 
     async fn submit(&self, _: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {
@@ -193,11 +203,7 @@ impl Service for Node {
             unimplemented!("only banks call")
         };
         self.script.lock().seen.push(batch.sequence());
-        let _ = self
-            .stalled
-            .subscribe()
-            .wait_for(|bank| *bank != Some(batch.bank()))
-            .await;
+        self.stall(batch.bank()).await;
         let settled = Reply::Payments {
             time: None,
             first: Seqno(1),
@@ -214,7 +220,10 @@ impl Service for Node {
     }
 
     /// Like a node that learns, while it confirms the read, that every key was revoked.
-    async fn query(&self, _: Principal, _: Query) -> Result<Answer, Refusal> {
+    async fn query(&self, caller: Principal, _: Query) -> Result<Answer, Refusal> {
+        if let Principal::Bank(bank) = caller {
+            self.stall(&bank).await;
+        }
         if let Some(proof) = &self.script.lock().proves {
             return Ok(Answer::Body(serde_json::to_vec(proof).unwrap().into()));
         }
