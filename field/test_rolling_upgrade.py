@@ -91,7 +91,9 @@ def test_a_released_service_is_upgraded_one_node_at_a_time_under_load(site):
     recovery = service.recover()
     assert recovery.json.get("followed"), recovery
     with release("0.2.0"):
-        commands = shutil.copytree(bank.home, site.dir / "commands")
+        # The bank is running, so its drafts come and go. Its own files are replaced whole.
+        drafts = shutil.ignore_patterns("*.new")
+        commands = shutil.copytree(bank.home, site.dir / "commands", ignore=drafts)
         paid = kedge(
             *("pay", "--from", "A", "--to", "B", "--amount", 1, "--currency", "EUR"),
             *("--url", ",".join(bank.urls), "--identity", commands / "service.pem"),

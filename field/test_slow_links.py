@@ -5,15 +5,16 @@ import threading
 import time
 
 import pytest
-from rig import empty, expect, within
+from rig import empty, expect, require, within
 
 
 def test_emptied_replica_on_a_slow_link(site):
     """A slow link may cost time, but the replica must get there."""
     service = site.service(snapshot_every=200_000, proxied=True)
     service.pay(5000, reference="x" * 950)
-    size = sum(path.stat().st_size for path in service.data("replica1").glob("ledger/*"))
+    require(service.opens(), "the replicas are not all current")
     service.stop("replica3")
+    size = sum(path.stat().st_size for path in service.data("replica3").glob("ledger/*"))
     empty(service.data("replica3"))
     service.slow_down(600_000)
     service.start("replica3")

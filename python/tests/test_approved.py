@@ -81,9 +81,9 @@ def losing(cluster):
     """Loses what is paid in the block, and recovers with two approvals."""
     nodes, image, plan = (cluster.home / name for name in ("nodes", "image", "plan.json"))
     cluster.curl("/v1/channels")
-    os.kill(
-        json.loads((cluster.home / "cluster.json").read_text())["nodes"][0]["pid"], signal.SIGKILL
-    )
+    pid = json.loads((cluster.home / "cluster.json").read_text())["nodes"][0]["pid"]
+    os.kill(pid, signal.SIGKILL)
+    cluster.do("stop", "replica1")  # Waits until it has ended.
     shutil.copytree(nodes / "replica1/data", image)
     yield
     cluster.do("down")

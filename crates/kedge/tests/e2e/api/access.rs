@@ -174,7 +174,10 @@ fn no_private_key_reaches_a_log_a_data_directory_or_the_archive() {
         let keys = files_under(cluster.dir())
             .into_iter()
             .filter(|path| path.extension().is_some_and(|end| end == "key"));
-        secrets.extend(keys.flat_map(|path| spellings(&std::fs::read_to_string(path).unwrap())));
+        // A replica may be erasing the retired key, which the first round has read.
+        let keys = keys.filter_map(|path| std::fs::read_to_string(path).ok());
+        let keys = keys.filter(|key| key.contains("PRIVATE KEY"));
+        secrets.extend(keys.flat_map(|key| spellings(&key)));
         cluster.command("recover").ok();
     }
     eventually("the archive fills", || {

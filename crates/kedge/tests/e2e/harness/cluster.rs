@@ -1,6 +1,8 @@
 //! A local cluster, driven only through `kedge cluster`, `cluster.json` and signals.
 
+use std::ffi::OsStr;
 use std::num::NonZero;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::{Condvar, Mutex};
@@ -8,12 +10,14 @@ use rustix::process::{FlockType, Pid, Signal, fcntl_getlk, kill_process};
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::{Caller, Kedge, eventually, kedge, scratch};
+use super::deadline::Deadline;
+use super::{Caller, Kedge, eventually, files_under, kedge, scratch};
 
 /// Stops its nodes and removes its files when dropped. A test holds one at a time: few run at
 /// once, and a test that waited for a second could wait for ever.
 pub struct Cluster {
     dir: tempfile::TempDir,
+    deadline: Deadline,
     _turn: Turn,
 }
 
@@ -36,9 +40,17 @@ impl Cluster {
 
     /// A cluster that the test brings up itself, with `command("up")`.
     pub fn empty() -> Self {
+        let (turn, dir) = (Turn::wait(), scratch());
+        let folder = dir.path().to_owned();
+        let deadline = Deadline::then(move || {
+            eprintln!("the test has hung, so its processes are killed");
+            describe(&folder);
+            kill_all_in(&folder);
+        });
         Self {
-            _turn: Turn::wait(),
-            dir: scratch(),
+            dir,
+            deadline,
+            _turn: turn,
         }
     }
 
@@ -133,27 +145,45 @@ impl Cluster {
         std::fs::copy(self.identity(), &copy).unwrap();
         copy
     }
-
-    fn print_logs(&self) {
-        let Ok(logs) = std::fs::read_dir(self.dir().join("logs")) else {
-            return;
-        };
-        for log in logs.flatten() {
-            let text = std::fs::read_to_string(log.path()).unwrap_or_default();
-            let lines: Vec<_> = text.lines().collect();
-            let end = lines[lines.len().saturating_sub(15)..].join("\n");
-            eprintln!("--- {}\n{end}", log.file_name().display());
-        }
-    }
 }
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        if std::thread::panicking() {
-            self.print_logs();
+        let (is_in_time, has_failed) = (self.deadline.meet(), std::thread::panicking());
+        if has_failed && is_in_time {
+            describe(self.dir());
         }
         self.command("down").output();
+        assert!(is_in_time || has_failed, "the test hung");
     }
+}
+
+/// Prints the status of the cluster in `folder`, and the end of each node's log.
+fn describe(folder: &Path) {
+    let status = kedge("status --timeout 5").with("--dir", folder).output();
+    let [report, refusal] = [&status.stdout, &status.stderr].map(|it| String::from_utf8_lossy(it));
+    eprintln!("--- status\n{report}{refusal}");
+    for log in files_under(&folder.join("logs")) {
+        let text = std::fs::read_to_string(&log).unwrap_or_default();
+        let lines: Vec<_> = text.lines().collect();
+        let end = lines[lines.len().saturating_sub(25)..].join("\n");
+        eprintln!("--- {}\n{end}", log.display());
+    }
+}
+
+/// Kills the nodes and commands that were given `folder`, or a file in it.
+fn kill_all_in(folder: &Path) {
+    let processes = std::fs::read_dir("/proc").unwrap().flatten();
+    let pids = processes.filter_map(|process| process.file_name().to_str()?.parse().ok());
+    for pid in pids.filter(|&pid| arguments_of(pid).iter().any(|it| it.starts_with(folder))) {
+        let _ = kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL);
+    }
+}
+
+fn arguments_of(pid: i32) -> Vec<PathBuf> {
+    let line = std::fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    let arguments = line.split(|&byte| byte == 0);
+    arguments.map(|it| OsStr::from_bytes(it).into()).collect()
 }
 
 impl Node {
@@ -184,11 +214,7 @@ impl Node {
 
     /// Whether the pid is that of a process which runs from this node's folder.
     pub fn is_running(&self) -> bool {
-        let config = self.data.with_file_name("node.toml");
-        std::fs::read(format!("/proc/{}/cmdline", self.pid)).is_ok_and(|arguments| {
-            let mut arguments = arguments.split(|&byte| byte == 0);
-            arguments.any(|argument| argument == config.as_os_str().as_encoded_bytes())
-        })
+        arguments_of(self.pid).contains(&self.data.with_file_name("node.toml"))
     }
 }
 

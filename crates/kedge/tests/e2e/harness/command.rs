@@ -3,12 +3,17 @@
 use std::ffi::OsStr;
 use std::process::{Child, Command, Output, Stdio};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use serde_json::Value;
 
+use super::deadline::Deadline;
+
 /// A command line, begun with `words` split at spaces. Add paths with [`Kedge::with`].
 pub fn kedge(words: &str) -> Kedge {
-    Kedge(Command::new(env!("CARGO_BIN_EXE_kedge"))).words(words)
+    let mut command = Command::new(env!("CARGO_BIN_EXE_kedge"));
+    command.stdin(Stdio::null());
+    Kedge(command).words(words)
 }
 
 pub struct Kedge(pub Command);
@@ -35,7 +40,18 @@ impl Kedge {
     }
 
     pub fn output(mut self) -> Output {
-        self.0.output().unwrap()
+        self.run()
+    }
+
+    #[track_caller]
+    fn run(&mut self) -> Output {
+        self.0.stdout(Stdio::piped()).stderr(Stdio::piped());
+        let child = self.0.spawn().unwrap();
+        let pid = Pid::from_child(&child);
+        let mut deadline = Deadline::then(move || _ = kill_process(pid, Signal::KILL));
+        let output = child.wait_with_output().unwrap();
+        assert!(deadline.meet(), "{:?} hung after {output:?}", self.0);
+        output
     }
 
     /// Starts the command under `--json` without waiting for it.
@@ -47,7 +63,8 @@ impl Kedge {
     /// Runs under `--json`, and gives the result or the refusal.
     #[track_caller]
     pub fn result(mut self) -> Result<Value, Refusal> {
-        let output = self.0.arg("--json").output().unwrap();
+        self.0.arg("--json");
+        let output = self.run();
         match (
             output.status.code(),
             serde_json::from_slice::<Value>(&output.stdout),
@@ -75,7 +92,7 @@ impl Kedge {
     /// Runs without `--json`, must succeed, and gives standard output.
     #[track_caller]
     pub fn text(mut self) -> String {
-        let output = self.0.output().unwrap();
+        let output = self.run();
         assert!(output.status.success(), "{:?} gave {output:?}", self.0);
         String::from_utf8(output.stdout).unwrap()
     }

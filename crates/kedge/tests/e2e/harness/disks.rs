@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use serde_json::Value;
@@ -13,23 +14,25 @@ use super::{Kedge, Node, kedge};
 pub struct Backup(pub BTreeMap<PathBuf, Vec<u8>>);
 
 impl Backup {
+    /// Leaves out a file that a running node renames or removes meanwhile.
     pub fn of(folder: &Path) -> Self {
-        let read = |path: PathBuf| {
-            (
-                path.strip_prefix(folder).unwrap().into(),
-                fs::read(&path).unwrap(),
-            )
+        let read = |path: PathBuf| match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            bytes => Some((path.strip_prefix(folder).unwrap().into(), bytes.unwrap())),
         };
-        Self(files_under(folder).into_iter().map(read).collect())
+        Self(files_under(folder).into_iter().filter_map(read).collect())
     }
 
-    /// Makes `folder` what the backed-up folder was.
+    /// Makes `folder` what the backed-up folder was. A running node sees all of it or none.
     pub fn restore(&self, folder: &Path) {
-        empty(folder);
+        let draft = folder.with_extension("restoring");
+        empty(&draft);
         for (path, bytes) in &self.0 {
-            fs::create_dir_all(folder.join(path).parent().unwrap()).unwrap();
-            fs::write(folder.join(path), bytes).unwrap();
+            fs::create_dir_all(draft.join(path).parent().unwrap()).unwrap();
+            fs::write(draft.join(path), bytes).unwrap();
         }
+        let _ = fs::remove_dir_all(folder);
+        fs::rename(draft, folder).unwrap();
     }
 }
 

@@ -4,6 +4,7 @@ mod bucket;
 mod caller;
 mod cluster;
 mod command;
+mod deadline;
 mod disks;
 mod operators;
 mod witness;

@@ -19,6 +19,8 @@ pub struct Witness {
     folder: PathBuf,
     urls: Mutex<Vec<String>>,
     serial: AtomicU64,
+    /// Set when a test fails under load, whose service may then never answer again.
+    has_failed: AtomicBool,
     /// Each payment as it was sent, with its result, by seqno.
     acknowledged: Mutex<BTreeMap<u64, Value>>,
 }
@@ -44,6 +46,7 @@ impl Witness {
             folder: folder.into(),
             urls: urls.into(),
             serial: AtomicU64::new(0),
+            has_failed: AtomicBool::new(false),
             acknowledged: Mutex::default(),
         };
         let account = |n| json!({"id": account(n), "bank": "bank01", "currency": "EUR", "credit_limit": 5000});
@@ -93,15 +96,16 @@ impl Witness {
 
     /// Runs `trouble` while payments flow. The service must be able to open when it ends.
     pub fn under_load<T>(&self, trouble: impl FnOnce() -> T) -> T {
-        struct End<'a>(&'a AtomicBool);
+        struct End<'a>(&'a AtomicBool, &'a Witness);
         impl Drop for End<'_> {
             fn drop(&mut self) {
                 self.0.store(true, Relaxed);
+                self.1.has_failed.store(std::thread::panicking(), Relaxed);
             }
         }
         let over = AtomicBool::new(false);
         std::thread::scope(|scope| {
-            let _end = End(&over);
+            let _end = End(&over, self);
             for _ in 0..LOAD_CHANNELS {
                 scope.spawn(|| self.keep_paying(&over));
             }
@@ -228,6 +232,9 @@ impl Witness {
 impl Line<'_> {
     fn call(&mut self, path: &str, body: Option<&Value>) -> Reply {
         eventually(path, || {
+            if self.witness.has_failed.load(Relaxed) {
+                std::panic::resume_unwind(Box::new("the test has failed"));
+            }
             let urls = self.witness.urls.lock().clone();
             let url = &urls[self.turn % urls.len()];
             let reply = match body {
