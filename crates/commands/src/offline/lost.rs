@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use kedge_books::{Detail, Transaction};
+use kedge_books::{Transaction, changes_bank, parties};
 use kedge_local::lost;
 use kedge_store::{FileSource, LEDGER, LocalDisk, LostBranch, LostLogs, SET_ASIDE};
 use kedge_trust::{Fingerprint, Seqno};
@@ -41,7 +41,7 @@ pub struct Arguments {
     /// The data directory of a replica, a spare or a mirror, which may be running
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// Only the payments that this bank sent, not those to it, and the accounts opened for it
+    /// Only what this bank could read: the payments that it sent, those settled to it, and the changes to its keys and accounts
     #[arg(long, value_name = "NAME")]
     bank: Option<String>,
     /// For a node that has not run since the recovery: the seqno from which the service went on
@@ -111,11 +111,7 @@ impl Arguments {
                 text += "This node has set nothing aside. If it has not yet run with the newest \
                          certificate, start it so, or give --after."
             }
-            None => text += "That bank sent none of it.",
-        }
-        if self.bank.is_some() && !branches.is_empty() {
-            text += "\nPayments TO its accounts are listed under their senders: leave out --bank, \
-                     and look for those accounts in the column `to`.";
+            None => text += "None of it concerns that bank.",
         }
         let report = json!({"branches": branches, "count": count, "transactions": transactions});
         out.print(&report, text)
@@ -133,7 +129,7 @@ impl Arguments {
             for leaf in block.leaves_from(block.first.max(branch.after.next())) {
                 let transaction = Transaction::decode(&leaf)?;
                 held += 1;
-                if self.bank.is_none() || bank_of(&transaction) == self.bank.as_deref() {
+                if self.bank.as_ref().is_none_or(|bank| concerns(&leaf, bank)) {
                     wanted.push(Lost {
                         committed: transaction.seqno <= branch.committed,
                         identity: branch.identity,
@@ -147,12 +143,8 @@ impl Arguments {
     }
 }
 
-fn bank_of(transaction: &Transaction) -> Option<&str> {
-    match &transaction.detail {
-        Detail::Payment(payment) => Some(&payment.bank),
-        Detail::Account(account) => Some(&account.bank),
-        _ => None,
-    }
+fn concerns(leaf: &[u8], bank: &str) -> bool {
+    parties(leaf).is_some_and(|parties| parties.include(bank)) || changes_bank(leaf, bank)
 }
 
 fn describe(branch: &LostBranch, unread: u64) -> String {

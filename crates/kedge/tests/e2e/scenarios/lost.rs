@@ -111,8 +111,6 @@ fn what_lies_beyond_an_accepted_loss_is_kept_and_saved_as_text() {
     assert_eq!(listed["transactions"], unheard["transactions"]);
     assert_eq!(listed["branches"][0]["accepted"], true);
     assert_eq!(listed["branches"][0]["exact"], true);
-    let payee = kedge("lost --bank bank02").with("--data", &good.data);
-    assert!(payee.text().contains("Payments TO its accounts"));
 
     let file = cluster.dir().join("lost.csv");
     let save = kedge("lost --bank bank01").with("--data", &good.data);
@@ -125,4 +123,32 @@ fn what_lies_beyond_an_accepted_loss_is_kept_and_saved_as_text() {
         elsewhere.message.contains("holds no ledger"),
         "{elsewhere:?}"
     );
+}
+
+#[test]
+fn a_banks_list_has_the_lost_payments_to_it_and_no_other_banks() {
+    let cluster = Cluster::up("--replicas 1 --banks 3");
+    let run = |words: &str| cluster.change(words).result().ok();
+    for (bank, id) in [("bank01", "A"), ("bank02", "B"), ("bank03", "C")] {
+        let open = format!("open-accounts --bank {bank} --currency EUR --credit-limit 10 {id}");
+        run(&open).unwrap();
+    }
+    let node = cluster.node("replica1");
+    let after = cluster.wait_open(&node)["commit"].clone();
+    // The third is rejected, so its payee never hears of it.
+    for (to, amount) in [("B", 1), ("C", 2), ("B", 99)] {
+        run(&format!(
+            "pay --as bank01 --from A --to {to} --amount {amount} --currency EUR"
+        ));
+    }
+    run("change-accounts B --credit-limit 20").unwrap();
+    node.kill();
+    let amounts = |bank: &str| {
+        let listed = lost(&node, &format!("--bank {bank} --after {after}"));
+        let transactions = listed["transactions"].as_array().unwrap().iter();
+        Value::from_iter(transactions.map(|it| it.get("amount").unwrap_or(&it["kind"]).clone()))
+    };
+    assert_eq!(amounts("bank01"), json!([1, 2, 99]));
+    assert_eq!(amounts("bank02"), json!([1, "account_change"]));
+    assert_eq!(amounts("bank03"), json!([2]));
 }
