@@ -66,12 +66,28 @@ impl From<Refusal> for ApiError {
     }
 }
 
+impl ApiError {
+    /// For a page that starts at a seqno beyond `loss`. That reader may have lost nothing.
+    pub(super) fn unacknowledged(loss: Loss) -> Self {
+        let (Loss { after, epoch }, mut error) = (loss, Self::from(loss));
+        error.0.message = format!(
+            "the recovery into epoch {epoch} accepted the loss of anything after seqno {after}, \
+             and `from` cannot say whether you read any of that. If the last transaction that you \
+             read is still in the ledger, with its seqno and time, you did not: undo nothing. \
+             Otherwise undo what you recorded from beyond {after}, and read from {}. Once that \
+             holds for all your readers, POST /v1/recoveries/{epoch}/acknowledge, or run \
+             `kedge acknowledge {epoch}`. A reader with a cursor needs neither",
+            after.next()
+        );
+        error
+    }
+}
+
 impl From<Loss> for ApiError {
     fn from(Loss { after, epoch }: Loss) -> Self {
         let message = format!(
             "a recovery lost the transactions after seqno {after}, and their seqnos have been \
-             used again. Undo what you recorded from beyond {after}, then read from {}. A bank \
-             that pages by `from` must also POST /v1/recoveries/{epoch}/acknowledge",
+             used again. Undo what you recorded from beyond {after}, then read from {}",
             after.next()
         );
         let mut error = Self::new(Code::HistoryLost, message);

@@ -42,6 +42,9 @@ pub(super) async fn transactions(
             None => HistoryQuery::Page(page.clone()),
         };
         let answer = ask(&api, &mut caller, Query::History(query)).await?;
+        if let (Answer::HistoryLost(loss), Start::From(_)) = (&answer, page.start) {
+            return Err(ApiError::unacknowledged(*loss));
+        }
         let (
             Answer::Checkpointed {
                 nothing_yet: Some(cursor),

@@ -61,10 +61,24 @@ pub struct Acknowledge {
 impl Acknowledge {
     pub async fn run(self, out: Output) -> anyhow::Result<()> {
         let epoch = Epoch(self.epoch);
-        self.connection.client()?.acknowledge(epoch).await?;
-        let text = format!(
+        let client = self.connection.client()?;
+        client.acknowledge(epoch).await?;
+        let recoveries = client.recoveries().await?.into_iter();
+        let waiting = Vec::from_iter(recoveries.filter(|it| it.acknowledged == Some(false)));
+        let mut text = format!(
             "This bank's pages are no longer held back by the recovery into epoch {epoch}."
         );
-        out.print(&json!({ "acknowledged": epoch }), text)
+        for other in &waiting {
+            text += &format!(
+                "\nThe one into epoch {} still holds back pages by `from` ({}). If your client \
+                 followed it by itself, or you have reconciled it, undo nothing more: run \
+                 `kedge acknowledge {0}`.",
+                other.epoch,
+                in_words(other)
+            );
+        }
+        let unacknowledged = Vec::from_iter(waiting.iter().map(|other| other.epoch));
+        let report = json!({ "acknowledged": epoch, "unacknowledged": unacknowledged });
+        out.print(&report, text)
     }
 }

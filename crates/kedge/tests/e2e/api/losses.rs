@@ -180,8 +180,15 @@ fn each_of_several_losses_is_told_even_to_a_reader_of_an_abandoned_identity() {
 
     let beyond = format!("from={}", second + 2);
     let told = || refused(service.page("bank02", &beyond), 409, "history_lost")["after"].take();
-    service.command("acknowledge --as bank02 2").ok();
+    let left = service.command("acknowledge --as bank02 2").ok()["unacknowledged"].take();
     assert_eq!(told(), first, "an acknowledgement covers one loss");
+    // This reader saw nothing of that loss, and must not be ordered to undo all since.
+    let advice = refused(service.page("bank02", &beyond), 409, "history_lost")["message"].take();
+    assert!(
+        advice.as_str().unwrap().contains("undo nothing"),
+        "{advice}"
+    );
+    assert_eq!(left, json!([1]));
     service.command("acknowledge --as bank02 1").ok();
     ok(service.page("bank02", &beyond));
 
