@@ -10,6 +10,8 @@ use std::time::Duration;
 use kedge_follower::{Lead, Node, Proved, Refused, Seen, Stop, trace};
 use kedge_trust::{Anchor, Code, Fingerprint, Followed, Halt, Lineage, Seqno};
 use kedge_wire::{SignedCheckpoint, from_json};
+use rustls::CertificateError::{BadSignature, UnknownIssuer};
+use rustls::Error::InvalidCertificate;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
@@ -17,6 +19,9 @@ use crate::Halted;
 use crate::connection::{Connection, Failure, Reply};
 use crate::transport::Transport;
 use crate::trust::{Era, Held, Rank, Trust};
+
+const OTHER_IDENTITY: &str = "it serves under another identity. If that lasts, it missed a recovery \
+    or was left out of one, as its log will say";
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 /// A check is overtaken when another adopts the successor first, or a late reply is stored.
@@ -158,13 +163,16 @@ impl<'a> Asked<'a> {
         let lead = match trace(self, &held.anchor, &held.pins).await {
             Ok(lead) => lead,
             Err(Stop::Later(why)) if why.code() != Some(Code::Recovering) => {
-                return Err(self.unverified(why));
+                return Err(self.unverified(format_args!("{OTHER_IDENTITY}: {why}")));
             }
             Err(stop) => return Err(self.failure(stop, held).await),
         };
         self.trust.learn(held, &lead);
         let issued = self.connection.is_under(lead.anchor());
-        issued.map_err(|why| self.unverified(why))?;
+        issued.map_err(|why| match why {
+            InvalidCertificate(UnknownIssuer | BadSignature) => self.unverified(OTHER_IDENTITY),
+            other => self.unverified(other),
+        })?;
         let parent_commits =
             lead.is_approved() && transport.commits(&held.anchor, &held.pins).await;
         match lead

@@ -27,6 +27,8 @@ pub struct Published {
     held: Option<Fingerprint>,
     /// The identity that is being recovered, and then each that this command tried to publish.
     line: Mutex<Vec<Anchor>>,
+    /// A drill's earlier certificates are the way back to nothing, so none is kept.
+    is_drill: bool,
 }
 
 /// The folder beside `certificate` that holds its opening, if no archive does.
@@ -41,7 +43,21 @@ impl Published {
             held: file.read().ok().map(|held| held.fingerprint()),
             file,
             line: Mutex::new(vec![recovered]),
+            is_drill: false,
         }
+    }
+
+    /// The file of a drill of the same identity: `drill.pem`, beside this one.
+    pub fn of_drill(&self) -> Self {
+        let recovered = self.line.lock()[0].clone();
+        Self {
+            is_drill: true,
+            ..Self::new(self.path().with_file_name("drill.pem"), recovered)
+        }
+    }
+
+    pub fn remove(&self) -> std::io::Result<()> {
+        super::drill::unless_gone(std::fs::remove_file(self.path()))
     }
 
     pub fn path(&self) -> &Path {
@@ -146,6 +162,9 @@ impl AnchorFile for Published {
         let mut line = self.line.lock();
         let parent = line[line.len() - 1].clone();
         line.push(successor.clone());
+        if self.is_drill {
+            return save(self.path(), successor);
+        }
         save(&self.before(&successor.fingerprint()), &parent)?;
         let Ok(replaced) = self.read() else {
             return save(self.path(), successor);

@@ -142,7 +142,7 @@ fn link_or_copy(from: &Path, to: &Path) -> io::Result<()> {
     }
 }
 
-fn unless_gone<T>(result: io::Result<T>) -> io::Result<()> {
+pub(super) fn unless_gone<T>(result: io::Result<T>) -> io::Result<()> {
     match result {
         Err(error) if error.kind() == NotFound => Ok(()),
         other => other.map(drop),

@@ -47,12 +47,14 @@ impl Arguments {
                 "Give each bank service.pem, every node's URL and its two files from banks/, and delete its key there.",
             )
         };
-        let operator = OperatorConfig {
-            description: fs::canonicalize(&self.config)
-                .ok()
-                .filter(|path| path.is_file()),
-            ..OperatorConfig::load(&folder.config())?
-        };
+        let mut operator = OperatorConfig::load(&folder.config())?;
+        // A file that only adds a few nodes does not take the place of the service's description.
+        let lists = |known: &Member| cluster.machines().any(|(_, one)| one.name == known.name);
+        let is_new = |known: &Member| nodes.contains(known);
+        if !self.add || operator.nodes().any(|known| lists(known) && !is_new(known)) {
+            let path = fs::canonicalize(&self.config).ok();
+            operator.description = path.filter(|path| path.is_file());
+        }
         write_operator_config(&folder.config(), operator)?;
         let fingerprint = folder::anchor_in(&folder.identity())?.fingerprint();
         let mut text = format!("The service's identity is {fingerprint}.\n");
@@ -107,6 +109,7 @@ pub fn prepare(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec<M
         replicas: Vec::new(),
         spares: Vec::new(),
         mirrors: Vec::new(),
+        removed: Vec::new(),
         sites: Default::default(),
     };
     prepare_nodes(folder, cluster, nobody)
@@ -198,13 +201,14 @@ fn prepare_nodes(
     });
     let nodes = nodes.collect::<anyhow::Result<Vec<_>>>()?;
     for ((role, machine), node) in machines.iter().zip(&nodes) {
-        for list in [
-            &mut operator.replicas,
-            &mut operator.spares,
-            &mut operator.mirrors,
-        ] {
-            list.retain(|earlier| earlier.url != node.url);
+        // An earlier node at that URL is gone, and so is an earlier one of that name.
+        for list in [&mut operator.replicas, &mut operator.spares] {
+            let gone = list.extract_if(.., |earlier| earlier.url == node.url);
+            operator.removed.extend(gone);
         }
+        operator.mirrors.retain(|earlier| earlier.url != node.url);
+        operator.removed.retain(|earlier| earlier.name != node.name);
+        operator.sites.remove(&node.name);
         (operator.sites).extend(machine.site.clone().map(|site| (node.name.clone(), site)));
         match role {
             NodeRole::Spare => operator.spares.push(node.clone()),

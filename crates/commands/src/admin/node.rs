@@ -29,8 +29,7 @@ use tokio::time::timeout;
 use tracing::info;
 
 use super::presence::Presence;
-use super::removal;
-use super::{drill, folder};
+use super::{drill, folder, mount, removal};
 use crate::output::{Output, Refusal};
 
 /// How long a predecessor that was just killed may keep the port or the data directory.
@@ -85,6 +84,7 @@ impl Arguments {
         let _too_large = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
         removal::check_not_erased(&config.name, &config.key)?;
         let key = NodeKey::load(&config.certificate, &config.key)?;
+        mount::check_mounted(&config.data, &config.key)?;
         // Held until the process ends, since threads may still be writing after `serve` returns.
         std::mem::forget(patiently(|| lock_data(&config.data)).await?);
         let address = listening_address(config).await;

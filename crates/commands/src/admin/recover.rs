@@ -1,6 +1,5 @@
 //! `kedge recover`: turns the operator's files and flags into a recovery [`Plan`], and runs it.
 
-mod files;
 mod plan_file;
 
 use std::num::NonZeroU32;
@@ -19,7 +18,7 @@ use rustix::process::{Signal, getpid, kill_process};
 
 use super::certificate::{Published, opening_beside};
 use super::folder::{self, Folder};
-use super::{approve, init};
+use super::{approve, init, node_lists};
 use crate::output::{Output, Refusal};
 
 #[derive(clap::Args)]
@@ -203,8 +202,7 @@ impl Recovery {
             &plan.spares
         };
         plan.replicas.get_or_insert_with(|| unnamed.clone());
-        let path = self.published.path().with_file_name("drill.pem");
-        self.published = Published::new(path, plan.anchor.clone());
+        self.published = self.published.of_drill();
     }
 
     fn network(&self) -> Arc<dyn Network> {
@@ -224,7 +222,7 @@ impl Recovery {
         let outcome = recovery::recover(plan, self.network(), &self.published).await;
         let mut outcome = outcome.map_err(|refused| self.explain(refused))?;
         if !self.plan.drill
-            && let Err(error) = files::update(&self.config, &outcome)
+            && let Err(error) = node_lists::after_recovery(&self.config, &outcome)
         {
             let message = format!("{error:#}; list the new replicas there, and drop the lost ones");
             (outcome.report.warnings).push(Warning::new(Code::IoError, message));
@@ -256,6 +254,9 @@ impl Recovery {
                 Ok(had_one) => ended.extend(had_one.then_some(name)),
                 Err(why) => unreached.push(Warning::new(why.code, why.message)),
             }
+        }
+        if unreached.is_empty() {
+            self.published.of_drill().remove()?;
         }
         let mut text = match ended.is_empty() {
             true => "No machine that answered had a drill.".to_owned(),

@@ -7,7 +7,10 @@ use anyhow::Context;
 use kedge_client::{BanksFollow, Client, Member, Settings};
 use kedge_node::config::OperatorConfig;
 
+use super::nodes::find;
 use crate::admin::folder::Folder;
+use crate::admin::node_lists::{self, List};
+use crate::output::Output;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -89,20 +92,22 @@ impl Connection {
         Ok(OperatorConfig::load(&Folder::new(dir)?.config())?)
     }
 
-    /// Moves those nodes to the spares of the operator's file, or to its replicas.
-    pub fn refile(&self, names: &[String], as_spares: bool) -> anyhow::Result<()> {
-        let (before, Some(dir)) = (self.prepared()?, &self.dir) else {
-            return Ok(());
-        };
-        let mut after = before.clone();
-        let (from, to) = match as_spares {
-            true => (&mut after.replicas, &mut after.spares),
-            false => (&mut after.spares, &mut after.replicas),
-        };
-        to.extend(from.extract_if(.., |node| names.contains(&node.name)));
-        match after == before {
-            true => Ok(()),
-            false => crate::admin::init::write_operator_config(&Folder::new(dir)?.config(), after),
+    /// A node of that name that may become a replica or a spare, even if it was removed before.
+    pub fn prepared_node(&self, name: &str) -> anyhow::Result<Member> {
+        let prepared = self.prepared()?;
+        Ok(find(prepared.may_vote().chain(&prepared.removed), name)?)
+    }
+
+    /// Moves those nodes to `list` in the operator's files. The service has changed already, so a
+    /// file that cannot be written fails nothing.
+    pub fn refile(&self, names: &[String], list: List, out: Output) {
+        let Some(dir) = &self.dir else { return };
+        let moves = names.iter().map(|name| (name.as_str(), list));
+        let refile = || node_lists::refile(&Folder::new(dir)?.config(), moves);
+        if let Err(error) = refile() {
+            out.say(format_args!(
+                "Warning: {error:#}. Mend that, and run this command again."
+            ));
         }
     }
 

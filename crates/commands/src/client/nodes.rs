@@ -15,6 +15,7 @@ use serde_json::json;
 
 use super::changes::Changer;
 use super::rows;
+use crate::admin::node_lists::List;
 use crate::output::{Output, Refusal};
 
 const POLL_GAP: Duration = Duration::from_millis(100);
@@ -85,12 +86,16 @@ impl Replica {
             && find(&listed, old).is_err()
         {
             // Removed already, unless the name is mistyped.
-            find(&connection.prepared()?.replicas, old)?;
+            connection.prepared_node(old)?;
+            if find(&listing.spares, old).is_ok() {
+                let message = format!("{old} is a spare; use `kedge spare remove`");
+                anyhow::bail!(Refusal::new(Code::NotFound, message));
+            }
         }
         let mut adding = Vec::new();
         if let Some(name) = &new {
             let prepared = connection.prepared()?;
-            let member = find(prepared.may_vote(), name)?;
+            let member = connection.prepared_node(name)?;
             if !listed.contains(&member) {
                 connection.check_prepared(&member)?;
                 adding.push(Change::AddReplica(member));
@@ -119,7 +124,7 @@ impl Replica {
                 "Waiting for {name} to catch up; it must be running."
             ));
             voters = wait_for_voters(&client, |voters| voters.contains(name)).await?;
-            connection.refile(std::slice::from_ref(name), false)?;
+            connection.refile(std::slice::from_ref(name), List::Replicas, out);
         }
         if let Some(name) = &old {
             if let Some(removal) = removing {
@@ -127,6 +132,7 @@ impl Replica {
             }
             out.say(format_args!("Waiting until {name} no longer votes. If it works, any replica that was added must vote first."));
             voters = wait_for_voters(&client, |voters| !voters.contains(name)).await?;
+            connection.refile(std::slice::from_ref(name), List::Removed, out);
         }
         out.print(
             &json!({ "voters": voters }),

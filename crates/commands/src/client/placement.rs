@@ -3,12 +3,13 @@
 use std::num::NonZeroU32;
 
 use kedge_client::Change;
-use kedge_trust::BanksFollow;
+use kedge_trust::{BanksFollow, Code};
 use serde_json::json;
 
 use super::changes::Changer;
 use super::nodes::find;
-use crate::output::Output;
+use crate::admin::node_lists::List;
+use crate::output::{Output, Refusal};
 
 #[derive(clap::Subcommand)]
 pub enum Spare {
@@ -31,19 +32,23 @@ impl Spare {
         let (Self::Add(Spares { names, changer }) | Self::Remove(Spares { names, changer })) =
             &self;
         let (connection, is_added) = (&changer.connection, matches!(self, Self::Add(_)));
-        let listed = connection.client()?.directory().await?.spares;
+        let listed = connection.client()?.directory().await?;
         let mut changes = Vec::new();
         for name in names {
             if is_added {
                 let prepared = connection.prepared()?;
-                let member = find(prepared.may_vote(), name)?;
+                let member = connection.prepared_node(name)?;
                 connection.check_prepared(&member)?;
                 changes.push(Change::AddSpare(member));
                 changes.extend(prepared.site_change(name));
             } else {
                 // One that is not listed was removed already, unless its name is mistyped.
-                if find(&listed, name).is_err() {
-                    find(&connection.prepared()?.spares, name)?;
+                if find(&listed.spares, name).is_err() {
+                    connection.prepared_node(name)?;
+                    if find(&listed.replicas, name).is_ok() {
+                        let message = format!("{name} is a replica; use `kedge replica remove`");
+                        anyhow::bail!(Refusal::new(Code::NotFound, message));
+                    }
                 }
                 changes.push(Change::RemoveSpare { name: name.clone() });
             }
@@ -55,10 +60,15 @@ impl Spare {
         changer
             .apply(&changes, &done.replace("{}", &names.join(", ")), out)
             .await?;
-        match is_added && !changer.only_plans() {
-            true => connection.refile(names, true),
-            false => Ok(()),
+        if !changer.only_plans() {
+            let list = if is_added {
+                List::Spares
+            } else {
+                List::Removed
+            };
+            connection.refile(names, list, out);
         }
+        Ok(())
     }
 }
 

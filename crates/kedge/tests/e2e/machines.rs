@@ -1,8 +1,10 @@
 //! `kedge init`, `node` and `recover`, used as the runbook says. Each folder stands for a machine.
 
 mod archive;
+mod office;
 mod recovery;
 mod spares;
+mod systemd;
 
 use std::collections::BTreeMap;
 use std::fs;

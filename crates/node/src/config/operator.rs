@@ -16,16 +16,19 @@ pub struct OperatorConfig {
     pub identity: PathBuf,
     pub certificate: PathBuf,
     pub key: PathBuf,
-    /// The `cluster.toml` that the nodes were last prepared from, which a recovery keeps true.
+    /// The `cluster.toml` that the nodes were prepared from, which the commands keep true.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub description: Option<PathBuf>,
-    /// Every replica that has been prepared, whether or not it votes today.
+    /// Every replica that has been prepared and not removed, whether or not it votes yet.
     pub replicas: Vec<Member>,
     /// Machines that a recovery may put in the places of lost replicas.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub spares: Vec<Member>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mirrors: Vec<Member>,
+    /// Replicas and spares that were removed or lost. No command calls them, but one may be added again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removed: Vec<Member>,
     /// The site of each node that was prepared with one, by its name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sites: BTreeMap<String, String>,

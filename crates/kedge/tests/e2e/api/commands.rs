@@ -140,15 +140,11 @@ fn replicas_are_added_replaced_and_removed_while_payments_flow() {
         "not_found"
     );
     let nodes = service.command("status").ok()["nodes"].take();
-    assert_eq!(
-        nodes
-            .as_array()
-            .unwrap()
-            .iter()
-            .filter(|node| node["error"].is_object())
-            .count(),
-        2,
-        "{nodes}"
+    let nodes = nodes.as_array().unwrap();
+    assert_eq!(nodes.len(), 3, "those that left are not asked: {nodes:?}");
+    assert!(
+        nodes.iter().all(|node| node["error"].is_null()),
+        "{nodes:?}"
     );
 }
 

@@ -377,7 +377,11 @@ fn nor_has_it_a_veto_when_only_the_archive_remembers_its_removal() {
 fn recover_beside_a_removed_replica(cluster: &Cluster, witness: &Witness, disks_left: usize) {
     let (removed, next) = (cluster.node("replica4"), cluster.dir().join("next"));
     removed.kill();
+    // The recovery is run from a copy of the operator's file that still lists it.
+    let settings = cluster.dir().join("operator.toml");
+    let older = fs::read(&settings).unwrap();
     cluster.change("replica remove replica4").ok();
+    fs::write(settings, older).unwrap();
     kedge("key new").arg(&next).ok();
     let rotate = cluster
         .change("key rotate")

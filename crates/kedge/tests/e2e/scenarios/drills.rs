@@ -97,6 +97,10 @@ fn a_drill_with_approvals_and_a_bank_leaves_each_machine_as_it_was() {
     assert_eq!(end()["ended"], json!(["spare1", "spare2", "spare3"]));
     assert_eq!(end()["ended"], json!([]));
     assert!(drill_files(&cluster).is_empty());
+    let office = fs::read_dir(cluster.dir()).unwrap();
+    let names = office.map(|file| file.unwrap().file_name().into_string().unwrap());
+    let left = names.filter(|name| name.starts_with("drill") && name.ends_with(".pem"));
+    assert_eq!(Vec::from_iter(left), [""; 0]);
     assert_eq!(beside_the_data(&cluster), before);
     until_warm(&cluster, last);
     for spare in spares(&cluster) {

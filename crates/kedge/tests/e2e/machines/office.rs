@@ -1,0 +1,87 @@
+//! The operator's files stay true, and the operator is told what a stray machine is.
+
+use std::fs;
+use std::path::Path;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use super::Site;
+use crate::harness::{Cluster, Witness, eventually, kedge};
+
+/// The names in a file's lists of replicas and of spares.
+fn lists(path: &Path) -> Value {
+    let settings: Value = toml::from_str(&fs::read_to_string(path).unwrap()).unwrap();
+    let names = |list: &str| {
+        let tables = settings[list].as_array().into_iter().flatten();
+        Value::from_iter(tables.map(|table| table["name"].clone()))
+    };
+    json!([names("replicas"), names("spares")])
+}
+
+#[test]
+fn every_change_of_replicas_or_spares_leaves_both_files_true() {
+    let cluster = Cluster::up("--replicas 3 --spares 2 --banks 0");
+    let described = cluster.dir().join("cluster.toml");
+    let text = fs::read_to_string(&described).unwrap();
+    fs::write(&described, format!("# Ours.\n{text}")).unwrap();
+    let more = cluster.dir().join("more.toml");
+    fs::write(
+        &more,
+        "[[spares]]\nname = 'far'\nurl = 'https://127.0.0.1:1'",
+    )
+    .unwrap();
+    cluster.change("init --add").with("--config", more).ok();
+    let [r1, r2, r3, s1, s2] = ["replica1", "replica2", "replica3", "spare1", "spare2"];
+    cluster.node(r3).kill();
+    for (words, wanted) in [
+        ("spare add far", json!([[r1, r2, r3], [s1, s2, "far"]])),
+        (
+            "replica replace replica3 spare1",
+            json!([[r1, r2, s1], [s2, "far"]]),
+        ),
+        ("spare remove far", json!([[r1, r2, s1], [s2]])),
+        ("replica add spare2", json!([[r1, r2, s1, s2], []])),
+        ("replica remove spare2", json!([[r1, r2, s1], []])),
+        ("spare add far", json!([[r1, r2, s1], ["far"]])),
+    ] {
+        for attempt in ["first", "repeated"] {
+            cluster.change(words).ok();
+            for file in [&described, &cluster.dir().join("operator.toml")] {
+                assert_eq!(lists(file), wanted, "{file:?} after {words}, {attempt}");
+            }
+        }
+    }
+    for mistake in [
+        "replica remove far",
+        "spare remove spare1",
+        "spare remove fra",
+    ] {
+        assert_eq!(cluster.change(mistake).refused().code, "not_found");
+    }
+    let text = fs::read_to_string(&described).unwrap();
+    assert!(text.starts_with("# Ours.\n"), "{text}");
+    assert_eq!(cluster.command("add").ok()["name"], "replica4");
+}
+
+#[test]
+fn a_replica_that_a_recovery_left_out_is_described_in_words() {
+    let mut site = Site::new(3);
+    site.prepare("", 0..3);
+    Witness::at(&site.office(), site.urls.clone()).pay(1);
+    for number in 0..3 {
+        site.stop(number, Signal::KILL);
+    }
+    (0..2).for_each(|number| site.start(number));
+    // Nobody follows attested disks, so it stays under the old identity.
+    site.recover("--disks-intact --onto r0,r1").ok();
+    site.start(2);
+    let words = eventually("it answers", || {
+        let status = kedge("status --json").with("--dir", site.office());
+        let status = status.with("--url", &site.urls[2]);
+        let status: Value = serde_json::from_slice(&status.output().stdout).unwrap();
+        let words = status["nodes"][0]["error"]["message"].as_str()?.to_owned();
+        words.contains("does not verify").then_some(words)
+    });
+    assert!(words.contains("missed a recovery"), "{words}");
+}
