@@ -110,6 +110,10 @@ class Route:
         response = on.send(path, body, hold, watch, trust.claim() if claims else None)
         if response.status != 200:
             return response
+        # A thief has a mirror's key, and its certificate outlasts its revocation. A bank turns to
+        # it while the replicas are down. It says "settled", and no ledger ever saw the payment.
+        if body is not None and not on.is_replica:
+            raise Broken(f"{on.url} acknowledged a write, but no roster lists it as a replica")
         is_due = (response.policy, sent_at - PIN_GAP) > self._pinned
         if watch and is_due and response.policy > trust.policy_version():
             self._pinned = response.policy, sent_at

@@ -10,7 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from kedge import Client, Halted, Payment
+from kedge import Client, Halted, OutcomeUnknown, Payment
+from kedge.trust import Trust
 from kedge.verifier import Anchor
 from real_cluster import PAYEE, PAYER
 
@@ -22,9 +23,9 @@ def held(cluster, tmp_path):
     return Path(shutil.copy(cluster.identity, tmp_path))
 
 
-def bank(cluster, held, urls=None):
+def bank(cluster, held, urls=None, **more):
     certificate, key = (cluster.home / f"banks/bank01.{end}" for end in ("pem", "key"))
-    return Client(urls or cluster.urls(), identity=held, certificate=certificate, key=key)
+    return Client(urls or cluster.urls(), identity=held, certificate=certificate, key=key, **more)
 
 
 def fingerprint(path):
@@ -40,6 +41,16 @@ def test_a_bank_follows_past_a_dark_address_and_pays_once(cluster, held):
             cluster.do("recover")
             assert client.channel("follow", sequence=0).pay(ONE) == first
     assert fingerprint(held) == fingerprint(cluster.identity)
+
+
+def test_a_node_that_no_roster_lists_is_not_believed_when_it_says_settled(
+    cluster, held, monkeypatch
+):
+    with bank(cluster, held) as client:
+        client.recoveries()
+    monkeypatch.setattr(Trust, "rank", lambda *_: "other")
+    with bank(cluster, held, patience=3) as client, pytest.raises(OutcomeUnknown):
+        client.channel("unlisted", sequence=0).pay(ONE)
 
 
 def test_a_bank_follows_in_memory_if_it_cannot_store(cluster, held):

@@ -90,6 +90,7 @@ impl Transport {
             &on.link.connection,
             claims.then(|| self.trust.claim()).flatten(),
         );
+        let writes = body.is_some();
         let reply = node.request(path, body, claim, usize::MAX).await;
         if let Ok(_) | Err(Failure::Answered { .. }) = reply {
             self.coalescer.lock().note_latency(left.elapsed());
@@ -100,6 +101,15 @@ impl Transport {
             on.doubt();
         }
         let reply = reply?;
+        // A thief has a mirror's key, and its certificate outlasts its revocation. A bank turns to
+        // it while the replicas are down. It says "settled", and no ledger ever saw the payment.
+        if writes && on.pass.rank != Rank::Replica {
+            on.doubt();
+            return Err(Failure::Lost(format!(
+                "https://{} acknowledged a write, but no roster lists it as a replica",
+                node.address
+            )));
+        }
         if reply.policy > self.trust.policy_version() && on.link.may_pin(reply.policy) {
             follow::pin_again(node, &self.trust).await;
         }

@@ -42,7 +42,7 @@ fn read(stage: &Stage, name: &str) -> Value {
 async fn a_mirrors_checkpoint_counts_only_as_the_service_signed_it() {
     let (stage, bank) = mirror().await;
     stage.nodes[0].script.lock().names = Some(at(1 << 40));
-    bank.pay("gw", 1, &payments(1, 0)).await.unwrap();
+    bank.sequence("gw").await.unwrap();
     assert_eq!(
         read(&stage, "service.pem.state.seen")["checkpoint"],
         json!(at(9))
@@ -56,13 +56,26 @@ async fn a_mirrors_checkpoint_counts_only_as_the_service_signed_it() {
 
 #[tokio::test]
 async fn a_reply_is_withheld_if_another_process_has_moved_on() {
-    let (stage, bank) = mirror().await;
+    let stage = Stage::new(1).await;
+    let bank = stage.bank("bank");
+    stage.nodes[0].script.lock().names = Some(at(8));
     bank.pay("gw", 1, &payments(1, 0)).await.unwrap();
     let mut record = read(&stage, "service.pem.state.seen");
     record["identity"] = "ab".repeat(32).into();
     std::fs::write(stage.file("service.pem.state.seen"), record.to_string()).unwrap();
     stage.nodes[0].script.lock().names = Some(at(9));
     let paid = impatient(&bank).pay("gw", 2, &payments(1, 0)).await;
+    assert!(
+        matches!(paid, Err(Error::OutcomeUnknown { .. })),
+        "{paid:?}"
+    );
+}
+
+#[tokio::test]
+async fn a_mirror_that_says_settled_is_not_believed() {
+    let (stage, bank) = mirror().await;
+    let paid = impatient(&bank).pay("gw", 1, &payments(1, 0)).await;
+    assert_eq!(stage.nodes[0].script.lock().seen, [1]);
     assert!(
         matches!(paid, Err(Error::OutcomeUnknown { .. })),
         "{paid:?}"

@@ -47,7 +47,7 @@ pub struct Script {
     pub refusals: VecDeque<Refusal>,
     /// The sequence numbers of the requests that arrived.
     pub seen: Vec<u64>,
-    /// The checkpoint in its acknowledgements.
+    /// The checkpoint in its acknowledgements, and in its answers about the state.
     pub names: Option<Checkpoint>,
     /// Its answer to `GET /v1/checkpoint`.
     pub proves: Option<SignedCheckpoint>,
@@ -220,9 +220,16 @@ impl Service for Node {
     }
 
     /// Like a node that learns, while it confirms the read, that every key was revoked.
-    async fn query(&self, caller: Principal, _: Query) -> Result<Answer, Refusal> {
+    async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
         if let Principal::Bank(bank) = caller {
             self.stall(&bank).await;
+        }
+        if let (Query::State(_), Some(named)) = (query, self.script.lock().names) {
+            return Ok(Answer::Checkpointed {
+                body: r#"{"sequence": 7}"#.into(),
+                checkpoint: Some(named),
+                nothing_yet: None,
+            });
         }
         if let Some(proof) = &self.script.lock().proves {
             return Ok(Answer::Body(serde_json::to_vec(proof).unwrap().into()));
