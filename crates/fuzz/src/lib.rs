@@ -20,7 +20,7 @@ pub struct Target {
     pub run: fn(&[u8]),
 }
 
-pub const TARGETS: [Target; 11] = [
+pub const TARGETS: [Target; 12] = [
     Target {
         name: "receipt",
         seeds: signed::receipts,
@@ -65,6 +65,11 @@ pub const TARGETS: [Target; 11] = [
         name: "manifest",
         seeds: slices::manifests,
         run: slices::manifest,
+    },
+    Target {
+        name: "ranges",
+        seeds: slices::range_files,
+        run: slices::range_file,
     },
     Target {
         name: "message",

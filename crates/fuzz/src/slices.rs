@@ -4,7 +4,10 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use kedge_books::{Delta, FullTerms, Slice, State, Unverified};
-use kedge_store::{Image, Manifest, Sealed};
+use kedge_store::{
+    FileSource, Image, Manifest, MemoryDisk, Ranges, Sealed, encode_note, write_atomic,
+    write_doubled_note,
+};
 use kedge_trust::Format;
 use kedge_trust::ProvenEvidence;
 
@@ -79,7 +82,9 @@ pub fn manifest(input: &[u8]) {
     if wanted.is_empty() {
         wanted = manifest.links_extents();
     }
-    _ = manifest.ranges();
+    _ = manifest
+        .ranges()
+        .map(|it| it.holding(sealed.last()).is_some());
     while let Some(extent) = wanted.pop() {
         let range = extent.bytes.start as usize..extent.bytes.end as usize;
         let file = SAMPLE.files.get(&extent.name.to_string());
@@ -98,5 +103,30 @@ pub fn manifest(input: &[u8]) {
         let delta = Delta::decode(delta.clone()).unwrap();
         truth.apply(&delta, sealed.end().clone()).unwrap();
         assert!(state.balances().eq(truth.balances()));
+    }
+}
+
+const RANGES_FILE: &str = "ranges/99999999999999999-1";
+
+pub fn range_files() -> Vec<Vec<u8>> {
+    let summaries = || SEGMENTS.iter().map(|(_, sealed, _)| sealed.summary());
+    let ranges = Ranges {
+        start: SEGMENTS[0].1.head().start.clone(),
+        ranges: summaries().map(|it| it.range.clone()).collect(),
+    };
+    vec![encode_note(&ranges)[FRAME_HEADER..].to_vec()]
+}
+
+/// Whatever a file of ranges says, what is found in it covers the seqno that was asked for.
+pub fn range_file(input: &[u8]) {
+    let disk = MemoryDisk::new(0);
+    write_doubled_note(&disk, RANGES_FILE, input).unwrap();
+    let doubled = disk.read(RANGES_FILE, 0..u64::MAX).unwrap();
+    write_atomic(&disk, RANGES_FILE, &doubled[..doubled.len() / 2]).unwrap();
+    for (_, sealed, _) in SEGMENTS.iter() {
+        for ranges in Ranges::find(&disk, sealed.last()) {
+            let found = ranges.holding(sealed.last());
+            assert!(found.is_none_or(|(_, range)| range.end() >= sealed.last().0));
+        }
     }
 }

@@ -1,10 +1,11 @@
-//! Looks after history in the background, through three workers that never wait for each other:
+//! Looks after history in the background, through workers that never wait for each other:
 //!
 //! | worker | job |
 //! | --- | --- |
 //! | [`disk`] | verifies, fetches, repairs and scrubs the disk's copies |
 //! | [`upload`] | keeps the archive level with the committed log |
 //! | [`archive`] | fills, verifies, repairs and scrubs the rest of the archive, and drops local copies |
+//! | [`ranges`] | copies the Merkle ranges out of segments in formats 1 and 2 |
 //!
 //! Invariants:
 //! - A copy counts only once it has been read and verified. A name in a listing is no copy.
@@ -23,6 +24,7 @@ mod check;
 mod disk;
 mod former;
 mod inventory;
+mod ranges;
 mod recognise;
 mod released;
 mod rivals;
@@ -130,6 +132,7 @@ impl Maintenance {
         } else if !history.chain().is_drill() {
             workers.push(Box::new(former::Inquirer(self.clone())));
         }
+        workers.push(Box::new(ranges::RangeCopier::new(self)));
         workers
     }
 

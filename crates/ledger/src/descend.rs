@@ -5,17 +5,18 @@
 //! trusted frontier too. Each such step at least halves the node over the target, so a few
 //! summaries reach any segment. The nodes met on the way are what an inclusion proof needs.
 //!
-//! A segment on the way may be lost. In format 3 the manifests after it repeat its start and range,
-//! so it hides only its own transactions.
+//! A segment on the way may be lost. Its start and range are also kept elsewhere, as [`Ranges`], so
+//! it hides only its own transactions.
 
 use std::mem;
 
-use kedge_store::{Head, SegmentName};
-use kedge_trust::merkle::{CompactRange, Nodes};
+use kedge_store::{Head, Ranges, SegmentName};
+use kedge_trust::merkle::{CompactRange, Frontier, Nodes};
 use kedge_trust::{Seqno, TrustedRoot};
 
 use crate::copy::last_of;
-use crate::description::Derived;
+use crate::description::{Derived, Description};
+use crate::reader::Source;
 use crate::search::Wanted;
 use crate::tree::split;
 use crate::{Error, ProvenSegment, Reader, SegmentCopy, Tree};
@@ -30,8 +31,8 @@ pub(crate) struct Step {
     pub range: CompactRange,
     /// Where the segment claims to end.
     pub last: Seqno,
-    /// Where that was read.
-    pub copy: SegmentCopy,
+    /// Where that was read, unless the segment is lost.
+    pub copy: Option<SegmentCopy>,
 }
 
 impl Reader {
@@ -138,11 +139,12 @@ impl Reader {
             let is_unread = pointed(&tree, end).is_some_and(|name| self.recall(name).is_none());
             let step = self.step(&tree, end)?;
             if is_unread
-                && step.copy.source.is_object_store()
+                && let Some(copy) = &step.copy
+                && copy.source.is_object_store()
                 && !mem::replace(&mut has_foreseen, true)
             {
                 let start = step.start.seqno();
-                self.foresee(&step.copy, step.last.0 - start.0, seqno, start);
+                self.foresee(copy, step.last.0 - start.0, seqno, start);
             }
             if step.start.seqno() >= seqno {
                 nodes.add_range(&step.range);
@@ -156,57 +158,54 @@ impl Reader {
     /// The start of the segment that holds `end`, where one of `tree`'s nodes ends.
     pub(crate) fn step(&self, tree: &Tree, end: Seqno) -> Result<Step, Error> {
         let found = self.find(tree.pointers(), Wanted::holding(end), |description| {
-            let range = split(&description.range, end.0).0;
-            let (start, _) = tree.rewind(&description.head, &range)?;
-            let last = Seqno(description.range.end());
-            (range.end() == end.0).then(|| Step {
-                start,
-                range,
-                last,
-                copy: description.copy.clone(),
+            let Description { head, range, .. } = &**description;
+            Some(Step {
+                copy: Some(description.copy.clone()),
+                ..Step::prove(tree, end, (&head.start, &head.earlier), range)?
             })
         });
         found.or_else(|error| self.step_over(tree, end).ok_or(error))
     }
 
-    /// [`Self::step`] without that segment, by the manifest of one of the next. The search that
-    /// failed has listed their names.
+    /// [`Self::step`] without that segment, by its range as a later manifest or a file of its own
+    /// has it. The search that failed has listed the later segments' names.
     fn step_over(&self, tree: &Tree, end: Seqno) -> Option<Step> {
-        let later = Vec::from_iter(self.memory.listed.lock().near(end.next()));
-        let in_copy = |copy: SegmentCopy| {
-            let description = self.describe(&copy, Derived::Stored).ok()?;
-            let manifest = description
-                .sealed
-                .as_ref()?
-                .manifest(&*copy.source)
-                .ok()??;
-            let holds_end =
-                |(_, range): &(_, CompactRange)| range.start() < end.0 && end.0 <= range.end();
-            let (start, whole) = manifest.ranges().into_iter().find(holds_end)?;
-            // Its pointers are those of the later head that are early enough, and still only hints.
-            let mut head = Head {
-                start,
-                ..description.head.clone()
-            };
-            head.earlier
-                .retain(|name| last_of(*name) <= head.start.seqno());
-            let range = split(&whole, end.0).0;
-            let (start, _) = tree
-                .rewind(&head, &range)
-                .filter(|_| range.end() == end.0)?;
-            let last = Seqno(whole.end());
-            Some(Step {
-                start,
-                range,
-                last,
-                copy,
-            })
+        let step_by = |ranges: Ranges, later_pointers: &[SegmentName]| {
+            let (start, whole) = ranges.holding(end)?;
+            let mut pointers = later_pointers.to_vec();
+            pointers.retain(|name| last_of(*name) <= start.seqno());
+            Step::prove(tree, end, (&start, &pointers), whole)
         };
-        let copies = later
-            .into_iter()
-            .take(LATER_ASKED)
-            .flat_map(|name| self.copies(name));
-        copies.into_iter().find_map(in_copy)
+        let by_manifest = |copy: SegmentCopy| {
+            let later = self.describe(&copy, Derived::Stored).ok()?;
+            let manifest = later.sealed.as_ref()?.manifest(&*copy.source).ok()??;
+            step_by(manifest.ranges()?, &later.head.earlier)
+        };
+        let by_file = |source: &Source| {
+            Ranges::find(&*source.files, end).find_map(|ranges| step_by(ranges, tree.pointers()))
+        };
+        let later = Vec::from_iter(self.memory.listed.lock().near(end.next()));
+        let mut copies = (later.into_iter().take(LATER_ASKED)).flat_map(|name| self.copies(name));
+        (copies.find_map(by_manifest)).or_else(|| self.sources.iter().find_map(by_file))
+    }
+}
+
+impl Step {
+    /// By a segment that claims to begin at `start` and to cover `whole`.
+    fn prove(
+        tree: &Tree,
+        end: Seqno,
+        start: (&Frontier, &[SegmentName]),
+        whole: &CompactRange,
+    ) -> Option<Self> {
+        let range = split(whole, end.0).0;
+        let (start, _) = tree.rewind(start, &range)?;
+        (range.end() == end.0).then(|| Step {
+            start,
+            range,
+            last: Seqno(whole.end()),
+            copy: None,
+        })
     }
 }
 

@@ -25,7 +25,7 @@ impl ProvenSegment {
     /// The one constructor: `description` must lead exactly to `end`.
     pub(crate) fn prove(end: &Tree, description: &Arc<Description>) -> Option<Self> {
         let Description { head, range, .. } = &**description;
-        let (start, span) = end.rewind(head, range)?;
+        let (start, span) = end.rewind((&head.start, &head.earlier), range)?;
         (range.end() == end.seqno().0).then(|| {
             ProvenSegment(Arc::new(Proof {
                 end: end.ending_with(description.copy.name),

@@ -64,24 +64,25 @@ impl Tree {
         nodes.map(|(level, index, _)| Seqno((index + 1) << level))
     }
 
-    /// The tree at which `head` starts, if `range` leads from there to the end of one of this
-    /// tree's nodes. With it comes the anchor's word for `range`, if this tree has that.
+    /// The tree at `start`, if `range` leads from there to the end of one of this tree's nodes.
+    /// With it comes the anchor's word for `range`, if this tree has that.
     pub(crate) fn rewind(
         &self,
-        head: &Head,
+        (start, pointers): (&Frontier, &[SegmentName]),
         range: &CompactRange,
     ) -> Option<(Tree, Option<TrustedSpan>)> {
         let (kept, rest) = split(self.frontier.as_range(), range.end());
-        let mut reached = head.start.clone();
+        let mut reached = start.clone();
         reached.append(range).ok()?;
         if *reached.as_range() != kept || range.start() == range.end() {
             return None;
         }
-        let span = |root: TrustedRoot| root.span(&reached, &rest)?.start().span(&head.start, range);
+        let span = |root: TrustedRoot| root.span(&reached, &rest)?.start().span(start, range);
         let span = self.anchored.map(span).transpose().ok()?;
         let start = Tree {
+            frontier: start.clone(),
             anchored: span.as_ref().map(TrustedSpan::start),
-            ..Self::committed(head)
+            pointers: pointers.into(),
         };
         Some((start, span))
     }

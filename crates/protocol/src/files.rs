@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kedge_rules::rights::FileReader;
-use kedge_store::{COMMIT, FileSource, HighWaterMark, LEDGER, PIECES, SNAPSHOTS, UNSEALED};
+use kedge_store::{COMMIT, FileSource, HighWaterMark, LEDGER, PIECES, RANGES, SNAPSHOTS, UNSEALED};
 use kedge_trust::Code;
 
 use crate::{
@@ -19,7 +19,7 @@ pub const CHUNK: u64 = 4 << 20;
 pub const PAGE: usize = 16 << 10;
 
 fn check_folder(folder: &str) -> Result<(), Refusal> {
-    let is_shared = [LEDGER, SNAPSHOTS, PIECES, UNSEALED].contains(&folder);
+    let is_shared = [LEDGER, SNAPSHOTS, PIECES, UNSEALED, RANGES].contains(&folder);
     is_shared
         .then_some(())
         .ok_or_else(|| Refusal::new(Code::NotFound, format!("{folder} is not shared")))

@@ -22,6 +22,7 @@ pub use throttled::ThrottledDisk;
 
 use crate::{
     error::{InFile, Result, if_present},
+    ranges::RANGES,
     source::{self, FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS},
 };
 
@@ -150,7 +151,7 @@ pub(crate) fn partial_name(name: &str) -> String {
 /// before anything else writes.
 pub fn remove_partial_files(disk: &dyn Disk) -> Result<()> {
     let mut names = disk.list_unsealed().in_file(LEDGER)?;
-    for folder in ["", SNAPSHOTS, PIECES, SET_ASIDE] {
+    for folder in ["", SNAPSHOTS, PIECES, SET_ASIDE, RANGES] {
         let files = disk.list(folder).in_file(folder)?;
         names.extend(files.into_iter().map(|(name, _)| name));
     }

@@ -24,6 +24,7 @@ mod hole;
 mod image;
 mod log;
 mod note;
+mod ranges;
 mod sealer;
 mod segment;
 mod set_aside;
@@ -51,6 +52,7 @@ pub use note::{
     HighWaterMark, check_note, encode_note, read_doubled_note, read_note, write_doubled_note,
     write_note,
 };
+pub use ranges::{RANGES, Ranges};
 pub use sealer::Sealer;
 pub use segment::{
     EvidenceLeaf, Head, Manifest, Offsets, OpenPart, Parts, Prefix, Sealed, SegmentBuilder,

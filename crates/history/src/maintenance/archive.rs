@@ -74,7 +74,7 @@ impl Worker for ArchiveWorker {
         }
         self.failure = None;
         if !is_drill && now >= self.next_census {
-            match self.archive.count() {
+            match (self.archive.upload_ranges(history)).and_then(|()| self.archive.count()) {
                 Ok(gap) => self.next_census = now + gap,
                 Err(error) => self.failure = Some((super::recognise::cause(&error), now)),
             }

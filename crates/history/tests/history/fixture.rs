@@ -17,7 +17,8 @@ use kedge_store::{
     OpenPart, Payload, Sealed, Sealer, write_atomic,
 };
 use kedge_trust::{
-    Anchor, Chain, Completeness, Epoch, Evidence, Fingerprint, LedgerId, Seqno, ServiceKey, Term,
+    Anchor, Chain, Completeness, Epoch, Evidence, Fingerprint, Format, LedgerId, Seqno, ServiceKey,
+    Term,
 };
 use rand::prelude::*;
 
@@ -163,6 +164,11 @@ fn payments(round: u64, seed: u64) -> Request {
 
 impl Ledger {
     fn new(seed: u64) -> Self {
+        Self::upgraded_from(Format::NEWEST, seed)
+    }
+
+    /// One that is in `format` for four fifths of its length.
+    pub fn upgraded_from(format: Format, seed: u64) -> Self {
         let bank = |(number, name): (u8, &str)| Change::AddBank {
             name: name.into(),
             key: Fingerprint([number; 32]),
@@ -172,7 +178,7 @@ impl Ledger {
             .map(bank)
             .chain([Change::SnapshotEvery(900)])
             .collect();
-        let genesis = FirstSegment::genesis(&signer(0), membership(), changes).unwrap();
+        let genesis = FirstSegment::genesis_in(format, &signer(0), membership(), changes).unwrap();
         let mut writer = Writer {
             executor: Executor::new(State::empty()),
             sealer: Sealer::new(State::empty(), genesis.head.clone(), None, None),
@@ -200,6 +206,10 @@ impl Ledger {
             }
             for round in rounds {
                 writer.execute(epoch, payments(round, seed));
+                if format < Format::NEWEST && round == 400 {
+                    let links = chain.links().to_vec();
+                    writer.execute(epoch, Request::Upgrade(Format::NEWEST, links));
+                }
                 if seed == 4 && round % 61 < 2 {
                     let change = AccountChange {
                         id: "rare1".into(),

@@ -2,6 +2,7 @@
 
 mod archive;
 mod fixture;
+mod lost_segments;
 mod maintenance;
 mod mishaps;
 mod past;

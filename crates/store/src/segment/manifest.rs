@@ -8,11 +8,12 @@ use std::collections::{HashSet, VecDeque};
 
 use bytes::Bytes;
 use kedge_books::{List, Part, State};
-use kedge_trust::merkle::{CompactRange, Frontier};
+use kedge_trust::merkle::CompactRange;
 use kedge_trust::{Evidence, Format, Hash, Seqno};
 
 use super::{Head, SegmentName};
 use crate::{
+    Ranges,
     format::v2::{self, Name, Place, Slot},
     format::v3,
     frame::{self, FrameError, Kind},
@@ -87,17 +88,17 @@ impl Manifest {
         Seqno(self.stored.began)
     }
 
-    /// Where each of the last few segments starts, with its range. They are hints, by which a reader
-    /// steps over a segment that is lost.
-    pub fn ranges(&self) -> Vec<(Frontier, CompactRange)> {
-        let Some(v3::Manifest { start, ranges, .. }) = &self.more else {
-            return Vec::new();
-        };
-        let follow = |tree: &mut Frontier, range: &CompactRange| {
-            let start = tree.clone();
-            tree.append(range).ok().map(|()| (start, range.clone()))
-        };
-        ranges.iter().scan(start.clone(), follow).collect()
+    /// The first cut in format 3, if this is in that format.
+    pub fn packed_from(&self) -> Option<Seqno> {
+        self.more.as_ref().map(|more| Seqno(more.packed_from))
+    }
+
+    /// The ranges of the last few segments, if this is in format 3.
+    pub fn ranges(&self) -> Option<Ranges> {
+        self.more.as_ref().map(|more| Ranges {
+            start: more.start.clone(),
+            ranges: more.ranges.clone(),
+        })
     }
 
     /// The cut at which `part` was last sliced, which is 0 if never. `None` if there is no such part.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kedge_books::{Change, Delta, Request, State};
-use kedge_store::{Cut, Extent, Image, Result, Sealed, Sealer, SegmentName};
+use kedge_store::{Cut, Extent, Image, Ranges, Result, Sealed, Sealer, SegmentName};
 use kedge_trust::{
     Completeness, Endorsement, Epoch, Format, Hash, Link, ProvenEvidence, Roster, Seqno,
     ServiceKey, Signed,
@@ -136,9 +136,10 @@ impl History {
                 sealed.summary().offsets,
                 point.cut.manifest().unwrap().ranges(),
             );
-            let hashes = ranges.iter().map(|(_, range)| range.hashes().len());
-            let repeated =
-                ranges.first().map_or(0, |it| it.0.hashes().len()) + hashes.sum::<usize>();
+            let repeated = ranges.map_or(0, |Ranges { start, ranges }| {
+                let hashes = ranges.iter().map(|range| range.hashes().len());
+                start.hashes().len() + hashes.sum::<usize>()
+            });
             assert!(repeated < 120, "a manifest repeats {repeated} hashes");
             [
                 sum[0] + at.slice - at.terms,
@@ -216,22 +217,24 @@ fn what_an_older_state_still_holds_is_not_read() {
 
 #[test]
 fn the_first_rotation_after_an_upgrade_takes_in_the_terms_that_were_full() {
-    let mut history = History::new(Format::V1, 2 * CHUNK + 50, 10);
-    history.fill(3);
-    history
-        .ledger
-        .execute(&[Request::Upgrade(Format::NEWEST, Vec::new())]);
-    history.follow();
-    history.fill(300);
-    let formats = [3, 4].map(|at| history.cuts[at].cut.segment().head().format);
-    assert_eq!(formats, [Format::V1, Format::NEWEST]);
-    assert!(history.image(5, None).is_none());
-    history.image(5, Some(3)).unwrap().0.unwrap();
-    for older in [None, Some(0)] {
-        let (state, rounds) = history.image(303, older).unwrap();
-        state.unwrap();
-        let upgrade = history.cuts[3].state.seqno();
-        assert!(rounds.concat().iter().all(|it| it.name.first() > upgrade));
+    for format in [Format::V2, Format::V3] {
+        let mut history = History::new(Format::V1, 2 * CHUNK + 50, 10);
+        history.fill(3);
+        history
+            .ledger
+            .execute(&[Request::Upgrade(format, Vec::new())]);
+        history.follow();
+        history.fill(300);
+        let formats = [3, 4].map(|at| history.cuts[at].cut.segment().head().format);
+        assert_eq!(formats, [Format::V1, format]);
+        assert!(history.image(5, None).is_none());
+        history.image(5, Some(3)).unwrap().0.unwrap();
+        for older in [None, Some(0)] {
+            let (state, rounds) = history.image(303, older).unwrap();
+            state.unwrap();
+            let upgrade = history.cuts[3].state.seqno();
+            assert!(rounds.concat().iter().all(|it| it.name.first() > upgrade));
+        }
     }
 }
 

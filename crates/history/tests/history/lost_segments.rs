@@ -1,0 +1,84 @@
+//! A segment in format 1 or 2 is lost from every place, after the ledger was upgraded.
+
+use std::sync::Arc;
+
+use kedge_history::History;
+use kedge_store::{Disk, FileSource, RANGES};
+use kedge_trust::{Format, Seqno};
+
+use crate::fixture::{Ledger, Probe, anchor, signer};
+use crate::rig::Rig;
+
+/// The segments whose first transaction has no receipt that verifies.
+fn unprovable(ledger: &Ledger, history: &History) -> Vec<usize> {
+    let is_proved = |seqno: Seqno| {
+        let receipt = history.receipt(seqno, &signer(2)).ok().flatten();
+        let proved = receipt.and_then(|receipt| receipt.verify(&anchor(2), None).ok());
+        proved.is_some_and(|leaf| leaf.bytes() == ledger.leaves[seqno.index() as usize])
+    };
+    let numbers = 0..ledger.files.len();
+    (numbers.filter(|number| !is_proved(ledger.sealed(*number).first()))).collect()
+}
+
+fn with_ranges_of(source: &Probe, disk: Arc<Probe>) -> Arc<Probe> {
+    for (name, length) in source.list(RANGES).unwrap() {
+        let bytes = source.read(&name, 0..length).unwrap();
+        disk.create(&name).unwrap().append(&bytes).unwrap();
+    }
+    disk
+}
+
+fn tended(ledger: &Ledger, disk: &Arc<Probe>, archive: Option<&Arc<Probe>>) {
+    Rig::of(0, disk, ledger.history(disk, archive), None).settle();
+}
+
+#[test]
+fn lost_segments_of_an_earlier_format_hide_only_their_own_transactions() {
+    for format in [Format::V1, Format::V2] {
+        let ledger = Ledger::upgraded_from(format, 1);
+        let (disk, archive) = (ledger.disk(|_| true), ledger.disk(|_| false));
+        tended(&ledger, &disk, Some(&archive));
+        let is_old = |number: &usize| ledger.sealed(*number).head().format == format;
+        let old = (0..ledger.files.len()).filter(is_old).count();
+        assert!(old > 20 && old < ledger.files.len(), "{old} old segments");
+
+        for first in 0..old {
+            let lost = Vec::from_iter(first..old.min(first + 1 + first % 5));
+            let rest = || ledger.disk(|number| !lost.contains(&number));
+            let by_disk = ledger.history(&with_ranges_of(&disk, rest()), None);
+            assert_eq!(unprovable(&ledger, &by_disk), lost, "format {format}");
+            let archive = with_ranges_of(&archive, rest());
+            let by_archive = ledger.history(&ledger.disk(|_| false), Some(&archive));
+            assert_eq!(unprovable(&ledger, &by_archive), lost, "format {format}");
+        }
+    }
+}
+
+#[test]
+fn the_ranges_of_another_history_prove_nothing_and_hide_nothing() {
+    let [ledger, forgery] = [1, 2].map(|seed| Ledger::upgraded_from(Format::V2, seed));
+    let [honest, forged] = [&ledger, &forgery].map(|ledger| {
+        let disk = ledger.disk(|_| true);
+        tended(ledger, &disk, None);
+        disk
+    });
+    let holds_16384 = |number: &usize| ledger.sealed(*number).last() >= Seqno(16_384);
+    let lost = (0..ledger.files.len()).find(holds_16384).unwrap();
+    let disk = with_ranges_of(&forged, ledger.disk(|number| number > lost));
+    let history = ledger.history(&disk, None);
+    history.set_peers(vec![forgery.disk(|number| number < lost)]);
+    assert_eq!(unprovable(&ledger, &history), Vec::from_iter(0..=lost));
+    assert!(history.leaf(Seqno(100)).is_err());
+
+    let peer = with_ranges_of(&honest, ledger.disk(|number| number < lost));
+    history.set_peers(vec![peer]);
+    assert_eq!(unprovable(&ledger, &history), [lost]);
+}
+
+#[test]
+fn a_ledger_that_began_in_format_3_gets_no_files_of_ranges() {
+    let ledger = &crate::fixture::LEDGER;
+    let disk = ledger.disk(|_| true);
+    tended(ledger, &disk, None);
+    assert_eq!(disk.list(RANGES).unwrap(), []);
+}

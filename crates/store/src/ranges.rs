@@ -1,0 +1,69 @@
+//! The Merkle ranges of a run of segments, kept apart from those segments.
+//!
+//! With them a reader steps over a segment that is lost, and still proves the ones before it. A
+//! manifest in format 3 has those of the last few. Earlier formats have none, so theirs lie in
+//! files of their own. All are hints: a range counts only once it hashes to a trusted tree.
+
+use std::{io, ops::RangeInclusive};
+
+use kedge_trust::{
+    Seqno,
+    merkle::{CompactRange, Frontier},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Disk, FileSource, Result, read_note, write_note};
+
+/// The folder of the ranges of segments in formats 1 and 2.
+pub const RANGES: &str = "ranges";
+
+/// Replicas may divide the ledger into files differently, so several can hold one seqno.
+const FILES_TRIED: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ranges {
+    /// The tree before the first segment.
+    pub start: Frontier,
+    /// The range of each segment, in order.
+    pub ranges: Vec<CompactRange>,
+}
+
+impl Ranges {
+    /// The start and the range of the segment that holds `seqno`.
+    pub fn holding(&self, seqno: Seqno) -> Option<(Frontier, &CompactRange)> {
+        let mut start = self.start.clone();
+        for range in &self.ranges {
+            if (range.start() + 1..=range.end()).contains(&seqno.0) {
+                return Some((start, range));
+            }
+            start.append(range).ok()?;
+        }
+        None
+    }
+
+    pub fn write(&self, disk: &dyn Disk) -> Result<()> {
+        let first = self.start.seqno().next().0;
+        let last = self.ranges.last().map_or(0, CompactRange::end);
+        write_note(disk, &format!("{RANGES}/{last:020}-{first:020}"), self)
+    }
+
+    /// The files on `source`, with the seqnos that their names claim.
+    pub fn list(source: &dyn FileSource) -> io::Result<Vec<(String, RangeInclusive<Seqno>)>> {
+        let names = source.list(RANGES)?.into_iter().map(|(name, _)| name);
+        Ok(names.filter_map(with_seqnos).collect())
+    }
+
+    /// The sound files on `source` that claim to hold `seqno`.
+    pub fn find(source: &dyn FileSource, seqno: Seqno) -> impl Iterator<Item = Self> {
+        let names = source.list_after(RANGES, &format!("{RANGES}/{:020}", seqno.0), FILES_TRIED);
+        (names.into_iter().flatten().filter_map(with_seqnos))
+            .filter(move |(_, seqnos)| seqnos.contains(&seqno))
+            .filter_map(move |(name, _)| read_note(source, &name).ok()?)
+    }
+}
+
+fn with_seqnos(name: String) -> Option<(String, RangeInclusive<Seqno>)> {
+    let (last, first) = (name.strip_prefix(RANGES)?.strip_prefix('/')?).split_once('-')?;
+    let seqnos = Seqno(first.parse().ok()?)..=Seqno(last.parse().ok()?);
+    Some((name, seqnos))
+}
