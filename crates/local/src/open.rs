@@ -13,10 +13,10 @@ use kedge_history::History;
 use kedge_protocol::{Checkpoint, Refusal};
 use kedge_restore::{Installed, Report};
 use kedge_store::{Cut, Disk, Entry, EntryId, Head, HighWaterMark, Index, Log, Sealer, Tail};
-use kedge_tasks::in_background;
+use kedge_tasks::{in_background, watch};
 use kedge_trust::{Chain, Evidence, Fingerprint, Format, Receipt, Seqno};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedRwLockWriteGuard, RwLock, watch};
+use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 

@@ -13,10 +13,10 @@ use kedge_store::snapshot::Staged;
 use kedge_store::{
     Cut, Disk, Entry, HighWaterMark, Index, InterruptibleDisk, OpenPart, Sealer, SegmentFile,
 };
-use kedge_tasks::pool::Pool;
+use kedge_tasks::{pool::Pool, watch};
 use kedge_trust::{Evidence, Fingerprint, Receipt, Seqno, leaf};
 use parking_lot::RwLock;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 

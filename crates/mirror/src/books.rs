@@ -12,11 +12,10 @@ use bytes::Bytes;
 use kedge_api::query::ReadState;
 use kedge_books::{Block, Directory, Executor, Member, State, View};
 use kedge_rules::rights::OwnDirectory;
-use kedge_tasks::offload;
+use kedge_tasks::{offload, watch};
 use kedge_trust::leaf::{self, Kind};
 use kedge_trust::{Anchor, Checkpoint, Epoch, Format, Lineage, Link, Seqno};
 use parking_lot::{RwLock, RwLockWriteGuard};
-use tokio::sync::watch;
 
 use super::Mirror;
 use super::known::{NOTED_STEPS, is_whole};

@@ -5,9 +5,8 @@ use std::sync::Arc;
 
 use kedge_api::Claims;
 use kedge_books::{Executor, Member};
-use kedge_tasks::offload;
+use kedge_tasks::{offload, watch};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::watch;
 
 use super::Setup;
 use super::contacts::Contacts;

@@ -46,10 +46,10 @@ use kedge_books::{Directory, Member, Principal};
 use kedge_peer::{AddressBook, Network};
 use kedge_protocol::Refusal;
 use kedge_store::Disk;
-use kedge_tasks::Batched;
+use kedge_tasks::{Batched, watch};
 use kedge_trust::{Anchor, Checkpoint, Fingerprint, Seqno};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 

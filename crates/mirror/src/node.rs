@@ -11,9 +11,9 @@ use kedge_books::{Principal, Request};
 use kedge_follow::{Search, unless_inquiry};
 use kedge_peer::Stream;
 use kedge_protocol::{AnchorFile, Refusal};
+use kedge_tasks::watch;
 use kedge_trust::{Checkpoint, Code, Fingerprint, Lineage, Seqno};
 use parking_lot::Mutex;
-use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 

@@ -1,6 +1,6 @@
 //! A `watch` guard lives to the end of its statement. If a call later in that statement borrows the
-//! same channel while a writer waits, both hang for good. The simulation's one thread cannot show
-//! that, so this reads the source.
+//! same channel while a writer waits, both hang for good. `kedge_tasks::watch` catches that in
+//! whatever a test runs. This reads the source, for the other paths and for Raft's own channels.
 
 use std::fs;
 use std::path::Path;

@@ -2,6 +2,7 @@
 
 mod gather;
 pub mod pool;
+pub mod watch;
 
 pub use gather::*;
 

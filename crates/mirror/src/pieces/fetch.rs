@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use kedge_books::{Member, Piece};
 use kedge_peer::Network;
+use kedge_tasks::watch;
 use kedge_trust::{Anchor, Seqno};
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kedge_books::{Outline, Piece, PieceEntry, PieceId, State, StateError, Unverified};
 use kedge_store::snapshot::PieceFile;
-use kedge_tasks::offload;
+use kedge_tasks::{offload, watch};
 use kedge_trust::{Anchor, Hash, ProvenEvidence, Receipt, Seqno};
 use parking_lot::RwLock;
-use tokio::sync::watch;
 
 use super::PieceNumber;
 use crate::packing::{largest, pack, unpack};

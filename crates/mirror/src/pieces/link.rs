@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use kedge_books::Member;
 use kedge_peer::Network;
+use kedge_tasks::watch;
 use kedge_trust::Fingerprint;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::held_snapshot::{Checked, Form};

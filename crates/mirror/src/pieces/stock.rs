@@ -7,8 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kedge_tasks::watch;
 use kedge_trust::Seqno;
-use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::HeldSnapshot;

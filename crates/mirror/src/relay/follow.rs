@@ -10,8 +10,9 @@ use bytes::Bytes;
 use kedge_books::Member;
 use kedge_peer::Network;
 use kedge_peer::Race;
+use kedge_tasks::watch;
 use kedge_trust::{Anchor, Fingerprint, Seqno};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::search::{Candidate, Search};

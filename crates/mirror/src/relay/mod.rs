@@ -12,8 +12,8 @@ mod search;
 mod serve;
 
 use bytes::Bytes;
+use kedge_tasks::watch;
 use kedge_trust::Seqno;
-use tokio::sync::watch;
 
 pub use backlog::{Backlog, Gone, Span};
 pub use follow::Follower;

@@ -9,12 +9,11 @@ use kedge_local::{OpenLedger, OwnSegment, Window, Write, Writer};
 use kedge_protocol::Vote;
 use kedge_rules::clearance::Candidacy;
 use kedge_store::{Entry, EntryId, Index, ReplicaId};
-use kedge_tasks::offload;
+use kedge_tasks::{offload, watch};
 use kedge_trust::{Fingerprint, Term};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::watch;
 
 use super::release::Release;
 use super::types::{self, LogId, RaftEntry, RaftVote, Types};

@@ -12,9 +12,10 @@ use kedge_books::Directory;
 use kedge_rules::quorum::Quorum;
 use kedge_rules::sites::{Copies, Sites};
 use kedge_store::{EntryId, Index, ReplicaId};
+use kedge_tasks::watch;
 use kedge_trust::Term;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 /// A leader that too few sites have answered for this long stops taking payments.

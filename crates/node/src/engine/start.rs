@@ -5,11 +5,11 @@ use std::sync::{Arc, Weak};
 use futures::FutureExt;
 use kedge_local::OpenLedger;
 use kedge_protocol::Refusal;
-use kedge_tasks::Batched;
+use kedge_tasks::{Batched, watch};
 use kedge_trust::{Code, ServiceKey};
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::{Config, SnapshotPolicy};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 
 use super::apply::Applier;
 use super::log::RaftLog;

@@ -20,10 +20,9 @@ use kedge_rules::discard::Loss;
 use kedge_rules::disks::LogSummary;
 use kedge_rules::quorum::Quorum;
 use kedge_store::{EntryId, FileSource, ReplicaId};
-use kedge_tasks::offload;
+use kedge_tasks::{offload, watch};
 use kedge_trust::{Anchor, Fingerprint, Seqno};
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 pub use chosen::ChosenNote;
 pub use operators::OperatorsNote;
@@ -32,7 +31,7 @@ pub use setup::{DrillFolder, DrillRole, Setup};
 pub use vault::{KeyFolder, Vault};
 
 use chosen::Chosen;
-use durable_state::DurableStateFile;
+pub use durable_state::DurableStateFile;
 use operators::Operators;
 use peers::Peers;
 
