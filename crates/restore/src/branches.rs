@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use std::iter::successors;
 
 use kedge_ledger::Reader;
+use kedge_rules::histories;
 use kedge_store::{FileSource, HighWaterMark, Tail};
-use kedge_trust::{Anchor, Checkpoint, Completeness, Fingerprint, Link};
+use kedge_trust::{Anchor, Checkpoint, Fingerprint, Link};
 
 use crate::Fork;
 use crate::history::History;
@@ -32,11 +33,6 @@ pub(crate) struct Abandoned {
 
 impl Trunk<'_> {
     /// `None` if `later`, which has opened, may be where the service went on.
-    ///
-    /// Of two branches, the one that began by accepting a loss was chosen over the other. Failing
-    /// that, it is the one that the disk's node ran last, or the one with the later transaction.
-    /// Times never fall along a history, so a true
-    /// successor is never taken for abandoned, whatever the clocks did.
     pub fn has_abandoned(&self, source: &dyn FileSource, later: &Identity) -> Option<Abandoned> {
         let known = identities(source).ok()?.into_iter();
         let known = known.filter_map(|identity| identity.link);
@@ -69,17 +65,13 @@ impl Trunk<'_> {
         let log = later.log(source)?;
         let trunk = History::of_log(self.reader, self.tail);
         let branch = History::of_log(self.reader, &log);
-        let accepts_loss = |how| matches!(how, Completeness::LossAccepted { .. });
         let outlived = || (trunk.last_time().zip(branch.last_time())).is_some_and(|(a, b)| a > b);
         let ran_last = || {
             let mark = HighWaterMark::read(source).ok().flatten();
             mark.is_some_and(|mark| mark.identity == self.anchor.fingerprint())
         };
-        let is_abandoned = match own.map(|own| accepts_loss(own.completeness)) {
-            Some(chose) if chose != accepts_loss(theirs.completeness) => chose,
-            Some(_) => ran_last() || outlived(),
-            None => outlived(),
-        };
+        let links = (own.map(|own| own.completeness), theirs.completeness);
+        let is_abandoned = histories::is_abandoned(links, ran_last, outlived);
         if !(is_superseded || (is_abandoned && self.tail.has_opened())) {
             return None;
         }

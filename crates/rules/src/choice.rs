@@ -9,6 +9,7 @@ use kedge_store::ReplicaId;
 use kedge_trust::{Completeness, Seqno, Term};
 
 use super::disks::{self, Attestation, LogSummaries, LogSummary, TooFew};
+use super::safeguards::Safeguard::{LossBeginsAtTheParting, VotersLogIsPreferred};
 
 /// The best log among the disks that count.
 ///
@@ -24,8 +25,9 @@ use super::disks::{self, Attestation, LogSummaries, LogSummary, TooFew};
 pub fn counted(logs: &LogSummaries) -> Option<(ReplicaId, &LogSummary)> {
     let (holder, best) = best_among(logs, |_| true)?;
     let is_whole = |log: &LogSummary| without_loss(logs, log, false).is_ok();
-    let of_voters = (!best.quorum.contains(&holder) && is_whole(best))
-        .then(|| best_among(logs, |id| best.quorum.contains(id)));
+    let has_left = !best.quorum.contains(&holder) && VotersLogIsPreferred.is_kept();
+    let of_voters =
+        (has_left && is_whole(best)).then(|| best_among(logs, |id| best.quorum.contains(id)));
     let is_as_good = |(_, log): &(_, &LogSummary)| log.quorum == best.quorum && is_whole(log);
     (of_voters.flatten().filter(is_as_good)).or(Some((holder, best)))
 }
@@ -98,7 +100,10 @@ pub fn last_kept(
     partings: impl IntoIterator<Item = Seqno>,
 ) -> Seqno {
     let own = without_loss(logs, chosen, false).map_or_else(|few| few.last_seqno, |_| chosen.seqno);
-    partings.into_iter().fold(own, Seqno::min)
+    let partings = partings
+        .into_iter()
+        .filter(|_| LossBeginsAtTheParting.is_kept());
+    partings.fold(own, Seqno::min)
 }
 
 /// A commit point that some replica knows of, and `chosen` may lack.

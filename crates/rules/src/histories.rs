@@ -5,8 +5,10 @@
 
 use std::cmp::Reverse;
 
-use kedge_trust::{Checkpoint, Term};
+use kedge_trust::{Checkpoint, Completeness, Term};
 use serde::{Deserialize, Serialize};
+
+use super::safeguards::Safeguard::{DeadBranchesArePassedOver, SuccessorsAreHeeded};
 
 /// What an identity signed of one history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +66,30 @@ pub fn rank(histories: &[SignedEnd], holds: impl Fn(usize, Checkpoint) -> bool) 
         best,
         forks: forks.collect(),
     })
+}
+
+/// Whether the anchor's history has left behind a branch on which a later epoch has opened.
+///
+/// A service is recovered twice and destroyed. The operators go back, accept the loss, and take
+/// payments for a year. By its epoch the dead branch is the newer, and taking it loses that year.
+///
+/// `theirs` and `own` are the links with which the two lines part; there is no `own` if the branch
+/// descends from the anchor. The line that began by accepting a loss was chosen over the other.
+/// Failing that, it is the one that the disk's node `ran_last`, or that `outlived` the other by its
+/// last transaction's time. Times never fall along a history, so a true successor is never taken for
+/// abandoned, whatever the clocks did.
+pub fn is_abandoned(
+    (own, theirs): (Option<Completeness>, Completeness),
+    ran_last: impl FnOnce() -> bool,
+    outlived: impl FnOnce() -> bool,
+) -> bool {
+    let accepts_loss = |how| matches!(how, Completeness::LossAccepted { .. });
+    let is_abandoned = match own.map(accepts_loss) {
+        Some(chose) if chose != accepts_loss(theirs) => chose,
+        Some(_) => ran_last() || outlived(),
+        None => outlived(),
+    };
+    (is_abandoned && DeadBranchesArePassedOver.is_kept()) || !SuccessorsAreHeeded.is_kept()
 }
 
 #[cfg(test)]

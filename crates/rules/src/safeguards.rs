@@ -1,4 +1,4 @@
-//! Lets a simulation leave a rule out, to show that its story would notice. Without the feature
+//! Lets a simulation or a model leave a rule out, to show that it would notice. Without the feature
 //! `faults`, which only tests turn on, none can be.
 
 /// Each is named for what holds while it is kept.
@@ -10,6 +10,16 @@ pub enum Safeguard {
     PeersVouchForKeys,
     /// The new identity's replicas are the recovered directory's, and not the last voters.
     DirectoryNamesReplicas,
+    /// A later epoch on a branch that was abandoned makes no certificate stale.
+    DeadBranchesArePassedOver,
+    /// Any other later epoch does.
+    SuccessorsAreHeeded,
+    /// A loss is recorded from where another history parts from the one that is kept.
+    LossBeginsAtTheParting,
+    /// The voters' log is taken before the longer one of a leader that was voted out.
+    VotersLogIsPreferred,
+    /// A removed replica that turns the operator's key away holds up no recovery.
+    RemovedReplicasHaveNoVeto,
 }
 
 #[cfg(feature = "faults")]

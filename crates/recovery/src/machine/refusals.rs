@@ -8,6 +8,7 @@ use kedge_protocol::{Refusal, Successor};
 use kedge_restore::{Fork, Warning};
 use kedge_rules::choice;
 use kedge_rules::quorum::Quorum;
+use kedge_rules::safeguards::Safeguard::RemovedReplicasHaveNoVeto;
 use kedge_rules::sites::Sites;
 use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Code, Completeness, Seqno};
@@ -72,7 +73,8 @@ impl Machine {
                 .is_some_and(|ids| !ids.contains(&id_of(one)));
             departed.contains(&one.key) || (is_unlisted && !self.plan.is_spare(&id_of(one)))
         };
-        let listed = self.plan.machines().filter(|one| !has_left(one));
+        let has_say = |one: &&Member| !(has_left(one) && RemovedReplicasHaveNoVeto.is_kept());
+        let listed = self.plan.machines().filter(has_say);
         let troubles =
             Vec::from_iter(listed.filter_map(|one| self.trouble_of(&id_of(one), is_fenced)));
         let of_kind = |obstacle: Obstacle| troubles.iter().filter(move |why| obstacle.is(why));

@@ -4,6 +4,7 @@
 //! It then leaves safeguards out one at a time, and must find a promise broken in the same search.
 
 mod command;
+mod leftovers;
 mod nodes;
 mod scenario;
 mod world;
@@ -14,7 +15,7 @@ use crate::Safeguard::*;
 use crate::scenario::*;
 use crate::world::{World, log};
 
-/// Each is named for what holds while it is on. The product has no such switches.
+/// Each is named for what holds while it is on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Safeguard {
     FencesAreConfirmed,
@@ -33,11 +34,15 @@ pub enum Safeguard {
     InstallingClears,
     /// Or since it reported to the attempt whose record is adopted.
     UnrestartedDisksCount,
+    /// One that is left out of the product's own rules.
+    Rule(kedge_rules::safeguards::Safeguard),
 }
 
-fn search(scenario: Scenario, until: HasDiscoveries) -> impl Checker<Scenario> {
+fn search(scenario: Scenario, until: HasDiscoveries) -> impl Checker<Scenario> + Sync {
     let checker = scenario.checker().threads(2).finish_when(until);
-    checker.spawn_dfs().join()
+    // A rule that is left out stays so on its thread.
+    let searching = std::thread::spawn(|| checker.spawn_dfs().join());
+    searching.join().unwrap()
 }
 
 /// Checks that `scenario` keeps the promises and can open.
@@ -55,8 +60,12 @@ fn check_needed(scenario: &Scenario, needed: &[(Safeguard, &'static str)]) {
             without: Some(safeguard),
             ..scenario.clone()
         };
-        let found = search(weakened, HasDiscoveries::AnyOf([promise].into())).discovery(promise);
-        assert!(found.is_some(), "without {safeguard:?}, still {promise}");
+        let found = search(weakened, HasDiscoveries::AnyOf([promise].into()));
+        let found = std::thread::scope(|scope| scope.spawn(|| found.discovery(promise)).join());
+        assert!(
+            found.unwrap().is_some(),
+            "without {safeguard:?}, still {promise}"
+        );
     }
 }
 

@@ -85,6 +85,9 @@ impl Nodes<'_> {
         let Call::Recovery(identity, step) = call else {
             return AskSource::reply(Ok(self.tip()));
         };
+        if self.world.nodes[at].turns_key_away {
+            return Err(refusal(Code::NotAdmitted));
+        }
         let identity = identity_of(*identity);
         let disk = self.world.disk(at, identity).clone();
         if let Some(ballot) = step.ballot() {
@@ -207,7 +210,7 @@ impl Nodes<'_> {
             named_by_root: None,
             settings: log.map(|_| Settings::default()),
             signed_end: log.map(Log::signed),
-            departed: Vec::new(),
+            departed: Vec::from_iter(log.and(self.world.removed).map(|at| member(at).key)),
             archive: self.world.archive.as_ref().map(|_| "archive".into()),
             has_searched: false,
             claims: Vec::new(),
@@ -305,8 +308,14 @@ impl Nodes<'_> {
         });
         let is_unread =
             world.archive.is_some() && archive.is_none() && self.keeps(UnreadIsNotEmpty);
+        let is_stale = |later: LaterEpoch| {
+            !histories::is_abandoned(later.links, || false, || later.is_outlived)
+        };
         Searched {
-            found: found.ok_or_else(|| refusal(Code::UnknownIdentity)),
+            found: match archive.and(world.later_epoch).is_some_and(is_stale) {
+                true => Err(refusal(Code::StaleIdentity)),
+                false => found.ok_or_else(|| refusal(Code::UnknownIdentity)),
+            },
             on_disk: None,
             archived: step.reads_archive.then(|| {
                 if is_unread {
@@ -471,8 +480,12 @@ impl Nodes<'_> {
         };
         let reports = |signed: &[Signed<FencedDisk>]| -> FenceReports<Hash> {
             let owner = |disk: &FencedDisk| ReplicaId::of(disk.members.first().expect("its own"));
+            let is_in_roster = |disk: &&FencedDisk| {
+                (grounds.rosters.iter()).any(|roster| roster.keys().is_superset(&disk.members))
+            };
             let reports = signed.iter().map(|one| &one.statement);
             reports
+                .filter(is_in_roster)
                 .map(|disk| (owner(disk), disk.report.clone()))
                 .collect()
         };

@@ -15,6 +15,7 @@ pub const NOTHING_LOST: &str = "no acknowledgement is lost unless the link says 
 pub const ALL_FOUND_IS_KEPT: &str = "all that a source shows to be committed is kept";
 pub const ONE_SUCCESSOR: &str = "no identity has two published successors";
 pub const BANKS_FOLLOW: &str = "the last run opens, and every step to it is signed";
+pub const NO_DEAD_END: &str = "the runbook leads to a successor that opens";
 pub const OPENS: &str = "a successor opens";
 
 #[derive(Clone, Default)]
@@ -31,6 +32,7 @@ pub struct Scenario {
     /// What no link may lack, although it accepts a loss.
     pub must_keep: &'static str,
     pub must_be_followed: bool,
+    pub must_open: bool,
     /// A run is killed only once the first replica, which keeps its disk, has its record.
     pub dies_after_a_record: bool,
 }
@@ -68,14 +70,24 @@ pub enum Action {
 }
 
 impl Scenario {
+    /// Every thread of a search calls this before it runs the product's code.
+    fn leave_rule_out(&self) {
+        if let Some(Safeguard::Rule(rule)) = self.without {
+            rule.leave_out();
+        }
+    }
+
     fn plain(&self, world: &World, attempt: u64) -> Plan {
-        let members = |places: std::ops::Range<usize>| places.map(member).collect();
+        let spares = (world.replicas..world.nodes.len()).filter(|at| Some(*at) != world.removed);
         Plan {
-            spares: members(world.replicas..world.nodes.len()),
+            spares: spares.map(member).collect(),
             mirrors: world.mirror.iter().map(|_| member(MIRROR)).collect(),
             ..Plan::new(
                 KEYS[world.newest].1.clone(),
-                members(0..world.replicas),
+                (0..world.replicas)
+                    .chain(world.removed)
+                    .map(member)
+                    .collect(),
                 attempt,
             )
         }
@@ -106,6 +118,7 @@ impl Model for Scenario {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
+        self.leave_rule_out();
         let mut world = self.world.clone();
         let plan = self.is_planned.then(|| self.approved(&mut world)).flatten();
         vec![State {
@@ -160,6 +173,7 @@ impl Model for Scenario {
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        self.leave_rule_out();
         let mut next = state.clone();
         let (world, budget) = (&mut next.world, &mut next.budget);
         match action {
@@ -229,11 +243,12 @@ impl Model for Scenario {
                 let is_over = state.commands.len() == scenario.runs.len() && state.is_idle();
                 !(scenario.must_be_followed && is_over) || state.is_followed()
             }),
-            Property::sometimes(OPENS, |_, state: &State| {
-                let opened =
-                    |command: &Command| matches!(command.ending.0, Some(Ending::Opened(_)));
-                state.commands.iter().any(opened)
+            Property::always(NO_DEAD_END, |scenario: &Self, state: &State| {
+                let is_over = state.commands.len() == scenario.runs.len() && state.is_idle();
+                let is_stuck = scenario.is_planned != state.plan.is_some();
+                !scenario.must_open || !(is_stuck || is_over) || state.has_opened()
             }),
+            Property::sometimes(OPENS, |_, state: &State| state.has_opened()),
         ]
     }
 }
@@ -241,6 +256,11 @@ impl Model for Scenario {
 impl State {
     fn is_idle(&self) -> bool {
         !self.commands.iter().any(Command::is_running)
+    }
+
+    fn has_opened(&self) -> bool {
+        let opened = |command: &Command| matches!(command.ending.0, Some(Ending::Opened(_)));
+        self.commands.iter().any(opened)
     }
 
     fn published(&self, parent: usize) -> impl Iterator<Item = &Identity> {

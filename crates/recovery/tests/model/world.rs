@@ -42,6 +42,18 @@ pub struct Node {
     /// By identity.
     pub disks: BTreeMap<usize, Disk>,
     pub start: u64,
+    /// It has not heard that the operator's key was changed.
+    pub turns_key_away: bool,
+}
+
+/// An identity in the archive whose epoch is higher than the first identity's.
+#[derive(Clone, Copy, Debug, Hash)]
+pub struct LaterEpoch {
+    /// The links by which the first identity's line and its own part. Only it has one if it descends
+    /// from the first.
+    pub links: (Option<Completeness>, Completeness),
+    /// Whether its last transaction has an earlier time than the first identity's.
+    pub is_outlived: bool,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -64,11 +76,14 @@ pub struct World {
     /// The replicas, and then the spares.
     pub nodes: Vec<Node>,
     pub replicas: usize,
+    /// A node among the spares' places that was a replica, and is still in the operator's file.
+    pub removed: Option<usize>,
     pub mirror: Option<Log>,
     /// What the mirror's parent has yet to pass on.
     pub relayed: Option<Log>,
     /// With whether it can be read.
     pub archive: Option<(Log, bool)>,
+    pub later_epoch: Option<LaterEpoch>,
     /// The first identity is number 0, and is not among these.
     pub successors: Vec<Identity>,
     /// The certificate in the operator's file.
@@ -136,6 +151,7 @@ impl World {
                 disks: [(0, disk)].into(),
                 // No two runs of any nodes share a number.
                 start: 100 * place as u64,
+                turns_key_away: false,
             }
         };
         Self {

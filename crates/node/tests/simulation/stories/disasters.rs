@@ -13,14 +13,14 @@ use super::approvals::{approvers, with_approvals};
 use super::sites::four_sites;
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;
-use crate::world::{OPERATOR, Outcome, Process, SECOND, Shape, TICK, World};
+use crate::world::{Outcome, Process, SECOND, Shape, TICK, World};
 
 const FEW_SEEDS: Range<u64> = 0..4;
 
 impl World {
-    fn dry_run(&mut self, plan: &Plan) -> Result<Preview, Refused> {
+    pub(super) fn dry_run(&mut self, plan: &Plan) -> Result<Preview, Refused> {
         let process = Process::new(self.random.random());
-        let mut task = process.spawn(dry_run(plan.clone(), self.net.port(OPERATOR)));
+        let mut task = process.spawn(dry_run(plan.clone(), self.net.port(self.operator.key)));
         loop {
             process.run_for(TICK);
             self.step();

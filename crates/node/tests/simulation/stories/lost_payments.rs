@@ -17,7 +17,7 @@ use crate::world::{Machine, OPERATOR, SECOND, Shape, World};
 
 impl World {
     /// Commits `count` transactions that differ with `mark`, and gives the last seqno.
-    fn commit_changes(&mut self, side: &[usize], count: u64, mark: u64) -> Seqno {
+    pub(super) fn commit_changes(&mut self, side: &[usize], count: u64, mark: u64) -> Seqno {
         for change in 0..count {
             let request = Request::Changes(vec![Change::SnapshotEvery(20 + mark + change % 2)]);
             self.insist(side.to_vec(), |replica| {

@@ -2,6 +2,7 @@
 //! seeds, with the banks paying throughout, and ends in the full audit.
 
 mod approvals;
+mod branches;
 mod clocks;
 mod corruption;
 mod disasters;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use kedge_api::service::Service;
 use kedge_books::Change;
 use kedge_node::replica::Replica;
+use kedge_rules::safeguards::Safeguard;
 
 use super::SEEDS;
 use crate::runner::for_seeds;
@@ -73,26 +74,37 @@ fn a_replica_that_works_stays_until_its_replacement_has_joined() {
     });
 }
 
+/// Says whether a bank follows a recovery that comes, by the seed, so long after the leader's removal.
+fn recover_as_the_leader_is_replaced(seed: u64) -> (World, bool) {
+    let shape = Shape {
+        spares: 1,
+        ..Shape::of(3)
+    };
+    let mut world = World::new(seed, shape);
+    let (first, newcomer) = (world.anchor(), world.machines[3].member.clone());
+    world.change(&[0, 1], vec![Change::AddReplica(newcomer)]);
+    world.expect("it has joined", |world| world.votes(3));
+    let ranks = world.by_rank();
+    let name = world.machines[ranks[0]].member.name.clone();
+    world.change(&ranks[1..], vec![Change::RemoveReplica { name }]);
+    world.run_for(SECOND * seed as u32 / 80);
+    world.recover(|_| {}).unwrap();
+    world.until_open([ranks[1]]);
+    let from = Some(first.fingerprint());
+    let lineage = world.insist([ranks[1]], |replica| async move { replica.lineage(from) });
+    (world, lineage.follow(&first, None).is_ok())
+}
+
 #[test]
 fn a_recovery_at_any_moment_of_the_leaders_replacement_is_signed() {
     for_seeds(0..40, |seed| {
-        let shape = Shape {
-            spares: 1,
-            ..Shape::of(3)
-        };
-        let mut world = World::new(seed, shape);
-        let (first, newcomer) = (world.anchor(), world.machines[3].member.clone());
-        world.change(&[0, 1], vec![Change::AddReplica(newcomer)]);
-        world.expect("it has joined", |world| world.votes(3));
-        let ranks = world.by_rank();
-        let name = world.machines[ranks[0]].member.name.clone();
-        world.change(&ranks[1..], vec![Change::RemoveReplica { name }]);
-        world.run_for(SECOND * seed as u32 / 80);
-        world.recover(|_| {}).unwrap();
-        world.until_open([ranks[1]]);
-        let from = Some(first.fingerprint());
-        let lineage = world.insist([ranks[1]], |replica| async move { replica.lineage(from) });
-        lineage.follow(&first, None).unwrap();
+        let (mut world, is_followed) = recover_as_the_leader_is_replaced(seed);
+        assert!(is_followed);
         world.finish();
     });
+    let are_followed = for_seeds(0..40, |seed| {
+        Safeguard::VotersLogIsPreferred.leave_out();
+        recover_as_the_leader_is_replaced(seed).1
+    });
+    assert!(are_followed.contains(&false));
 }

@@ -7,7 +7,7 @@ use kedge_trust::{Code, Fingerprint};
 
 use super::{SEEDS, busy};
 use crate::runner::for_seeds;
-use crate::world::{OPERATOR, Outcome, World};
+use crate::world::{OPERATOR, Outcome, SECOND, Shape, World};
 
 const NEXT: Fingerprint = Fingerprint([0xAB; 32]);
 
@@ -106,4 +106,55 @@ fn leaving_a_safeguard_out_locks_the_operator_out_or_admits_the_removed_replica(
         remove(seed)
     });
     assert!(outcomes.contains(&(true, true)), "{outcomes:?}");
+}
+
+/// A replica sleeps through its removal and a change of the operator's key, and then runs again.
+/// By the seed, one of the others' disks is left, or only the archive.
+fn recover_beside_a_removed_replica(seed: u64) -> Result<(), Code> {
+    let shape = Shape {
+        has_archive: true,
+        ..Shape::of(4)
+    };
+    let mut world = World::new(seed, shape);
+    world.until_acknowledged(20);
+    world.machines[3].kill();
+    let name = world.machines[3].member.name.clone();
+    world.change(&[0, 1, 2], vec![Change::RemoveReplica { name }]);
+    world.expect("it is out", |world| {
+        (0..3).all(|place| world.status(place).voters.len() == 3)
+    });
+    world.come_to_rest();
+    let rotation = vec![
+        Change::AddOperator { key: NEXT },
+        Change::RevokeKey { key: OPERATOR },
+    ];
+    world.change(&[0, 1, 2], rotation);
+    world.operator.key = NEXT;
+    world.run_for(SECOND);
+    world.expect("the archive has it all", |world| {
+        (0..3).all(|place| world.status(place).unarchived == 0)
+    });
+    world.cut_all_power();
+    (seed as usize % 2..3).for_each(|place| world.machines[place].empty_disk());
+    world.start_on_hold();
+
+    let plan = world.operator.plan();
+    world.recover_with_loss(plan)?;
+    world.until_open(0..3);
+    assert_eq!(world.status(0).voters, ["r0", "r1", "r2"]);
+    world.banks.resume();
+    world.until_acknowledged(10);
+    Ok(())
+}
+
+#[test]
+fn a_removed_replica_that_still_runs_has_no_veto() {
+    for_seeds(0..4, |seed| {
+        assert_eq!(recover_beside_a_removed_replica(seed), Ok(()));
+    });
+    for_seeds(0..2, |seed| {
+        Safeguard::RemovedReplicasHaveNoVeto.leave_out();
+        let outcome = recover_beside_a_removed_replica(seed);
+        assert_eq!(outcome, Err(Code::NotAdmitted));
+    });
 }

@@ -1,0 +1,139 @@
+//! The operators go back to an earlier certificate, and leave a dead branch in the archive.
+//!
+//! The banks rest, since they would rightly find their promises broken. The operator's changes stand
+//! in for their payments.
+
+use std::ops::Range;
+
+use kedge_recovery::Plan;
+use kedge_rules::safeguards::Safeguard;
+use kedge_store::MemoryDisk;
+use kedge_trust::{Code, Completeness, Seqno};
+
+use crate::runner::for_seeds;
+use crate::world::{Machine, SECOND, Shape, World};
+
+const ALL: [usize; 3] = [0, 1, 2];
+const SEEDS: Range<u64> = 0..4;
+
+impl World {
+    /// Commits changes that differ with `mark`, and gives the last seqno once the archive has it.
+    fn commit_and_archive(&mut self, count: u64, mark: u64) -> Seqno {
+        self.until_open(ALL);
+        let last = self.commit_changes(&ALL, count, mark);
+        self.expect("the archive has it all", |world| {
+            let status = |place| world.status(place);
+            ALL.map(status)
+                .iter()
+                .any(|it| it.commit >= last && it.unarchived == 0)
+        });
+        last
+    }
+
+    fn images(&mut self) -> Vec<MemoryDisk> {
+        self.run_for(2 * SECOND);
+        self.cut_all_power();
+        self.machines.iter().map(|one| one.disk.backup()).collect()
+    }
+
+    /// Starts the first machines on `disks`, and the others empty.
+    fn start_on(&mut self, disks: &[MemoryDisk]) {
+        self.machines.iter_mut().for_each(Machine::empty_disk);
+        for (machine, disk) in self.machines.iter_mut().zip(disks) {
+            machine.swap_disk(disk.backup());
+        }
+        self.mend();
+    }
+
+    /// Accepts the loss that a dry run names, and gives the seqno that the link records.
+    pub(super) fn recover_with_loss(&mut self, mut plan: Plan) -> Result<Seqno, Code> {
+        let refused = self.dry_run(&plan).unwrap_err();
+        let loss = refused.loss.ok_or(refused.refusal.code)?;
+        plan.attestation.accept_loss_after = Some(loss.last);
+        let preview = self.dry_run(&plan).unwrap();
+        self.recover(|own| *own = plan).unwrap();
+        match preview.completeness {
+            Completeness::LossAccepted { after, .. } => Ok(after),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+/// The first identity goes on, and is rolled back and recovered twice. All that is destroyed, and the
+/// operators go back to one disk of the first. Gives where the two part, and the loss on record.
+fn gone_back(seed: u64) -> (World, Seqno, Seqno) {
+    let shape = Shape {
+        has_archive: true,
+        ..Shape::of(3)
+    };
+    let mut world = World::new(seed, shape);
+    world.until_acknowledged(20);
+    world.come_to_rest();
+    world.banks.stop_reading();
+    world.run_for(SECOND);
+    let (first, parting) = (world.anchor(), world.status(0).commit);
+    let early = world.images();
+    world.mend();
+    world.commit_changes(&ALL, 5, 1000);
+    let late = world.images();
+
+    world.start_on(&early);
+    let dead = [0, 2].map(|mark| {
+        world.recover(|_| {}).unwrap();
+        world.commit_and_archive([3, 70][seed as usize % 2], 2000 + mark);
+        world.anchor().fingerprint()
+    });
+
+    world.operator.certificate.set(first);
+    world.start_on(&late[..1]);
+    let plan = world.operator.plan();
+    assert_eq!(world.recover_with_loss(plan), Err(Code::StaleIdentity));
+    let superseding = Plan {
+        supersedes: [dead[0]].into(),
+        ..world.operator.plan()
+    };
+    let after = world.recover_with_loss(superseding).unwrap();
+    (world, parting, after)
+}
+
+#[test]
+fn going_back_to_an_earlier_certificate_records_the_loss_from_where_its_successor_left() {
+    let is_from_the_parting = |seed| {
+        let (_, parting, after) = gone_back(seed);
+        (parting..=Seqno(parting.0 + 1)).contains(&after)
+    };
+    for_seeds(SEEDS, |seed| assert!(is_from_the_parting(seed)));
+    for_seeds(0..1, |seed| {
+        Safeguard::LossBeginsAtTheParting.leave_out();
+        assert!(!is_from_the_parting(seed));
+    });
+}
+
+/// The service has gone back and is in epoch 1, and then loses every disk. The dead branch is in 2.
+fn recovered_beside_a_dead_branch(seed: u64, without: Option<Safeguard>) -> Result<(), Code> {
+    let (mut world, ..) = gone_back(seed);
+    let last = world.commit_and_archive(5, 3000);
+    let ledger = world.read_ledger(0);
+    world.start_on(&[]);
+    without.into_iter().for_each(Safeguard::leave_out);
+    let plan = world.operator.plan();
+    assert!(world.recover_with_loss(plan)? >= last);
+    world.until_open(ALL);
+    assert_eq!(
+        world.read_ledger(0)[..last.0 as usize],
+        ledger[..last.0 as usize]
+    );
+    Ok(())
+}
+
+#[test]
+fn a_dead_branch_with_a_higher_epoch_does_not_make_the_newest_certificate_stale() {
+    for_seeds(SEEDS, |seed| {
+        assert_eq!(recovered_beside_a_dead_branch(seed, None), Ok(()));
+    });
+    for_seeds(0..1, |seed| {
+        let without = Some(Safeguard::DeadBranchesArePassedOver);
+        let outcome = recovered_beside_a_dead_branch(seed, without);
+        assert_eq!(outcome, Err(Code::StaleIdentity));
+    });
+}
