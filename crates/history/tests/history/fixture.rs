@@ -241,12 +241,7 @@ impl Ledger {
 
     /// A disk with these of the sealed segments.
     pub fn disk(&self, holds: impl Fn(usize) -> bool) -> Arc<Probe> {
-        let disk = Probe {
-            disk: MemoryDisk::new(0),
-            down: AtomicBool::new(false),
-            read: AtomicU64::new(0),
-            created: AtomicU64::new(0),
-        };
+        let disk = Probe::on(MemoryDisk::new(0));
         for (_, (name, bytes)) in self
             .files
             .iter()
@@ -319,6 +314,19 @@ pub struct Probe {
 }
 
 impl Probe {
+    fn on(disk: MemoryDisk) -> Self {
+        Self {
+            disk,
+            down: AtomicBool::new(false),
+            read: AtomicU64::new(0),
+            created: AtomicU64::new(0),
+        }
+    }
+
+    pub fn copy(&self) -> Arc<Self> {
+        Arc::new(Self::on(self.disk.backup()))
+    }
+
     pub fn take_bytes_read(&self) -> u64 {
         self.read.swap(0, Ordering::Relaxed)
     }

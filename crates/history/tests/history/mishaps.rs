@@ -1,13 +1,12 @@
 //! What operators do to disks and archives by mistake is noticed, and costs no segment.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_history::MaintenanceStatus;
 use kedge_store::{Disk, FileSource};
 
 use crate::archive::{all_files, disk_and_its_archive, is_refused, mark};
-use crate::fixture::{FORGERY, LEDGER, Probe};
+use crate::fixture::{FORGERY, LEDGER};
 use crate::rig::{Rig, has_snapshot_at, run_together};
 
 #[track_caller]
@@ -42,23 +41,25 @@ fn emptied_replicas_begin_no_archive_at_a_bare_mount_point_even_once_refilled_an
     assert!(bare.files() == LEDGER.files && rigs[0].status().archive_alarm.is_none());
 }
 
-/// A disk whose replica was killed just after its first drops, and the archive that it had filled.
-fn killed_as_it_dropped() -> (Arc<Probe>, Arc<Probe>) {
-    let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|_| false));
-    Rig::new(&disk, None, None).settle();
-    has_snapshot_at(&disk, 30);
-    let mut rig = Rig::new(&disk, Some(&archive), Some(1));
-    while disk.files().len() == LEDGER.files.len() {
-        rig.step(Vec::new());
-    }
-    (disk, archive)
-}
-
+/// The older copy lacks only the last segment that was dropped, and those after it.
 #[test]
 fn an_older_copy_of_the_archive_is_refused_after_a_kill_at_any_drop() {
-    let ((disk, _), older) = (killed_as_it_dropped(), LEDGER.disk(|number| number < 9));
-    mark(&older, 1, 0);
-    is_refused(&disk, &older, "gone backwards");
+    let (disk, archive) = (LEDGER.disk(|_| true), LEDGER.disk(|_| false));
+    Rig::new(&disk, None, None).settle();
+    let mut rig = Rig::new(&disk, Some(&archive), Some(1));
+    let dropped = || LEDGER.files.len() - disk.files().len();
+    for kept_from in [3, 4, 20, 30] {
+        has_snapshot_at(&disk, kept_from);
+        while dropped() < kept_from {
+            let before = dropped();
+            rig.step(Vec::new());
+            if dropped() > before {
+                let older = LEDGER.disk(|number| number + 1 < dropped());
+                mark(&older, 1, 0);
+                is_refused(&disk.copy(), &older, "gone backwards");
+            }
+        }
+    }
 }
 
 #[test]

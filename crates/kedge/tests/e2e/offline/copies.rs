@@ -3,13 +3,14 @@
 use std::fs;
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, mpsc};
 
 use bytes::Bytes;
 use kedge_books::Block;
 use kedge_restore::{Options, Sources, restore};
-use kedge_store::{Entry, FileSource, Payload};
+use kedge_store::{Entry, FileSource, Payload, Sealed};
 
 use super::forger::SegmentParts;
 use super::history::*;
@@ -82,6 +83,28 @@ fn a_bad_piece_comes_from_the_next_source_and_the_report_says_so() {
         "{report}"
     );
     assert!(rejections(&report).is_empty());
+}
+
+/// Its summary and its table of sections are sound, and say that the entries take a terabyte.
+#[test]
+fn a_huge_file_that_ends_as_a_segment_should_is_not_read() {
+    const HOLE: u64 = 1 << 40;
+    let history = History::small();
+    let (archive, first) = (archive(&history), history.segments().remove(0));
+    let (path, mut summary) = (history.file_of(&first), first.summary().clone());
+    let at = summary.offsets;
+    let mut end = fs::read(&path).unwrap()[at.index as usize..at.summary as usize].to_vec();
+    let moved = <[u64; 7]>::from(at).map(|offset| offset + HOLE * u64::from(offset >= at.index));
+    summary.offsets = moved.into();
+    summary.encode(&mut end);
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    file.write_all_at(&end, at.index + HOLE).unwrap();
+    Sealed::open_end(&history.disk(), first.name()).unwrap();
+
+    let replay = history.run("rehearse --full-replay");
+    let report = history.same_state(replay.with("--archive", &archive));
+    assert!(report["bytes_read"].as_u64() < Some(20 << 20), "{report}");
+    assert!(warned(&report, "copy_damaged").contains("longer than its transactions"));
 }
 
 #[test]

@@ -73,21 +73,45 @@ fn the_ledger_says_which_key_made_each_change() {
 }
 
 #[test]
-fn one_operator_changes_no_key_replica_or_number() {
+fn one_operator_admits_no_mirror_but_may_revoke_one() {
     let (cluster, _) = two_of_three(3);
-    let (key, bank) = ("ab".repeat(32), cluster.dir().join("banks/bank01.pem"));
-    let mirrors = cluster.dir().join("mirrors.csv");
+    let (file, key) = (cluster.dir().join("mirrors.csv"), "ab".repeat(32));
     fs::write(
-        &mirrors,
+        &file,
         format!("name,url,key\nm1,https://127.0.0.1:1,{key}\n"),
     )
     .unwrap();
+    let admit = || cluster.change("mirror admit").with("--file", &file);
+    let mirrors = || cluster.change("directory").ok()["mirrors"].take();
+
+    let refusal = admit().refused();
+    assert!(
+        refusal.message.contains("2 operators must approve"),
+        "{refusal:?}"
+    );
+    let plan = cluster.planned(admit(), "plan.json", &[1]);
+    let refusal = admit().with("--approved", &plan).refused();
+    assert!(
+        refusal.message.contains("and 1 of today's have"),
+        "{refusal:?}"
+    );
+    assert_eq!(mirrors(), json!([]));
+
+    cluster.carry_out(admit);
+    assert_eq!(mirrors()[0]["name"], "m1");
+    cluster.change("mirror revoke m1").ok();
+    assert_eq!(mirrors(), json!([]));
+}
+
+#[test]
+fn one_operator_changes_no_key_replica_or_number() {
+    let (cluster, _) = two_of_three(3);
+    let (key, bank) = ("ab".repeat(32), cluster.dir().join("banks/bank01.pem"));
     for command in [
         cluster.change(&format!("key add --bank bank01 {key}")),
         cluster.change(&format!("key add --operator {key}")),
         cluster.change("key revoke").arg(bank),
         cluster.change(&format!("key add --auditor {key}")),
-        cluster.change("mirror admit").with("--file", &mirrors),
         cluster.change("key require 1"),
         cluster.change("replica remove replica3"),
     ] {
