@@ -4,7 +4,7 @@ use kedge_client::Error;
 use kedge_client::wire::SignedCheckpoint;
 use kedge_trust::{Checkpoint, Epoch, Hash, LedgerId, Lineage, Roster, Seqno, ServiceKey};
 
-use crate::stage::{Stage, payments, until};
+use crate::stage::{Stage, until};
 
 /// The bank has seen seqno 9, and the service is rolled back to seqno 5.
 async fn accept_during_a_check(is_by_another_process: bool) {
@@ -36,7 +36,7 @@ async fn accept_during_a_check(is_by_another_process: bool) {
     });
     end_at(9);
     let first = stage.bank("first");
-    first.pay("gw", 1, &payments(1, 0)).await.unwrap();
+    first.sequence("gw").await.unwrap();
     drop(first);
     end_at(5);
     let person = stage.bank("person");
