@@ -166,13 +166,13 @@ class Service:
         """What the node has printed since it was last started."""
         return (self.node(name) / "log").read_text(errors="replace")
 
-    def start(self, *names):
+    def start(self, *names, flags=()):
         """Returns once each node listens or has exited."""
         for name in names or self.names:
             with (self.node(name) / "log").open("w") as log:
                 command = [program(), "node", "--config", self.node(name) / "node.toml"]
                 self.processes[name] = subprocess.Popen(
-                    command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                    [*command, *flags], stdin=subprocess.PIPE, stdout=log, stderr=log
                 )
         for name in names or self.names:
             require(within(10, lambda name=name: self._has_started(name)), f"{name} hangs")
@@ -194,7 +194,7 @@ class Service:
     def close(self):
         for process in self.processes.values():
             process.kill()
-            process.wait()
+            process.communicate()
         for link in self.links.values():
             link.close()
 

@@ -31,7 +31,8 @@ impl Plan {
             true => Drill(planned),
             false => Recovery(planned),
         };
-        let operators = preview.settings.operators.iter();
+        // An import replaces the history's operators, so it is not they who approve it.
+        let operators = (preview.settings.operators.iter()).filter(|_| self.import.is_none());
         Proposal {
             holders: operators.map(|key| (*key, Principal::Operator)).collect(),
             ..Proposal::new(preview.identity, preview.version, planned)

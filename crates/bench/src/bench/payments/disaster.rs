@@ -55,7 +55,7 @@ pub struct Arguments {
 pub struct Report {
     /// The end of the longest time in which nothing was acknowledged; null if every bank halted.
     first_payment_seconds: Option<f64>,
-    /// When the last bank had its first acknowledgement after that; null if any halted.
+    /// When the last bank that did not halt had its first acknowledgement after that.
     every_bank_seconds: Option<f64>,
     /// Whether the banks held only the old certificate.
     banks_followed: bool,
@@ -146,7 +146,7 @@ impl Arguments {
         let silent_from = tally.resumed - tally.longest_silence;
         let quiet =
             WARM_UP..((silent_from.min(due) - started).as_secs() as usize).saturating_sub(1);
-        let halted = tally.halted.iter();
+        let (halted, any_pays) = (tally.halted.iter(), tally.halted.len() < BANKS);
         let since_due = |at: Instant| at.saturating_duration_since(due).as_secs_f64();
         let mut timeline = tally.timeline();
         timeline.truncate((stopped - started).as_secs() as usize);
@@ -159,8 +159,8 @@ impl Arguments {
             .take_while(|second| !is_full(second));
         let at_full_rate = started + Duration::from_secs((resumed + slow.count()) as u64);
         Ok(Report {
-            first_payment_seconds: (tally.halted.len() < BANKS).then(|| since_due(tally.resumed)),
-            every_bank_seconds: is_audited.then(|| since_due(tally.all_resumed())),
+            first_payment_seconds: any_pays.then(|| since_due(tally.resumed)),
+            every_bank_seconds: any_pays.then(|| since_due(tally.all_resumed())),
             banks_followed,
             banks_halted: BTreeMap::from_iter(
                 halted.map(|(&bank, code)| (bank_name(bank), code.to_string())),
