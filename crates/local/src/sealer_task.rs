@@ -2,6 +2,7 @@
 //! the ledger's evidence matches what this replica computed.
 
 use std::collections::VecDeque;
+use std::future::{pending, ready};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,6 +53,13 @@ pub struct SealProgress {
 }
 
 impl SealProgress {
+    /// Readers never see the ledger shrink, though the sealer may be behind what they were shown.
+    fn show(&mut self, open: &OpenPart) {
+        if open.seqno() >= self.seqno {
+            (self.seqno, self.open) = (open.seqno(), open.clone());
+        }
+    }
+
     /// Asks the sealer task not to rest before it has reached `seqno`.
     pub fn hurry_to(&self, seqno: Seqno) {
         if seqno > self.seqno {
@@ -188,15 +196,16 @@ impl SealerTask {
     /// to stage before anything else.
     pub async fn run(mut self, first: Option<Cut>) -> Option<Self> {
         let resting = self.around.resting.clone();
+        let mut batch = Vec::new();
         if let Some(cut) = first {
-            (self, ()) = self.blocking(move |task| task.stage(&cut)).await;
+            (self, batch) = self.stage_first(cut).await;
         }
         let mut wanted = self.seal_progress.borrow().wanted.subscribe();
-        let mut batch = Vec::new();
         loop {
             tokio::select! {
                 biased;
                 () = resting.cancelled() => break,
+                () = ready(()), if !batch.is_empty() => {}
                 Some(errand) = self.errands.recv() => {
                     (self, ()) = self.blocking(errand).await;
                     continue;
@@ -225,7 +234,39 @@ impl SealerTask {
                 }
             }
         }
+        self.unfed.append(&mut batch);
         Some(self)
+    }
+
+    /// Stages the epoch's first snapshot, and gives the entries that were committed meanwhile.
+    ///
+    /// On an empty disk that writes the whole state, and the sealer can be fed nothing until it is
+    /// done. But every bank needs a checkpoint before it pays, so readers are shown those entries
+    /// on a copy of the open part, as far as the next cut.
+    async fn stage_first(mut self, cut: Cut) -> (Self, Vec<QueuedEntry>) {
+        let mut entries = std::mem::replace(&mut self.entries, mpsc::unbounded_channel().1);
+        let (mut open, progress) = (self.sealer.open_part().clone(), self.seal_progress.clone());
+        let mut taken = Vec::new();
+        let showing = async {
+            while let Some(queued) = entries.recv().await {
+                let QueuedEntry {
+                    entry, committed, ..
+                } = taken.push_mut(queued);
+                if entry.closes() {
+                    break;
+                }
+                open.push(entry, committed.as_ref());
+                progress.send_modify(|progress| progress.show(&open));
+            }
+            pending().await
+        };
+        (self, ()) = tokio::select! {
+            biased;
+            staged = self.blocking(move |task| task.stage(&cut)) => staged,
+            never = showing => never,
+        };
+        self.entries = entries;
+        (self, taken)
     }
 
     /// The sealer, and all that was committed but not fed to it. The feed must be closed.
@@ -387,8 +428,7 @@ impl SealerTask {
     fn report(&self) {
         let unattested = self.waiting.iter().filter(|cut| cut.recorded.is_none());
         self.seal_progress.send_modify(|progress| {
-            progress.open = self.sealer.open_part().clone();
-            progress.seqno = progress.open.seqno();
+            progress.show(self.sealer.open_part());
             progress.unattested = unattested.map(|cut| cut.evidence).collect();
             progress.unpublished = self.waiting.iter().find_map(|cut| cut.recorded.clone());
         });
@@ -425,3 +465,6 @@ fn write_snapshot<T>(
     }
     written.ok()
 }
+
+#[cfg(test)]
+mod tests;
