@@ -125,8 +125,13 @@ impl Connection {
         }
     }
 
+    /// If so the connection closes, and its caller need not wait to come back for the new one.
     fn is_retired(&self) -> bool {
-        self.api.service.certificate().as_ref() != Some(&self.certificate)
+        let is_retired = self.api.service.certificate().as_ref() != Some(&self.certificate);
+        if is_retired {
+            self.closing.cancel();
+        }
+        is_retired
     }
 
     /// `None` if the certificate is retired, or the caller has not even read the refusals that it

@@ -7,6 +7,8 @@
 //! | 504, a broken connection, or silence | perhaps | the same bytes to another node |
 //! | a node that cannot be followed | never | another node; the caller gets it once none passes |
 //! | any other error | never | the caller gets it |
+//!
+//! A pause ends as soon as a node that has not failed since says that it leads, or that it commits.
 
 use std::time::{Duration, Instant};
 
@@ -110,7 +112,11 @@ impl Client {
                 return Err(given_up(halted.map_or(failure, Failure::Halted), in_doubt));
             }
             request.is_repeated = true;
-            let _ = timeout(pause, self.route.transport.trust.adopted.notified()).await;
+            tokio::select! {
+                () = sleep(pause) => {}
+                () = self.route.transport.trust.adopted.notified() => {}
+                () = self.route.until_promising(writes), if !overloaded => {}
+            }
         }
     }
 

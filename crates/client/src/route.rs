@@ -81,6 +81,17 @@ impl Route {
         }
     }
 
+    /// Keeps asking, and returns once the preferred node is likely to serve a call.
+    pub(crate) async fn until_promising(self: &Arc<Self>, writes: bool) {
+        loop {
+            let node = self.survey_if_older_than(PROBE_GAP, writes);
+            if self.nodes.lock().is_promising(node, writes) {
+                return;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
     pub(crate) fn are_all_mirrors(&self) -> bool {
         self.nodes().are_all_mirrors()
     }

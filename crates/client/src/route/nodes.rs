@@ -93,6 +93,13 @@ impl Nodes {
         matches!(self.entries[node.0].heard, Some((Ok(()), _)))
     }
 
+    /// Whether it has said that it leads or commits. A failure takes that back until it is next
+    /// asked, so a caller that retries on this word cannot spin.
+    pub(super) fn is_promising(&self, node: Node, writes: bool) -> bool {
+        let entry = &self.entries[node.0];
+        (self.leader == Some(node) || entry.can_commit) && !(writes && entry.is_mirror())
+    }
+
     pub(super) fn are_all_mirrors(&self) -> bool {
         self.candidates(true).all(|(_, entry)| entry.is_mirror())
     }
@@ -307,5 +314,31 @@ impl Entry {
     fn heard_since(&self, since: Instant) -> Option<&Result<(), Failure>> {
         let (heard, at) = self.heard.as_ref()?;
         (*at >= since).then_some(heard)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_nodes_word_is_worth_one_retry_without_a_pause() {
+        let given = ["old:1", "new:1", "mirror:1"].map(Authority::from_static);
+        let mut nodes = Nodes::new(given.into(), None);
+        let say = |role| {
+            let mut status = Status::starting("node", role, Fingerprint([0; 32]));
+            status.can_commit = true;
+            Heard::Status(Box::new(status))
+        };
+        let is_worth_it = |nodes: &Nodes| nodes.is_promising(nodes.choose(true), true);
+        let fail = || Heard::Failed(Failure::Lost("silence".into()));
+        nodes.hear(Node(0), say(Role::Leader));
+        nodes.hear(Node(2), say(Role::Mirror));
+        nodes.hear(Node(0), fail());
+        assert!(!is_worth_it(&nodes) && !nodes.is_promising(Node(2), true));
+        nodes.hear(Node(1), say(Role::Leader));
+        assert!(is_worth_it(&nodes));
+        nodes.hear(Node(1), fail());
+        assert!(!is_worth_it(&nodes));
     }
 }
