@@ -29,12 +29,11 @@ use kedge_wire::{
 };
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
-use tower::ServiceExt;
 
 use super::caller::{HungUp, ProvenKey};
 use super::error::ApiError;
 use super::shares::{Holder, Portion};
-use super::{Api, body};
+use super::{Api, body, routes};
 
 pub(super) const MAX_HEAD_BYTES: usize = 16 << 10;
 /// What a request costs to hold, apart from its path, its body and its reply.
@@ -192,8 +191,7 @@ impl Connection {
             Box::pin(body::discard(request)).await;
             over_share().await
         } else {
-            let Ok(reply) = self.router.clone().oneshot(request).await;
-            whole(reply).await
+            whole(routes::route(&self.api, &self.router, request).await).await
         };
         // A write has happened, and its reply is no larger than a few times its body, which fitted.
         if is_write || is_refused {

@@ -12,6 +12,7 @@ use axum::{Json, Router, middleware};
 use kedge_trust::Code;
 use kedge_wire::{POLICY_HEADER, ProblemBody};
 use serde_json::{Value, json};
+use tower::ServiceExt;
 use utoipa::openapi::security::{SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
@@ -21,9 +22,22 @@ use super::error::ApiError;
 use super::parameters::Described;
 use super::{Api, body, health, metrics, pages, reads, writes};
 
+const PAYMENTS: &str = "/v1/payments";
+
+/// Takes a request to its handler. The table costs a dozen allocations, so a payment skips it.
+pub(super) async fn route(api: &Arc<Api>, router: &Router, request: Request) -> Response {
+    if request.method() == Method::POST && request.uri() == PAYMENTS {
+        let started = Instant::now();
+        let paid = Box::pin(writes::pay(State(api.clone()), request)).await;
+        return finish(api, PAYMENTS, started, paid.into_response());
+    }
+    let Ok(response) = Box::pin(router.clone().oneshot(request)).await;
+    response
+}
+
 pub(super) fn router(api: Arc<Api>) -> Router {
     Router::new()
-        .route("/v1/payments", post(writes::pay))
+        .route(PAYMENTS, post(writes::pay))
         .route(
             "/v1/accounts",
             get(reads::accounts).post(writes::open_accounts),
@@ -67,13 +81,17 @@ async fn check_and_time(
         LazyLock::new(|| Described::of(Description::openapi()));
     let (started, route) = (Instant::now(), route.as_str());
     let check = |query| PARAMETERS.check(request.method(), route, query);
-    let mut response = match request.uri().query().map_or(Ok(()), check) {
+    let response = match request.uri().query().map_or(Ok(()), check) {
         Ok(()) => next.run(request).await,
         Err(error) => {
             body::discard(request).await;
             error.into_response()
         }
     };
+    finish(&api, route, started, response)
+}
+
+fn finish(api: &Api, route: &str, started: Instant, mut response: Response) -> Response {
     if let Some(version) = api.service.policy_version() {
         response.headers_mut().insert(POLICY_HEADER, version.into());
     }

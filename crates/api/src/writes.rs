@@ -178,7 +178,7 @@ async fn receive(
     let (mut head, mut body) = http.into_parts();
     let received = admit_and_read(api, &mut head, &mut body, writer).await;
     if received.is_err() {
-        body::discard(extract::Request::from_parts(head, body)).await;
+        Box::pin(body::discard(extract::Request::from_parts(head, body))).await;
     }
     received
 }

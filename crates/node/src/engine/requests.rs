@@ -10,7 +10,7 @@ use crate::host::Host;
 use kedge_books::{Member, Request};
 use kedge_rules::sites::Sites;
 use kedge_store::{EntryId, ReplicaId};
-use kedge_trust::{Code, Fingerprint};
+use kedge_trust::{Code, Fingerprint, Seqno};
 use openraft::ReadPolicy;
 use openraft::raft::linearizable_read::LinearizerOption;
 use tokio::sync::{mpsc, oneshot};
@@ -41,7 +41,7 @@ impl Engine {
             queued.map_err(not_queued)?;
             reply.await.ok()
         } else {
-            self.forward(key, vec![request]).await.pop()
+            Box::pin(self.forward(key, vec![request])).await.pop()
         };
         reply.unwrap_or_else(|| Err(Refusal::outcome_unknown()))
     }
@@ -87,18 +87,20 @@ impl Engine {
         let is_change = matches!(request, Request::Changes(_));
         let acknowledgement = self.sequence(key, request).await?;
         if is_change {
-            // The reply leaves just before the directory is published, and no policy is due until then.
-            let (seqno, mut applied) = (
-                acknowledgement.checkpoint.map(|it| it.seqno),
-                self.core.applied.subscribe(),
-            );
-            let published = applied.wait_for(|applied| Some(applied.seqno) >= seqno);
-            if !matches!(timeout(COMMIT_TIMEOUT, published).await, Ok(Ok(_))) {
-                return Err(Refusal::outcome_unknown());
-            }
-            self.commit_policy().await?;
+            // Boxed, like all that a payment does not do: each would allocate and copy room for it.
+            Box::pin(self.publish_change(acknowledgement.checkpoint.map(|it| it.seqno))).await?;
         }
         Ok(acknowledgement)
+    }
+
+    /// The reply leaves just before the directory is published, and no policy is due until then.
+    async fn publish_change(&self, seqno: Option<Seqno>) -> Result<(), Refusal> {
+        let mut applied = self.core.applied.subscribe();
+        let published = applied.wait_for(|applied| Some(applied.seqno) >= seqno);
+        if !matches!(timeout(COMMIT_TIMEOUT, published).await, Ok(Ok(_))) {
+            return Err(Refusal::outcome_unknown());
+        }
+        self.commit_policy().await
     }
 
     pub(super) async fn sequence(
