@@ -89,6 +89,15 @@ pub struct Searched {
     pub on_disk: Option<Seqno>,
     /// How far its archive leads, or why that could not be read, if it was asked to read it.
     pub archived: Option<Result<Seqno, String>>,
+    pub cost: Cost,
+}
+
+/// What a search took. Requests and bytes are those to the archive, mirrors and other machines.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Cost {
+    pub seconds: f64,
+    pub requests: u64,
+    pub bytes: u64,
 }
 
 /// A history that a recovery could restore.

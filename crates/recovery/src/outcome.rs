@@ -5,7 +5,7 @@ use std::fmt;
 
 use kedge_books::Member;
 use kedge_protocol::Refusal;
-use kedge_protocol::steps::Settings;
+use kedge_protocol::steps::{Cost, Settings};
 use kedge_restore::{Path, Report, Warning};
 use kedge_trust::{Checkpoint, Completeness, Fingerprint, Seqno};
 use serde::Serialize;
@@ -91,6 +91,18 @@ pub struct Findings {
     /// Those that did not answer, and may hold more.
     pub silent_mirrors: Vec<String>,
     pub banks: Vec<Claim>,
+    /// Where the time went: each search that asked the archive or another node, in order.
+    pub searches: Vec<SearchCost>,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub struct SearchCost {
+    /// The machine that searched.
+    pub name: String,
+    /// Whether it read mirrors and other machines as well as the archive.
+    pub merged: bool,
+    #[serde(flatten)]
+    pub cost: Cost,
 }
 
 /// How banks and mirrors come by the new certificate.

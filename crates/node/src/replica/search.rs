@@ -7,12 +7,13 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kedge_books::Member;
+use kedge_ledger::Meter;
 use kedge_local::Summary;
 use kedge_protocol::steps::{
-    CompareRoots, FetchFound, Found, Prefetch, Rehearse, Search, Searched, Settings,
+    CompareRoots, Cost, FetchFound, Found, Prefetch, Rehearse, Search, Searched, Settings,
 };
 use kedge_protocol::{Connection, Refusal, Request};
 use kedge_restore::{Furthest, Sources, furthest_with, holds, restore, verify_blocks};
@@ -146,10 +147,14 @@ impl Replica {
     /// Blocks.
     pub(super) fn search(&self, step: Search, merged: Merged) -> Result<Searched, Refusal> {
         let (anchor, disk) = (Anchor::from_pem(step.anchor.as_bytes())?, self.offered());
+        let (began, meter) = (Instant::now(), Meter::default());
         let archive = self.host.archive_source().filter(|_| step.reads_archive);
+        let archive = archive.map(|archive| meter.on(&archive));
         let identity = anchor.fingerprint();
         (self.searches.has_read_archive).fetch_or(archive.is_some(), Relaxed);
-        let (mut disks, mirrors) = merged.unwrap_or_default();
+        let (mut disks, mut mirrors) = merged.unwrap_or_default();
+        let others = disks.iter_mut().filter(|one| one.label() != disk.label());
+        (others.chain(&mut mirrors.sources)).for_each(|other| *other = meter.on(other));
         if !step.skips_disk && disks.iter().all(|one| one.label() != disk.label()) {
             disks.push(disk.clone());
         }
@@ -183,11 +188,21 @@ impl Replica {
             }
             Err(error) => (error.code() == Code::ArchiveUnread).then(|| error.to_string()),
         };
+        let on_disk = end_on(&disk);
+        let archived =
+            (archive.as_ref()).map(|it| unread.map_or(Ok(end_on(it).unwrap_or_default()), Err));
+        let found = (found.map(|found| self.keep_found(&identity, found))).map_err(Refusal::from);
+        let cost = Cost {
+            seconds: began.elapsed().as_secs_f64(),
+            requests: meter.reads(),
+            bytes: meter.bytes(),
+        };
+        tracing::info!(cost.seconds, cost.requests, cost.bytes, "searched for the ledger's end");
         Ok(Searched {
-            on_disk: end_on(&disk),
-            archived: (archive.as_ref())
-                .map(|it| unread.map_or(Ok(end_on(it).unwrap_or_default()), Err)),
-            found: (found.map(|found| self.keep_found(&identity, found))).map_err(Refusal::from),
+            found,
+            on_disk,
+            archived,
+            cost,
         })
     }
 

@@ -181,6 +181,7 @@ impl Machine {
             silent_mirrors: silent.map(|mirror| mirror.name.clone()).collect(),
             sources: last.into_iter().map(source).collect(),
             banks: self.claims(is_fenced).into_iter().map(claim).collect(),
+            searches: self.sources.costs.clone(),
         }
     }
 

@@ -18,6 +18,7 @@ use kedge_trust::{Checkpoint, Completeness};
 use super::choose::Choice;
 use super::mirrors::{MOST_CLAIMS, Tip};
 use super::{Machine, Step, Stop, Ticket, Topic, require};
+use crate::outcome::SearchCost;
 use crate::round::Obstacle;
 use crate::{Ids, id_of};
 
@@ -35,6 +36,7 @@ pub struct Sources {
     pub skipped: Ids,
     /// Those that were asked to read their archive.
     pub archive_readers: Ids,
+    pub costs: Vec<SearchCost>,
     /// What the comparison that is under way asks.
     comparing: Vec<(Checkpoint, Checkpoint)>,
     /// Each source's point that a merge has taken into account.
@@ -47,6 +49,17 @@ impl Machine {
     /// Takes up a reply that has just come.
     pub(super) fn note_source(&mut self, Ticket { node, topic }: Ticket) {
         let (rounds, sources) = (&mut self.rounds, &mut self.sources);
+        let searched = match topic {
+            Topic::Search => rounds.searches.answers.get(&node),
+            Topic::Merge => rounds.merges.answers.get(&node),
+            _ => None,
+        };
+        let cost = searched.map(|it| it.cost).filter(|cost| cost.requests > 0);
+        sources.costs.extend(cost.map(|cost| SearchCost {
+            name: self.plan.name(&node).into(),
+            merged: topic == Topic::Merge,
+            cost,
+        }));
         match topic {
             Topic::Mirror => {
                 let tip = (rounds.mirrors.answers.get(&node)).map(|one| Tip::of(&self.plan, one));

@@ -317,6 +317,7 @@ impl Nodes<'_> {
                 false => found.ok_or_else(|| refusal(Code::UnknownIdentity)),
             },
             on_disk: None,
+            cost: Default::default(),
             archived: step.reads_archive.then(|| {
                 if is_unread {
                     Err("unread".into())

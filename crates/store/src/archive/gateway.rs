@@ -91,7 +91,7 @@ impl Gateway {
         limit: usize,
     ) -> io::Result<Vec<ObjectMeta>> {
         let prefix = (!folder.is_root()).then(|| format!("{folder}/"));
-        let (mut files, mut page_token) = (Vec::new(), None);
+        let (mut files, mut page_token, began) = (Vec::new(), None, Instant::now());
         for _ in 0..MOST_PAGES {
             let options = PaginatedListOptions {
                 delimiter: Some("/".into()),
@@ -108,6 +108,7 @@ impl Gateway {
             files.extend(page.result.objects);
             page_token = page.page_token;
             if page_token.is_none() || files.len() >= limit {
+                tracing::debug!(%folder, after, names = files.len(), took = ?began.elapsed(), "listed");
                 return Ok(files);
             }
         }
@@ -126,6 +127,14 @@ impl Gateway {
 
     /// The bytes of `range`, cut short where the file ends, and the file's length.
     pub(super) async fn read(&self, path: &Path, range: GetRange) -> io::Result<(Vec<u8>, u64)> {
+        let began = Instant::now();
+        let read = self.read_untimed(path, range.clone()).await;
+        let bytes = read.as_ref().ok().map(|(bytes, _)| bytes.len());
+        tracing::debug!(%path, %range, bytes, took = ?began.elapsed(), "read");
+        read
+    }
+
+    async fn read_untimed(&self, path: &Path, range: GetRange) -> io::Result<(Vec<u8>, u64)> {
         let options = GetOptions::new().with_range(Some(range.clone()));
         match within(self.stall, self.store.get_opts(path, options)).await {
             Ok(reply) => {
