@@ -7,6 +7,7 @@ use kedge_restore::{Error, Finished, Options, Restored, Sources, restore};
 use kedge_rules::discard;
 use kedge_store::{Disk, FileSource, Tail};
 use kedge_trust::{Anchor, Code};
+use parking_lot::Mutex;
 
 use crate::{Goal, Owner};
 
@@ -22,6 +23,8 @@ pub struct Supply {
     pub peers: Vec<Arc<dyn FileSource>>,
     /// Whether the first peer is asked before the archive.
     pub needs_peer: bool,
+    /// A state that has been restored from these already, which serves a log that starts there.
+    pub restored: Arc<Mutex<Option<Restored>>>,
     /// Where what was read from them is kept.
     pub keep_on: Arc<dyn Disk>,
 }
@@ -51,7 +54,11 @@ impl Supply {
             .chain(others)
             .cloned()
             .collect();
-        let restored = restore(&Sources { sources }, anchor, tail, options)?;
+        let earlier = self.restored.lock().take();
+        let restored = match earlier.filter(|it| it.sealer.open_part().head() == tail.head()) {
+            Some(restored) => restored,
+            None => restore(&Sources { sources }, anchor, tail, options)?,
+        };
         owner.check_descent(&restored.chain)?;
         restored.keep_segments(&*self.keep_on, archive.as_slice())?;
         // An imported folder stays where it is, and the opening's snapshot is written within seconds.

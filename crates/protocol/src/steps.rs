@@ -141,6 +141,8 @@ pub struct Prefetch {
     pub anchor: String,
     pub holder: Member,
     pub end: Checkpoint,
+    /// Those that are also to restore the state at its start, and share their reads of the archive.
+    pub restorers: Vec<Member>,
 }
 
 /// Restores a log beside whatever the replica is doing. Changes nothing.
@@ -304,9 +306,9 @@ impl Choices {
         }
     }
 
-    /// Whether the operator has asked for something that only a restore from files does.
+    /// Whether no state that is already in memory will do.
     pub fn needs_files(&self) -> bool {
-        self.full_replay || self.snapshot.is_some() || !self.receipts.is_empty()
+        self.from_files || self.full_replay || self.snapshot.is_some() || !self.receipts.is_empty()
     }
 }
 

@@ -49,6 +49,8 @@ pub struct Plan {
     pub approval: Option<Proposal>,
     pub choices: Choices,
     pub attestation: Attestation,
+    /// A dry run that finds too few disks plans for the loss of whatever follows the furthest history.
+    pub proposes_loss: bool,
     /// Only a history that holds this is recovered.
     pub floor: Option<Checkpoint>,
     /// Go on although a configured archive cannot be read.
@@ -94,6 +96,7 @@ impl Plan {
             approval: None,
             choices: Choices::default(),
             attestation: Attestation::default(),
+            proposes_loss: false,
             floor: None,
             without_archive: false,
             supersedes: BTreeSet::new(),

@@ -45,6 +45,8 @@ use crate::{Health, Ids, Milestone, Outcome, Plan, Preview, Refused, Timer, id_o
 
 /// How often a command begins again before it refuses.
 const MOST_SETBACKS: u32 = 4;
+/// After so many, a quiet node may be one that is slow to start, and is waited for.
+const SECOND_LOOKS: u32 = 2;
 
 pub enum Event {
     Reply(Ticket, Reply),
@@ -405,8 +407,19 @@ impl Machine {
 
     /// Waits for every node of `round` that is not dark.
     fn hear_out<T>(&self, round: &Round<T>) -> Step<()> {
+        self.look_again_if_quiet(round, "answer")?;
         let is_dark = |id| self.health_of(id) == Health::Dark;
         require(round.pending.iter().all(is_dark))
+    }
+
+    /// A disaster may still be spreading. A node that has gone dark in mid-command is only quiet, and
+    /// would be waited for until it is gone, where a new attempt finds it dark at once.
+    fn look_again_if_quiet<T>(&self, round: &Round<T>, what: &str) -> Step<()> {
+        let is_quiet = |id| self.health_of(id) == Health::Quiet;
+        match self.setbacks < SECOND_LOOKS && round.pending.iter().any(is_quiet) {
+            true => Err(Stop::Again(round.shortfall(what))),
+            false => Ok(()),
+        }
     }
 
     /// Waits `while_` that holds, but no longer than `timer` runs.

@@ -31,7 +31,7 @@ pub const TELL_EVERY: Duration = millis(2_000);
 /// A wait for something that the recovery can do without. Each runs once in an attempt.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Timer {
-    /// For enough disks to report, before the archive and the mirrors are asked too.
+    /// From the first report, for further ones, before the archive and the mirrors are asked too.
     Disks,
     /// With enough reports, for machines that have shown no sign of life.
     Unheard,

@@ -8,6 +8,7 @@
 //! This cannot show that the history is complete. It does say when a file shows that it is not, and
 //! when a source could not be read.
 
+mod ahead;
 mod choose;
 mod known;
 mod mirror;
@@ -15,7 +16,9 @@ mod runs;
 mod scan;
 mod unread;
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
 
 use kedge_ledger::{Meter, Reader, place, read_all};
 use kedge_rules::histories::SignedEnd;
@@ -24,6 +27,7 @@ use kedge_store::{FileSource, Index, Tail};
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
 
+pub use self::ahead::{Expected, ReadAhead};
 pub use self::choose::signed_end;
 use self::choose::{Chosen, choose, logs_in};
 use self::known::Known;
@@ -71,7 +75,10 @@ pub struct Fork {
 /// What a recovery adds to a search.
 #[derive(Clone, Default)]
 pub struct Search {
+    /// The one that claims most comes first.
     pub mirrors: Sources,
+    /// The others wait this long at most for that one to be read.
+    pub head_start: Duration,
     /// Only a history that holds this is taken.
     pub floor: Option<Checkpoint>,
     /// Successors that the operators have abandoned.
@@ -112,7 +119,11 @@ pub fn furthest_with(
     search: &Search,
 ) -> Result<Furthest, Error> {
     let watched = Watched::new(sources);
-    let reader = Reader::new(watched.sources.sources.clone());
+    let is_listed = |own: &Arc<dyn FileSource>| {
+        (sources.sources.iter()).any(|source| source.label() == own.label())
+    };
+    let nearest = search.own_disk.iter().filter(|own| !is_listed(own));
+    let reader = Reader::new(nearest.chain(&watched.sources.sources).cloned().collect());
     let known = Known::new(&search.known, search.own_disk.clone());
     let spare = |all: &Sources| Vec::from_iter(all.sources.iter().map(|it| known.spare(it)));
     let (spared, mirrors) = (spare(&watched.sources), spare(&search.mirrors));
@@ -120,10 +131,12 @@ pub fn furthest_with(
         let mut scans = scan_all(&spared, (anchor, &known), lists_all);
         let logs = logs_in(&scans);
         known.add(&logs);
-        let mirrors = mirrors.iter().map(|mirror| &**mirror);
-        scans.extend(read_all(&Vec::from_iter(mirrors), |mirror| {
-            Scan::of_mirror(*mirror, (anchor, &known), &reader, &logs)
-        }));
+        scans.extend(scan_mirrors(
+            (&mirrors, search.head_start),
+            (anchor, &known),
+            &reader,
+            &logs,
+        ));
         (choose(&mut scans, &reader, anchor, search.floor), scans)
     };
     let (mut best, mut scans) = look(false);
@@ -254,6 +267,34 @@ fn scan_all<'a>(
         Scan::of(*source, trusted, from, lists_all)
     }));
     scans
+}
+
+/// Mirrors hold nearly the same tens of megabytes, so once the first is known, the others cost only
+/// their ends. They do not wait for one that drips its bytes.
+fn scan_mirrors<'a>(
+    (mirrors, head_start): (&'a [Arc<dyn FileSource>], Duration),
+    (anchor, known): (&Anchor, &Known),
+    reader: &Reader,
+    logs: &[Tail],
+) -> Vec<Scan<'a>> {
+    let mirrors = Vec::from_iter(mirrors.iter().map(|mirror| &**mirror));
+    let scan =
+        |mirror: &&'a dyn FileSource| Scan::of_mirror(*mirror, (anchor, known), reader, logs);
+    let Some((first, others)) = mirrors.split_first() else {
+        return Vec::new();
+    };
+    thread::scope(|scope| {
+        let (is_reading, has_read) = mpsc::channel::<()>();
+        let others = scope.spawn(move || {
+            let _ = has_read.recv_timeout(head_start);
+            read_all(others, scan)
+        });
+        let mut scans = vec![scan(first)];
+        known.add(&logs_in(&scans));
+        drop(is_reading);
+        scans.extend(others.join().expect("a scan does not panic"));
+        scans
+    })
 }
 
 /// A snapshot that the anchor signed shows that the ledger went as far as its receipt.

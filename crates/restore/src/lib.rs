@@ -53,7 +53,9 @@ pub use candidate::{Candidate, verify_receipt};
 pub use divided::{ReplayStatus, Threads, Workers};
 pub use error::Error;
 pub use finished::{Finished, Installed};
-pub use furthest::{Fork, Furthest, Search, Unread, drill, furthest, furthest_with, signed_end};
+pub use furthest::{
+    Expected, Fork, Furthest, ReadAhead, Search, Unread, drill, furthest, furthest_with, signed_end,
+};
 pub use history::holds;
 pub use identities::{Identity, identities};
 pub use inspect::{Gap, Inspection, Kinship, Reason, Reign, SnapshotVerdict, Verdict, inspect};

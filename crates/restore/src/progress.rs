@@ -64,9 +64,18 @@ pub struct Reading {
 pub struct Progress {
     current: Mutex<(Reading, Option<Instant>)>,
     cancelled: AtomicBool,
+    cancels_at: Option<Phase>,
 }
 
 impl Progress {
+    /// For a restore that is cancelled if no snapshot will do.
+    pub fn short_of_a_full_replay() -> Self {
+        Self {
+            cancels_at: Some(Phase::ProvingSegments),
+            ..Self::default()
+        }
+    }
+
     pub fn reading(&self) -> Reading {
         let (reading, began) = *self.current.lock();
         let sample = began
@@ -86,6 +95,9 @@ impl Progress {
 
     pub(crate) fn begin(&self, phase: Phase, total: u64) {
         tracing::debug!(%phase, total, "restore");
+        if self.cancels_at == Some(phase) {
+            self.cancel();
+        }
         *self.current.lock() = (
             Reading {
                 phase,

@@ -49,8 +49,8 @@ pub use hole::Hole;
 pub use image::{Extent, Fetched, Image};
 pub use log::Log;
 pub use note::{
-    HighWaterMark, check_note, encode_note, read_doubled_note, read_note, write_doubled_note,
-    write_note,
+    HighWaterMark, LONGEST_NOTE, check_note, encode_note, read_doubled_note, read_note,
+    write_doubled_note, write_note,
 };
 pub use ranges::{RANGES, Ranges};
 pub use sealer::Sealer;

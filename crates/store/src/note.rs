@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// No note is longer, so no more of a damaged one is read.
-const LONGEST_NOTE: u64 = 16 << 20;
+pub const LONGEST_NOTE: u64 = 16 << 20;
 
 /// The file that holds `note`.
 pub fn encode_note<T: Serialize>(note: &T) -> Bytes {

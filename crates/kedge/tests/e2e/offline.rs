@@ -15,6 +15,7 @@ mod identity;
 mod paths;
 mod receipts;
 mod retired_keys;
+mod round_trips;
 mod slices;
 mod succession;
 mod untidy;

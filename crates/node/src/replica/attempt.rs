@@ -120,7 +120,11 @@ impl Attempt {
             replica.searches.forget_fetched();
         }
         let own = match step.found {
-            Some(end) => Some(replica.fetch_found(&anchor, &step.holder, end).await?),
+            Some(end) => Some(
+                replica
+                    .fetch_found(&anchor, &step.holder, end, |_| ())
+                    .await?,
+            ),
             None => offload(move || reader.read_log(&own_anchor)).await.ok(),
         };
         self.drafting = (own.as_ref()).and_then(|own| replica.ledger.begin_draft(own, step.log));
@@ -226,6 +230,7 @@ impl Attempt {
         replica.release();
         replica.import.lock().take();
         replica.searches.forget();
+        replica.forget_early_restore();
         replica.set_anchor(successor);
         Ok(Handover {
             loaded: installed.zip(ended.restored).map(enter),

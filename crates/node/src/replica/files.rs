@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use kedge_books::Member;
+use kedge_ledger::read_all;
 use kedge_protocol::files::{CHUNK, PAGE};
 pub use kedge_protocol::files::{answer, if_shared, is_shared};
 use kedge_protocol::{
@@ -22,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 use crate::host::Host;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+const CHUNKS_AT_ONCE: usize = 4;
 /// A peer that fell silent is passed over for this long, so that it costs one wait and not one a file.
 const SHUNNED: Duration = Duration::from_secs(10);
 
@@ -135,23 +137,32 @@ impl FileSource for PeerSource {
         ))
     }
 
+    /// A read to the end is of an open segment, which a recovery waits for. So after the first chunk
+    /// it asks for several at once.
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let mut whole = BytesMut::new();
+        let chunk = |start: &u64| {
+            let (name, start, end) = (name.into(), *start, range.end);
+            let chunk = self.ask(ReadFile { name, start, end })?;
+            chunk.ok_or(io::Error::from(io::ErrorKind::NotFound))
+        };
+        let mut chunks = Vec::<Bytes>::new();
         loop {
-            let start = range.start + whole.len() as u64;
-            let chunk = self.ask(ReadFile {
-                name: name.into(),
-                start,
-                end: range.end,
-            })?;
-            let chunk = chunk.ok_or(io::ErrorKind::NotFound)?;
-            let is_last = (chunk.len() as u64) < CHUNK || start + CHUNK >= range.end;
-            if is_last && whole.is_empty() {
-                return Ok(chunk);
-            }
-            whole.extend_from_slice(&chunk);
-            if is_last {
-                return Ok(whole.freeze());
+            let at_once = match range.end == u64::MAX && !chunks.is_empty() {
+                true => CHUNKS_AT_ONCE,
+                false => 1,
+            };
+            let start_of = |place| range.start + place as u64 * CHUNK;
+            let starts = Vec::from_iter((chunks.len()..).take(at_once).map(start_of));
+            for (start, next) in starts.iter().zip(read_all(&starts, chunk)) {
+                let next = next?;
+                let is_last = next.len() as u64 != CHUNK || start + CHUNK >= range.end;
+                if is_last && chunks.is_empty() {
+                    return Ok(next);
+                }
+                chunks.push(next);
+                if is_last {
+                    return Ok(chunks.concat().into());
+                }
             }
         }
     }

@@ -96,7 +96,15 @@ impl Replica {
     }
 
     pub(super) fn restore_progress(&self) -> Option<Progress> {
-        let reading = self.job.lock().progress.reading();
+        let job = self.job.lock().clone();
+        let mut reading = job.progress.reading();
+        // A recovery's step may be waiting for the restore that its dry run began.
+        if let Some(early) = self.early_restore.lock().clone()
+            && job.is_step
+            && reading.phase == Phase::Starting
+        {
+            reading = early.progress.reading();
+        }
         let phase = serde_json::to_value(reading.phase)
             .ok()?
             .as_str()?

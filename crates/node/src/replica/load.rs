@@ -90,6 +90,7 @@ impl<'a> Loader<'a> {
             .iter()
             .for_each(|peer| replica.host.connection(peer).warm());
         let (own, donor) = self.choose_log().await?;
+        replica.forget_early_restore();
         let mut peers = replica.contacts();
         if let Some(tail) = &own {
             let (identity, membership) = (
@@ -133,6 +134,7 @@ impl<'a> Loader<'a> {
                 .map(|peer| files::of_peer(&replica.host, peer, &job.cancelled))
                 .collect(),
             needs_peer: donor.is_some(),
+            restored: Arc::default(),
             keep_on: Arc::new(ThrottledDisk(replica.host.setup.disk.clone())),
         };
         let options = Options {

@@ -27,6 +27,7 @@ mod minting;
 mod operators;
 mod phase;
 mod planned_stop;
+mod prefetch;
 mod roll;
 mod search;
 mod seeding;
@@ -94,6 +95,7 @@ pub struct Replica {
     /// The identities that this run of the process has installed.
     installed: Mutex<std::collections::BTreeSet<Fingerprint>>,
     searches: search::Searches,
+    early_restore: Mutex<Option<Arc<prefetch::EarlyRestore>>>,
     replay: Arc<workers::Published>,
     archive_cache: Mutex<Weak<shared_archive::ArchiveCache>>,
     /// Who may recover this replica.
@@ -133,6 +135,7 @@ impl Replica {
             new_replicas: Mutex::default(),
             installed: Mutex::default(),
             searches: Default::default(),
+            early_restore: Mutex::default(),
             last_maintenance: Mutex::default(),
             replay: Arc::default(),
             archive_cache: Mutex::default(),

@@ -6,17 +6,18 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use kedge_books::Member;
 use kedge_ledger::Meter;
 use kedge_local::Summary;
 use kedge_protocol::steps::{
-    CompareRoots, Cost, FetchFound, Found, Prefetch, Rehearse, Search, Searched, Settings,
+    CompareRoots, Cost, FetchFound, Found, Rehearse, Search, Searched, Settings,
 };
 use kedge_protocol::{Connection, Refusal, Request};
-use kedge_restore::{Furthest, Sources, furthest_with, holds, restore, verify_blocks};
+use kedge_restore::{
+    Expected, Furthest, ReadAhead, Sources, furthest_with, holds, restore, verify_blocks,
+};
 use kedge_store::{Entry, FileSource, Head, LostLogs, Payload, Tail};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
@@ -33,6 +34,8 @@ const PART_BYTES: usize = 8 << 20;
 const MIRROR_LIMIT: Duration = Duration::from_secs(20);
 /// One of several mirrors is passed over once it has stalled for this long.
 const MIRROR_IDLE: Duration = Duration::from_secs(1);
+/// The best mirror is read alone for this long, so that the others need send only their ends.
+const MIRROR_HEAD_START: Duration = Duration::from_secs(2);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -41,7 +44,8 @@ pub(super) struct Searches {
     found: Mutex<VecDeque<(Checkpoint, Arc<Tail>)>>,
     /// The machines of the operator's last search.
     readers: Mutex<BTreeSet<Fingerprint>>,
-    has_read_archive: AtomicBool,
+    /// What the last search of the archive asked it, if there was one.
+    expected: Mutex<Option<Expected>>,
     /// What was last fetched, with its holder's key and its end. A fetch holds the lock throughout,
     /// so that a second one waits for it.
     fetched: tokio::sync::Mutex<Option<(Fingerprint, Checkpoint, Tail)>>,
@@ -56,11 +60,11 @@ impl Searches {
     }
 
     pub fn has_read_archive(&self) -> bool {
-        self.has_read_archive.load(Relaxed)
+        self.expected.lock().is_some()
     }
 
     pub fn forget(&self) {
-        self.has_read_archive.store(false, Relaxed);
+        self.expected.lock().take();
         self.forget_fetched();
         self.found.lock().clear();
         self.readers.lock().clear();
@@ -150,8 +154,12 @@ impl Replica {
         let (began, meter) = (Instant::now(), Meter::default());
         let archive = self.host.archive_source().filter(|_| step.reads_archive);
         let archive = archive.map(|archive| meter.on(&archive));
+        let ahead = archive.clone().and_then(|archive| {
+            let expected = (self.searches.expected.lock().get_or_insert_default()).clone();
+            (archive.is_object_store()).then(|| ReadAhead::begin(archive, &expected))
+        });
+        let archive = ahead.clone().map(|ahead| ahead as _).or(archive);
         let identity = anchor.fingerprint();
-        (self.searches.has_read_archive).fetch_or(archive.is_some(), Relaxed);
         let (mut disks, mut mirrors) = merged.unwrap_or_default();
         let others = disks.iter_mut().filter(|one| one.label() != disk.label());
         (others.chain(&mut mirrors.sources)).for_each(|other| *other = meter.on(other));
@@ -160,6 +168,7 @@ impl Replica {
         }
         let wanted = kedge_restore::Search {
             mirrors,
+            head_start: MIRROR_HEAD_START,
             floor: step.merge.and_then(|merge| merge.floor),
             supersedes: step.supersedes,
             known: self.verified_logs(&anchor),
@@ -172,10 +181,13 @@ impl Replica {
             furthest_with(&Sources { sources }, &anchor, &wanted)
         };
         let mut found = search(disks);
-        // The archive's newest entries may follow a segment that only this disk has.
+        // What is wrong with the archive is judged against all of this disk's files.
         let is_clean = |found: &Furthest| found.warnings.len() == found.unread.len();
         if step.skips_disk && archive.is_some() && !found.as_ref().is_ok_and(is_clean) {
             found = search(vec![disk.clone()]);
+        }
+        if let Some(ahead) = ahead {
+            *self.searches.expected.lock() = Some(ahead.expected());
         }
         let end_on = |source: &Arc<dyn FileSource>| {
             let mut ends = found.iter().flat_map(|found| &found.ends);
@@ -197,7 +209,12 @@ impl Replica {
             requests: meter.reads(),
             bytes: meter.bytes(),
         };
-        tracing::info!(cost.seconds, cost.requests, cost.bytes, "searched for the ledger's end");
+        tracing::info!(
+            cost.seconds,
+            cost.requests,
+            cost.bytes,
+            "searched for the ledger's end"
+        );
         Ok(Searched {
             found,
             on_disk,
@@ -245,12 +262,13 @@ impl Replica {
         Ok(step.points.iter().map(compare).collect())
     }
 
-    /// The history that `holder` has found, verified.
+    /// The history that `holder` has found, verified. `on_part` sees it grow, still unverified.
     pub(super) async fn fetch_found(
         &self,
         anchor: &Anchor,
         holder: &Member,
         end: Checkpoint,
+        on_part: impl Fn(&Tail),
     ) -> Result<Tail, Refusal> {
         let message = format!("{} cannot supply the history that it found", holder.name);
         let gone = || Refusal::new(Code::LogUnavailable, &message);
@@ -286,25 +304,13 @@ impl Replica {
             if is_last {
                 break longer;
             }
+            on_part(&longer);
             log = Some(longer);
         };
         let anchor = anchor.clone();
         let log = offload(move || verify_blocks(&anchor, &log).map(|()| log)).await?;
         *fetched = Some((holder.key, end, log.clone()));
         Ok(log)
-    }
-
-    pub(super) fn prefetch(self: Arc<Self>, step: Prefetch) -> Result<(), Refusal> {
-        let anchor = Anchor::from_pem(step.anchor.as_bytes())?;
-        tokio::spawn(async move {
-            let fetching = self.fetch_found(&anchor, &step.holder, step.end);
-            match self.stopping.run_until_cancelled(fetching).await {
-                Some(Ok(_)) => tracing::info!("fetched the history up to seqno {}", step.end.seqno),
-                Some(Err(why)) => tracing::warn!("could not fetch the history ahead: {why}"),
-                None => {}
-            }
-        });
-        Ok(())
     }
 
     /// Restores a log as a recovery would. Blocks.

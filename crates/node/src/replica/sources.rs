@@ -31,6 +31,14 @@ impl Replica {
             let call = wanted.under(identity);
             connection.ask(&call, FETCH_TIMEOUT).await.ok()?
         };
+        let early = async {
+            let log = own.as_ref().filter(|_| !step.choices.needs_files())?;
+            self.restored_early(&anchor, log).await
+        };
+        let restored = job.cancelled.run_until_cancelled(early).await.flatten();
+        if restored.is_none() && !job.cancelled.is_cancelled() {
+            self.forget_early_restore();
+        }
         let disk: Arc<dyn FileSource> = host.setup.disk.clone();
         let import = self.import.lock().clone();
         let supply = Supply {
@@ -39,6 +47,7 @@ impl Replica {
             archive_reader: self.shared_archive(&step.sources, &job.cancelled),
             peers: (peers.map(|peer| files::of_peer(host, peer, &job.cancelled))).collect(),
             needs_peer: false,
+            restored: Arc::new(restored.into()),
             keep_on: host.setup.disk.clone(),
         };
         let choices = step.choices;
@@ -49,10 +58,7 @@ impl Replica {
             root: step.root,
             holder: step.holder.name,
             shared: step.shared,
-            from_files: choices.from_files
-                || choices.full_replay
-                || choices.snapshot.is_some()
-                || !choices.receipts.is_empty(),
+            from_files: choices.needs_files(),
             options: Options {
                 progress: job.progress.clone(),
                 workers: self.workers(&step.sources),

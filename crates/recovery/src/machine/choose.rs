@@ -214,7 +214,14 @@ impl Machine {
             }
             _ => last,
         };
-        let accepted = plan.attestation.accept_loss_after;
+        // The refusal has more to tell where there is another way on, or where more is known to be lost.
+        let is_plain = lost.is_none()
+            && last == found.log.seqno
+            && found.forks.is_empty()
+            && choice::lossless(&logs, true).is_none()
+            && choice::lost_through(&logs, &found.log).is_none();
+        let proposed = (self.is_dry_run && plan.proposes_loss && is_plain).then_some(last);
+        let accepted = plan.attestation.accept_loss_after.or(proposed);
         choice::with_loss(&logs, &found.log, lowest.min(last)..=last, accepted)
             .ok_or_else(|| self.too_few(found, lost, last, is_fenced).into())
     }

@@ -31,12 +31,13 @@ impl Machine {
 
     pub(super) fn look(&mut self) -> Step {
         let is_short = enough_disks(&self.rounds.looks.answers).is_none();
-        let expects_loss = self.plan.attestation.accept_loss_after.is_some();
+        let expects_loss =
+            self.plan.attestation.accept_loss_after.is_some() || self.plan.proposes_loss;
         if self.is_dry_run || expects_loss {
             self.ask_mirrors();
         }
         // The searches run while the dark machines are waited for.
-        if is_short && (expects_loss || self.has_elapsed(Timer::Disks)) {
+        if is_short && (expects_loss || self.has_waited_for_disks()) {
             self.start_searches();
         }
         let is_hurried = self.await_looks()?;

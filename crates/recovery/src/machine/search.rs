@@ -88,7 +88,12 @@ impl Machine {
         // A quiet machine is done without if it had only an archive to read, as another then does.
         let is_due = |id: &ReplicaId| self.is_live(id) || !self.sources.skipped.contains(id);
         let mut first = (searches.pending.iter()).filter(|id| !searches.answers.contains_key(id));
-        require(!first.any(is_due) && rounds.comparisons.pending.is_empty())?;
+        if first.any(is_due) {
+            self.look_again_if_quiet(searches, "search their files")?;
+            return Err(Stop::Wait);
+        }
+        self.look_again_if_quiet(&rounds.comparisons, "compare the histories")?;
+        require(rounds.comparisons.pending.is_empty())?;
         let looks = &self.rounds.looks;
         let is_unassigned = self.sources.archive_readers.is_empty()
             && looks
@@ -97,8 +102,8 @@ impl Machine {
                 .any(|report| report.archive.is_some());
         require(!is_unassigned)?;
         // The sources that a merge was to read must not pass for read because its machine failed.
-        let has_stalled = rounds.merges.pending.iter().any(|id| !self.is_live(id));
-        if !rounds.merges.refusals.is_empty() || (has_stalled && self.setbacks == 0) {
+        self.look_again_if_quiet(&rounds.merges, "read the other sources")?;
+        if !rounds.merges.refusals.is_empty() {
             return Err(Stop::Again(
                 rounds.merges.shortfall("read the other sources"),
             ));
@@ -168,15 +173,20 @@ impl Machine {
         })
     }
 
-    /// Sets the machines that have no log fetching the history, while the operators approve.
+    /// Sets the machines that have no log fetching and restoring the history, while the operators approve.
     fn prefetch(&mut self, holder: ReplicaId, end: Checkpoint) -> Step<()> {
         let (looks, asked) = (&self.rounds.looks.answers, &self.rounds.prefetches);
         let lacks = |id: &&ReplicaId| looks[id].log_summary.is_none() && !asked.was_asked(id);
         let empty = Ids::from_iter(looks.keys().filter(lacks).copied());
+        let is_named =
+            |one: &Member| (self.plan.replicas.as_ref()).is_none_or(|all| all.contains(one));
+        let restorers = (empty.iter().filter_map(|id| self.plan.machine(id)))
+            .filter(|one| is_named(one) && !self.plan.choices.needs_files());
         let step = Prefetch {
             anchor: self.plan.anchor.pem().into(),
             holder: self.plan.machine(&holder).expect("it was asked").clone(),
             end,
+            restorers: restorers.cloned().collect(),
         };
         self.ask(Topic::Prefetch, empty, step);
         require(!(self.rounds.prefetches.pending.iter()).any(|id| self.is_live(id)))
@@ -316,16 +326,18 @@ impl Machine {
             return Err(self.no_ledger(is_fenced).into());
         };
 
+        let rank = |mirror: &Member| tips.iter().position(|(id, _)| **id == id_of(mirror));
         let is_wanted = |mirror: &&Member| {
-            tips.iter().any(|(id, _)| **id == id_of(mirror))
-                || known.is_some_and(|found| found.place == mirror.name)
+            rank(mirror).is_some() || known.is_some_and(|found| found.place == mirror.name)
         };
+        let mut mirrors = Vec::from_iter(plan.mirrors.iter().filter(is_wanted).cloned());
+        mirrors.sort_by_key(rank);
         let mut disks = Vec::from_iter(offers.iter().filter(|(_, one)| one.is_on_disk));
         disks.dedup_by_key(|(_, found)| found.signed);
         let disks = disks.iter().filter_map(|(id, _)| plan.machine(id).cloned());
         let merge = Merge {
             disks: disks.collect(),
-            mirrors: plan.mirrors.iter().filter(is_wanted).cloned().collect(),
+            mirrors,
             floor: plan.floor,
         };
         let step = self.search_step(Some(merge));

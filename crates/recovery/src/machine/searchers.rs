@@ -7,13 +7,14 @@ use kedge_protocol::steps::{Merge, Search, Searched};
 use kedge_store::ReplicaId;
 
 use super::{Machine, Topic};
-use crate::Ids;
+use crate::{Ids, Timer};
 
 impl Machine {
     /// Has each machine that has reported search its own files, and one of them each archive.
     pub(super) fn start_searches(&mut self) {
         self.ask_mirrors();
-        let readers = self.archive_readers();
+        let has_waited = self.has_waited_for_disks();
+        let readers = self.archive_readers(has_waited);
         for id in &self.rounds.looks.answered() | &self.rounds.fences.answered() {
             let searches = &self.rounds.searches;
             // Its log was in memory when it searched, and is no longer.
@@ -27,9 +28,16 @@ impl Machine {
         }
     }
 
+    /// Whether the machines that are about as near as the first to report have had time to.
+    pub(super) fn has_waited_for_disks(&mut self) -> bool {
+        let looks = &self.rounds.looks;
+        looks.pending.is_empty() || (!looks.answers.is_empty() && self.has_elapsed(Timer::Disks))
+    }
+
     /// A further machine for each archive that none has read or is reading. It is the one that read
-    /// it for an earlier command, or else the one with the longest log, which has least to read.
-    fn archive_readers(&self) -> Ids {
+    /// it for an earlier command, which knows what to ask and has its connections, or else the one
+    /// with the longest log, which has least to read.
+    fn archive_readers(&self, has_waited: bool) -> Ids {
         let (looks, searches) = (&self.rounds.looks, &self.rounds.searches);
         let has_tried = |id: &ReplicaId| self.sources.archive_readers.contains(id);
         let will_do = |id: &ReplicaId| match searches.answers.get(id) {
@@ -53,7 +61,8 @@ impl Machine {
                     it.log_summary.as_ref().map(|log| log.seqno),
                 )
             })?;
-            (is_complete || report.has_searched || report.signed_end.is_some()).then_some(*id)
+            let will_serve = has_waited && (is_complete || report.signed_end.is_some());
+            (report.has_searched || will_serve).then_some(*id)
         };
         sharing.into_values().filter_map(next).collect()
     }

@@ -7,6 +7,7 @@ mod command;
 mod leftovers;
 mod nodes;
 mod scenario;
+mod spreading;
 mod world;
 
 use stateright::{Checker, HasDiscoveries, Model};

@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::Value;
 
 use super::{SNAPSHOT_EVERY, pay_past_a_snapshot};
-use crate::harness::{Bucket, Cluster, Kedge, Witness, eventually, files_under};
+use crate::harness::{Bucket, Cluster, Kedge, Node, Witness, eventually, files_under};
 
 struct Site {
     cluster: Cluster,
@@ -191,5 +191,52 @@ fn replicas_that_recover_together_read_each_section_of_the_archive_once() {
     read.retain(|(name, _), _| name.ends_with(".segment"));
     let shared = read.values().filter(|count| **count == 1).count();
     assert!(shared > read.len() / 2, "{read:?}");
+    witness.check();
+}
+
+#[test]
+fn empty_machines_restore_the_state_between_the_dry_run_and_the_recovery() {
+    let (site, witness) = Site::new();
+    let is_snapshot = |name: &String| name.ends_with(".snapshot");
+    eventually("a snapshot is archived", || {
+        (site.bucket.state().objects.keys().any(is_snapshot)).then_some(())
+    });
+    site.cluster.crash();
+    let logs = files_under(&site.cluster.dir().join("logs"));
+    logs.iter().for_each(|log| fs::write(log, "").unwrap());
+    site.cluster.replicas().iter().for_each(Node::empty_disk);
+    site.command("start replica1 replica2 replica3").ok();
+    for node in site.cluster.replicas() {
+        let log = site.cluster.dir().join(format!("logs/{}.log", node.name));
+        // One that is slow to start misses a dry run.
+        eventually("it has restored the state", || {
+            site.cluster.recover().arg("--dry-run").refused();
+            let log = fs::read(&log).unwrap();
+            (String::from_utf8_lossy(&log).contains("restored seqno")).then_some(())
+        });
+    }
+    assert!(files_under(&site.cluster.node("replica1").data.join("ledger")).is_empty());
+
+    // No restore could begin now. A search reads only the newest segment.
+    let mut bucket = site.bucket.state();
+    let names = bucket.objects.keys().cloned();
+    let (mut segments, others): (Vec<_>, Vec<_>) = names.partition(|it| it.ends_with(".segment"));
+    segments.pop();
+    let snapshots = others.into_iter().filter(|it| it.starts_with("snapshots/"));
+    bucket.cold = snapshots.chain(segments).collect();
+    drop(bucket);
+    let refusal = site.cluster.recover().arg("--dry-run").refused();
+    let (_, last) = refusal.message.rsplit_once("--accept-loss-after ").unwrap();
+    let report = site
+        .cluster
+        .recover()
+        .with("--accept-loss-after", last)
+        .ok();
+    assert!(
+        report["searches"][0]["requests"].as_u64() > Some(0),
+        "{report}"
+    );
+    site.bucket.state().cold.clear();
+    witness.pay(1);
     witness.check();
 }

@@ -1,0 +1,85 @@
+//! What a recovery's search costs, in requests and bytes.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use kedge_ledger::Meter;
+use kedge_restore::{Expected, ReadAhead, Search, Sources, furthest_with};
+use kedge_store::{Archive, FileSource, LocalDisk, S3Settings};
+
+use super::branch::Branch;
+use super::history::History;
+use crate::harness::{Bucket, eventually, files_under};
+
+fn put_all(folder: &Path, bucket: &Bucket) {
+    for file in files_under(folder) {
+        let name = file.strip_prefix(folder).unwrap().to_str().unwrap();
+        (bucket.state().objects).insert(name.into(), fs::read(&file).unwrap());
+    }
+}
+
+#[test]
+fn a_search_asks_a_bucket_all_at_once_what_the_last_one_asked_and_believes_only_new_answers() {
+    let history = History::synth("--size 400KB --accounts 50 --snapshot-every 200");
+    let (folder, bucket) = (history.path("archive"), Bucket::start("key"));
+    let settings = S3Settings::from_variables(|name| match name {
+        "AWS_ENDPOINT" => Some(bucket.url.clone()),
+        "AWS_ACCESS_KEY_ID" | "AWS_SECRET_ACCESS_KEY" => Some("key".into()),
+        _ => None,
+    });
+    let archive = Archive::on_s3("s3://bucket", &settings.unwrap()).unwrap();
+    let archive: Arc<dyn FileSource> = Arc::new(archive);
+    let mut service = Branch::of(&history);
+    service.open(50, "first", 10, 1).upload(&folder);
+    put_all(&folder, &bucket);
+
+    let (anchor, known) = (service.anchor.clone(), vec![service.tail.clone()]);
+    let mut expected = Expected::default();
+    // Gives the end, and how many requests had to wait for another's answer.
+    let mut search = || {
+        let meter = Meter::default();
+        let ahead = ReadAhead::begin(meter.on(&archive), &expected);
+        let at_once = expected.count() as u64;
+        eventually("all are answered", || {
+            (meter.reads() == at_once).then_some(())
+        });
+        let search = Search {
+            known: known.clone(),
+            ..Search::default()
+        };
+        let found = furthest_with(&Sources::one(ahead.clone()), &anchor, &search).unwrap();
+        assert_eq!(found.unread, []);
+        expected = ahead.expected();
+        (found.signed.end, meter.reads() - at_once)
+    };
+    let (end, later) = search();
+    assert!(end == service.end() && later <= 3, "{later}");
+    assert_eq!(search(), (service.end(), 0));
+
+    service.open(50, "second", 10, 1).upload(&folder);
+    put_all(&folder, &bucket);
+    assert_eq!(search().0, service.end());
+}
+
+#[test]
+fn three_mirrors_with_the_same_open_segment_cost_little_more_than_one() {
+    let history = History::synth("--size 600KB --accounts 50 --snapshot-every 1000000");
+    let [archive, mirror] = ["archive", "mirror"].map(|name| history.path(name));
+    let mut service = Branch::of(&history);
+    service.upload(&archive);
+    (0..160).for_each(|_| _ = service.open(50, "a-rather-long-name-for-an-account", 500, 1));
+    service.write_log(&mirror);
+    let open = |path: &Path| Arc::new(LocalDisk::new(path)) as Arc<dyn FileSource>;
+    let meters = [(); 3].map(|()| Meter::default());
+    let sources = meters.iter().map(|it| it.on(&open(&mirror))).collect();
+    let search = Search {
+        mirrors: Sources { sources },
+        head_start: std::time::Duration::MAX,
+        ..Search::default()
+    };
+    let found = furthest_with(&Sources::one(open(&archive)), &service.anchor, &search);
+    assert_eq!(found.unwrap().signed.end, service.end());
+    let [first, second, third] = meters.map(|meter| meter.bytes());
+    assert!(second + third < first / 10, "{first}, {second}, {third}");
+}
