@@ -1,5 +1,6 @@
 //! One replica is paused, or its disk holds a planted file. The others' recovery goes ahead.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 
@@ -8,29 +9,38 @@ use kedge_trust::{Anchor, Term};
 use rustix::process::Signal;
 
 use super::busy_cluster;
-use crate::harness::{Backup, Cluster, Node, files_under, kedge};
+use crate::harness::{Backup, Cluster, Node, eventually, files_under, kedge};
 
-fn service_keys(node: &Node) -> usize {
+fn service_keys(node: &Node) -> BTreeSet<String> {
     let files = fs::read_dir(node.data.parent().unwrap()).unwrap().flatten();
     let names = files.map(|file| file.file_name().to_string_lossy().into_owned());
-    (names.filter(|name| name.starts_with("service-") && name.ends_with(".key"))).count()
+    (names.filter(|name| name.starts_with("service-") && name.ends_with(".key"))).collect()
+}
+
+/// Runs a recovery, which must succeed, and pauses the first replica to hold its key. Gives that
+/// replica, unless the recovery was over before this thread could look.
+fn recover_pausing_the_minter(cluster: &Cluster) -> Option<Node> {
+    cluster.settle();
+    let nodes = cluster.replicas();
+    let known = BTreeSet::from_iter(nodes.iter().flat_map(service_keys));
+    let mut command =
+        (kedge("recover").with("--config", cluster.dir().join("operator.toml"))).spawn();
+    let mut minter = None;
+    while minter.is_none() && command.try_wait().unwrap().is_none() {
+        minter = (nodes.iter()).find(|node| !service_keys(node).is_subset(&known));
+    }
+    minter.inspect(|minter| minter.signal(Signal::STOP));
+    let output = command.wait_with_output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    minter.cloned()
 }
 
 #[test]
 fn a_recovery_outlasts_a_minter_that_is_paused() {
     let (cluster, witness) = busy_cluster(5);
-    let nodes = cluster.replicas();
-    let mut command =
-        (kedge("recover").with("--config", cluster.dir().join("operator.toml"))).spawn();
-    let minter = loop {
-        assert!(command.try_wait().unwrap().is_none(), "nobody minted");
-        if let Some(minter) = nodes.iter().find(|node| service_keys(node) > 1) {
-            break minter;
-        }
-    };
-    minter.signal(Signal::STOP);
-    let output = command.wait_with_output().unwrap();
-    assert!(output.status.success(), "{output:?}");
+    let minter = eventually("a minter is paused", || {
+        recover_pausing_the_minter(&cluster)
+    });
     witness.pay(5);
     minter.signal(Signal::CONT);
     witness.check();
