@@ -61,6 +61,8 @@ pub use identities::{Identity, identities};
 pub use inspect::{Gap, Inspection, Kinship, Reason, Reign, SnapshotVerdict, Verdict, inspect};
 pub use loss::Loss;
 pub use missing::missing_history;
+#[cfg(feature = "faults")]
+pub use offered::LISTS_IN_PLACE;
 pub use opening::{EpochPlan, FirstSegment};
 pub use own_log::{intact_log, own_log};
 pub use progress::{Phase, Progress, Reading};

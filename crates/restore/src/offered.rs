@@ -129,6 +129,16 @@ fn list(source: &Arc<dyn FileSource>) -> Vec<Candidate> {
 /// On a thread that is left behind if the source hangs.
 fn ask(source: Arc<dyn FileSource>) -> Answer {
     let (sender, answer) = mpsc::channel();
-    thread::spawn(move || sender.send(list(&source)).is_ok());
+    let listing = move || _ = sender.send(list(&source));
+    #[cfg(feature = "faults")]
+    if LISTS_IN_PLACE.get().is_some() {
+        listing();
+        return answer;
+    }
+    thread::spawn(listing);
     answer
 }
+
+/// Set by a simulation. Its sources never hang, and the real clock must not choose its snapshots.
+#[cfg(feature = "faults")]
+pub static LISTS_IN_PLACE: std::sync::OnceLock<()> = std::sync::OnceLock::new();

@@ -71,6 +71,7 @@ fn parse(text: &str) -> Range<u64> {
 }
 
 fn set_up(with_log: bool) {
+    kedge_restore::LISTS_IN_PLACE.get_or_init(|| ());
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         HAS_PANICKED.set(true);
