@@ -1,5 +1,6 @@
 //! Following a recovery for a program that makes its calls by other means.
 
+use std::io;
 use std::time::{Duration, Instant};
 
 use futures::future::select_ok;
@@ -56,12 +57,12 @@ impl Client {
             }
         }
         let trust = &self.route.transport.trust;
-        let save = |trust: &Trust| {
+        self.write_files(|trust| {
             trust
                 .save()
                 .and_then(|()| trust.check_certificate_written())
-        };
-        trust.blocking(save).await.map_err(unusable(trust.path()))?;
+        })
+        .await?;
         let urls = trust
             .replicas()
             .into_iter()
@@ -110,10 +111,29 @@ impl Client {
         let asked = select_ok(self.route.addresses().into_iter().map(ask));
         match timeout(SHORTEST_WAIT, asked).await {
             Ok(Ok(((anchor, followed), _))) if is_wanted(&anchor) => {
-                let accept = move |trust: &Trust| trust.accept(&anchor, followed);
-                transport.trust.blocking(accept).await.map(|()| true)
+                let accept = move |trust: &Trust| trust.accept(&anchor, followed.clone());
+                self.write_files(accept).await.map(|()| true)
             }
             _ => Ok(false),
+        }
+    }
+
+    /// No reply waits for this, so it outwaits another process that is slow with the folder's lock.
+    async fn write_files(
+        &self,
+        write: impl Fn(&Trust) -> io::Result<()> + Clone + Send + 'static,
+    ) -> Result<(), Error> {
+        let (began, trust) = (Instant::now(), &self.route.transport.trust);
+        loop {
+            match trust.blocking(write.clone()).await {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                written => return written.map_err(unusable(trust.path())),
+            }
+            if began.elapsed() >= self.patience.max(SHORTEST_WAIT) {
+                let path = trust.path().display();
+                let last = format!("another process keeps the lock on the state of {path}");
+                return Err(Error::Unavailable { last });
+            }
         }
     }
 

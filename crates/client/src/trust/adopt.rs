@@ -1,5 +1,6 @@
 //! Going on under another identity: by proof, or by a person's decision.
 
+use std::io;
 use std::sync::Arc;
 
 use kedge_follower::{Lead, Proved};
@@ -7,8 +8,6 @@ use kedge_trust::{Anchor, Followed};
 
 use super::record::RecordFile;
 use super::{Era, Held, Trust};
-use crate::Error;
-use crate::error::unusable;
 
 impl Trust {
     /// Takes the outcome of a check against `held`. `None` if the node must be checked again.
@@ -104,8 +103,8 @@ impl Trust {
     }
 
     /// A person's decision: `anchor` is the service, whatever it has lost. Blocks.
-    pub(crate) fn accept(&self, anchor: &Anchor, followed: Option<Followed>) -> Result<(), Error> {
-        let lock = self.files.lock().map_err(unusable(&self.files.state))?;
+    pub(crate) fn accept(&self, anchor: &Anchor, followed: Option<Followed>) -> io::Result<()> {
+        let lock = self.files.lock()?;
         let mut in_files = self.in_files.lock();
         self.reread(&mut in_files);
         let supplied = self.supplied();
@@ -119,8 +118,7 @@ impl Trust {
             belief.spent = supplied.and_then(Result::ok);
             belief.change_to(state);
         }
-        let written = self.write(&mut in_files, &lock);
-        written.map(drop).map_err(unusable(&self.files.state))
+        self.write(&mut in_files, &lock).map(drop)
     }
 }
 

@@ -3,8 +3,8 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use super::{Bank, paid, recover, up, urls};
-use crate::harness::{Backup, Cluster};
+use super::{Bank, Own, identity_in, paid, recover, up, urls};
+use crate::harness::{Backup, Cluster, eventually};
 
 /// Rolls every disk back to before `pay`.
 fn undo(cluster: &Cluster, pay: impl FnOnce()) {
@@ -90,4 +90,20 @@ fn a_process_that_is_paused_with_the_folders_lock_stops_no_payment() {
     bank.pay(&all).ok();
     assert_eq!(paid(&witness), 2);
     assert!(!bank.identity.with_extension("pem.state.seen").exists());
+}
+
+#[test]
+fn the_follow_command_outwaits_a_process_that_keeps_the_folders_lock() {
+    let (cluster, _witness) = up("--replicas 1");
+    let (bank, all) = (Bank::of(&cluster, "bank"), urls(&cluster.replicas()));
+    recover(&cluster, "");
+    let folder = fs::File::open(bank.identity.parent().unwrap()).unwrap();
+    folder.lock().unwrap();
+    let _following = Own(bank.follow("", &all).spawn());
+    let impatient = bank.follow("--once --timeout 1", &all).refused();
+    assert_eq!(impatient.code, "unavailable", "{impatient:?}");
+    folder.unlock().unwrap();
+    eventually("it follows", || {
+        (bank.holds() == identity_in(&cluster.identity())).then_some(())
+    });
 }
