@@ -41,7 +41,7 @@ impl HashedBlock<'_> {
 /// Transactions with the leader's signature over the tree that they end. Cloning is cheap.
 ///
 /// A block may be empty: an idle leader signs one to carry the commit point.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 pub struct Block {
     /// A signed [`kedge_trust::BlockHeader`].
     pub signature: Bytes,
@@ -54,6 +54,23 @@ pub struct Block {
     pub records: Bytes,
     /// The tree at the end of this block, if its segment ends with it.
     pub closes: Option<Frontier>,
+}
+
+/// A recovery compares whole open segments, whose blocks mostly share their records' memory.
+impl PartialEq for Block {
+    fn eq(&self, other: &Self) -> bool {
+        let Self {
+            signature,
+            first,
+            count,
+            stamp,
+            records,
+            closes,
+        } = self;
+        (signature, first, count) == (&other.signature, &other.first, &other.count)
+            && (stamp, closes) == (&other.stamp, &other.closes)
+            && (std::ptr::eq(&**records, &*other.records) || *records == other.records)
+    }
 }
 
 impl Block {

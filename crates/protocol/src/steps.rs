@@ -344,6 +344,8 @@ pub struct DiskReport {
     pub archive: Option<String>,
     /// Whether an earlier search read that archive, so that the next has less to read.
     pub has_searched: bool,
+    /// The machine whose history an earlier dry run had it fetch.
+    pub fetched_from: Option<ReplicaId>,
     /// The highest checkpoint that each bank has shown it.
     pub claims: Vec<(String, Checkpoint)>,
     /// What is wrong with this disk, or with this identity.

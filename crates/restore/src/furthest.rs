@@ -125,18 +125,12 @@ pub fn furthest_with(
     let nearest = search.own_disk.iter().filter(|own| !is_listed(own));
     let reader = Reader::new(nearest.chain(&watched.sources.sources).cloned().collect());
     let known = Known::new(&search.known, search.own_disk.clone());
-    let spare = |all: &Sources| Vec::from_iter(all.sources.iter().map(|it| known.spare(it)));
-    let (spared, mirrors) = (spare(&watched.sources), spare(&search.mirrors));
+    let spared = Vec::from_iter(watched.sources.sources.iter().map(|it| known.spare(it)));
     let look = |lists_all| {
         let mut scans = scan_all(&spared, (anchor, &known), lists_all);
         let logs = logs_in(&scans);
         known.add(&logs);
-        scans.extend(scan_mirrors(
-            (&mirrors, search.head_start),
-            (anchor, &known),
-            &reader,
-            &logs,
-        ));
+        scans.extend(scan_mirrors(search, (anchor, &known), &reader, &logs));
         (choose(&mut scans, &reader, anchor, search.floor), scans)
     };
     let (mut best, mut scans) = look(false);
@@ -272,12 +266,12 @@ fn scan_all<'a>(
 /// Mirrors hold nearly the same tens of megabytes, so once the first is known, the others cost only
 /// their ends. They do not wait for one that drips its bytes.
 fn scan_mirrors<'a>(
-    (mirrors, head_start): (&'a [Arc<dyn FileSource>], Duration),
+    search: &'a Search,
     (anchor, known): (&Anchor, &Known),
     reader: &Reader,
     logs: &[Tail],
 ) -> Vec<Scan<'a>> {
-    let mirrors = Vec::from_iter(mirrors.iter().map(|mirror| &**mirror));
+    let mirrors = Vec::from_iter(search.mirrors.sources.iter().map(|mirror| &**mirror));
     let scan =
         |mirror: &&'a dyn FileSource| Scan::of_mirror(*mirror, (anchor, known), reader, logs);
     let Some((first, others)) = mirrors.split_first() else {
@@ -286,7 +280,7 @@ fn scan_mirrors<'a>(
     thread::scope(|scope| {
         let (is_reading, has_read) = mpsc::channel::<()>();
         let others = scope.spawn(move || {
-            let _ = has_read.recv_timeout(head_start);
+            let _ = has_read.recv_timeout(search.head_start);
             read_all(others, scan)
         });
         let mut scans = vec![scan(first)];

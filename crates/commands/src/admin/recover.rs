@@ -66,6 +66,10 @@ pub struct Flags {
     /// start again with their data
     #[arg(long, value_name = "SEQNO")]
     pub accept_loss_after: Option<u64>,
+    /// With too few disks, plan for the loss of whatever follows the last seqno found, and attest
+    /// the same. The plan names that seqno
+    #[arg(long, requires = "plan", conflicts_with_all = ["accept_loss_after", "approved"])]
+    pub accept_loss: bool,
     /// Go on although a configured archive cannot be read or has no marker
     #[arg(long)]
     pub without_archive: bool,
@@ -165,6 +169,7 @@ impl Recovery {
                 disks_intact: flags.disks_intact,
                 accept_loss_after: flags.accept_loss_after.map(Seqno),
             },
+            proposes_loss: flags.accept_loss,
             floor: flags.floor,
             without_archive: flags.without_archive,
             supersedes: flags.supersede.iter().copied().collect(),

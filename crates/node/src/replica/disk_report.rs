@@ -67,6 +67,7 @@ impl Replica {
                 .collect(),
             archive: self.host.archive_source().map(|archive| archive.label()),
             has_searched: self.searches.has_read_archive(),
+            fetched_from: *self.searches.fetched_from.lock(),
             claims: self.claims.highest(&identity),
             trouble,
             signed: None,

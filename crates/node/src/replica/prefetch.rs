@@ -2,7 +2,9 @@
 //! the dry run found, and restores the state at its start. All of it stays in memory.
 //!
 //! That state depends only on the head of the history's first open segment, so it serves whichever
-//! end the recovery then chooses.
+//! end the recovery then chooses. A restore verifies the entries that it is given under the anchor,
+//! and proves the state at their head. The recovery takes it only for a verified log with an equal
+//! head, root included, and executes all of that log on it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +13,7 @@ use kedge_books::Member;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::Prefetch;
 use kedge_restore::{Options, Progress, Restored, Sources, restore};
-use kedge_store::{Entry, Head, Tail};
+use kedge_store::{Entry, Head, ReplicaId, Tail};
 use kedge_tasks::offload;
 use kedge_trust::Anchor;
 use kedge_trust::leaf::{self, Kind};
@@ -55,6 +57,7 @@ fn holds_evidence(log: &Tail) -> bool {
 impl Replica {
     pub(super) fn prefetch(self: Arc<Self>, step: Prefetch) -> Result<(), Refusal> {
         let anchor = Anchor::from_pem(step.anchor.as_bytes())?;
+        *self.searches.fetched_from.lock() = Some(ReplicaId::of(&step.holder.key));
         tokio::spawn(async move {
             let begin = |log: &Tail| self.restore_early(&anchor, log, &step.restorers);
             let on_part = |part: &Tail| _ = holds_evidence(part).then(|| begin(part));

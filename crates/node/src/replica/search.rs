@@ -18,7 +18,7 @@ use kedge_protocol::{Connection, Refusal, Request};
 use kedge_restore::{
     Expected, Furthest, ReadAhead, Sources, furthest_with, holds, restore, verify_blocks,
 };
-use kedge_store::{Entry, FileSource, Head, LostLogs, Payload, Tail};
+use kedge_store::{Entry, FileSource, Head, LostLogs, Payload, ReplicaId, Tail};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
 use parking_lot::Mutex;
@@ -46,6 +46,8 @@ pub(super) struct Searches {
     readers: Mutex<BTreeSet<Fingerprint>>,
     /// What the last search of the archive asked it, if there was one.
     expected: Mutex<Option<Expected>>,
+    /// The holder that the last dry run named.
+    pub fetched_from: Mutex<Option<ReplicaId>>,
     /// What was last fetched, with its holder's key and its end. A fetch holds the lock throughout,
     /// so that a second one waits for it.
     fetched: tokio::sync::Mutex<Option<(Fingerprint, Checkpoint, Tail)>>,
@@ -65,6 +67,7 @@ impl Searches {
 
     pub fn forget(&self) {
         self.expected.lock().take();
+        self.fetched_from.lock().take();
         self.forget_fetched();
         self.found.lock().clear();
         self.readers.lock().clear();

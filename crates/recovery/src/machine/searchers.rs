@@ -7,7 +7,7 @@ use kedge_protocol::steps::{Merge, Search, Searched};
 use kedge_store::ReplicaId;
 
 use super::{Machine, Topic};
-use crate::{Ids, Timer};
+use crate::{Health, Ids, Timer};
 
 impl Machine {
     /// Has each machine that has reported search its own files, and one of them each archive.
@@ -50,6 +50,13 @@ impl Machine {
             archive.inspect(|archive| sharing.entry(archive).or_default().push((id, report)));
         }
         let is_complete = !(looks.pending.iter()).any(|id| self.is_live(id));
+        // That machine is busy serving the others, so it reports last. Another would read all again.
+        let is_coming = |id: ReplicaId| {
+            looks.pending.contains(&id)
+                && matches!(self.health_of(&id), Health::Unheard | Health::Live)
+        };
+        let has_waited = has_waited
+            && !(looks.answers.values()).any(|report| report.fetched_from.is_some_and(is_coming));
         let next = |machines: Vec<(&ReplicaId, &DiskReport)>| {
             let is_read = machines.iter().any(|(id, _)| has_tried(id) && will_do(id));
             let untried = machines

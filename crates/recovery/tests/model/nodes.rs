@@ -213,6 +213,7 @@ impl Nodes<'_> {
             departed: Vec::from_iter(log.and(self.world.removed).map(|at| member(at).key)),
             archive: self.world.archive.as_ref().map(|_| "archive".into()),
             has_searched: false,
+            fetched_from: None,
             claims: Vec::new(),
             trouble: disk.replaced_by.map(|_| refusal(Code::StaleIdentity)),
             signed: signed.map(Signed::new),

@@ -68,6 +68,33 @@ impl Known {
         (same.max_by_key(|known| known.entries.len()).cloned()).or_else(sealed_since)
     }
 
+    /// The open segment `name` as far as it is known, and the file's bytes after that.
+    fn split(&self, source: &dyn FileSource, name: &str) -> Option<(OpenSegment, Bytes)> {
+        let open @ SegmentName::Open { first, .. } = SegmentName::parse(name)? else {
+            return None;
+        };
+        let mut known = (self.segment(first)).filter(|known| known.head.open_name() == open)?;
+        let length_of = |OpenSegment { head, entries }: &OpenSegment| {
+            (head.encode().len() + entries.iter().map(Entry::encoded_len).sum::<usize>()) as u64
+        };
+        if let Some((same, length)) = as_far_as(source, name, known.clone()) {
+            return (length_of(&same) == length).then_some((same, Bytes::new()));
+        }
+        let last = (known.entries.iter()).rposition(|entry| entry.block().is_some())?;
+        let block = known.entries.split_off(last).swap_remove(0);
+        let rest = source.read(name, length_of(&known)..u64::MAX).ok()?;
+        (Entry::take(&mut rest.clone()).ok()? == block).then_some((known, rest))
+    }
+
+    /// The open segment `name` as far as it can be read, if it goes on from what is known or ends
+    /// within that. It is yet to be checked.
+    pub fn read(&self, source: &dyn FileSource, name: &str) -> Option<OpenSegment> {
+        let (mut segment, mut rest) = self.split(source, name)?;
+        let entries = Vec::from_iter(std::iter::from_fn(|| Entry::take(&mut rest).ok()));
+        segment.extend(&entries).ok()?;
+        Some(segment)
+    }
+
     /// `source`, on which a whole open segment is read only as far as it is not known.
     pub fn spare(self: &Arc<Self>, source: &Arc<dyn FileSource>) -> Arc<dyn FileSource> {
         Arc::new(Spared(source.clone(), self.clone()))
@@ -96,19 +123,8 @@ struct Spared(Arc<dyn FileSource>, Arc<Known>);
 
 impl Spared {
     fn whole(&self, name: &str) -> Option<Bytes> {
-        let open @ SegmentName::Open { first, .. } = SegmentName::parse(name)? else {
-            return None;
-        };
-        let mut known = (self.1.segment(first)).filter(|known| known.head.open_name() == open)?;
-        let encode = |OpenSegment { head, entries }| Unsealed { head, entries }.encode();
-        if let Some((same, length)) = as_far_as(&*self.0, name, known.clone()) {
-            return Some(encode(same)).filter(|bytes| bytes.len() as u64 == length);
-        }
-        let last = (known.entries.iter()).rposition(|entry| entry.block().is_some())?;
-        let block = known.entries.split_off(last).swap_remove(0);
-        let before = encode(known);
-        let rest = self.0.read(name, before.len() as u64..u64::MAX).ok()?;
-        (Entry::take(&mut rest.clone()).ok()? == block).then(|| [before, rest].concat().into())
+        let (OpenSegment { head, entries }, rest) = self.1.split(&*self.0, name)?;
+        Some([Unsealed { head, entries }.encode(), rest].concat().into())
     }
 }
 

@@ -82,7 +82,10 @@ impl Mirrored {
         trusted: (&Anchor, &Known),
         name: &str,
     ) -> Option<Tail> {
-        let read = Tail::of_file(mirror, name).map_err(|it| Error::reading(mirror, Seqno(0), it));
+        let read = match trusted.1.read(mirror, name) {
+            Some(segment) => Ok(Tail::new(segment.head, segment.entries)),
+            None => Tail::of_file(mirror, name).map_err(|it| Error::reading(mirror, Seqno(0), it)),
+        };
         let mut file = read.map_err(|error| self.problems.push(error)).ok()?;
         (file.damage, file.torn) = (None, None);
         self.problems

@@ -82,3 +82,43 @@ fn what_only_a_restarted_mirror_holds_is_recovered_and_a_bank_follows_through_a_
     bank.pay(&behind.url).ok();
     assert_eq!(bank.holds(), identity_in(&cluster.identity()));
 }
+
+#[test]
+fn one_dry_run_names_the_loss_and_saves_the_plan_unless_there_is_another_way_on() {
+    let (cluster, witness) =
+        up("--replicas 3 --spares 3 --operators 3 --operators-needed 2 --banks-follow approved");
+    let (old, bank) = (cluster.replicas(), Bank::of(&cluster, "gateway"));
+    let spares = ["spare1", "spare2", "spare3"].map(|name| cluster.node(name));
+    bank.pay(&old[0].url).ok();
+    let (paid, path) = (witness.pay(7), cluster.dir().join("plan.json"));
+    for node in old.iter().chain(&spares) {
+        eventually("it has the payments", || {
+            (cluster.status(node)?["commit"].as_u64() >= Some(paid)).then_some(())
+        });
+    }
+    let plan = || (cluster.recover().words("--dry-run --accept-loss")).with("--plan", &path);
+    let unplanned = cluster.recover().arg("--accept-loss").output();
+    assert_eq!(unplanned.status.code(), Some(2));
+    assert_eq!(plan().ok()["following"], "replicas");
+    std::fs::remove_file(&path).unwrap();
+
+    old.iter().for_each(Node::kill);
+    cluster.start(&old[..2]);
+    eventually("a bare majority is offered its attestation", || {
+        let refusal = plan().result().err()?;
+        refusal.message.contains("--disks-intact").then_some(())
+    });
+    cluster.replicas().iter().for_each(Node::kill);
+    let preview = plan().ok();
+    let after = &preview["completeness"]["loss_accepted"]["after"];
+    assert!(
+        after.as_u64() >= Some(paid) && *after == preview["seqno"],
+        "{preview}"
+    );
+    cluster.approve(&path, &[1, 2]);
+    let report = cluster.recover().with("--approved", &path).ok();
+    assert_eq!(report["completeness"]["loss_accepted"]["after"], *after);
+    witness.move_to(spares.iter().map(|node| node.url.clone()).collect());
+    bank.pay(&spares[0].url).ok();
+    assert_eq!(bank.holds(), identity_in(&cluster.identity()));
+}
