@@ -15,6 +15,7 @@
 //! All calls block.
 
 mod body;
+mod bracket;
 mod copy;
 mod descend;
 mod description;

@@ -18,10 +18,10 @@ use crate::{Error, History};
 
 const BATCH: Batch = Batch {
     segments: 64,
-    bytes: 256 << 20,
+    bytes: 1 << 30,
 };
-/// Few bytes at once, so that a statement's small reads do not queue behind them.
-const WINDOW: Window = Window::new(8, 128 << 20);
+/// Four usual segments: enough to keep a core busy, and few for a statement's reads to queue behind.
+const WINDOW: Window = Window::new(8, 256 << 20);
 /// After the archive itself has failed, it is left alone for this long.
 const REST: Duration = Duration::from_secs(2);
 
@@ -190,10 +190,10 @@ impl ArchiveWorker {
                 (sealed & &older) - &own.archived
             }
             Job::Scrub => {
-                let (rank, of) = state.turn();
-                let share = own
-                    .archived
-                    .share((rank + own.scrub.passes as usize) % of, of);
+                let Some((rank, of)) = state.scrub_turn(now) else {
+                    return Seqnos::default();
+                };
+                let share = own.archived.share(rank, of);
                 let State {
                     inventory, archive, ..
                 } = state;

@@ -43,6 +43,8 @@ pub(super) struct Batch {
 #[derive(Default)]
 pub(super) struct Backlog {
     walk: Option<Walk>,
+    /// The place among the replicas for which the walk was begun.
+    share: (usize, usize),
     /// The next few of the walk.
     ahead: VecDeque<ProvenSegment>,
     /// What has failed and is still wanted, and the part of that which is not to be tried just now.
@@ -61,8 +63,10 @@ pub(super) struct Backlog {
 
 impl Backlog {
     /// The next segments that hold any of `wanted`, or `None` if there is nothing to do for now.
-    /// A new run begins at the start of part `place` of `parts`, so that replicas which share a job
-    /// keep out of each other's way.
+    ///
+    /// Replicas that share a job keep out of each other's way. Each begins at part `place` of `parts`,
+    /// and goes on until it meets what is done. Then it goes to the middle of its part of the rest,
+    /// since another is likely to be at work at the start.
     pub fn next(
         &mut self,
         (history, reader): (&History, &Reader),
@@ -73,10 +77,13 @@ impl Backlog {
     ) -> Option<Vec<Wanted>> {
         let wanted = self.due(wanted, now)?;
         let is_wanted = |next: &ProvenSegment| wanted.meets(next.first()..=next.last());
-        if !self.ahead.front().is_some_and(is_wanted) {
-            let run = wanted.share(place, parts).runs().next();
-            let run = run.or_else(|| wanted.runs().next())?;
-            self.begin(history, reader, run);
+        let is_same_share = std::mem::replace(&mut self.share, (place, parts)) == (place, parts);
+        if !is_same_share || !self.ahead.front().is_some_and(is_wanted) {
+            let is_helping = is_same_share && self.walk.is_some() && parts > 1;
+            let part = wanted.share(2 * place + usize::from(is_helping), 2 * parts);
+            let first = *part.runs().chain(wanted.runs()).next()?.start();
+            let run = wanted.runs().find(|run| run.contains(&first))?;
+            self.begin(history, reader, first..=*run.end());
         }
         self.read_ahead(batch.segments + EVIDENCE_LAG);
         let (mut taken, mut bytes) = (Vec::new(), 0);

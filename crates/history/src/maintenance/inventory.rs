@@ -56,6 +56,7 @@ pub(super) struct ScrubPlace {
     pub total: u64,
     /// The running time until the next pass is due.
     pub rest: Duration,
+    /// Not used, but the notes of release 0.2.0 have it.
     pub passes: u64,
 }
 

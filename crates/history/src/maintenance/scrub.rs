@@ -69,7 +69,7 @@ impl Scrub {
         }
         let has_ended = is_due && place.left.is_empty();
         if has_ended {
-            (place.rest, place.passes) = (SCRUB_INTERVAL, place.passes + 1);
+            place.rest = SCRUB_INTERVAL;
             self.sample_left = 0;
         }
         (work.is_scrubbing, work.is_sampled) = (is_due && !has_ended, self.sample_left == 0);

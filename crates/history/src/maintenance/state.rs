@@ -241,7 +241,17 @@ impl State {
     /// How many replicas come before this one in the archive's upkeep, and how many take part. The
     /// leader comes last, having the least time to spare.
     pub fn turn(&self) -> (usize, usize) {
-        let order = |id| (Some(id) == self.leader, id);
+        self.turn_by(|id| (Some(id) == self.leader, id))
+    }
+
+    /// The same for the scrub, once the members have had time to answer. Replicas begin their passes
+    /// hours apart, so their shares make a whole only if they follow from nothing but who they are.
+    pub fn scrub_turn(&self, now: Duration) -> Option<(usize, usize)> {
+        let has_heard = self.members().all(|peer| peer.holdings.is_some());
+        (has_heard || now >= NEWS_DELAY).then(|| self.turn_by(|id| id))
+    }
+
+    fn turn_by<T: Ord>(&self, order: impl Fn(ReplicaId) -> T) -> (usize, usize) {
         let working = self.sharers().filter(|(_, theirs)| theirs.is_working);
         let before = (working.clone()).filter(|(id, _)| order(*id) < order(self.settings.id));
         (before.count(), working.count() + 1)

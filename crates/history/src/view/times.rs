@@ -1,10 +1,17 @@
 //! Finding a time in the ledger, whose times never decrease.
 
+use std::ops::{Range, RangeInclusive};
+
 use kedge_books::{TILE, Transaction};
-use kedge_trust::{Seqno, Time, leaf};
+use kedge_trust::{Seqno, Time};
 
 use super::History;
 use crate::Error;
+
+/// The transactions that are read at once, since each may take a round trip to the archive.
+const PROBES: u64 = 8;
+/// So few are read whole.
+const FEW: u64 = 2 * TILE;
 
 impl History {
     /// The time of the transaction at `seqno`, if there is one and it has one.
@@ -35,27 +42,25 @@ impl History {
     /// The first seqno from `from` on whose time is `time` or later, which may be one past the end.
     /// A transaction that has no time counts as earlier than any.
     pub fn first_at(&self, time: Time, from: Seqno) -> Result<Seqno, Error> {
-        let (mut low, mut high, mut step) = (from.0, self.seqno().0 + 1, 1u64);
+        let mut bounds = from.0..self.seqno().0 + 1;
         // A statement asks for the same two times with each page, and each probe may be a far read.
         for (seqno, known) in self.files.times.lock().iter() {
-            match *known < Some(time) {
-                _ if !self.holds(*seqno) => {}
-                true => low = low.max(seqno.0 + 1),
-                false => (high, step) = (high.min(seqno.0), u64::MAX),
+            if self.holds(*seqno) {
+                narrow(&mut bounds, *seqno, *known < Some(time));
             }
         }
-        while high.saturating_sub(low) > TILE {
-            // Back from the end in growing steps, so that a recent time needs no old segment.
-            let back = step.min((high - low) / 2);
-            // The way to a round seqno is a part of the way to those around it.
-            let probe = (high - back).next_multiple_of(1 << (back / 2).max(1).ilog2());
-            let probe = self.cheapest_near(Seqno(probe), low..high)?;
-            match self.time_of(probe)? < Some(time) {
-                true => low = probe.0 + 1,
-                false => high = probe.0,
-            }
-            step = step.saturating_mul(16);
+        let top = self.sealed_top();
+        self.probe(&mut bounds, time, [top.seqno().next()])?;
+        if bounds.start <= top.seqno().0 && width(&bounds) > FEW {
+            let is_late = |leaf: &[u8]| time_in(leaf) >= Some(time);
+            self.probe(&mut bounds, time, self.reader().bracket(&top, is_late))?;
         }
+        while width(&bounds) > FEW {
+            let (start, step) = (bounds.start, width(&bounds) / (PROBES + 1));
+            let probes = (1..=PROBES).map(|place| Seqno(start + place * step));
+            self.probe(&mut bounds, time, probes)?;
+        }
+        let (low, high) = (bounds.start, bounds.end);
         let rest = self.select(Seqno(low)..=Seqno(high - 1), |_, _| true)?;
         let earlier = rest.partition_point(|leaf| time_in(leaf) < Some(time));
         for (seqno, leaf) in (low..).zip(&rest).skip(earlier.saturating_sub(1)).take(2) {
@@ -64,22 +69,33 @@ impl History {
         Ok(Seqno(low + earlier as u64))
     }
 
-    /// A transaction of `seqnos` that the summary of `seqno`'s segment holds, or else `seqno`.
-    fn cheapest_near(&self, seqno: Seqno, seqnos: std::ops::Range<u64>) -> Result<Seqno, Error> {
-        if self.open_at(seqno).is_some() {
-            return Ok(seqno);
-        }
-        let segment = self.reader().segment(&self.sealed_top(), seqno)?;
-        let held = segment
-            .sealed()
-            .into_iter()
-            .flat_map(|sealed| &sealed.summary().evidence);
-        let mut held = held.filter_map(|record| leaf::seqno(&record.leaf));
-        let own = segment.first()..=segment.last();
-        Ok(held
-            .find(|held| seqnos.contains(&held.0) && own.contains(held))
-            .unwrap_or(seqno))
+    /// Narrows `bounds` by those of `seqnos`, which rise, that lie within them.
+    fn probe(
+        &self,
+        bounds: &mut Range<u64>,
+        time: Time,
+        seqnos: impl IntoIterator<Item = Seqno>,
+    ) -> Result<(), Error> {
+        let within = seqnos.into_iter().filter(|seqno| bounds.contains(&seqno.0));
+        let probes = Vec::from_iter(within.map(|seqno| seqno..=seqno));
+        let read = |probe: RangeInclusive<Seqno>| Ok((*probe.end(), self.time_of(*probe.end())?));
+        self.read_each(&probes, read, |(seqno, found)| {
+            narrow(bounds, seqno, found < Some(time));
+            found < Some(time)
+        })
     }
+}
+
+/// The seqno sought is in `bounds`, or is their end.
+fn narrow(bounds: &mut Range<u64>, seqno: Seqno, is_early: bool) {
+    match is_early {
+        true => bounds.start = bounds.start.max(seqno.0 + 1),
+        false => bounds.end = bounds.end.min(seqno.0),
+    }
+}
+
+fn width(bounds: &Range<u64>) -> u64 {
+    bounds.end.saturating_sub(bounds.start)
 }
 
 fn time_in(leaf: &[u8]) -> Option<Time> {

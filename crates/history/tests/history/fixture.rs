@@ -7,8 +7,8 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use kedge_books::{
-    AccountChange, Batch, Change, Executor, Member, NewAccount, Payment, Request, Signer, State,
-    parties,
+    AccountChange, Batch, Change, Executor, Member, NewAccount, Payment, Request, Signer, Stamp,
+    State, parties,
 };
 use kedge_history::{History, Page, Vetted};
 use kedge_restore::{EpochPlan, FirstSegment};
@@ -18,7 +18,7 @@ use kedge_store::{
 };
 use kedge_trust::{
     Anchor, Chain, Completeness, Epoch, Evidence, Fingerprint, Format, LedgerId, Seqno, ServiceKey,
-    Term,
+    Term, Time,
 };
 use rand::prelude::*;
 
@@ -31,6 +31,8 @@ pub static FORGERY: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(2));
 pub static BRANCH: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(3));
 /// One in which a limit changes now and then, and an account opens late.
 pub static CHANGING: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(4));
+/// One of some four hundred segments, whose payments have times: a millisecond for every ten.
+pub static LONG: LazyLock<Ledger> = LazyLock::new(|| Ledger::new(5));
 
 pub fn signer(epoch: u64) -> Signer {
     Signer {
@@ -60,6 +62,7 @@ struct Writer {
     unrecorded: Vec<Evidence>,
     leaves: Vec<Bytes>,
     entries: Vec<Entry>,
+    has_clock: bool,
 }
 
 impl Writer {
@@ -96,7 +99,15 @@ impl Writer {
             .map(Request::Evidence)
             .chain([request])
             .collect();
-        let (block, _) = self.executor.execute(&requests, &signer(epoch), Term(1));
+        let (signer, executor) = (signer(epoch), &mut self.executor);
+        let stamp = self.has_clock.then(|| Stamp {
+            time: Time::from_millis(1 + executor.tip().0 / 10),
+            secret: signer.key.derive_secret(&[]),
+        });
+        let (block, _) = match stamp {
+            Some(stamp) => executor.execute_stamped(&requests, &signer, Term(1), stamp),
+            None => executor.execute(&requests, &signer, Term(1)),
+        };
         let id = EntryId {
             term: Term(1),
             index: Index(self.entries.len() as u64),
@@ -176,7 +187,7 @@ impl Ledger {
         let changes = (0..)
             .zip(BANKS)
             .map(bank)
-            .chain([Change::SnapshotEvery(900)])
+            .chain([Change::SnapshotEvery(if seed == 5 { 40 } else { 900 })])
             .collect();
         let genesis = FirstSegment::genesis_in(format, &signer(0), membership(), changes).unwrap();
         let mut writer = Writer {
@@ -186,6 +197,7 @@ impl Ledger {
             unrecorded: Vec::new(),
             leaves: Vec::new(),
             entries: Vec::new(),
+            has_clock: seed == 5,
         };
         writer.open(genesis);
         let account = |number: usize| NewAccount {

@@ -8,4 +8,6 @@ mod mishaps;
 mod past;
 mod reads;
 mod rig;
+mod sharing;
 mod statements;
+mod times;

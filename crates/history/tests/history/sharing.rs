@@ -1,0 +1,64 @@
+//! Replicas divide the reading of an archive between them, and leave none of it out.
+
+use std::time::Duration;
+
+use kedge_history::Peer;
+
+use crate::archive::{disk_and_its_archive, mark};
+use crate::fixture::{LEDGER, LONG};
+use crate::rig::{Rig, run_together};
+
+#[test]
+fn replicas_that_began_verifying_before_they_heard_of_each_other_part_ways() {
+    let archive = LONG.disk(|_| true);
+    mark(&archive, 1, 0);
+    let rig = |id| {
+        let disk = LONG.disk(|_| false);
+        Rig::of(
+            id,
+            &disk,
+            LONG.history(&disk, Some(&archive)),
+            Some(u64::MAX),
+        )
+    };
+    let mut rigs = Vec::from_iter((0..4).map(rig));
+    for rig in &mut rigs {
+        while rig.maintenance.checked().is_empty() {
+            rig.step(Vec::new());
+        }
+    }
+    // They step side by side, so each hears only what the others had done a step ago.
+    for _ in 0..200 {
+        let all = Vec::from_iter(rigs.iter().map(Rig::as_peer));
+        for (own, rig) in all.iter().zip(&mut rigs) {
+            let is_other = |peer: &&Peer| peer.id != own.id;
+            rig.step(all.iter().filter(is_other).cloned().collect());
+        }
+    }
+    assert!(rigs.iter().all(Rig::is_complete));
+    let checked = rigs.iter().map(|rig| rig.maintenance.checked().count());
+    let (checked, sealed) = (checked.sum::<u64>(), rigs[0].status().sealed);
+    assert!(checked < 2 * sealed, "{checked} of {sealed}");
+}
+
+#[test]
+fn a_days_scrub_covers_the_whole_archive_though_a_replica_has_restarted() {
+    let (_, archive) = disk_and_its_archive();
+    let disks = [(); 3].map(|()| LEDGER.disk(|_| true));
+    let start = |id: usize| {
+        let history = LEDGER.history(&disks[id], Some(&archive));
+        Rig::of(id as u64, &disks[id], history, None)
+    };
+    let (mut rigs, minute) = ([0, 1, 2].map(start), Duration::from_secs(60));
+    run_together(&mut rigs, minute);
+    rigs[1] = start(1);
+    rigs[1].now = rigs[0].now;
+    run_together(&mut rigs, minute);
+
+    for (name, bytes) in &LEDGER.files {
+        archive.disk.flip_bit(name, bytes.len() as u64 * 2).unwrap();
+    }
+    rigs.iter_mut().for_each(|rig| rig.now += 25 * 60 * minute);
+    run_together(&mut rigs, minute);
+    assert!(archive.files() == LEDGER.files);
+}

@@ -1,0 +1,39 @@
+//! A time leads to the seqno that a plain scan finds.
+
+use kedge_books::Transaction;
+use kedge_trust::{Seqno, Time};
+
+use crate::fixture::LONG;
+
+fn times() -> Vec<Option<Time>> {
+    let time = |leaf: &bytes::Bytes| Transaction::decode(leaf).unwrap().time;
+    LONG.leaves.iter().map(time).collect()
+}
+
+#[test]
+fn any_time_is_found_afresh_and_after_other_searches() {
+    let (times, disk) = (times(), LONG.disk(|_| true));
+    let (used, end) = (LONG.history(&disk, None), times.len() as u64 / 10 + 40);
+    for millis in (1..end).step_by(37).map(|millis| millis * 101 % end + 1) {
+        let time = Time::from_millis(millis);
+        let first = Seqno(times.partition_point(|it| *it < Some(time)) as u64 + 1);
+        for (history, from) in [(&LONG.history(&disk, None), 1), (&used, 1), (&used, 20_000)] {
+            let found = history.first_at(time, Seqno(from)).unwrap();
+            assert_eq!(found, first.max(Seqno(from)), "{millis} from {from}");
+        }
+    }
+}
+
+#[test]
+fn a_recent_time_needs_no_old_segment() {
+    let (times, count) = (times(), LONG.files.len());
+    let time = times[LONG.sealed(count - 3).last().index() as usize];
+    let first = Seqno(times.partition_point(|it| *it < time) as u64 + 1);
+    let (disk, archive) = (
+        LONG.disk(|number| number > count * 3 / 4),
+        LONG.disk(|_| true),
+    );
+    let history = LONG.history(&disk, Some(&archive));
+    assert_eq!(history.first_at(time.unwrap(), Seqno(1)).unwrap(), first);
+    assert_eq!(archive.take_bytes_read(), 0);
+}
