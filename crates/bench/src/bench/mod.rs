@@ -1,6 +1,8 @@
 //! The benchmarks. Each drives the product's own code and checks its answers.
 
+mod history;
 mod payments;
+mod read;
 mod reopen;
 mod statements;
 mod storm;
@@ -15,6 +17,10 @@ pub enum Command {
     Payments(payments::Command),
     /// Time past balances and statements, for a busy and a dormant account
     Statements(statements::Arguments),
+    /// Time old statements on a service that has just reopened, and the verifying of its history
+    History(history::Arguments),
+    /// Time a plain read of an archive's segments, which a full replay cannot beat
+    Read(read::Arguments),
     /// Time many mirrors starting at once, and check each one's state
     Storm(storm::Arguments),
 }
@@ -25,6 +31,8 @@ impl Command {
             Self::Reopen(arguments) => kedge_commands::block_on(arguments.run(out)),
             Self::Payments(command) => command.run(out),
             Self::Statements(arguments) => kedge_commands::block_on(arguments.run(out)),
+            Self::History(arguments) => kedge_commands::block_on(arguments.run(out)),
+            Self::Read(arguments) => arguments.run(out),
             Self::Storm(arguments) => kedge_commands::block_on(arguments.run(out)),
         }
     }
