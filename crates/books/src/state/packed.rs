@@ -55,32 +55,60 @@ pub(super) fn unpack(packed: &[u8]) -> Result<TermsColumn, Malformed> {
     if packed.len() < CHUNK {
         return Err(UNREADABLE);
     }
-    rows.bytes = vec![0; starts[CHUNK] as usize];
+    let (shortest, longest) = (lengths.iter().min(), lengths.iter().max());
+    let (shortest, longest) = (*shortest.ok_or(UNREADABLE)?, *longest.ok_or(UNREADABLE)?);
+    let common: Result<_, _> = (0..shortest).map(|_| column(CHUNK)).collect();
+    rows.bytes = lay_out(common?, &starts);
     for ((low, high), end) in low.iter().zip(&high).zip(&starts[1..]) {
         let place = places.get(usize::from(u16::from_le_bytes([*low, *high])));
         rows.bytes[*end as usize - PLACE..][..PLACE].copy_from_slice(place.ok_or(UNREADABLE)?);
     }
-    let (shortest, longest) = (lengths.iter().min(), lengths.iter().max());
-    let (shortest, longest) = (*shortest.ok_or(UNREADABLE)?, *longest.ok_or(UNREADABLE)?);
-    let width = usize::from(longest) + PLACE;
     // The rows whose ids reach the position.
     let mut reaching = Vec::from_iter(starts.iter().copied().zip(lengths));
-    for position in 0..longest {
-        if position >= shortest {
-            reaching.retain(|(_, length)| *length > position);
-        }
+    for position in shortest..longest {
+        reaching.retain(|(_, length)| *length > position);
         let (bytes, at) = (column(reaching.len())?, &mut rows.bytes[position.into()..]);
-        match shortest == longest {
-            true => (at.iter_mut().step_by(width).zip(bytes)).for_each(|(at, byte)| *at = byte),
-            false => (reaching.iter().zip(bytes)).for_each(|(row, byte)| at[row.0 as usize] = byte),
-        }
+        (reaching.iter().zip(bytes)).for_each(|(row, byte)| at[row.0 as usize] = byte);
     }
     reader.finish()?;
-    (rows.len, rows.width) = (CHUNK, width);
+    (rows.len, rows.width) = (CHUNK, usize::from(longest) + PLACE);
     if shortest != longest {
         rows.starts = starts;
     }
     Ok(TermsColumn::from_rows(rows))
+}
+
+/// Rows at these `starts`, each of which begins with its byte of every column. What follows that in
+/// a row is left to the caller. It moves whole words, and the last may spill into later rows.
+fn lay_out(mut columns: Vec<Vec<u8>>, starts: &[u32]) -> Vec<u8> {
+    columns.resize(columns.len().next_multiple_of(8), vec![0; CHUNK]);
+    let columns = Vec::from_iter(columns.iter().map(|column| column.as_chunks().0));
+    let (mut bytes, mut squares) = (vec![0; starts[CHUNK] as usize + 8], Vec::new());
+    for (group, starts) in starts.as_chunks::<8>().0.iter().enumerate() {
+        let square = |eight: &[&[_]; 8]| transpose(eight.map(|it| u64::from_le_bytes(it[group])));
+        squares.clear();
+        squares.extend(columns.as_chunks().0.iter().map(square));
+        for (row, start) in starts.iter().enumerate() {
+            let words = bytes[*start as usize..].as_chunks_mut().0.iter_mut();
+            (words.zip(&squares)).for_each(|(word, square)| *word = square[row].to_le_bytes());
+        }
+    }
+    bytes.truncate(starts[CHUNK] as usize);
+    bytes
+}
+
+/// Mirrors a square of eight by eight bytes in its diagonal: by ones, by twos, and by fours.
+#[inline(always)]
+fn transpose(mut words: [u64; 8]) -> [u64; 8] {
+    let masks = [0x00ff_00ff_00ff_00ff, 0x0000_ffff_0000_ffff, 0xffff_ffff];
+    for (apart, mask) in [1, 2, 4].into_iter().zip(masks) {
+        for upper in (0..8).filter(|upper| upper & apart == 0) {
+            let differing = (words[upper] >> (8 * apart) ^ words[upper + apart]) & mask;
+            words[upper] ^= differing << (8 * apart);
+            words[upper + apart] ^= differing;
+        }
+    }
+    words
 }
 
 fn bits_for(letters: usize) -> usize {
@@ -110,14 +138,26 @@ fn take_column(reader: &mut Reader<'_>, count: usize) -> Result<Vec<u8>, Malform
     let (bits, groups) = (bits_for(letters.len()), count.div_ceil(8));
     // With room after the last group, each is read as one whole word.
     let words = [reader.take(groups * bits)?, &[0; 8]].concat();
-    let (mut bytes, mask) = (vec![0; groups * 8], (1u64 << bits) - 1);
-    for (number, group) in bytes.as_chunks_mut::<8>().0.iter_mut().enumerate() {
-        let word = u64::from_le_bytes(*words[number * bits..].first_chunk().ok_or(UNREADABLE)?);
-        *group =
-            std::array::from_fn(|at| alphabet[usize::from((word >> (at * bits) & mask) as u8)]);
+    let mut bytes = vec![alphabet[0]; groups * 8];
+    match bits {
+        0 => {}
+        // Digits. With the width known, it takes half the time.
+        4 => spell(&words, 4, &alphabet, &mut bytes),
+        _ => spell(&words, bits, &alphabet, &mut bytes),
     }
     bytes.truncate(count);
     Ok(bytes)
+}
+
+/// Fills `bytes` with the letters whose places `words` holds, in so many `bits` each.
+#[inline(always)]
+fn spell(words: &[u8], bits: usize, alphabet: &[u8; 256], bytes: &mut [u8]) {
+    let (words, mask) = (words.array_windows().step_by(bits), (1u64 << bits) - 1);
+    for (group, word) in bytes.as_chunks_mut::<8>().0.iter_mut().zip(words) {
+        let word = u64::from_le_bytes(*word);
+        *group =
+            std::array::from_fn(|at| alphabet[usize::from((word >> (at * bits) & mask) as u8)]);
+    }
 }
 
 #[cfg(test)]
@@ -150,7 +190,7 @@ mod tests {
     #[test]
     fn terms_of_any_shape_come_back_as_they_were() {
         let rng = &mut StdRng::seed_from_u64(1);
-        for lengths in [&[22][..], &[8], &[1, 2, 9, 64], &[0, 255]] {
+        for lengths in [&[22][..], &[8], &[3], &[17, 18], &[1, 2, 9, 64], &[0, 255]] {
             for (letters, limits) in [(0, 99), (1, 9), (9, 30), (35, 1 << 40), (255, 1)] {
                 let column = chunk(rng, lengths, letters, limits);
                 let back = unpack(&pack(&column)).unwrap();

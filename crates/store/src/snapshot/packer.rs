@@ -215,7 +215,9 @@ impl Packer {
         self.next = next.or_else(|| {
             let changed = PieceFile::all_in(outline).filter(|file| !files.contains(file));
             let span = span_if_due(&packing, &base, cost(changed))?;
-            let (outline, files, unwritten) = self.as_base(disk, state, outline);
+            let (outline, files, bytes_of) = as_base(state, outline);
+            let lacking = self.lacking(disk, &files).into_iter();
+            let unwritten = lacking.map(|file| (file, bytes_of(&file))).collect();
             Some(NextBase {
                 outline,
                 files,
@@ -226,15 +228,17 @@ impl Packer {
         Ok(Some((packing, files)))
     }
 
-    /// Makes `state` the base at once.
+    /// Makes `state` the base at once. Its pieces are encoded a few at a time, as they are written.
     fn rebase(
         &mut self,
         disk: &dyn Disk,
         state: &State,
         outline: &Outline,
     ) -> Result<(Packing, BTreeSet<PieceFile>)> {
-        let (outline, files, unwritten) = self.as_base(disk, state, outline);
-        self.write(disk, unwritten)?;
+        let (outline, files, bytes_of) = as_base(state, outline);
+        let lacking = self.lacking(disk, &files);
+        piece::write_all(disk, &lacking, |file| Ok(bytes_of(file)))?;
+        self.sound.extend(lacking);
         let packing = Packing {
             outline,
             deltas: Vec::new(),
@@ -242,26 +246,6 @@ impl Packer {
             manifest: None,
         };
         Ok((packing, files))
-    }
-
-    /// The outline's file, all files of `state` as a base, and the bytes of those that the disk lacks.
-    fn as_base(
-        &mut self,
-        disk: &dyn Disk,
-        state: &State,
-        outline: &Outline,
-    ) -> (PieceFile, BTreeSet<PieceFile>, Vec<(PieceFile, Bytes)>) {
-        let encoded = Bytes::from(outline.encode());
-        let own = PieceFile::of(&encoded);
-        let files = PieceFile::all_in(outline).chain([own]).collect();
-        let ids = outline.pieces.iter().map(|piece| piece.id);
-        let ids: HashMap<_, _> = PieceFile::all_in(outline).zip(ids).collect();
-        let with_bytes = |file| match ids.get(&file) {
-            Some(id) => (file, state.piece(*id).expect("the outline is this state's")),
-            None => (file, encoded.clone()),
-        };
-        let unwritten = self.lacking(disk, &files).into_iter().map(with_bytes);
-        (own, files, unwritten.collect())
     }
 
     fn write(&mut self, disk: &dyn Disk, pieces: Vec<(PieceFile, Bytes)>) -> Result<()> {
@@ -291,6 +275,23 @@ impl Packer {
             bytes += file.size();
         }
     }
+}
+
+/// The outline's file, all files of `state` as a base, and the way to their bytes.
+fn as_base(
+    state: &State,
+    outline: &Outline,
+) -> (PieceFile, BTreeSet<PieceFile>, impl Fn(&PieceFile) -> Bytes) {
+    let encoded = Bytes::from(outline.encode());
+    let own = PieceFile::of(&encoded);
+    let files = PieceFile::all_in(outline).chain([own]).collect();
+    let ids = outline.pieces.iter().map(|piece| piece.id);
+    let ids: HashMap<_, _> = PieceFile::all_in(outline).zip(ids).collect();
+    let bytes_of = move |file: &PieceFile| match ids.get(file) {
+        Some(id) => state.piece(*id).expect("the outline is this state's"),
+        None => encoded.clone(),
+    };
+    (own, files, bytes_of)
 }
 
 /// If a base that costs `price` is due, the transactions over which to write it.
