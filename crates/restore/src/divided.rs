@@ -1,6 +1,6 @@
 //! A full replay or an audit, divided among replicas or threads by ranges of segments.
 //!
-//! A worker reaches the start of a range by deltas or tallies, which are only a hint, executes the
+//! A worker reaches the start of a range by slices, deltas or tallies, which are only a hint, executes the
 //! range, and tells the others the state's digest at both ends. If the first range starts at the
 //! empty state and each starts where the one before ended, then every transaction has been executed
 //! from the state that executing those before it gives. If not, the replay is made again in order.

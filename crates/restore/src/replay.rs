@@ -109,8 +109,8 @@ impl<'a> Run<'a> {
         }
     }
 
-    /// Goes back to the state at which it began.
-    pub fn rewind(&mut self, start: State) {
+    /// Goes on from `start`, which was not reached by crossing segments.
+    pub fn restart(&mut self, start: State) {
         self.state = ReplayState::Plain(start);
         (self.crossed.bytes, self.crossed.transactions) = (0, 0);
     }
@@ -212,6 +212,13 @@ impl ReplayState {
         match self {
             ReplayState::Plain(state) => state.apply_all(deltas, end),
             ReplayState::Indexed(executor) => executor.apply_all(deltas, end),
+        }
+    }
+
+    pub fn get(&self) -> &State {
+        match self {
+            ReplayState::Plain(state) => state,
+            ReplayState::Indexed(executor) => executor.state(),
         }
     }
 

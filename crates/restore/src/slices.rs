@@ -55,6 +55,23 @@ pub(crate) enum Older<'a> {
     Terms(Option<&'a FullTerms>),
 }
 
+impl Older<'_> {
+    fn seqno(self) -> Seqno {
+        match self {
+            Older::State(state) => state.seqno(),
+            Older::Terms(_) => Seqno(0),
+        }
+    }
+
+    fn image(self, to: &ProvenCut) -> Option<Image> {
+        let full_chunks = match self {
+            Older::State(state) => state.full_chunks(),
+            Older::Terms(terms) => terms.map_or(0, FullTerms::count),
+        };
+        Image::new(to.manifest.as_ref()?, self.seqno(), full_chunks)
+    }
+}
+
 enum Failed {
     /// The oldest of the segments that lack a good copy of an extent starts here.
     At(Seqno),
@@ -82,57 +99,58 @@ impl<'a> Slices<'a> {
 
     /// The state at the newest proven cut that slices lead to, unless deltas are as quick.
     pub fn jump(&self, older: Older<'_>) -> Result<Option<Jumped>, Error> {
-        let (state, terms) = match older {
-            Older::State(state) => (Some(state), None),
-            Older::Terms(terms) => (None, terms),
-        };
-        let floor = state.map_or(Seqno(0), State::seqno);
-        let full_chunks = state
-            .map(State::full_chunks)
-            .or(terms.map(FullTerms::count));
+        let floor = older.seqno();
         let mut next = self.ledger.newest_proven_cut(floor)?;
         for _ in 0..MOST_ROTATIONS {
             let Some(to) = next else { break };
-            let image = (to.manifest.as_ref())
-                .and_then(|manifest| Image::new(manifest, floor, full_chunks.unwrap_or(0)));
-            let Some(mut image) = image.filter(|image| state.is_none() || is_worth_it(image))
-            else {
+            let is_only_way = matches!(older, Older::Terms(_));
+            let Some(image) = older.image(&to).filter(|it| is_only_way || is_worth_it(it)) else {
                 break;
             };
             self.progress.begin(Phase::ReadingSlices, 0);
-            let filled = self.fill(&mut image, &AtomicBool::new(false));
+            let jumped = self.build(older, image, to);
             self.progress.advance(0)?;
-            let extents = match filled {
-                Ok(extents) => extents,
-                Err(Failed::At(first)) => {
-                    next = self.ledger.proven_cut_before(floor, first)?;
-                    continue;
-                }
+            next = match jumped {
+                Ok(jumped) => return Ok(Some(jumped)),
+                Err(Failed::At(first)) => self.ledger.proven_cut_before(floor, first)?,
                 Err(Failed::Wholly) => break,
             };
-            let mut fetched = std::mem::take(&mut *self.fetched.lock());
-            let parts = extents
-                .iter()
-                .filter_map(|extent| fetched.remove(&key(extent))?);
-            parts.for_each(|part| image.add(part));
-            let names = extents
-                .iter()
-                .map(|extent| (extent.name.first(), extent.name));
-            let jump = Jump {
-                deltas: image.deltas() as u64,
-                unread: image.unread(),
-                segments: names.collect(),
-            };
-            let (older, end) = ((state.cloned(), terms.cloned()), to.tree.frontier().clone());
-            return Ok(match image.finish(older, end, &to.evidence) {
-                Ok(state) => Some(Jumped { state, to, jump }),
-                Err(error) => {
-                    tracing::warn!("the slices are not used: {error}");
-                    None
-                }
-            });
         }
         Ok(None)
+    }
+
+    /// The state at `to`, if its rotation is sound and leaves some segments unread.
+    pub fn jump_to(&self, older: Older<'_>, to: ProvenCut) -> Option<Jumped> {
+        let image = older.image(&to).filter(|image| image.unread().is_some())?;
+        self.build(older, image, to).ok()
+    }
+
+    fn build(&self, older: Older<'_>, mut image: Image, to: ProvenCut) -> Result<Jumped, Failed> {
+        let extents = self.fill(&mut image, &AtomicBool::new(false))?;
+        let mut fetched = std::mem::take(&mut *self.fetched.lock());
+        let parts = extents
+            .iter()
+            .filter_map(|extent| fetched.remove(&key(extent))?);
+        parts.for_each(|part| image.add(part));
+        let names = extents
+            .iter()
+            .map(|extent| (extent.name.first(), extent.name));
+        let jump = Jump {
+            deltas: image.deltas() as u64,
+            unread: image.unread(),
+            segments: names.collect(),
+        };
+        let older = match older {
+            Older::State(state) => (Some(state.clone()), None),
+            Older::Terms(terms) => (None, terms.cloned()),
+        };
+        match image.finish(older, to.tree.frontier().clone(), &to.evidence) {
+            Ok(state) => Ok(Jumped { state, to, jump }),
+            Err(error) => {
+                tracing::warn!("the slices are not used: {error}");
+                Err(Failed::Wholly)
+            }
+        }
     }
 
     /// Fetches all that `image` wants, and gives the extents that it has yet to be given.

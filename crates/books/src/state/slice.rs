@@ -237,15 +237,14 @@ impl FullTerms {
     }
 }
 
-impl Unverified {
-    /// The terms of its full chunks, for [`Self::from_slices`].
-    pub fn full_terms(&self) -> FullTerms {
+impl State {
+    /// The terms of its full chunks, for [`Unverified::from_slices`].
+    pub fn terms(&self) -> FullTerms {
         let full = self
-            .0
             .accounts
             .chunks
             .iter()
-            .take(self.0.full_chunks() as usize);
+            .take(self.full_chunks() as usize);
         let chunks: Vec<_> = (0..).zip(full.map(|chunk| chunk.terms.clone())).collect();
         let mut hasher = blake3::Hasher::new();
         for (index, mut terms) in chunks.clone() {
@@ -255,6 +254,13 @@ impl Unverified {
         }
         let hash = Hash(hasher.finalize().into());
         FullTerms { chunks, hash }
+    }
+}
+
+impl Unverified {
+    /// See [`State::terms`].
+    pub fn full_terms(&self) -> FullTerms {
+        self.0.terms()
     }
 
     /// Builds the state at `end` from parts of different ages: each from the newest of `slices`

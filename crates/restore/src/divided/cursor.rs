@@ -13,9 +13,12 @@ use crate::Error;
 use crate::anchored::{AnchoredLedger, Recorded, in_batches};
 use crate::progress::Progress;
 use crate::replay::{Mode, Run, read_ahead};
+use crate::slices::{Older, Slices};
 
 /// So many summaries are held at a time.
 const BATCH: usize = 1024;
+/// After a jump the accounts are indexed again. Each costs as much as so many transactions' deltas.
+const INDEXING_COST: u64 = 2;
 
 /// The seqnos after `from` and up to `to`, in equal ranges.
 #[derive(Clone, Copy)]
@@ -84,9 +87,10 @@ impl<'a> Cursor<'a> {
         Ok(taken)
     }
 
-    /// Moves to the start of `range` without executing, if deltas or tallies allow.
+    /// Moves to the start of `range` without executing, if slices, deltas or tallies allow.
     pub fn skip_to(&mut self, range: u32) -> Result<(), Error> {
-        if range < self.at {
+        let has_jumped = self.tallies.is_none() && self.jump_towards(range)?;
+        if range < self.at && !has_jumped {
             self.rewind();
         }
         while self.at < range {
@@ -119,8 +123,45 @@ impl<'a> Cursor<'a> {
         }
     }
 
+    /// Goes by slices to the last proven cut before `range`, unless deltas are as quick. Terms never
+    /// change, so those at hand serve in either direction.
+    fn jump_towards(&mut self, range: u32) -> Result<bool, Error> {
+        let (ledger, goal) = (self.ledger, self.division.start_of(range));
+        let state = self.run.state.get();
+        let terms = (range < self.at).then(|| state.terms());
+        let (older, from, indexing) = match &terms {
+            Some(terms) => (Older::Terms(Some(terms)), self.division.from, 0),
+            None => {
+                let indexing = state.account_count() as u64 * INDEXING_COST;
+                (Older::State(state), state.seqno(), indexing)
+            }
+        };
+        if range == self.at || goal.0 <= from.0 + indexing {
+            return Ok(false);
+        }
+        let to = match goal < ledger.top.seqno() {
+            true => ledger.proven_cut_before(from, goal.next()),
+            false => ledger.newest_proven_cut(from),
+        };
+        let jump = |to| Slices::new(ledger, self.run.progress).jump_to(older, to);
+        // Whatever is wrong on the way, the deltas will meet it too.
+        let Some(jumped) = to.ok().flatten().and_then(jump) else {
+            return Ok(false);
+        };
+        let cut = jumped.state.seqno();
+        self.run
+            .progress
+            .advance(cut.0.saturating_sub(state.seqno().0))?;
+        self.run.crossed.deltas_applied += jumped.jump.deltas;
+        self.run.restart(jumped.state);
+        self.next.clear();
+        self.later = Box::new(ledger.segments_after(Seqno(cut.index())));
+        self.last = self.later.next().transpose()?;
+        Ok(true)
+    }
+
     fn rewind(&mut self) {
-        self.run.rewind(self.start.clone());
+        self.run.restart(self.start.clone());
         (self.at, self.last) = (0, None);
         self.next.clear();
         self.later = Box::new(self.ledger.segments_after(self.division.from));
