@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use super::rules::IndexedState;
 use super::{Executor, format};
 use crate::block::Block;
-use crate::cache::GROUP;
+use crate::cache::{GROUP, stream};
 use crate::effects::Effects;
 use crate::payment::Outcome;
 use crate::record::{self, AccountRecord, ChangeRecord, PaymentRecord, RecordedAccountChange};
@@ -25,11 +25,11 @@ use crate::state::channels::Channel;
 use crate::state::delta::{unzigzag, zigzag};
 use crate::wire::{self, Malformed, Put, Reader};
 
-/// Accounts are dealt out among this many lanes, which are added up at once.
-const LANES: usize = 16;
+/// Accounts are dealt out among this many lanes, so that each can be added up in cache.
+const LANES: usize = 1024;
+/// Blocks are counted in at most this many groups at once, each with lanes of its own.
+const TASKS: usize = 8;
 const MISFIT: Malformed = Malformed("a tally does not fit the state");
-
-type Net = HashMap<Box<[u8]>, i64, RandomState>;
 
 #[derive(Default)]
 pub struct Tally {
@@ -39,34 +39,69 @@ pub struct Tally {
     last: Option<Block>,
     /// The last request on each channel, by its bank's name and its own.
     channels: BTreeMap<[Box<[u8]>; 2], Channel>,
-    /// What each account has gained, by id.
-    lanes: [Net; LANES],
+    lanes: Vec<Lane>,
     dealer: RandomState,
 }
 
-/// What one block adds.
+/// What some accounts have gained: each id as a `short` and its amount, perhaps more than once.
+#[derive(Default)]
+struct Lane {
+    moves: Vec<u8>,
+    /// Their length when they were last added up.
+    summed: usize,
+}
+
+impl Lane {
+    fn add_up(&mut self) {
+        let mut net = HashMap::with_capacity_and_hasher(self.summed / 16, RandomState::default());
+        for (id, amount) in moves_in(&self.moves).flatten() {
+            let sum: &mut i64 = net.entry(id).or_default();
+            *sum = sum.wrapping_add(amount);
+        }
+        let mut sums = Vec::with_capacity(self.moves.len());
+        (net.into_iter()).for_each(|(id, sum)| put_move(&mut sums, id, sum));
+        (self.summed, self.moves) = (sums.len(), sums);
+    }
+}
+
+fn put_move(moves: &mut Vec<u8>, id: &[u8], amount: i64) {
+    moves.put_short(id);
+    moves.put_varint(zigzag(amount));
+}
+
+fn moves_in(moves: &[u8]) -> impl Iterator<Item = Result<(&[u8], i64), Malformed>> {
+    let mut reader = Reader::new(moves);
+    std::iter::from_fn(move || {
+        (!reader.is_empty()).then(|| Ok((reader.short()?, unzigzag(reader.varint()?))))
+    })
+}
+
+/// What one block adds besides.
 #[derive(Default)]
 struct Counted<'a> {
     others: Vec<u8>,
     requests: Vec<(&'a [u8], Channel)>,
-    moves: Vec<(usize, &'a [u8], i64)>,
 }
 
 impl Tally {
     /// Adds the next blocks.
     pub fn add(&mut self, blocks: &[Block]) -> Result<(), Malformed> {
-        let counted = blocks.par_iter().map(|block| self.count(block));
-        let counted = counted.collect::<Result<Vec<_>, _>>()?;
-        let lanes = self.lanes.par_iter_mut().enumerate();
-        lanes.for_each(|(lane, net)| {
-            let moves = counted.iter().flat_map(|counted| &counted.moves);
-            for (_, id, amount) in moves.filter(|(own, ..)| *own == lane) {
-                match net.get_mut(*id) {
-                    Some(sum) => *sum = sum.wrapping_add(*amount),
-                    None => _ = net.insert((*id).into(), *amount),
-                }
+        let count = |blocks| {
+            let mut lanes = vec![Vec::new(); LANES];
+            let counted = <[Block]>::iter(blocks).map(|block| self.count(block, &mut lanes));
+            Ok((counted.collect::<Result<Vec<_>, _>>()?, lanes))
+        };
+        let tasks = blocks.par_chunks(blocks.len() / TASKS + 1).map(count);
+        let tasks = tasks.collect::<Result<Vec<_>, Malformed>>()?;
+        self.lanes.resize_with(LANES, Lane::default);
+        let lanes = self.lanes.par_iter_mut().enumerate().with_min_len(32);
+        lanes.for_each(|(number, lane)| {
+            (tasks.iter()).for_each(|(_, lanes)| lane.moves.extend_from_slice(&lanes[number]));
+            if lane.moves.len() > 2 * lane.summed {
+                lane.add_up();
             }
         });
+        let counted = tasks.into_iter().flat_map(|(counted, _)| counted);
         for (block, counted) in blocks.iter().zip(counted) {
             for (bank, channel) in counted.requests {
                 (self.channels).insert([bank.into(), channel.name.clone()], channel);
@@ -83,7 +118,8 @@ impl Tally {
         Ok(())
     }
 
-    fn count<'a>(&self, block: &'a Block) -> Result<Counted<'a>, Malformed> {
+    fn count<'a>(&self, block: &'a Block, lanes: &mut [Vec<u8>]) -> Result<Counted<'a>, Malformed> {
+        stream(&block.records);
         let (mut counted, mut outcomes) = (Counted::default(), Vec::new());
         for (seqno, leaf) in (block.first.0..).zip(block.records()) {
             let (Kind::Payment, body) = record::open(leaf)? else {
@@ -93,13 +129,12 @@ impl Tally {
             let payment = PaymentRecord::read(body)?;
             outcomes.push(payment.outcome);
             if payment.outcome == Outcome::Settled {
-                let (order, lane) = (payment.order, |id| {
-                    self.dealer.hash_one(id) as usize % LANES
-                });
-                counted.moves.extend([
-                    (lane(order.from), order.from, order.amount.wrapping_neg()),
-                    (lane(order.to), order.to, order.amount),
-                ]);
+                let order = payment.order;
+                let paid = (order.from, order.amount.wrapping_neg());
+                for (id, amount) in [paid, (order.to, order.amount)] {
+                    let lane = self.dealer.hash_one(id) as usize % LANES;
+                    put_move(&mut lanes[lane], id, amount);
+                }
             }
             if let Some(digest) = payment.request_digest() {
                 let channel = Channel {
@@ -117,7 +152,8 @@ impl Tally {
     }
 
     /// What [`Executor::apply_tally`] takes.
-    pub fn encode(self) -> Vec<u8> {
+    pub fn encode(mut self) -> Vec<u8> {
+        self.lanes.par_iter_mut().for_each(Lane::add_up);
         let (mut out, mut channels) = (Vec::new(), Vec::new());
         for ([bank, _], channel) in &self.channels {
             channels.put_short(bank);
@@ -127,14 +163,7 @@ impl Tally {
         out.extend(time.unwrap_or_default().encode());
         out.put_long(&self.blocks);
         out.put_long(&channels);
-        for net in self.lanes {
-            let mut lane = Vec::new();
-            for (id, sum) in net {
-                lane.put_short(&id);
-                lane.put_varint(zigzag(sum));
-            }
-            out.put_long(&lane);
-        }
+        (self.lanes.into_iter()).for_each(|lane| out.put_long(&lane.moves));
         out
     }
 }
@@ -161,9 +190,11 @@ impl Executor {
             let channel = Arc::new(Channel::read(&mut channels)?);
             books.state.channels.set(bank.ok_or(MISFIT)?, channel);
         }
+        let mut lanes = Vec::new();
         while !reader.is_empty() {
-            add_sums(books, Reader::new(reader.long()?))?;
+            lanes.push(reader.long()?);
         }
+        add_sums(books, &lanes)?;
         (books.state.time, books.state.frontier) = (time.max(books.state.time), end);
         self.cut = self.tip();
         Ok(())
@@ -211,16 +242,25 @@ fn take_records(
     Ok(())
 }
 
-fn add_sums(books: &mut IndexedState, mut lane: Reader<'_>) -> Result<(), Malformed> {
-    let mut sums = Vec::new();
-    while !lane.is_empty() {
-        sums.push((lane.short()?, unzigzag(lane.varint()?)));
-    }
-    let find = |(id, sum): &(&[u8], i64)| Some((books.find(id)?.0, *sum));
-    let found: Option<Vec<_>> = sums.par_iter().with_min_len(GROUP).map(find).collect();
+fn add_sums(books: &mut IndexedState, lanes: &[&[u8]]) -> Result<(), Malformed> {
+    let find_all = |lane: &&[u8]| {
+        let (sums, mut found) = (moves_in(lane).collect::<Result<Vec<_>, _>>()?, Vec::new());
+        for group in sums.chunks(GROUP) {
+            let guesses = books.index.guess_all(group.iter().map(|(id, _)| *id));
+            books.state.accounts.fetch_terms(&guesses);
+            for (id, sum) in group {
+                found.push((books.find(id).ok_or(MISFIT)?.0, *sum));
+            }
+        }
+        Ok(found)
+    };
+    let found: Result<Vec<_>, Malformed> = lanes.par_iter().map(find_all).collect();
     let accounts = &mut books.state.accounts;
-    for (account, sum) in found.ok_or(MISFIT)? {
-        accounts.set_balance(account, accounts.balance(account).wrapping_add(sum));
+    for group in found?.iter().flat_map(|lane| lane.chunks(GROUP)) {
+        accounts.fetch_balances(group.iter().map(|(account, _)| *account));
+        for &(account, sum) in group {
+            accounts.set_balance(account, accounts.balance(account).wrapping_add(sum));
+        }
     }
     Ok(())
 }
