@@ -4,7 +4,8 @@
 //! A low priority alone does not keep payments quick, since a thread that has a core keeps it for
 //! milliseconds, and enough readers have them all. So while payments flow, such work pauses until
 //! what it has used is paid for. Time spent waiting for a disk or the archive costs nothing, so a
-//! read that hangs holds up no other.
+//! read that hangs holds up no other. Checks of whole segments can take hours, so they get only
+//! what reads leave.
 
 use std::cell::Cell;
 use std::num::NonZero;
@@ -23,12 +24,20 @@ const INSTALMENT: Duration = Duration::from_millis(1);
 const SAVINGS: Duration = Duration::from_millis(20);
 /// The budget holds for this long after a commit.
 const BUSY_FOR: Duration = Duration::from_secs(1);
+/// However much is read, checks get one part in this many of the budget on top.
+const CHECKS_LEAST_PART: u32 = 8;
+
+#[derive(Clone, Copy)]
+enum Work {
+    Read,
+    Check,
+}
 
 struct Budget {
     cores: u32,
     busy_until: Instant,
-    /// When all that has been used will have been paid for.
-    paid_at: Instant,
+    /// When all that has been used will have been paid for, by the kind of [`Work`] that waits.
+    paid_at: [Instant; 2],
 }
 
 static BUDGET: LazyLock<Mutex<Budget>> = LazyLock::new(|| {
@@ -52,6 +61,15 @@ pub fn note_payments() {
 /// On a background thread, pays for the work since the last call. Call it every few milliseconds,
 /// with no lock held.
 pub fn give_way() {
+    pay_for(Work::Read);
+}
+
+/// The same for a check, which gives way to reads too.
+pub(crate) fn give_way_to_all() {
+    pay_for(Work::Check);
+}
+
+fn pay_for(work: Work) {
     if !IS_BACKGROUND.get() {
         return;
     }
@@ -59,7 +77,7 @@ pub fn give_way() {
     let used = total.saturating_sub(PAID.get());
     if used >= INSTALMENT {
         PAID.set(total);
-        let pause = BUDGET.lock().charge(used, Instant::now());
+        let pause = BUDGET.lock().charge(work, used, Instant::now());
         std::thread::sleep(pause);
     }
 }
@@ -82,18 +100,23 @@ impl Budget {
         Self {
             cores: (cores / 4).clamp(1, MOST_CORES),
             busy_until: now,
-            paid_at: now,
+            paid_at: [now; 2],
         }
     }
 
     /// How long a thread must pause that has `used` so much.
-    fn charge(&mut self, used: Duration, now: Instant) -> Duration {
+    fn charge(&mut self, work: Work, used: Duration, now: Instant) -> Duration {
         if now >= self.busy_until {
             return Duration::ZERO;
         }
         let earliest = now.checked_sub(SAVINGS).unwrap_or(now);
-        self.paid_at = self.paid_at.max(earliest) + used / self.cores;
-        self.paid_at.saturating_duration_since(now)
+        let [reads, checks] = self.paid_at.map(|at| at.max(earliest));
+        let cost = used / self.cores;
+        self.paid_at = match work {
+            Work::Read => [reads + cost, checks + cost - cost / CHECKS_LEAST_PART],
+            Work::Check => [reads, checks + cost],
+        };
+        self.paid_at[work as usize].saturating_duration_since(now)
     }
 }
 
@@ -101,22 +124,34 @@ impl Budget {
 mod tests {
     use super::*;
 
-    #[test]
-    fn any_number_of_threads_get_the_budget_between_them_and_only_while_payments_flow() {
-        let (start, second) = (Instant::now(), Duration::from_secs(1));
+    /// The seconds of processor time that reads and checks get in 16 s of payments, on 8 cores.
+    fn shares(readers: usize, checkers: usize) -> [f64; 2] {
+        let (start, span) = (Instant::now(), Duration::from_secs(16));
         let mut budget = Budget::new(8, start);
-        assert_eq!(budget.charge(second, start), Duration::ZERO);
-        budget.busy_until = start + 60 * second;
-        let (mut threads, mut work) = ([start; 30], Duration::ZERO);
-        while let Some(free_at) = threads
-            .iter_mut()
-            .min()
-            .filter(|at| **at < start + 10 * second)
+        assert_eq!(budget.charge(Work::Read, span, start), Duration::ZERO);
+        budget.busy_until = start + 2 * span;
+        let mut threads = vec![(start, Work::Read); readers];
+        threads.resize(readers + checkers, (start, Work::Check));
+        let mut used = [Duration::ZERO; 2];
+        while let Some((free_at, work)) = threads.iter_mut().min_by_key(|(at, _)| *at)
+            && *free_at < start + span
         {
             *free_at += 2 * INSTALMENT;
-            *free_at += budget.charge(2 * INSTALMENT, *free_at);
-            work += 2 * INSTALMENT;
+            *free_at += budget.charge(*work, 2 * INSTALMENT, *free_at);
+            used[*work as usize] += 2 * INSTALMENT;
         }
-        assert_eq!(work.as_secs(), 20);
+        used.map(|used| used.as_secs_f64().round())
+    }
+
+    #[test]
+    fn any_number_of_threads_get_the_budget_between_them_and_only_while_payments_flow() {
+        assert_eq!(shares(30, 0), [32.0, 0.0]);
+        assert_eq!(shares(0, 30), [0.0, 32.0]);
+    }
+
+    #[test]
+    fn checks_never_hold_up_a_reader_and_readers_never_stop_the_checks() {
+        assert_eq!(shares(1, 8), [16.0, 18.0]);
+        assert_eq!(shares(30, 8), [32.0, 4.0]);
     }
 }

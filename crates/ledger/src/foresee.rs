@@ -4,7 +4,7 @@
 //! follow from its target alone. Their names are guessed by short listings, all at once, and their
 //! summaries read into memory. A wrong guess costs nothing but its requests.
 
-use kedge_store::{FileSource, LEDGER, SegmentName};
+use kedge_store::{Extent, FileSource, Image, LEDGER, Manifest, SegmentName};
 use kedge_trust::Seqno;
 
 use crate::search::Wanted;
@@ -35,6 +35,14 @@ impl Reader {
         };
         let window = Window::new(ends.len(), u64::MAX);
         prefetch(&ends, window, |_| 0, read, |done| done.for_each(drop));
+    }
+
+    /// Reads ahead for a walk from `after` to the cut of `manifest`, which names those segments.
+    pub fn foresee_rotation(&self, manifest: &Manifest, after: Seqno) {
+        let extents = Image::new(manifest, after, u32::MAX).map(|mut image| image.wanted());
+        let (extents, window) = (extents.unwrap_or_default(), self.windows().summaries);
+        let read = |extent: &Extent| _ = self.describe_any(extent.name);
+        prefetch(&extents, window, |_| 0, read, |done| done.for_each(drop));
     }
 }
 

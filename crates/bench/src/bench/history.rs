@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use crate::synth::workload::account_id;
 
 /// By their numbers in a synthetic history. All three open in its first block of accounts.
-const ACCOUNTS: [(&str, u64); 3] = [("quiet", 900), ("busy", 20), ("busiest", 0)];
+const ACCOUNTS: [(&str, u64); 3] = [("quiet", 900), ("busy", 13), ("busiest", 0)];
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]

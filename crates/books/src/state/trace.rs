@@ -39,6 +39,11 @@ impl Trace {
         }
     }
 
+    /// Whether it says nothing of the account, nor of any that opened beside it.
+    pub fn is_empty(&self) -> bool {
+        self.balance.is_none() && self.limit.is_none() && self.opened == 0
+    }
+
     /// Whether the account is open. A no is final only once the trace reaches back to a slice.
     pub fn is_open(&self, account: usize) -> bool {
         self.balance.is_some() || account % CHUNK < self.opened

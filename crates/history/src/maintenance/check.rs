@@ -13,7 +13,7 @@ use kedge_trust::merkle::{CompactRange, Frontier};
 use kedge_trust::{BlockHeader, Chain, Evidence, Hash, Seqno};
 
 use super::backlog::Wanted;
-use crate::budget::give_way;
+use crate::budget::give_way_to_all;
 use crate::{Error, History};
 
 /// Where a copy goes wrong, and how.
@@ -113,7 +113,7 @@ fn check_blocks(sealed: &Sealed, parts: &Parts) -> Result<(), Fault> {
             "its log entries are out of order",
         )?;
         let Some(block) = entry.block() else { continue };
-        give_way();
+        give_way_to_all();
         require(block.first == next, next, "its blocks are out of order")?;
         block
             .leaf_hashes()

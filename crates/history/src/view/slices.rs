@@ -2,7 +2,7 @@
 //!
 //! The account at the nearer end of `as_of`'s segment follows from the last slice of its chunk and
 //! the deltas since, which are one rotation at most, and all fixed by the ledger's evidence. Then
-//! at most half of that segment is read. So the cost does not depend on how long ago it was.
+//! at most half of that segment is read, if its delta has the account. So the cost does not depend on how long ago it was.
 
 use std::ops::RangeInclusive;
 
@@ -44,18 +44,25 @@ impl History {
             true => {
                 let earlier = self.reader().last_segment(before).ok();
                 (
-                    earlier.and_then(|earlier| self.at_end_of(earlier, present.origin)),
+                    earlier.and_then(|earlier| self.at_end_of(&earlier, present.origin)),
                     segment.first()..=as_of,
                 )
             }
             false => (
-                self.at_end_of(segment.clone(), present.origin),
+                self.at_end_of(segment, present.origin),
                 as_of.next()..=segment.last(),
             ),
         };
         let Some(at_cut) = at_cut else {
             return Ok(None);
         };
+        // A limit that was changed and changed back is in no delta.
+        let is_untouched = !present.origin.may_have_changed
+            && (self.trace_in(&self.recorded(segment), present.origin.number))
+                .is_some_and(|trace| trace.is_empty());
+        if is_untouched {
+            return Ok(Some(at_cut));
+        }
         let effect = self.effect_on(present.id, between)?;
         let (balance, limit) = match (at_cut, effect.is_opened, is_nearer_its_start) {
             (Past::NotYetOpen, true, true) => (0, present.origin.first_limit),
@@ -79,36 +86,24 @@ impl History {
         seqnos: RangeInclusive<Seqno>,
     ) -> (u64, RangeInclusive<Seqno>) {
         let ((first, last), reader, top) = (seqnos.into_inner(), self.reader(), self.sealed_top());
-        let near = reader.segment(&top, first).map_or(first, |segment| {
-            let width = segment.last().0 - segment.start().seqno().0;
-            Seqno(first.0 + width * DELTAS.readers as u64)
-        });
-        let walk = reader.walk(
-            &reader.tree_at(&top, last.min(near)).unwrap_or(top),
-            Seqno(first.0 - 1),
-        );
-        let segments = Vec::from_iter(walk.map_while(Result::ok).take(DELTAS.readers));
-        let segments = with_evidence(self, &reader, segments, []);
         let is_still = |wanted: &Wanted| {
-            let delta = wanted
-                .evidence
-                .map(|evidence| reader.delta(&wanted.segment, &evidence));
-            give_way();
-            matches!(delta, Some(Ok(delta)) if delta.balance(number).is_none())
+            (self.trace_in(wanted, number)).is_some_and(|trace| trace.balance.is_none())
+        };
+        let Ok(nearest) = reader.segment(&top, first) else {
+            return (0, first..=last);
         };
         // A busy account moves in the very first.
-        let passed = match segments.split_first() {
-            Some((nearest, rest)) if is_still(nearest) => {
-                1 + prefetch(
-                    rest,
-                    DELTAS,
-                    |_| 0,
-                    is_still,
-                    |all| all.take_while(|is| *is).count(),
-                )
-            }
-            _ => 0,
-        };
+        let mut segments = vec![self.recorded(&nearest)];
+        let mut passed = usize::from(is_still(&segments[0]));
+        if passed > 0 && nearest.last() < last {
+            let width = nearest.last().0 - nearest.start().seqno().0;
+            let near = last.min(Seqno(first.0 + width * DELTAS.readers as u64));
+            let walk = reader.walk(&reader.tree_at(&top, near).unwrap_or(top), nearest.last());
+            let later = Vec::from_iter(walk.map_while(Result::ok).take(DELTAS.readers - 1));
+            segments.extend(with_evidence(self, &reader, later, []));
+            let count = |all: &mut dyn Iterator<Item = bool>| all.take_while(|is| *is).count();
+            passed += prefetch(&segments[1..], DELTAS, |_| 0, is_still, count);
+        }
         let end_of = |place: usize| {
             segments
                 .get(place)
@@ -119,7 +114,18 @@ impl History {
         (passed as u64, reached.map_or(first, Seqno::next)..=end)
     }
 
-    fn at_end_of(&self, segment: ProvenSegment, origin: Origin) -> Option<Past> {
+    fn recorded(&self, segment: &ProvenSegment) -> Wanted {
+        with_evidence(self, &self.reader(), vec![segment.clone()], []).remove(0)
+    }
+
+    /// What the segment's proved delta says of the account of that number, if it can be read.
+    fn trace_in(&self, wanted: &Wanted, number: usize) -> Option<Trace> {
+        let delta = (self.reader()).delta(&wanted.segment, wanted.evidence.as_ref()?);
+        give_way();
+        delta.ok()?.trace(number).ok()
+    }
+
+    fn at_end_of(&self, segment: &ProvenSegment, origin: Origin) -> Option<Past> {
         let (reader, number) = (self.reader(), origin.number);
         let past = |trace: Trace| match trace.is_open(number) {
             true => Past::Open {
@@ -131,23 +137,18 @@ impl History {
         let is_enough = |trace: &Trace| {
             trace.balance.is_some() && (trace.limit.is_some() || !origin.may_have_changed)
         };
-        let in_delta = |wanted: &Wanted| {
-            let delta = reader
-                .delta(&wanted.segment, wanted.evidence.as_ref()?)
-                .ok()?;
-            give_way();
-            delta.trace(number).ok()
-        };
         // A busy account is in the very last delta.
-        let last = with_evidence(self, &reader, vec![segment.clone()], []).pop()?;
-        if let Some(trace) = in_delta(&last).filter(is_enough) {
+        let last = self.recorded(segment);
+        if let Some(trace) = self.trace_in(&last, number).filter(is_enough) {
             return Some(past(trace));
         }
-        let manifest = reader.manifest(&segment, last.evidence.as_ref()?).ok()?;
+        let manifest = reader.manifest(segment, last.evidence.as_ref()?).ok()?;
         let Some(sliced_at) = manifest.sliced_at(Trace::part(number)) else {
             return Some(Past::NotYetOpen);
         };
-        let rotation = reader.walk(segment.end(), Seqno(sliced_at.0.checked_sub(1)?));
+        let before = Seqno(sliced_at.0.checked_sub(1)?);
+        reader.foresee_rotation(&manifest, before);
+        let rotation = reader.walk(segment.end(), before);
         let rotation = rotation.collect::<Result<_, _>>().ok()?;
         let mut rotation = with_evidence(self, &reader, rotation, []);
         rotation.reverse();
@@ -156,7 +157,7 @@ impl History {
                 .slice(&wanted.segment, wanted.evidence.as_ref()?)
                 .ok()?
                 .trace(number),
-            false => in_delta(wanted),
+            false => self.trace_in(wanted, number),
         };
         prefetch(
             &rotation,
