@@ -69,9 +69,20 @@ fn load<T: Settings>(path: &Path) -> Result<T, ConfigError> {
 fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, Problem> {
     toml::from_str(text).map_err(|error| {
         let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+        let above = before.filter(|&byte| byte == b'\n').count();
+        // Pasted from a document or a web page, they look like plain ones.
+        let is_lookalike =
+            |c: &char| !c.is_ascii() && c.is_whitespace() || "“”‘’\u{200b}".contains(*c);
+        let line = text.lines().nth(above).unwrap_or_default();
+        let hint = line.chars().find(is_lookalike).map(|found| {
+            format!(
+                "; the line has U+{:04X}, which is no plain space or quote",
+                u32::from(found)
+            )
+        });
         Problem::Toml {
-            line: 1 + before.filter(|&byte| byte == b'\n').count(),
-            message: format!("{:.400}", error.message()),
+            line: above + 1,
+            message: format!("{:.400}{}", error.message(), hint.unwrap_or_default()),
         }
     })
 }
@@ -95,6 +106,13 @@ fn settle_archive(
             Ok(())
         }
         _ => Ok(()),
+    }
+}
+
+fn check_node(name: &str, url: &str) -> Result<(), String> {
+    match name.is_empty() {
+        true => Err(format!("the node at {url} has an empty name")),
+        false => check_url(url),
     }
 }
 

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use kedge_books::Member;
 use serde::{Deserialize, Serialize};
 
-use super::{ConfigError, Settings, check_aliases, check_url, load, settle_archive};
+use super::{ConfigError, Settings, check_aliases, check_node, load, settle_archive};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -58,10 +58,10 @@ impl NodeConfig {
 
 impl Settings for NodeConfig {
     fn settle(&mut self, folder: &Path) -> Result<(), String> {
-        check_url(&self.url)?;
+        check_node(&self.name, &self.url)?;
         check_aliases(&self.aliases)?;
         for peer in &self.peers {
-            check_url(&peer.url)?;
+            check_node(&peer.name, &peer.url)?;
         }
         let Self {
             data,

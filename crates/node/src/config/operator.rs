@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use kedge_books::{Change, Member};
 use serde::{Deserialize, Serialize};
 
-use super::{ConfigError, Settings, check_url, load};
+use super::{ConfigError, Settings, check_node, load};
 
 /// `operator.toml`, which `kedge recover` runs from.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -58,7 +58,7 @@ impl OperatorConfig {
 impl Settings for OperatorConfig {
     fn settle(&mut self, folder: &Path) -> Result<(), String> {
         for node in self.nodes() {
-            check_url(&node.url)?;
+            check_node(&node.name, &node.url)?;
         }
         let files = [&mut self.identity, &mut self.certificate, &mut self.key];
         for path in files.into_iter().chain(&mut self.description) {

@@ -55,6 +55,8 @@ fn a_misspelt_or_misplaced_setting_is_named() {
         "ab".repeat(32)
     );
     read::<OperatorConfig>(&operator).unwrap();
+    let nameless = read::<OperatorConfig>(operator.replace("'one'", "''"));
+    assert!(nameless.unwrap_err().contains("empty name"));
     let stray = read::<OperatorConfig>(operator + "archive = 'x'");
     assert!(stray.unwrap_err().contains("`archive`"));
 }
@@ -64,6 +66,8 @@ fn settings_that_cannot_work_are_named() {
     for (from, to, cause) in [
         ("nordbank", "../nordbank", "bank name \"../nordbank\""),
         ("crédit-sud", "Nordbank", "listed twice"),
+        ("banks = ", "banks =\u{a0}", "U+00A0"),
+        ("\"200GB\"", "“200GB”", "U+201C"),
         ("https:", "http:", "https://HOST:PORT"),
         ("archive = \"the archive\"", "", "needs an archive"),
         ("banks", "snapshot_every = 0\nbanks", "nonzero"),
