@@ -183,6 +183,12 @@ impl Machine {
                 "start them, on empty disks if need be",
             ),
         };
+        let is_unusable = |spare: &&Member| !members.contains(spare) && !is_ready(&id_of(spare));
+        let unready = [
+            unready,
+            Vec::from_iter(self.plan.spares.iter().filter(is_unusable)),
+        ]
+        .concat();
         let message = format!(
             "the new identity needs one more than a majority of its {} replicas running.\n{}\n\
              Either {advice}, or name other replicas",

@@ -85,3 +85,26 @@ fn a_replica_that_a_recovery_left_out_is_described_in_words() {
     });
     assert!(words.contains("missed a recovery"), "{words}");
 }
+
+#[test]
+fn a_dry_run_says_why_a_running_spare_cannot_be_used() {
+    let mut site = Site::new(4);
+    site.prepare("", 0..3);
+    Witness::at(&site.office(), site.urls[..3].to_vec()).pay(1);
+    site.destroy(2);
+    // It was prepared with an operator's key that has been replaced since.
+    site.prepare("--add", 3..4);
+    site.stop(3, Signal::KILL);
+    let stale = site.office().join("banks/bank01.pem");
+    fs::copy(stale, site.machine(3).join("operator.pem")).unwrap();
+    site.start(3);
+    let config = site.office().join("operator.toml");
+    let text = fs::read_to_string(&config).unwrap();
+    let (listed, last) = text.rsplit_once("[[replicas]]").unwrap();
+    fs::write(config, format!("{listed}[[spares]]{last}")).unwrap();
+
+    let said = site.recover("--dry-run").output();
+    let said = String::from_utf8([said.stdout, said.stderr].concat()).unwrap();
+    let is_why = |line: &str| line.contains("r3") && line.contains("operator");
+    assert!(said.lines().any(is_why), "{said}");
+}
