@@ -316,3 +316,18 @@ fn the_status_in_the_middle_of_an_upgrade_advises_no_recovery() {
         "{said}"
     );
 }
+
+#[test]
+#[ignore = "needs release 0.1.0 in KEDGE_RELEASES"]
+fn the_status_says_that_the_first_recovery_will_halt_every_bank_until_it_is_done() {
+    let cluster = Cluster::empty();
+    released_on(&cluster, "up --replicas 3 --banks 1");
+    released_on(&cluster, "down");
+    cluster.command("up").ok();
+    let verdict = || cluster.change("status").ok()["verdict"].to_string();
+    let said = verdict();
+    assert!(said.contains("halts every bank"), "{said}");
+    cluster.command("recover").ok();
+    let said = verdict();
+    assert!(!said.contains("is due"), "{said}");
+}
