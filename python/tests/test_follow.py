@@ -3,9 +3,11 @@
 import os
 import shutil
 import socket
+import ssl
 import subprocess
 import sys
 import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -62,6 +64,40 @@ def test_a_bank_follows_in_memory_if_it_cannot_store(cluster, held):
             cluster.do("recover")
             assert channel.pay(ONE)[0].settled
     assert held.read_bytes() == before
+
+
+def test_a_state_with_a_path_of_its_own_follows_and_leaves_the_certificate_alone(
+    cluster, held, tmp_path_factory
+):
+    before, state = held.read_bytes(), tmp_path_factory.mktemp("state") / "bank.state"
+    for _ in range(2):
+        with bank(cluster, held, state=state) as client:
+            assert client.channel("apart").pay(ONE)[0].settled
+        cluster.do("recover")
+    assert [path.read_bytes() for path in held.parent.iterdir()] == [before]
+    assert state.exists()
+
+
+def test_a_distant_bank_halts_without_using_up_its_patience(cluster, held, monkeypatch):
+    def after_a_round_trip(call):
+        def delayed(*arguments, **more):
+            time.sleep(0.08)
+            return call(*arguments, **more)
+
+        return delayed
+
+    with bank(cluster, held) as client:
+        client.recoveries()
+    cluster.do("down")
+    for name in ("replica2", "replica3"):
+        shutil.rmtree(cluster.home / "nodes" / name / "data")
+    cluster.recover_with_loss()
+    for name in ("do_handshake", "sendall"):
+        monkeypatch.setattr(ssl.SSLSocket, name, after_a_round_trip(getattr(ssl.SSLSocket, name)))
+    patience, began = 90, time.monotonic()
+    with bank(cluster, held, patience=patience) as client, pytest.raises(Halted):
+        client.channel("distant", sequence=0).pay(ONE)
+    assert time.monotonic() - began < patience
 
 
 def test_without_its_libraries_the_client_pays_but_does_not_follow(cluster, held):

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::{Service, ok, payment, refused};
-use crate::harness::{Backup, Caller};
+use crate::harness::{Backup, Caller, kedge};
 
 impl Service {
     fn bank(&self, name: &str) -> Caller {
@@ -203,4 +203,35 @@ fn each_of_several_losses_is_told_even_to_a_reader_of_an_abandoned_identity() {
         service.cluster.command("recover").ok();
         service.cluster.settle();
     }
+}
+
+#[test]
+fn a_lost_payments_receipt_leads_to_the_word_that_it_is_lost() {
+    let service = Service::up("");
+    let backup = service.back_up();
+    let lost = service.pay_b("lost", 40);
+    let receipt = |words: &str| {
+        let mut command = service.command(&format!("receipt --as bank01 {lost} {words}"));
+        command.0.current_dir(service.cluster.dir());
+        command
+    };
+    receipt("").ok();
+    service.lose_all_but(&backup);
+    let file = |ending: &str| service.cluster.dir().join(format!("{lost}.{ending}"));
+    let verify = || {
+        kedge("verify")
+            .with("--identity", service.cluster.identity())
+            .arg(file("receipt"))
+    };
+    assert!(verify().refused().message.contains("get the chain"));
+
+    let unused = receipt("--chain").refused().message;
+    assert!(unused.contains("reconcile"), "{unused}");
+    service.pay_b("new", 40);
+    receipt("--chain").ok();
+    let reused = verify().with("--chain", file("chain")).refused().message;
+    assert!(
+        reused.contains("reconcile") && !reused.contains("get the chain"),
+        "{reused}"
+    );
 }
