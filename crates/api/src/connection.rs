@@ -33,7 +33,7 @@ use tokio_util::sync::CancellationToken;
 use super::caller::{HungUp, ProvenKey};
 use super::error::ApiError;
 use super::shares::{Holder, Portion};
-use super::{Api, body, routes};
+use super::{Api, body, https_threads, routes};
 
 pub(super) const MAX_HEAD_BYTES: usize = 16 << 10;
 /// What a request costs to hold, apart from its path, its body and its reply.
@@ -136,6 +136,7 @@ impl Connection {
     /// `None` if the certificate is retired, or the caller has not even read the refusals that it
     /// was sent.
     pub(super) fn admit(&self, request: Request<Body>) -> Option<Admitted> {
+        https_threads::note_request();
         let (api, holder) = (&self.api, self.present_holder());
         if let Some(claimed) = request.headers().get(CHECKPOINT_HEADER)
             && let Some(claimed) = checkpoint_from_header(claimed.as_bytes())

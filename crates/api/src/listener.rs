@@ -149,7 +149,7 @@ impl Listener {
         let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
         let holder = connection.holder.clone();
         let serving = retired.run_until_cancelled_owned(http(connection, stream, is_http2));
-        let thread = https_threads::next()?;
+        let thread = https_threads::next(https_threads::FOR_A_NODE)?;
         // What a socket counts against goes to its thread with it, and is dropped after it.
         let task = if holder.is_some() {
             let buffers = if is_http2 { HTTP2_BUFFERS } else { 1 };

@@ -28,7 +28,7 @@ use super::{Core, Ending, Engine};
 
 /// A small block waits until those before it are committed, or the last is this old. Each costs
 /// every replica a signature, a message and a sync, however little it holds.
-const SPACING: Duration = Duration::from_millis(1);
+const SPACING: Duration = Duration::from_millis(2);
 const SMALL_BYTES: usize = 16 << 10;
 /// Blocks in flight: enough that small ones keep their spacing through a round trip between sites.
 const PIPELINE: usize = 16;

@@ -109,7 +109,7 @@ impl Service {
         let banks = banks.with_context(|| format!("the benchmark needs {BANKS} banks' keys"))?;
         let lanes: Vec<_> = banks
             .iter()
-            .map(|_| kedge_api::https_threads::next())
+            .map(|_| kedge_api::https_threads::next(BANKS))
             .collect::<Result<_, _>>()?;
         Ok(Self {
             operator,
