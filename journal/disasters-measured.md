@@ -39,8 +39,7 @@ accepts a loss looks in the archive in both dry runs, at its look, and again bef
 costs 0.6 s or more on SeaweedFS, where on a folder it reads almost nothing. Survivors upload their unsealed entries 8 s after the
 last commit, and the slow runs all began after that, the quick series on 100,000 accounts before. A second is what reading that upload whole would take, so `runs::beyond_known` giving up is the first suspect.
 
-Not tried: one dry run that both names the loss and writes the plan, which would save a search and 250 ms; and searching the archive
-again only if its listing has changed.
+[The cause was another](searches-in-one-round-trip.md).
 
 ## Empty machines
 

@@ -131,7 +131,10 @@ pub fn furthest_with(
         let logs = logs_in(&scans);
         known.add(&logs);
         scans.extend(scan_mirrors(search, (anchor, &known), &reader, &logs));
-        (choose(&mut scans, &reader, anchor, search.floor), scans)
+        (
+            choose(&mut scans, &reader, (anchor, &known), search.floor),
+            scans,
+        )
     };
     let (mut best, mut scans) = look(false);
     // An archive's newest runs led nowhere, so all of its names are needed after all.

@@ -62,4 +62,4 @@ pub use set_aside::{LostBranch, LostLogs, move_aside, remove_log};
 pub use snapshot::{Packing, Retention, Staged};
 pub use source::{COMMIT, FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS};
 pub use tail::{Damage, OpenSegment, Tail};
-pub use unsealed::{UNSEALED, Unsealed, UnsealedName};
+pub use unsealed::{LONGEST_RUN, UNSEALED, Unsealed, UnsealedName};

@@ -19,7 +19,7 @@ use crate::{
 /// The archive's folder of runs.
 pub const UNSEALED: &str = "unsealed";
 /// No run is longer, so no more of a damaged one is read.
-const LONGEST_RUN: u64 = 1 << 30;
+pub const LONGEST_RUN: u64 = 1 << 30;
 
 /// One run. With no entries, it only says that the ledger has reached `head`.
 #[derive(Clone, Debug, PartialEq, Eq)]

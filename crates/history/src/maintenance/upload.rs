@@ -127,7 +127,11 @@ impl Uploader {
         if own.is_none_or(|own| own.sealed != reach.sealed) {
             self.runs = Runs::default();
         }
-        let first = self.runs.next_start().unwrap_or(start.next);
+        // After a disaster every survivor takes its turn, each with a few entries more than the last.
+        let theirs = (self.archive.state().reach()).filter(|theirs| {
+            Some(*theirs) > own && (theirs.epoch, theirs.sealed) == (reach.epoch, reach.sealed)
+        });
+        let first = (self.runs.next_start()).unwrap_or(theirs.unwrap_or(start).next);
         let entries = open.entries_from(first).filter(|_| with_entries);
         let run = Unsealed {
             head: open.head().clone(),

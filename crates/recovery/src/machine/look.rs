@@ -30,7 +30,9 @@ impl Machine {
     }
 
     pub(super) fn look(&mut self) -> Step {
-        let is_short = enough_disks(&self.rounds.looks.answers).is_none();
+        // An import takes the history that it is offered, and a search would only slow its restore.
+        let is_short =
+            self.plan.import.is_none() && enough_disks(&self.rounds.looks.answers).is_none();
         let expects_loss =
             self.plan.attestation.accept_loss_after.is_some() || self.plan.proposes_loss;
         if self.is_dry_run || expects_loss {

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use kedge_store::{FileSource, HighWaterMark, LONGEST_NOTE, Marker, SNAPSHOTS, UNSEALED};
 use parking_lot::Mutex;
 
-use super::runs::PAGE;
+use super::runs::FIRST_PAGE;
 
 const MOST_EXPECTED: usize = 32;
 /// A longer read is of entries, which the next search knows.
@@ -56,7 +56,7 @@ impl Default for Expected {
             note(Marker::FILE),
             note(HighWaterMark::FILE),
             Request::List(SNAPSHOTS.into()),
-            Request::Page(UNSEALED.into(), String::new(), PAGE),
+            Request::Page(UNSEALED.into(), String::new(), FIRST_PAGE),
         ])
     }
 }

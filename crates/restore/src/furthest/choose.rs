@@ -9,6 +9,7 @@ use kedge_trust::merkle::Frontier;
 use kedge_trust::{Anchor, BlockHeader, Checkpoint, Seqno, TrustedRoot};
 
 use super::Fork;
+use super::known::Known;
 use super::scan::{Offer, Origin, Scan};
 use crate::Error;
 use crate::history::History;
@@ -37,7 +38,7 @@ struct Ranked {
 pub(super) fn choose(
     scans: &mut [Scan],
     reader: &Reader,
-    anchor: &Anchor,
+    (anchor, known): (&Anchor, &Known),
     floor: Option<Checkpoint>,
 ) -> Option<Chosen> {
     let mut ranked = grounded(scans, reader, anchor);
@@ -54,7 +55,7 @@ pub(super) fn choose(
             signed,
         } = ranked.remove(best);
         let scan = &mut scans[scan];
-        match offer.read(scan.source) {
+        match offer.read(scan.source, known) {
             Ok(tail) => {
                 let closes = tail.segments[tail.segments.len() - 1].next_head().is_some();
                 return Some(Chosen {

@@ -5,12 +5,15 @@
 //! and one that goes on from a known block is read only from there.
 
 use std::io;
+use std::iter::once;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_ledger::{Reader, Tree};
-use kedge_store::{Entry, FileSource, Index, OpenSegment, SegmentName, Tail, Unsealed};
+use kedge_store::{
+    Entry, FileSource, Head, Index, OpenSegment, Sealed, SegmentName, Tail, Unsealed,
+};
 use kedge_trust::Seqno;
 use parking_lot::Mutex;
 
@@ -73,17 +76,27 @@ impl Known {
         let open @ SegmentName::Open { first, .. } = SegmentName::parse(name)? else {
             return None;
         };
-        let mut known = (self.segment(first)).filter(|known| known.head.open_name() == open)?;
-        let length_of = |OpenSegment { head, entries }: &OpenSegment| {
-            (head.encode().len() + entries.iter().map(Entry::encoded_len).sum::<usize>()) as u64
-        };
+        let known = (self.segment(first)).filter(|known| known.head.open_name() == open)?;
         if let Some((same, length)) = as_far_as(source, name, known.clone()) {
-            return (length_of(&same) == length).then_some((same, Bytes::new()));
+            return (length_of(&same.head, &same.entries) == length)
+                .then_some((same, Bytes::new()));
         }
-        let last = (known.entries.iter()).rposition(|entry| entry.block().is_some())?;
-        let block = known.entries.split_off(last).swap_remove(0);
-        let rest = source.read(name, length_of(&known)..u64::MAX).ok()?;
-        (Entry::take(&mut rest.clone()).ok()? == block).then_some((known, rest))
+        from_last_block(source, name, known, (0, u64::MAX))
+    }
+
+    /// The head of the segment after `sealed`, if what is known goes on from that very segment.
+    pub fn head_after(&self, sealed: &Sealed) -> Option<Head> {
+        let (all, first) = (self.segments.lock().clone(), sealed.last().next());
+        let heads =
+            (all.iter()).flat_map(|known| once(known.head.clone()).chain(known.next_head()));
+        let sealed_since = all.iter().filter_map(|later| {
+            let segment = self.own.segment(&Tree::committed(&later.head), first);
+            Some(segment.ok()?.head().clone())
+        });
+        heads.chain(sealed_since).find(|head| {
+            (head.key, head.previous) == (sealed.head().key, Some(sealed.summary().last_id))
+                && (head.first(), head.start.root()) == (first, sealed.root())
+        })
     }
 
     /// The open segment `name` as far as it can be read, if it goes on from what is known or ends
@@ -117,6 +130,25 @@ pub(super) fn as_far_as(
     let start = (last[0].id.index.0).checked_sub(Index::after(known.head.previous).0)? as usize;
     known.entries.truncate(start.saturating_add(last.len()));
     (known.entries.get(start..)? == last).then_some((known, length))
+}
+
+/// `known` up to its last block, and the bytes of the file `name` from that block on, if it is there.
+/// The file lacks the first `skipped` entries of its segment, and is read no further than `longest`.
+pub(super) fn from_last_block(
+    source: &dyn FileSource,
+    name: &str,
+    mut known: OpenSegment,
+    (skipped, longest): (usize, u64),
+) -> Option<(OpenSegment, Bytes)> {
+    let last = (known.entries.iter()).rposition(|entry| entry.block().is_some())?;
+    let block = known.entries.split_off(last).swap_remove(0);
+    let start = length_of(&known.head, known.entries.get(skipped..)?);
+    let rest = source.read(name, start..longest).ok()?;
+    (Entry::take(&mut rest.clone()).ok()? == block).then_some((known, rest))
+}
+
+fn length_of(head: &Head, entries: &[Entry]) -> u64 {
+    (head.encode().len() + entries.iter().map(Entry::encoded_len).sum::<usize>()) as u64
 }
 
 struct Spared(Arc<dyn FileSource>, Arc<Known>);

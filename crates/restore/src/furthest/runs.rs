@@ -1,20 +1,24 @@
 //! Puts an open segment together from the runs of unsealed entries in an archive.
 
 use std::collections::HashMap;
+use std::iter::{once, repeat_n};
 
 use kedge_ledger::{place, read_all};
 use kedge_store::{
-    FileSource, InFile, Index, OpenSegment, Prefix, UNSEALED, Unsealed, UnsealedName,
+    Entry, FileSource, InFile, Index, LONGEST_RUN, OpenSegment, Prefix, UNSEALED, Unsealed,
+    UnsealedName,
 };
 use kedge_trust::{Anchor, Seqno};
 
-use super::known::{Known, as_far_as};
+use super::known::{Known, as_far_as, from_last_block};
 use super::{Cure, Fault};
 use crate::Error;
 use crate::signed::check_blocks;
 
 /// The names asked for at once: one page of an object store's.
-pub(super) const PAGE: usize = 1000;
+const PAGE: usize = 1000;
+/// The folder has a name for every segment of the ledger, and nearly always the first few suffice.
+pub(super) const FIRST_PAGE: usize = 64;
 /// The most pages that are read, whatever has been put in the folder.
 const MOST_PAGES: usize = 256;
 
@@ -33,8 +37,10 @@ impl Runs {
     pub fn list(source: &dyn FileSource, anchor: &Anchor, segments: usize) -> Result<Self, Error> {
         let own = Prefix::from(&anchor.fingerprint());
         let (mut runs, mut after) = (Runs::default(), String::new());
-        for _ in 0..MOST_PAGES {
-            let page = source.list_after(UNSEALED, &after, PAGE).in_file(UNSEALED);
+        for length in once(FIRST_PAGE).chain(repeat_n(PAGE, MOST_PAGES)) {
+            let page = source
+                .list_after(UNSEALED, &after, length)
+                .in_file(UNSEALED);
             let page = page.map_err(|error| Error::storage(source, error))?;
             after = page.last().cloned().unwrap_or_default();
             for name in page.iter().filter_map(|name| UnsealedName::parse(name)) {
@@ -57,7 +63,9 @@ impl Runs {
             let has_passed = |other: &UnsealedName| {
                 (runs.own.last()).is_some_and(|own| other.epoch < own[0].epoch)
             };
-            if page.len() < PAGE || runs.own.len() > segments || runs.others.iter().any(has_passed)
+            if page.len() < length
+                || runs.own.len() > segments
+                || runs.others.iter().any(has_passed)
             {
                 break;
             }
@@ -138,10 +146,17 @@ fn beyond_known(
     if newest.indexes.end <= next(&segment) {
         (segment, _) = as_far_as(source, &newest.to_string(), segment)?;
     } else {
-        for run in read_all(&cover(names, next(&segment)), |name| {
-            Unsealed::read(source, name)
-        }) {
-            segment.extend(&run.ok()?.entries).ok()?;
+        // A run may begin long before the end of what is known.
+        let unknown_part = |name: &UnsealedName| {
+            let start = Index::after(segment.head.previous).0;
+            let part = (name.indexes.start.checked_sub(start)? as usize, LONGEST_RUN);
+            let (_, rest) = from_last_block(source, &name.to_string(), segment.clone(), part)?;
+            Entry::decode_all(rest).ok()
+        };
+        let whole = |name: &UnsealedName| Some(Unsealed::read(source, name).ok()?.entries);
+        let read = |name: &UnsealedName| unknown_part(name).or_else(|| whole(name));
+        for entries in read_all(&cover(names, next(&segment)), read) {
+            segment.extend(&entries?).ok()?;
         }
     }
     (next(&segment) == newest.indexes.end).then_some(segment)

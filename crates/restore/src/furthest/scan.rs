@@ -332,12 +332,16 @@ impl Offer {
         }
     }
 
-    /// The offer as a verified log.
-    pub fn read(&self, source: &dyn FileSource) -> Result<Tail, Error> {
+    /// The offer as a verified log. A sealed segment from which a known log goes on is not read: that
+    /// log's head stands for it, as the archive's next run will.
+    pub fn read(&self, source: &dyn FileSource, known: &Known) -> Result<Tail, Error> {
         let (sealed, last) = match &self.origin {
             Origin::Open(log) | Origin::Runs(log) => return Ok(log.clone()),
             Origin::Sealed(sealed, last) => (sealed, *last),
         };
+        if let Some(head) = known.head_after(sealed) {
+            return Ok(Tail::new(head, Vec::new()));
+        }
         let failed = |error| Error::reading(source, sealed.first(), error);
         let mut tail = Tail::new(sealed.head().clone(), Vec::new());
         let segment = &mut tail.segments[0];

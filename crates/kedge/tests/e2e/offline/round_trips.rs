@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use kedge_ledger::Meter;
 use kedge_restore::{Expected, ReadAhead, Search, Sources, furthest_with};
-use kedge_store::{Archive, FileSource, LocalDisk, S3Settings};
+use kedge_store::{Archive, Entry, FileSource, LocalDisk, S3Settings, Tail};
 
 use super::branch::Branch;
 use super::history::History;
@@ -82,4 +82,37 @@ fn three_mirrors_with_the_same_open_segment_cost_little_more_than_one() {
     assert_eq!(found.unwrap().signed.end, service.end());
     let [first, second, third] = meters.map(|meter| meter.bytes());
     assert!(second + third < first / 10, "{first}, {second}, {third}");
+}
+
+#[test]
+fn a_run_or_a_sealed_segment_that_lands_in_mid_recovery_is_read_only_where_it_is_new() {
+    let history = History::synth("--size 600KB --accounts 50 --snapshot-every 1000000");
+    let (archive, mut service) = (history.path("archive"), Branch::of(&history));
+    let search = |known: &Tail, anchor| {
+        let meter = Meter::default();
+        let source = meter.on(&(Arc::new(LocalDisk::new(&archive)) as Arc<dyn FileSource>));
+        let search = Search {
+            known: vec![known.clone()],
+            ..Search::default()
+        };
+        let found = furthest_with(&Sources::one(source), anchor, &search).unwrap();
+        (found.signed.end, meter.bytes())
+    };
+    (0..40).for_each(|_| _ = service.open(50, "a-rather-long-name-for-an-account", 500, 1));
+    let (anchor, known) = (service.anchor.clone(), service.tail.clone());
+    let whole = known.entries().map(Entry::encoded_len).sum::<usize>() as u64;
+    service.open(50, "later", 10, 1).upload(&archive);
+    let (end, bytes) = search(&known, &anchor);
+    assert!(
+        end == service.end() && bytes < whole / 10,
+        "{bytes} of {whole}"
+    );
+
+    service.snapshot(50, &history.path("snapshots"));
+    service.upload(&archive);
+    fs::remove_dir_all(archive.join("unsealed")).unwrap();
+    let (end, bytes) = search(&service.tail, &anchor);
+    let open = service.tail.segments.last().unwrap();
+    assert_eq!(end.seqno, open.head.start.seqno());
+    assert!(bytes < whole / 4, "{bytes} of {whole}");
 }
