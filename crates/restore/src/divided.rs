@@ -92,7 +92,14 @@ pub(crate) fn divided_replay(
         if by_tallies {
             cursor.tallies = Some(Tallies::begin(workers, &mut worker, &cursor, progress)?);
         }
-        worker.work(&mut cursor, Cursor::execute)?;
+        worker.work(&mut cursor, |cursor, limit, go_on| {
+            cursor.execute(limit, go_on)?;
+            // Tallies are slow to apply, so it does not wait for the others before it begins.
+            match by_tallies {
+                true => cursor.skip_to(division.ranges),
+                false => Ok(()),
+            }
+        })?;
         cursor.skip_to(division.ranges)
     };
     let worked = work();

@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use kedge_books::{Block, State, Tally};
-use kedge_ledger::ProvenSegment;
+use kedge_ledger::{ProvenSegment, Window, prefetch};
 use kedge_store::Entry;
 use kedge_trust::Seqno;
 
@@ -19,6 +20,8 @@ use crate::slices::{Older, Slices};
 const BATCH: usize = 1024;
 /// After a jump the accounts are indexed again. Each costs as much as so many transactions' deltas.
 const INDEXING_COST: u64 = 2;
+/// Two are fetched while one is applied.
+const TALLIES: Window = Window::new(2, 2);
 
 /// The seqnos after `from` and up to `to`, in equal ranges.
 #[derive(Clone, Copy)]
@@ -93,26 +96,15 @@ impl<'a> Cursor<'a> {
         if range < self.at && !has_jumped {
             self.rewind();
         }
-        while self.at < range {
-            let Some(tallies) = &self.tallies else {
-                break;
-            };
-            let (at, given) = (self.at, tallies.of(self.at)?);
-            let tally = given.map_or_else(|| self.tally(at).map(Into::into), Ok)?;
-            self.at += 1;
-            while let batch = self.take_before(self.at)?
-                && !batch.is_empty()
-            {
-                (batch.iter()).try_for_each(|next| self.run.count(&next.segment))?;
-            }
-            if let Some(end) = self.last.as_ref().map(|last| last.segment.end()) {
-                (self
-                    .run
-                    .state
-                    .executor()
-                    .apply_tally(&tally, end.frontier().clone()))
-                .map_err(|misfit| Error::diverged(end.seqno(), misfit))?;
-            }
+        if let Some(tallies) = self.tallies.clone() {
+            let (ranges, fetch) = (Vec::from_iter(self.at..range), |at: &_| tallies.of(*at));
+            prefetch(
+                &ranges,
+                TALLIES,
+                |_| 1,
+                fetch,
+                |mut fetched| (&mut fetched).try_for_each(|given| self.skip_by(given?)),
+            )?;
         }
         self.at = range;
         loop {
@@ -121,6 +113,23 @@ impl<'a> Cursor<'a> {
                 batch => self.run.cross(batch)?,
             }
         }
+    }
+
+    /// Moves over one range by its tally, which it makes itself if none is `given`.
+    fn skip_by(&mut self, given: Option<Bytes>) -> Result<(), Error> {
+        let tally = given.map_or_else(|| self.tally(self.at).map(Into::into), Ok)?;
+        self.at += 1;
+        while let batch = self.take_before(self.at)?
+            && !batch.is_empty()
+        {
+            (batch.iter()).try_for_each(|next| self.run.count(&next.segment))?;
+        }
+        let Some(end) = self.last.as_ref().map(|last| last.segment.end()) else {
+            return Ok(());
+        };
+        let executor = self.run.state.executor();
+        (executor.apply_tally(&tally, end.frontier().clone()))
+            .map_err(|misfit| Error::diverged(end.seqno(), misfit))
     }
 
     /// Goes by slices to the last proven cut before `range`, unless deltas are as quick. Terms never

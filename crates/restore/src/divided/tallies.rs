@@ -21,6 +21,7 @@ use crate::progress::Progress;
 /// So many deltas are tried, evenly spread.
 const SAMPLES: u64 = 32;
 
+#[derive(Clone)]
 pub(super) struct Tallies<'a> {
     workers: &'a dyn Workers,
     progress: &'a Progress,
