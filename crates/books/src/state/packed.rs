@@ -83,11 +83,15 @@ pub(super) fn unpack(packed: &[u8]) -> Result<TermsColumn, Malformed> {
 fn lay_out(mut columns: Vec<Vec<u8>>, starts: &[u32]) -> Vec<u8> {
     columns.resize(columns.len().next_multiple_of(8), vec![0; CHUNK]);
     let columns = Vec::from_iter(columns.iter().map(|column| column.as_chunks().0));
-    let (mut bytes, mut squares) = (vec![0; starts[CHUNK] as usize + 8], Vec::new());
+    let mut bytes = vec![0; starts[CHUNK] as usize + 8];
+    let mut squares = vec![[0; 8]; columns.len() / 8];
     for (group, starts) in starts.as_chunks::<8>().0.iter().enumerate() {
-        let square = |eight: &[&[_]; 8]| transpose(eight.map(|it| u64::from_le_bytes(it[group])));
-        squares.clear();
-        squares.extend(columns.as_chunks().0.iter().map(square));
+        for (square, eight) in squares.iter_mut().zip(columns.as_chunks::<8>().0) {
+            for (word, column) in square.iter_mut().zip(eight) {
+                *word = u64::from_le_bytes(column[group]);
+            }
+            transpose(square);
+        }
         for (row, start) in starts.iter().enumerate() {
             let words = bytes[*start as usize..].as_chunks_mut().0.iter_mut();
             (words.zip(&squares)).for_each(|(word, square)| *word = square[row].to_le_bytes());
@@ -99,16 +103,17 @@ fn lay_out(mut columns: Vec<Vec<u8>>, starts: &[u32]) -> Vec<u8> {
 
 /// Mirrors a square of eight by eight bytes in its diagonal: by ones, by twos, and by fours.
 #[inline(always)]
-fn transpose(mut words: [u64; 8]) -> [u64; 8] {
-    let masks = [0x00ff_00ff_00ff_00ff, 0x0000_ffff_0000_ffff, 0xffff_ffff];
-    for (apart, mask) in [1, 2, 4].into_iter().zip(masks) {
-        for upper in (0..8).filter(|upper| upper & apart == 0) {
+fn transpose(words: &mut [u64; 8]) {
+    let mut swap = |uppers: [usize; 4], apart: usize, mask: u64| {
+        for upper in uppers {
             let differing = (words[upper] >> (8 * apart) ^ words[upper + apart]) & mask;
             words[upper] ^= differing << (8 * apart);
             words[upper + apart] ^= differing;
         }
-    }
-    words
+    };
+    swap([0, 2, 4, 6], 1, 0x00ff_00ff_00ff_00ff);
+    swap([0, 1, 4, 5], 2, 0x0000_ffff_0000_ffff);
+    swap([0, 1, 2, 3], 4, 0xffff_ffff);
 }
 
 fn bits_for(letters: usize) -> usize {
