@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures::future::join_all;
 use kedge_client::Client;
-use kedge_client::wire::Role;
+use kedge_client::wire::{Readiness, Role};
 use kedge_commands::admin::recover::Flags;
 use kedge_commands::cluster::{Cluster, Launch, Node};
 use kedge_node::config::NodeRole;
@@ -152,10 +152,10 @@ async fn empty(
         if operator
             .status(&node.url)
             .await
-            .is_ok_and(|status| status.serves())
+            .is_ok_and(|status| status.state == Readiness::Open)
         {
             return Ok(format!(
-                "emptied {}, which was open again after {:.1?}",
+                "emptied {}, which had its history again after {:.1?}",
                 node.name,
                 started.elapsed()
             ));
