@@ -20,7 +20,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kedge_books::{Signer, TILE};
+use kedge_books::{Signer, TILE, Trace};
 use kedge_ledger::{Reader, Tree};
 use kedge_store::{Archive, Disk, FileSource, OpenPart};
 use kedge_trust::merkle::{self, CompactRange, Frontier, Nodes};
@@ -36,6 +36,7 @@ pub use vetted::Vetted;
 
 use crate::Error;
 
+const TRACES_KEPT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 const TIMES_KEPT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
 /// The committed ledger up to one seqno. Cheap to clone; its reads block.
@@ -56,6 +57,9 @@ struct Files {
     vetted: Vetted,
     /// The times of the sealed transactions that searches have lately met.
     times: Mutex<LruCache<Seqno, Option<Time>>>,
+    /// What proved deltas said of accounts lately, by cut and account number. A statement's two
+    /// balances and its pages all ask the same ones.
+    traces: Mutex<LruCache<(Seqno, usize), Trace>>,
 }
 
 /// A transaction with its RFC 9162 inclusion proof.
@@ -83,6 +87,7 @@ impl History {
             chain,
             vetted,
             times: Mutex::new(LruCache::new(TIMES_KEPT)),
+            traces: Mutex::new(LruCache::new(TRACES_KEPT)),
         };
         let history = History {
             files: Arc::new(files),

@@ -120,9 +120,15 @@ impl History {
 
     /// What the segment's proved delta says of the account of that number, if it can be read.
     fn trace_in(&self, wanted: &Wanted, number: usize) -> Option<Trace> {
+        let key = (wanted.segment.last(), number);
+        if let Some(trace) = self.files.traces.lock().get(&key) {
+            return Some(*trace);
+        }
         let delta = (self.reader()).delta(&wanted.segment, wanted.evidence.as_ref()?);
         give_way();
-        delta.ok()?.trace(number).ok()
+        let trace = delta.ok()?.trace(number).ok()?;
+        self.files.traces.lock().put(key, trace);
+        Some(trace)
     }
 
     fn at_end_of(&self, segment: &ProvenSegment, origin: Origin) -> Option<Past> {

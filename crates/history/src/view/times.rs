@@ -11,7 +11,7 @@ use crate::Error;
 /// The transactions that are read at once, since each may take a round trip to the archive.
 const PROBES: u64 = 8;
 /// So few are read whole.
-const FEW: u64 = 2 * TILE;
+const FEW: u64 = 16 * TILE;
 
 impl History {
     /// The time of the transaction at `seqno`, if there is one and it has one.
