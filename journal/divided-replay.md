@@ -39,10 +39,6 @@ Now the replicas start a seventh of the ledger apart, and read ahead across rang
 against 546 to 593 s undivided in 0.1.0. That is under three times as quick, from seven times the readers: together they drew about 1.1 GB/s from the store.
 Whether the store or the replicas set that rate was not measured.
 
-## What it does not do
-
-`rehearse` is not divided, since it already checks each segment on every core.
-
 ## The audit
 
 An audit seals each segment again, which is serial, so it gives ranges to threads in the same way. On the same 9.7 GB, at a load of 135 to 220, one run each: 45.3 s and 2.2 GB
@@ -63,3 +59,32 @@ so the cost lies elsewhere, and has not been profiled. Every replica looks up ev
 
 The audit's threads now use the replicas' divider. Each applies deltas itself, where one thread ran ahead for all: 26 GB read in place
 of 23, and 8.8 GB of memory in place of 7.3. It also hashed every leaf twice, and now once. Together, 14.6 s became 13.0.
+
+## Jumping by slices, and tallies in cache
+
+With a replica killed the replay took 1.9 times the healthy figure, and 1.55 with one slowed. A survivor that had passed the free ranges went back to
+genesis and opened 10 million accounts from deltas again. And every worker read every delta, which at 200 GB is 4 GB beside a share of 29.
+
+A worker now goes to a range as a restore does, by the rotation of slices before it, and keeps its terms when it goes back. It does so only if the way is longer than
+twice its accounts, since it must then index them again. We had dismissed slices because format 1 has none, but deltas remain for that. Keeping
+a copy of the state at each range was the other option: 80 MB each, and no help with the first or the last stretch. On 20 GB, one run each: 8.7 s healthy, 10.1 killed and 10.5 slowed.
+
+The damaged case was profiled at last. 37% of it was waiting for memory: boxed ids in sixteen large tables, and lookups made one at a time.
+Moves are now appended to 1,024 lanes, each added up in cache whenever it has doubled, and ids are looked up in groups. That gave 25.9 s, from 32.
+The log then showed the first worker idle for 7 s, and only afterwards applying six tallies. It now goes on at once, and tallies are fetched ahead. The price is
+a start from genesis if it must take over a range after all.
+
+## Dividing `rehearse` did not pay
+
+On 20 GB and 32 cores, one run each, where a plain read took 4.3 s:
+
+| threads to execute, and to hash | workers | seconds | processor time |
+| --- | --- | --- | --- |
+| 16, 12 | 1 | 7.65 | 114 |
+| 32, 16 | 1 | 10.5 | 143 |
+| 16, 16 | 2 | 7.1 | 122 |
+| 24, 16 | 3 | 6.8 | 135 |
+| 32, 24 | 5 | 7.1 | 151 |
+
+Three workers gain a ninth for three copies of the state, and were not kept. The target of 5.2 s needs 22 cores busy from start to end. The profile is flat
+but for SHA-256, at 22%, which a full replay cannot skip.

@@ -48,3 +48,19 @@ from a peer is still copied, since that peer may be the only one to have it.
 
 A sidecar must not decide whether a recovery succeeds. With one, an old snapshot verifies across a gap and lends its terms. Without it the gap hides the chain, and the slices alone are
 not enough, because the terms may lie in the gap too. So the unverified snapshot lends them as bytes, and the newest digest judges the result.
+
+## What is left is processor time
+
+On separate machines the restore took 1.75 to 2.3 s, and 0.85 s from a local disk. We looked for serial round trips, with SeaweedFS behind a proxy that adds 12 ms to each
+request. There are few: the slices are asked for 0.13 s after the start, and the snapshot's chain is proved meanwhile. But a replica used 4.2 to 6.2 s of processor time up to the opening,
+which on 4 cores is 1 to 1.5 s before any tunnel takes its part. A third was the kernel giving out pages, 19% unpacking and hashing terms, and 11% the index by id.
+
+| change | result |
+| --- | --- |
+| Lay terms out by squares of eight by eight bytes, not byte by byte | That loop had 6.3% of the samples. Written with `array::map` it still had 4.1%, so it now works in place; that was not profiled again. |
+| Encode the first snapshot's pieces as they are written | With both: peak memory at the opening went from 0.92–1.26 GB to 0.88–0.91, and 3.9 s of processor time, in one run on a busy machine. |
+| Build the index while slices arrive | Not built. It hides at most 0.3 s, only if cores are idle then, and small batches cost more than one large one. |
+| Ask for the manifest while the tail is hashed | Not built: 0.05 s. |
+| Hedge slow reads | Not built. A stored chunk lies on one server, whichever gateway is asked. |
+
+So the restore itself will not reach 1.2 s on those machines by reading better. It has to begin earlier, or touch fewer pages.
