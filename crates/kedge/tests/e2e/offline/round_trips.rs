@@ -86,7 +86,7 @@ fn three_mirrors_with_the_same_open_segment_cost_little_more_than_one() {
 
 #[test]
 fn a_run_or_a_sealed_segment_that_lands_in_mid_recovery_is_read_only_where_it_is_new() {
-    let history = History::synth("--size 600KB --accounts 50 --snapshot-every 1000000");
+    let history = History::synth("--size 200KB --accounts 50 --snapshot-every 25000");
     let (archive, mut service) = (history.path("archive"), Branch::of(&history));
     let search = |known: &Tail, anchor| {
         let meter = Meter::default();
@@ -108,7 +108,9 @@ fn a_run_or_a_sealed_segment_that_lands_in_mid_recovery_is_read_only_where_it_is
         "{bytes} of {whole}"
     );
 
-    service.snapshot(50, &history.path("snapshots"));
+    while service.tail.segments.len() == 1 {
+        service.open(50, "filler", 500, 1);
+    }
     service.upload(&archive);
     fs::remove_dir_all(archive.join("unsealed")).unwrap();
     let (end, bytes) = search(&service.tail, &anchor);
