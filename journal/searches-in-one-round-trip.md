@@ -58,6 +58,22 @@ The flag needs `--plan`, so that people read the seqno before it counts, and it 
 
 A machine that had answered and then went dark was waited for 15 s, where a second run would pass over it in 250 ms. The command now begins again, twice at most.
 
+## Files that land in mid-recovery
+
+On separate machines, a command 10 s after the loss now took 1.4 to 1.7 s, and one 1.5 s after it 4.1 and 7.3 s. Survivors were still uploading. A run
+that began before the end of what the reader knew was read whole, and so was a newly sealed segment that the reader's own log went on from: 45 to 111 MB.
+A run is now read from the last known block, and the known log's head stands for such a segment. Each survivor also uploaded the open segment from its
+start, for a few entries more than the last. It now begins where the other's upload ended.
+
+## A race that the new timing showed
+
+In the simulation, a command was killed just after it had handed its successor over. The rerun's fence was accepted, since that successor had not
+served, and landed just after its election. The mint then found the approvals used, and the service stayed closed until a new plan.
+
+Letting the mint go on would weaken the rule that an approval serves once. Refusing the fence a second time, once the engine has stopped, would leave some
+replicas fenced and others not. So such a rerun waits a second before its fence, in which an opening that is under way ends. A successor that opens
+at that very moment for another reason, such as a restart, can still meet the race. It costs a new plan, and loses nothing.
+
 ## Not done
 
 An import searched every machine's files for nothing, and no longer does. The mint is about ten syncs and a few round trips. Writing the sealed

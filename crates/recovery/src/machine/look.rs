@@ -99,6 +99,9 @@ impl Machine {
             let preview = self.preview(&choice, members);
             return Ok(self.end(Ending::Previewed(preview.into())));
         }
+        // A run hands its successor over, and is killed. The rerun's fence is accepted, and lands just
+        // after the election. The approval is then used up, and the service is closed.
+        self.linger(Timer::Opening, self.origin() != self.held.fingerprint())?;
         self.emit(Action::CheckCertificate);
         Ok(Phase::Check)
     }
