@@ -14,6 +14,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from kedge.identity import CANNOT_FOLLOW, Identity, identity_in
+from kedge.trust import shapes
 from kedge.trust.state import State
 
 if not CANNOT_FOLLOW:
@@ -43,10 +44,10 @@ class Files:
 
     def read_state(self) -> State | None:
         try:
-            return State.from_json(json.loads(self.state.read_bytes()))
+            return State.from_json(shapes.read(self.state.read_bytes(), shapes.STATE))
         except OSError:
             return None
-        except (ValueError, LookupError, TypeError, AttributeError) as error:
+        except ValueError as error:
             logging.getLogger("kedge").warning("%s is damaged: %r", self.state, error)
             return None
 

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Self
 
 from kedge.model import Checkpoint
+from kedge.trust import shapes
 from kedge.trust.files import sync
 from kedge.trust.state import checkpoint_from, checkpoint_to
 
@@ -60,9 +61,10 @@ class RecordFile:
     def read(self) -> Record | None:
         """What it holds, in doubt if the machine may have lost a later write; None if damaged."""
         sector, self.stored = os.pread(self._handle, SECTOR, 0), None
-        with suppress(ValueError, LookupError, TypeError):
-            found = json.loads(sector)
-            self.stored = Record(**found | {"checkpoint": checkpoint_from(found["checkpoint"])})
+        with suppress(ValueError, LookupError):
+            found = shapes.read(sector, shapes.RECORD)
+            found["checkpoint"] = checkpoint_from(found["checkpoint"])
+            self.stored = Record(**found)
         if not self.stored or self.stored.boot == boot():
             return self.stored
         doubt = self.stored.doubt if self.stored.synced else new_doubt()

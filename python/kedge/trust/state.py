@@ -3,7 +3,8 @@
 The Rust client shares the format, which docs/formats/client-files.md describes.
 """
 
-from dataclasses import asdict, dataclass, field, fields, replace
+from contextlib import suppress
+from dataclasses import asdict, dataclass, field, replace
 from typing import Self
 
 from kedge.identity import Identity, identity_in
@@ -32,10 +33,14 @@ class State:
 
     @classmethod
     def from_json(cls, found: Json) -> Self:
-        known = {each.name: found[each.name] for each in fields(cls) if each.name in found}
-        checkpoints = {name: checkpoint_from(found.get(name)) for name in ("checkpoint", "owed")}
-        known.update(checkpoints, decisions=int(found["decisions"]))
-        return cls(**known)
+        """A certificate that is not the identity's is left out, as release 0.2.0 leaves it."""
+        known: Json = dict(found, earlier=found.get("earlier") or [])
+        known.update({name: checkpoint_from(found.get(name)) for name in ("checkpoint", "owed")})
+        state = cls(**known)
+        with suppress(OSError, ValueError):
+            if state.anchor.fingerprint == state.identity:
+                return state
+        return replace(state, certificate=None)
 
     def to_json(self) -> Json:
         checkpoints = {
