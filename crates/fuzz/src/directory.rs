@@ -17,7 +17,7 @@ use crate::sample::SAMPLE;
 use crate::{pick, picking};
 
 // The frame of docs/formats/segments.md.
-const HEADER: usize = 16;
+pub const HEADER: usize = 16;
 const MARKER: &[u8] = b"\xffK";
 
 struct Frame {

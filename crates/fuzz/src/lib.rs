@@ -1,11 +1,15 @@
-//! Fuzz targets for everything that Kedge reads from disks and peers.
+//! Fuzz targets for everything that Kedge reads from disks, peers, callers and people.
 //!
 //! A target takes any bytes and must not panic. Most repair checksums first, so that the input
 //! reaches the parser behind them, and then assert that nothing false was accepted.
 
+mod client;
 mod directory;
+mod files;
+mod https;
 mod lineage;
 mod messages;
+mod notes;
 mod sample;
 mod signed;
 mod slices;
@@ -20,7 +24,7 @@ pub struct Target {
     pub run: fn(&[u8]),
 }
 
-pub const TARGETS: [Target; 12] = [
+pub const TARGETS: [Target; 16] = [
     Target {
         name: "receipt",
         seeds: signed::receipts,
@@ -81,7 +85,36 @@ pub const TARGETS: [Target; 12] = [
         seeds: directory::seeds,
         run: directory::run,
     },
+    Target {
+        name: "note",
+        seeds: notes::seeds,
+        run: notes::run,
+    },
+    Target {
+        name: "https",
+        seeds: https::seeds,
+        run: https::run,
+    },
+    Target {
+        name: "file",
+        seeds: files::seeds,
+        run: files::run,
+    },
+    Target {
+        name: "client",
+        seeds: client::seeds,
+        run: client::run,
+    },
 ];
+
+/// A new folder with these files, for the readers that take only a path.
+fn in_folder<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    for (name, bytes) in files {
+        std::fs::write(folder.path().join(name), bytes).unwrap();
+    }
+    folder
+}
 
 /// An input whose first byte picks one of `choices`, with the rest of it.
 fn pick<'a, T>(choices: &'a [T], input: &'a [u8]) -> Option<(&'a T, &'a [u8])> {

@@ -8,16 +8,16 @@ use serde::Deserialize;
 use crate::{pick, picking};
 
 #[derive(Deserialize)]
-struct Case {
+pub struct Case {
     verdict: String,
     held: String,
     #[serde(default)]
-    pins: Pins,
-    lineage: Lineage,
+    pub pins: Pins,
+    pub lineage: Lineage,
 }
 
 /// The golden cases that a caller follows.
-static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
+pub static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     let signed = include_str!("../../trust/tests/golden/successions.jsonl").lines();
     let lines = signed.chain(include_str!("../../trust/tests/golden/approvals.jsonl").lines());
     let cases = lines.map(|line| serde_json::from_str::<Case>(line).unwrap());

@@ -43,7 +43,7 @@ pub fn run(input: &[u8]) {
     }
 }
 
-fn plain<T: DeserializeOwned>(bytes: &[u8]) {
+pub fn plain<T: DeserializeOwned>(bytes: &[u8]) {
     let _ = postcard::from_bytes::<T>(bytes);
 }
 
@@ -51,12 +51,15 @@ fn framed<T: DeserializeOwned>(frame: &[u8]) {
     let _ = peer::decode::<T>(frame);
 }
 
-/// Whatever requests a leader takes from a follower, every replica can replay the block it makes.
 fn call(frame: &[u8]) {
-    let Ok((_, Call::Service(_, ServiceCall::Submit(Submit(_, requests))))) = peer::decode(frame)
-    else {
-        return;
-    };
+    if let Ok((_, Call::Service(_, ServiceCall::Submit(Submit(_, requests))))) = peer::decode(frame)
+    {
+        replicas_agree_on(&requests);
+    }
+}
+
+/// Whatever requests a leader takes, every replica can replay the block that it makes.
+pub fn replicas_agree_on(requests: &[Request]) {
     let signer = Signer {
         key: Arc::new(ServiceKey::from_seed([0; 32])),
         ledger: LedgerId([0; 16]),
@@ -64,7 +67,7 @@ fn call(frame: &[u8]) {
     };
     let (before, _) = &SAMPLE.blocks[SAMPLE.blocks.len() - 1];
     let (mut leader, mut follower) = (before.clone(), before.clone());
-    let (block, _) = leader.execute(&requests, &signer, Term(1));
+    let (block, _) = leader.execute(requests, &signer, Term(1));
     follower.replay(&block).unwrap();
     follower.commit();
     leader.commit();
@@ -141,6 +144,14 @@ fn seed(decoder: u8, message: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(message, vec![decoder]).unwrap()
 }
 
+pub fn changes() -> Vec<Change> {
+    let of_request = |request| match request {
+        Request::Changes(changes) => changes,
+        _ => Vec::new(),
+    };
+    requests().into_iter().flat_map(of_request).collect()
+}
+
 fn member() -> Member {
     Member {
         name: "mirror1".into(),
@@ -149,17 +160,21 @@ fn member() -> Member {
     }
 }
 
-pub fn requests() -> Vec<Request> {
+/// The id of one that the sample has.
+pub fn account(number: usize) -> String {
     let state = SAMPLE.blocks[SAMPLE.blocks.len() - 1].0.state();
-    let ids: Vec<String> = state.balances().map(|(id, _)| id.into()).collect();
-    let payment = |to: &String| Payment {
-        from: ids[0].clone(),
-        to: to.clone(),
+    state.balances().nth(number).unwrap().0.into()
+}
+
+pub fn requests() -> Vec<Request> {
+    let payment = |to| Payment {
+        from: account(0),
+        to: account(to),
         amount: 5,
         currency: "EUR".into(),
         reference: "é".into(),
     };
-    let payments: Vec<_> = ids[..4].iter().map(payment).collect();
+    let payments: Vec<_> = (0..4).map(payment).collect();
     let account = NewAccount {
         id: "new".into(),
         bank: "bank01".into(),

@@ -1,6 +1,7 @@
 //! Every target, on seeded mutations of its well-formed inputs.
 //!
 //! `KEDGE_FUZZ_SEED` picks other mutations, and `KEDGE_FUZZ_TIMES` multiplies their number.
+//! `KEDGE_FUZZ_TARGET` runs one target.
 
 use std::panic::catch_unwind;
 
@@ -60,13 +61,14 @@ fn setting(name: &str, default: u64) -> u64 {
 #[test]
 fn no_input_panics_takes_much_memory_or_is_accepted_when_false() {
     let seed = setting("KEDGE_FUZZ_SEED", 1);
-    for target in TARGETS {
+    let only = std::env::var("KEDGE_FUZZ_TARGET").unwrap_or_default();
+    for target in TARGETS.iter().filter(|target| target.name.contains(&only)) {
         let (seeds, random) = ((target.seeds)(), &mut StdRng::seed_from_u64(seed));
         seeds.iter().for_each(|input| (target.run)(input));
-        let runs = if target.name == "directory" {
-            600
-        } else {
-            20_000
+        let runs = match target.name {
+            "directory" | "client" => 600,
+            "file" | "note" => 5_000,
+            _ => 20_000,
         };
         for run in 0..runs * setting("KEDGE_FUZZ_TIMES", 1) {
             let mut input = seeds.choose(random).unwrap().clone();

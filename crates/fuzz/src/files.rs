@@ -1,0 +1,87 @@
+//! Files that people write and pass around: lists, settings, plans and certificates.
+
+use std::path::Path;
+
+use kedge_books::{AccountChange, NewAccount, Payment, Plan, Proposal};
+use kedge_commands::admin::{approve, folder};
+use kedge_commands::client::rows::{self, Row};
+use kedge_node::config::{ClusterConfig, NodeConfig, OperatorConfig};
+use kedge_trust::{Fingerprint, RecoveryPlan, Seqno};
+
+use crate::messages::changes;
+use crate::{in_folder, pick, picking};
+
+type Reader = fn(&Path);
+
+const FILES: [(&str, Reader); 10] = [
+    ("payments.csv", list::<Payment>),
+    ("payments.json", list::<Payment>),
+    ("accounts.csv", list::<NewAccount>),
+    ("changes.csv", list::<AccountChange>),
+    ("cluster.toml", cluster),
+    ("node.toml", |path| drop(NodeConfig::load(path))),
+    ("operator.toml", |path| drop(OperatorConfig::load(path))),
+    ("recovery.json", plan),
+    ("changes.json", plan),
+    ("bank.pem", |path| drop(folder::usable_key_in(path))),
+];
+
+pub fn run(input: &[u8]) {
+    if let Some(((name, read), bytes)) = pick(&FILES, input) {
+        read(&in_folder([(*name, bytes)]).path().join(name));
+    }
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let key = Fingerprint([1; 32]);
+    let member = format!("name = 'r1'\nurl = 'https://[::1]:7400'\nkey = '{key}'\n");
+    let keys = "identity = 's.pem'\ncertificate = 'c.pem'\nkey = 'c.key'\n";
+    let recovery = Plan::Recovery(RecoveryPlan {
+        accept_loss_after: Some(Seqno(7)),
+        sites: [("r1".into(), "north".into())].into(),
+        sites_needed: Some(3),
+        supersedes: [key].into(),
+        ..Default::default()
+    });
+    let proposed = |plan| serde_json::to_string(&Proposal::new(key, 3, plan)).unwrap();
+    picking([
+        "\u{feff}sep=;\r\nFrom;to;amount;currency;reference\r\n\r\nA;é;5;EUR;\"x\n\"\"\"\r\n"
+            .into(),
+        r#"[{"from": "A", "to": "B", "amount": 5, "currency": "EUR", "reference": "é"}]"#.into(),
+        "id,bank,currency,credit limit,\né,bank01,EUR,9,\nB,bank01,EUR,,\n".into(),
+        "id\tcredit_limit\tfrozen\nA\t5\tyes\n".into(),
+        include_str!("../../../deploy/cluster.toml").into(),
+        format!(
+            "name = 'r2'\nrole = 'replica'\nurl = 'https://r2:7400'\nlisten = '0.0.0.0:7400'\n\
+             data = 'data'\noperator = 'o.pem'\narchive = 's3://a/b'\ndisk_budget = '2.5GB'\n\
+             {keys}[[peers]]\n{member}"
+        ),
+        format!("{keys}[[replicas]]\n{member}[sites]\nr1 = 'north'\n"),
+        proposed(recovery),
+        proposed(Plan::Changes(changes())),
+        include_str!("../../trust/tests/golden/bank.pem").into(),
+    ])
+}
+
+/// A person must be able to find each row by its number.
+fn list<T: Row>(path: &Path) {
+    if let Ok(rows) = rows::read_numbered::<T>(path) {
+        assert!(rows.is_sorted_by(|one, next| one.line < next.line));
+        rows.iter().for_each(|each| each.row.check().unwrap());
+    }
+}
+
+fn cluster(path: &Path) {
+    if let Ok(config) = ClusterConfig::load(path) {
+        let _ = (config.check_whole(), config.sites_needed());
+    }
+}
+
+/// Nothing in a plan can steer the terminal on which an operator reads it before signing.
+fn plan(path: &Path) {
+    if let Ok(proposal) = approve::read(path) {
+        let words = approve::in_words(&proposal);
+        assert!(!words.contains(|c: char| c.is_control() && c != '\n'));
+        proposal.approval();
+    }
+}

@@ -1,0 +1,129 @@
+//! What crosses HTTPS: bodies, queries, cursors and headers, and the replies that a client reads.
+
+use kedge_api::query::Cursor;
+use kedge_books::{Batch, Request};
+use kedge_wire::{self as wire, from_json};
+use serde::de::DeserializeOwned;
+use serde_json::json;
+
+use crate::messages::{self, replicas_agree_on};
+use crate::{pick, picking};
+
+const READERS: [fn(&[u8]); 14] = [
+    payments,
+    accounts,
+    account_changes,
+    changes,
+    query::<wire::PageParameters>,
+    query::<wire::AccountParameters>,
+    cursor,
+    checkpoint,
+    time,
+    reply::<wire::PaymentResults>,
+    reply::<wire::Page>,
+    reply::<wire::ProblemBody>,
+    reply::<wire::Recoveries>,
+    reply::<wire::SignedCheckpoint>,
+];
+
+pub fn run(input: &[u8]) {
+    if let Some((read, bytes)) = pick(&READERS, input) {
+        read(bytes);
+    }
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let (root, time) = ("ab".repeat(32), "2027-01-02T03:04:05.678+01:00");
+    let [from, to] = [0, 1].map(messages::account);
+    let payment = json!({"from": from, "to": to, "amount": 5, "currency": "EUR", "reference": "é"});
+    let account = json!({"id": "new", "bank": "bank01", "currency": "EUR", "credit_limit": 9});
+    let mut listed = json!({"seqno": 7, "time": time, "kind": "payment", "status": "settled",
+        "bank": "bank01", "channel": "c", "sequence": 1});
+    (listed.as_object_mut().unwrap()).extend(payment.as_object().unwrap().clone());
+    let results = [
+        json!({"seqno": 7, "time": time, "status": "settled"}),
+        json!({"seqno": 8, "time": time, "status": "rejected", "reason": "not_owner"}),
+    ];
+    let bodies = [
+        json!({"channel": "c", "sequence": 1, "payments": [payment]}),
+        json!({"accounts": [account]}),
+        json!({"changes": [{"id": from, "credit_limit": 3, "frozen": true}]}),
+        json!({"changes": messages::changes()}),
+    ];
+    let texts = [
+        "from=3&limit=9&account=%C3%A9&since=2027-01-02T03:04:05Z&wait=0.5".into(),
+        "as_of=5&at=2027-01-02T03:04:05Z".into(),
+        "\x01\x05\x04\x0312345678\x04".into(),
+        format!("12:{root}"),
+        time.into(),
+    ];
+    let replies = [
+        json!({"results": results, "channel": "c", "sequence": 1}),
+        json!({"transactions": [listed], "next": 8, "as_of": 9, "cursor": "c01"}),
+        json!({"error": {"code": "history_lost", "message": "m", "epoch": 2, "after": 5}}),
+        json!({"recoveries": []}),
+        json!({"seqno": 3, "root": root, "signed": "d28440a04040", "proof": [root]}),
+    ];
+    let written = |value: &serde_json::Value| value.to_string();
+    let seeds = bodies.iter().map(written).chain(texts);
+    picking(seeds.chain(replies.iter().map(written)))
+}
+
+fn payments(body: &[u8]) {
+    if let Ok(sent) = from_json::<wire::PaymentsRequest>(body)
+        && let Ok(batch) = Batch::new("bank01", &sent.channel, sent.sequence, &sent.payments)
+    {
+        replicas_agree_on(&[Request::Payments(batch)]);
+    }
+}
+
+fn accounts(body: &[u8]) {
+    if let Ok(sent) = from_json::<wire::AccountsRequest>(body)
+        && let Ok(request) = Request::accounts(sent.accounts.into_owned())
+    {
+        replicas_agree_on(&[request]);
+    }
+}
+
+fn account_changes(body: &[u8]) {
+    if let Ok(sent) = from_json::<wire::AccountChangesRequest>(body)
+        && let Ok(request) = Request::account_changes(sent.changes.into_owned())
+    {
+        replicas_agree_on(&[request]);
+    }
+}
+
+fn changes(body: &[u8]) {
+    if let Ok(sent) = from_json::<wire::ChangesRequest>(body) {
+        replicas_agree_on(&[Request::Changes(sent.changes.into_owned())]);
+    }
+}
+
+fn query<T: DeserializeOwned>(query: &[u8]) {
+    let _ = serde_urlencoded::from_bytes::<T>(query);
+}
+
+/// The input is its fields, which get the right check bytes.
+fn cursor(fields: &[u8]) {
+    let check = &blake3::hash(fields).to_hex()[..8];
+    if let Ok(cursor) = format!("c{}{check}", hex::encode(fields)).parse::<Cursor>() {
+        assert_eq!(cursor.to_string().parse(), Ok(cursor));
+    }
+}
+
+fn checkpoint(header: &[u8]) {
+    if let Some(checkpoint) = wire::checkpoint_from_header(header) {
+        let written = wire::checkpoint_to_header(checkpoint);
+        assert!(wire::checkpoint_from_header(written.as_bytes()) == Some(checkpoint));
+    }
+}
+
+fn time(text: &[u8]) {
+    if let Ok(time) = wire::parse_time(&String::from_utf8_lossy(text)) {
+        assert_eq!(wire::parse_time(&time.to_string()), Ok(time));
+    }
+}
+
+fn reply<T: DeserializeOwned>(body: &[u8]) {
+    let _ = from_json::<T>(body);
+}
