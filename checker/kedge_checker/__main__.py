@@ -5,17 +5,20 @@ import gc
 import shutil
 import sys
 import tempfile
+import time
+import traceback
+from contextlib import closing
 from pathlib import Path
 
-from kedge_checker import remote, run
+from kedge_checker import run
 from kedge_checker.clients import load
-from kedge_checker.clients.collect import collect
 from kedge_checker.clients.site import Site
-from kedge_checker.faults import sandbox, tampering
-from kedge_checker.faults.drills import drill
+from kedge_checker.faults import sandbox
 from kedge_checker.judge import CHECKS, judge
-from kedge_checker.program import PATIENCE, Program, Sources
-from kedge_checker.record import Record, Writer
+from kedge_checker.machines import timetable
+from kedge_checker.machines.machine import Machine
+from kedge_checker.machines.office import Office, Settings
+from kedge_checker.record import Record, Stall, Writer
 
 
 def main() -> int:
@@ -40,43 +43,38 @@ def _run(given: argparse.Namespace) -> int:
 
 def _record(given: argparse.Namespace) -> int:
     offered = load.Load(given.rate, given.bulk_rate, given.seed, given.gateways)
-    load.record(_site(given), given.dir, offered, given.seconds)
+    load.record(Site(given.keys, given.replicas, given.mirrors), given.dir, offered, given.seconds)
     return 0
 
 
-def _collect(given: argparse.Namespace) -> int:
-    collect(_site(given), given.dir, _program(given))
+def _timetable(given: argparse.Namespace) -> int:
+    for step in timetable.PARTS[given.part]:
+        if isinstance(step, timetable.Outside):
+            print(step.at, step.fault, ",".join(map(str, step.places)), step.act)
     return 0
 
 
-def _drill(given: argparse.Namespace) -> int:
-    drill(_program(given), given.data, _sources(given), Writer(given.dir, "drills"))
+def _machine(given: argparse.Namespace) -> int:
+    machine = Machine(*(getattr(given, name) for name in Machine.__match_args__))
+    since = time.time() if given.on else 0
+    if given.on:
+        getattr(machine, given.on)()
+    for step in timetable.when_due(timetable.PARTS[given.part], given.place, given.begun, since):
+        getattr(machine, step.act)(*step.arguments)
     return 0
 
 
-def _tamper(given: argparse.Namespace) -> int:
-    given.dir.mkdir(parents=True, exist_ok=True)
-    remote.tamper(_program(given), given.data, _sources(given), given.how)
+def _office(given: argparse.Namespace) -> int:
+    """An act that fails is on the record. The next is still tried, since the machines go on."""
+    settings = Settings(*(getattr(given, name) for name in Settings.__match_args__))
+    with closing(Office(settings, given.part)) as office:
+        for step in timetable.when_due(timetable.PARTS[given.part], timetable.OFFICE, given.begun):
+            try:
+                getattr(office, step.act)(*step.arguments)
+            except Exception as stall:
+                traceback.print_exc()
+                Writer(given.dir, "stalls").add(Stall(f"{step}: {stall!r}"))
     return 0
-
-
-def _cut_off(given: argparse.Namespace) -> int:
-    remote.cut_off(Writer(given.dir, "faults"), given.urls, given.seconds)
-    return 0
-
-
-def _survived(given: argparse.Namespace) -> int:
-    back = remote.survived(Writer(given.dir, "faults"), _site(given), given.name, given.patience)
-    return 0 if back else 1
-
-
-def _recover(given: argparse.Namespace) -> int:
-    record = Writer(given.dir, "faults")
-    if given.must_refuse:
-        remote.must_refuse(record, _program(given), given.config, given.must_refuse, given.flags)
-        return 0
-    done = remote.recover(record, _program(given), given.config, given.die_after, given.flags)
-    return 0 if done else 1
 
 
 def _verdict(directory: Path, excused: list[str]) -> int:
@@ -86,24 +84,12 @@ def _verdict(directory: Path, excused: list[str]) -> int:
     return 0 if judgement.passed else 1
 
 
-def _site(given: argparse.Namespace) -> Site:
-    return Site(given.keys, given.replicas, given.mirrors)
-
-
-def _sources(given: argparse.Namespace) -> Sources:
-    return Sources(given.identity, given.archive)
-
-
-def _program(given: argparse.Namespace) -> Program:
-    return Program(given.kedge, given.dir / "commands.log")
-
-
 def _path(text: str) -> Path:
     return Path(text).resolve()
 
 
 def _parser() -> argparse.ArgumentParser:
-    record, program, site, clients, disk, verdict = (
+    record, program, site, clients, timed, verdict = (
         argparse.ArgumentParser(add_help=False) for _ in range(6)
     )
     record.add_argument("--dir", type=_path, required=True, help="the record's directory")
@@ -114,9 +100,9 @@ def _parser() -> argparse.ArgumentParser:
     clients.add_argument("--rate", type=float, default=3000, help="awkward payments a second")
     clients.add_argument("--bulk-rate", type=float, default=30_000, help="plain ones, besides")
     clients.add_argument("--seed", type=int, default=1)
-    disk.add_argument("--data", type=_path, required=True, help="a stopped node's disk")
-    disk.add_argument("--identity", type=_path, required=True)
-    disk.add_argument("--archive", metavar="PLACE", help="for segments that the disk lacks")
+    timed.add_argument("--part", type=int, required=True, choices=timetable.PARTS)
+    timed.add_argument("--begun", type=float, required=True, help="the part's Unix time")
+    timed.add_argument("--released", type=_path, required=True, help="the program of 0.1.0")
     verdict.add_argument(
         "--without",
         nargs="+",
@@ -159,32 +145,23 @@ def _parser() -> argparse.ArgumentParser:
     )
     recording.set_defaults(act=_record)
 
-    cutting = add("cut-off", parents=[record], help="note that nodes are cut off for a while")
-    cutting.add_argument("urls", nargs="+", metavar="URL")
-    cutting.add_argument("--seconds", type=float, required=True)
-    cutting.set_defaults(act=_cut_off)
+    listing = add("timetable", help="list the faults that separate machines need from outside")
+    listing.add_argument("part", type=int, choices=timetable.PARTS)
+    listing.set_defaults(act=_timetable)
 
-    surviving = add("survived", parents=[record, site], help="note a fault, and wait for all nodes")
-    surviving.add_argument("--name", help="of the fault that has just ended")
-    surviving.add_argument("--patience", type=float, default=PATIENCE, metavar="SECONDS")
-    surviving.set_defaults(act=_survived)
+    machine = add("machine", parents=[program, timed], help="be one node's machine")
+    machine.add_argument("--place", type=int, required=True)
+    machine.add_argument("--home", type=_path, required=True, help="for the node's folder")
+    machine.add_argument("--logs", type=_path, required=True)
+    machine.add_argument("--office", required=True, metavar="URL", help="serves its handed-out/")
+    machine.add_argument("--on", metavar="ACT", help="after a power loss: do this, and go on")
+    machine.set_defaults(act=_machine)
 
-    recovering = add("recover", parents=[record, program], help="run and note `kedge recover`")
-    recovering.add_argument("--config", type=_path, required=True, help="operator.toml")
-    recovering.add_argument("--die-after", action="append", default=[], metavar="STEP")
-    recovering.add_argument("--must-refuse", metavar="CODE", help="the refusal that is due")
-    recovering.add_argument("flags", nargs="*", help="after --, more for `kedge recover`")
-    recovering.set_defaults(act=_recover)
-
-    collecting = add("collect", parents=[record, site, program], help="add the final ledger")
-    collecting.set_defaults(act=_collect)
-
-    spoiling = add("tamper", parents=[record, program, disk], help="tamper with a disk itself")
-    spoiling.add_argument("how", choices=tampering.WAYS)
-    spoiling.set_defaults(act=_tamper)
-
-    drilling = add("drill", parents=[record, program, disk], help="tamper with copies of a disk")
-    drilling.set_defaults(act=_drill)
+    office = add("office", parents=[record, program, clients, timed], help="be operators and banks")
+    office.add_argument("--places", nargs=14, required=True, metavar="URL")
+    office.add_argument("--archive", required=True, metavar="PLACE")
+    office.add_argument("--disk-budget", default="2GB", metavar="SIZE")
+    office.set_defaults(act=_office)
 
     judging = add("judge", parents=[record, verdict], help="compare a record with the promises")
     judging.set_defaults(act=lambda given: _verdict(given.dir, given.without))

@@ -25,8 +25,8 @@ def of_outcomes(results: Iterable[Json], before: int = 0) -> int:
 
 
 def of_page(transactions: Iterable[Json]) -> int:
-    """Covers every field."""
-    return _digest((sorted(each.items()) for each in transactions), 0)
+    """Covers every field. Release 0.1.0 leaves out the time, which later ones give as null."""
+    return _digest((sorted(({"time": None} | each).items()) for each in transactions), 0)
 
 
 def of_lines(lines: bytes) -> int:

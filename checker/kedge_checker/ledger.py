@@ -1,6 +1,8 @@
 """The final ledger: a file of JSON lines, which is too long to hold in memory as objects."""
 
+import io
 import json
+import mmap
 from array import array
 from collections.abc import Iterable, Iterator
 from itertools import accumulate
@@ -8,15 +10,20 @@ from typing import BinaryIO
 
 from kedge.model import Json
 
-BATCH = 10_000
+BATCH = 250
 
 
 class Ledger:
     """Transactions by their place in the file, from 1. The judge checks that it is their seqno."""
 
     def __init__(self, file: BinaryIO) -> None:
-        self._file = file
+        """It keeps no position in the file, so forks can read at the same time."""
         self._ends = array("q", accumulate(map(len, file), initial=0))
+        self._bytes: bytes | mmap.mmap
+        if isinstance(file, io.BytesIO):
+            self._bytes = file.getvalue()
+        else:
+            self._bytes = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
 
     def __len__(self) -> int:
         return len(self._ends) - 1
@@ -33,8 +40,7 @@ class Ledger:
         last = min(last, len(self))
         if first > last:
             return b""
-        start = self._file.seek(self._ends[first - 1])
-        return self._file.read(self._ends[last] - start)
+        return self._bytes[self._ends[first - 1] : self._ends[last]]
 
     def batches(self) -> Iterator[list[Json]]:
         for first in range(1, len(self) + 1, BATCH):

@@ -2,7 +2,6 @@
 
 import random
 import subprocess
-import sys
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -10,8 +9,10 @@ from functools import partial
 from pathlib import Path
 
 from kedge import KedgeError
+from kedge_checker.clients import load
 from kedge_checker.clients.collect import collect
-from kedge_checker.faults import episodes, impostors, losses, sites, tampering, volumes
+from kedge_checker.clients.gateway import introduce
+from kedge_checker.faults import episodes, impostors, losses, sites, sleeper, tampering, volumes
 from kedge_checker.faults.cluster import ARCHIVE, Cluster, names
 from kedge_checker.faults.disasters import Disasters
 from kedge_checker.faults.drills import drill
@@ -82,21 +83,21 @@ def run(plan: Plan, no_sandbox: str | None) -> None:
 
 def _strike_under_load(plan: Plan, stage: Stage) -> None:
     site = stage.cluster.site
-    command = [
-        *(sys.executable, "-m", "kedge_checker", "record", "--dir", plan.directory),
-        *("--keys", site.keys, "--seed", plan.seed),
-        *("--rate", plan.rate, "--bulk-rate", plan.bulk_rate),
-        *("--replicas", *site.replicas, "--mirrors", *site.mirrors),
-        *["--gateways"] * plan.sites,
-    ]
-    with subprocess.Popen(list(map(str, command))) as clients:
+    offered = load.Load(plan.rate, plan.bulk_rate, plan.seed, gateways=plan.sites)
+    with subprocess.Popen(load.command(site, plan.directory, offered)) as clients:
         try:
             _wait_for_accounts(plan, clients)
             site.wait_until_open()
+            if plan.sites:
+                for bank in site.banks():
+                    introduce(site, bank)
+                sleeper.fall_asleep(stage)
             for node in stage.cluster.nodes:
                 stage.back_up(node)
             for blow in _schedule(plan, stage):
                 _strike(stage, blow)
+            if plan.sites:
+                sleeper.wake(stage)
         finally:
             clients.terminate()
 

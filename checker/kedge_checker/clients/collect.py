@@ -9,7 +9,7 @@ from concurrent.futures import Executor, ProcessPoolExecutor
 from functools import cache, partial
 from pathlib import Path
 
-from kedge import Client, KedgeError
+from kedge import KedgeError
 from kedge.model import Json
 from kedge_checker.clients.site import Site
 from kedge_checker.ledger import as_lines
@@ -32,20 +32,26 @@ READERS = 8
 """As many reads of history as a node works on for the operator."""
 
 
-def collect(site: Site, directory: Path, program: Program) -> int:
-    """Returns the ledger's length, or 0 if the record now says why it could not be collected."""
+def collect(site: Site, directory: Path, program: Program, copies: int | None = None) -> int:
+    """Returns the ledger's length, or 0 if the record now says why it could not be collected.
+
+    Each stretch is read from every node, or from that many `copies` of them in turn.
+    """
     writer = Writer(directory, "final")
     try:
         with ProcessPoolExecutor(READERS) as pool:
-            differences = _save_ledger(site, pool, directory / LEDGER)
+            differences = _save_ledger(site, pool, directory / LEDGER, copies or len(site.nodes))
             record = Record.load(directory)
             accounts = [opened.account["id"] for opened in record.all(Opened)]
             balances = pool.map(partial(_balances, site, accounts), site.nodes)
             for url, served in zip(site.nodes, balances, strict=True):
                 writer.add(Final(url, differences[url], served))
-        with site.operator(site.nodes) as operator:
-            for event in _verify_receipts(record, operator, site, program):
-                writer.add(event)
+            saved = [r for r in record.all(Read) if r.kind == "receipt" and r.status == 200]
+            sample = random.Random(0).sample(saved, min(len(saved), MOST_RECEIPTS))
+            shares = [sample[share::READERS] for share in range(READERS)]
+            for verdicts in pool.map(partial(_verify_receipts, site, program), shares):
+                for event in verdicts:
+                    writer.add(event)
     except KedgeError as error:
         writer.add(Stall(f"a node did not serve its ledger, balances or chains: {error!r}"))
         return 0
@@ -61,13 +67,13 @@ def stretches(last: int, length: int) -> list[range]:
     return [range(first, min(first + length, last + 1)) for first in range(1, last + 1, length)]
 
 
-def _save_ledger(site: Site, pool: Executor, path: Path) -> dict[str, list[int]]:
-    """Saves the first node's ledger, whole or not at all. Returns where each node's differs."""
+def _save_ledger(site: Site, pool: Executor, path: Path, copies: int) -> dict[str, list[int]]:
+    """Saves the ledger, whole or not at all. Returns where each node's differs."""
     parts = stretches(last_seqno(site), STRETCH)
     differences: dict[str, list[int]] = {url: [] for url in site.nodes}
     draft = path.with_suffix(".new")
     with draft.open("wb") as file:
-        compared = pool.map(partial(_compare, site), parts)
+        compared = pool.map(partial(_compare, site, copies), parts)
         for stretch, (lines, dissenters) in zip(parts, compared, strict=True):
             file.write(lines)
             for url in dissenters:
@@ -76,12 +82,14 @@ def _save_ledger(site: Site, pool: Executor, path: Path) -> dict[str, list[int]]
     return differences
 
 
-def _compare(site: Site, stretch: range) -> tuple[bytes, list[str]]:
-    """A stretch of the first node's ledger, and the nodes that serve something else there."""
+def _compare(site: Site, copies: int, stretch: range) -> tuple[bytes, list[str]]:
+    """A stretch of one node's ledger, and the nodes that serve something else there."""
     parse = cache(json.loads)  # Most nodes send the very same bytes.
-    served = {url: read_stretch(site, url, stretch, parse) for url in site.nodes}
-    first = served[site.nodes[0]]
-    return as_lines(first), [url for url in site.nodes if served[url] != first]
+    turn = stretch.start // STRETCH
+    asked = [site.nodes[(turn + copy) % len(site.nodes)] for copy in range(copies)]
+    served = {url: read_stretch(site, url, stretch, parse) for url in asked}
+    first = served[asked[0]]
+    return as_lines(first), [url for url in asked if served[url] != first]
 
 
 def read_stretch(
@@ -103,16 +111,12 @@ def _balances(site: Site, accounts: list[str], url: str) -> dict[str, int]:
         return {account: node.account(account).balance for account in accounts}
 
 
-def _verify_receipts(
-    record: Record, operator: Client, site: Site, program: Program
-) -> list[Verified]:
-    """Verifies a sample of the receipts saved under all identities, and spoilt copies of some."""
-    saved = [read for read in record.all(Read) if read.kind == "receipt" and read.status == 200]
-    rng = random.Random(0)
+def _verify_receipts(site: Site, program: Program, saved: list[Read]) -> list[Verified]:
+    """Verifies receipts that were saved under any identity, and spoilt copies of some."""
     verdicts = []
-    with tempfile.TemporaryDirectory() as scratch:
+    with site.operator(site.nodes) as operator, tempfile.TemporaryDirectory() as scratch:
         receipt, chain = Path(scratch, "receipt"), Path(scratch, "chain")
-        for number, read in enumerate(rng.sample(saved, min(len(saved), MOST_RECEIPTS))):
+        for number, read in enumerate(saved):
             seqno = int(read.target)
             genuine = base64.b64decode(read.body["receipt"])
             # A COSE_Sign1 ends with its signature.

@@ -36,8 +36,11 @@ def _client(site: Site, bank: str, identity: Path, patience: float = ONE_CALL) -
 
 
 def _hand_out(site: Site, identity: Path) -> Path:
-    identity.parent.mkdir(parents=True)
-    return Path(shutil.copy(site.identity, identity))
+    """Only once: a bank that has a certificate is never given another."""
+    if not identity.exists():
+        identity.parent.mkdir(parents=True)
+        Path(shutil.copy(site.identity, identity.with_suffix(".new"))).replace(identity)
+    return identity
 
 
 def introduce(site: Site, bank: str) -> None:
@@ -56,6 +59,10 @@ class Gateway:
         self._identity = session.site.gateway_identity(bank)
 
     def run(self) -> None:
+        """Begins once the bank has been introduced."""
+        while not self._identity.exists():
+            if self._session.stop.wait(PAUSE):
+                return
         with _client(self._session.site, self._bank, self._identity) as client:
             try:
                 self._keep_paying(client)

@@ -2,6 +2,7 @@
 
 import multiprocessing
 import signal
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -10,7 +11,7 @@ from pathlib import Path
 
 from kedge import NewAccount
 from kedge_checker.clients import workload
-from kedge_checker.clients.gateway import Gateway, introduce
+from kedge_checker.clients.gateway import Gateway
 from kedge_checker.clients.payer import Payer
 from kedge_checker.clients.reader import PATIENCE, Reader
 from kedge_checker.clients.session import Lines, Session
@@ -35,6 +36,18 @@ class Load:
     """Whether each bank also runs the Python client, which must never halt."""
 
 
+def command(site: Site, directory: Path, load: Load) -> list[str]:
+    """Runs `record` in a process of its own."""
+    words = [
+        *(sys.executable, "-m", "kedge_checker", "record", "--dir", directory),
+        *("--keys", site.keys, "--seed", load.seed),
+        *("--rate", load.rate, "--bulk-rate", load.bulk_rate),
+        *("--replicas", *site.replicas, "--mirrors", *site.mirrors),
+        *["--gateways"] * load.gateways,
+    ]
+    return list(map(str, words))
+
+
 def record(site: Site, directory: Path, load: Load, seconds: float | None) -> None:
     """Offers the load to a new ledger, for `seconds` or until a signal."""
     session = Session(site, Writer(directory, "clients"), directory / "identities")
@@ -46,8 +59,6 @@ def record(site: Site, directory: Path, load: Load, seconds: float | None) -> No
         for account in session.accounts:
             operator.open_accounts([account, *workload.idle_accounts(account)])
         operator.open_accounts(bulk_accounts)
-    for bank in site.banks() if load.gateways else []:
-        introduce(site, bank)
     for account in session.accounts + bulk_accounts:
         _note_opened(session, account)
 

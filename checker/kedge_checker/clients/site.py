@@ -6,7 +6,7 @@ import os
 import shutil
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,6 +20,14 @@ from kedge_checker.record import OPERATOR
 MOVED = "moved.json"
 TIMEOUT = 1.5
 """Short, so that clients give up on attempts that are later applied."""
+
+
+def wait_for(what: str, holds: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + PATIENCE
+    while not holds():
+        if time.monotonic() > deadline:
+            raise Stalled(f"waited {PATIENCE:.0f} s for {what}")
+        time.sleep(0.1)
 
 
 @dataclass(frozen=True)
@@ -47,9 +55,9 @@ class Site:
             url = moved[url]
         return url
 
-    def note_moves(self, moves: dict[str, str]) -> None:
+    def note_moves(self, moves: dict[str, str], afresh: bool = False) -> None:
         draft = self.keys / "moved.new"
-        draft.write_text(json.dumps(self._moved() | moves))
+        draft.write_text(json.dumps(moves if afresh else self._moved() | moves))
         draft.replace(self.keys / MOVED)
 
     def _moved(self) -> dict[str, str]:
@@ -118,18 +126,23 @@ class Site:
                 return {"state": str(error)}
         return response.json() if response.status == 200 else {"state": repr(response)}
 
-    def wait_until_open(self, patience: float = PATIENCE) -> None:
-        """Returns once every node is open and has seen a commit made after this call."""
-        deadline = time.monotonic() + patience
+    def wait_until_open(self, or_refilling: bool = False) -> None:
+        """Returns once every node is open and has seen a commit made after this call.
+
+        One that is refilling serves already, but has yet to verify its history.
+        """
+        deadline = time.monotonic() + PATIENCE
         first: int | None = None
         while True:
             statuses = {url: self.status(url) for url in self.nodes}
-            if first is None and all(each["state"] == "open" for each in statuses.values()):
-                first = max(each["commit"] for each in statuses.values())
-            if first is not None and all(
-                each["state"] == "open" and each["commit"] > first for each in statuses.values()
+            if all(
+                each["state"] == "open" or (or_refilling and each.get("refilling"))
+                for each in statuses.values()
             ):
-                return
+                commits = [each["commit"] for each in statuses.values()]
+                first = max(commits) if first is None else first
+                if min(commits) > first:
+                    return
             if time.monotonic() > deadline:
-                raise Stalled(f"no progress {patience:.0f} s after the fault ended: {statuses}")
+                raise Stalled(f"no progress {PATIENCE:.0f} s after the fault ended: {statuses}")
             time.sleep(0.1)

@@ -39,11 +39,11 @@ class Cluster:
         self.mirrors = [node for node in self.nodes if node.role == "mirror"]
         self.spares = [node for node in self.nodes if node.role == "spare"]
         self.sites = dict(zip(self.replicas + self.spares, sites, strict=False))
-        self._first_urls = urls(self.replicas)
         self.minority = (len(self.replicas) - 1) // 2
         self.operator = directory / "operator"
         """The key with which commands are given, without its suffix."""
         self.site = Site(directory.parent / "keys", urls(self.replicas), urls(self.mirrors))
+        self.first_site = self.site
 
     def sources(self) -> Sources:
         archive = self.directory / ARCHIVE
@@ -124,7 +124,7 @@ class Cluster:
         self.spares = [node for node in self.spares if node not in lost + voters]
         self.replicas = voters
         self.site = self.site_without([])
-        homeless = [url for url in self._first_urls if url not in self.site.replicas]
+        homeless = [url for url in self.first_site.replicas if url not in self.site.replicas]
         self.site.note_moves(dict(zip(homeless, cycle(self.site.replicas))))
 
     def retire(self, old: Node, new: Node) -> None:

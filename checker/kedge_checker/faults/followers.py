@@ -5,6 +5,8 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Collection
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from kedge_checker.faults import signers
@@ -35,6 +37,7 @@ class Followers:
         for process in self._running.values():
             process.kill()
             process.communicate()
+        self._running.clear()
 
     def catch_up(self, after: str, fingerprint: str, allowed: Outcomes) -> None:
         """Waits until each bank has the certificate. One that stops is told its fingerprint."""
@@ -52,32 +55,33 @@ class Followers:
 
         So it must stop when it does not say what it saw, and when it saw more than is there.
         """
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(partial(self._catch_up_by_checkpoint, after), self._running))
+
+    def _catch_up_by_checkpoint(self, after: str, bank: str) -> None:
         program, site = self._cluster.program, self._cluster.site
-        for bank in self._running:
-            stopped = self._wait(bank, after)
-            self._running[bank].kill()
-            unknown = finish(self._running[bank])
-            code = unknown.code if stopped else None
-            why = f"{after}, with no checkpoint"
-            self._record.add(Followed(bank, why, code, ["loss_accepted"], unknown.output))
+        stopped = self._wait(bank, after)
+        self._running[bank].kill()
+        unknown = finish(self._running[bank])
+        code = unknown.code if stopped else None
+        why = f"{after}, with no checkpoint"
+        self._record.add(Followed(bank, why, code, ["loss_accepted"], unknown.output))
 
-            seen = site.newest_checkpoint(bank)
-            seqno, root = seen.split(":")
-            with tempfile.TemporaryDirectory() as scratch:
-                copy = Path(shutil.copy(site.own_identity(bank), scratch))
-                shutil.copy(f"{site.own_identity(bank)}.state", scratch)
-                lost = f"{int(seqno) + 1}:{root}"
-                told = program.run(*self._command(bank, copy), "--once", "--checkpoint", lost)
-            why = f"{after}, having seen a lost payment"
-            self._record.add(Followed(bank, why, told.code, ["loss_accepted"], told.output))
+        seen = site.newest_checkpoint(bank)
+        seqno, root = seen.split(":")
+        with tempfile.TemporaryDirectory() as scratch:
+            copy = Path(shutil.copy(site.own_identity(bank), scratch))
+            shutil.copy(f"{site.own_identity(bank)}.state", scratch)
+            lost = f"{int(seqno) + 1}:{root}"
+            told = program.run(*self._command(bank, copy), "--once", "--checkpoint", lost)
+        why = f"{after}, having seen a lost payment"
+        self._record.add(Followed(bank, why, told.code, ["loss_accepted"], told.output))
 
-            followed = program.run(*self._command(bank), "--once", "--checkpoint", seen)
-            self._record.add(Followed(bank, after, followed.code, [None], followed.output))
-            if signers.of_certificate(site.own_identity(bank)) != signers.of_certificate(
-                site.identity
-            ):
-                raise Stalled(f"{bank} did not follow after {after}: {followed}")
-            self._running[bank] = program.start(*self._command(bank))
+        followed = program.run(*self._command(bank), "--once", "--checkpoint", seen)
+        self._record.add(Followed(bank, after, followed.code, [None], followed.output))
+        if signers.of_certificate(site.own_identity(bank)) != signers.of_certificate(site.identity):
+            raise Stalled(f"{bank} did not follow after {after}: {followed}")
+        self._running[bank] = program.start(*self._command(bank))
 
     def once(self, bank: str, identity: Path, nodes: list[Node], *flags: str) -> None:
         """Lets `kedge follow` do what it will to a copy of the certificate, given only `nodes`."""

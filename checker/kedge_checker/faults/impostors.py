@@ -82,4 +82,4 @@ def refuse_second_successor(stage: Stage, plan: Path, office: Path, report: Json
     )
     found = result.output.get("fingerprint", due)
     stage.note("following", "the successor of a plan that is run twice", found, due)
-    cluster.site.wait_until_open()
+    cluster.site.wait_until_open(or_refilling=True)

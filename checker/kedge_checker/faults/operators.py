@@ -39,8 +39,8 @@ class Operators:
             raise Stalled(f"the dry run names no seqno to accept: {refusal}")
         return offer
 
-    def accept(self, after: int) -> Json:
-        plan = self.plan(self.recover, "--accept-loss-after", after)
+    def accept(self, after: int, *flags: object) -> Json:
+        plan = self.plan(self.recover, "--accept-loss-after", after, *flags)
         self.approve(plan, 1, 2)
         return self._cluster.program.must(*self.recover, "--approved", plan)
 

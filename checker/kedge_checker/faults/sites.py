@@ -9,9 +9,11 @@ import shutil
 import signal
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from itertools import cycle
 from pathlib import Path
+from typing import NamedTuple
 
 from kedge.model import Json
 from kedge_checker.faults import impostors, signers
@@ -37,6 +39,14 @@ SHAPE = (
     *("--operators", 3, "--operators-needed", 2, "--banks-follow", "approved"),
 )
 """The flags of `kedge cluster up`."""
+
+
+class Recovered(NamedTuple):
+    report: Json
+    end: float
+    plan: Path
+    office: Path
+    """A copy of the operator's folder, from before."""
 
 
 def lose_a_site(stage: Stage) -> None:
@@ -81,7 +91,6 @@ class SiteDisasters:
 
     def _lose(self, what: str, victims: list[Node], cut_off: bool = False) -> None:
         stage, cluster, name = self._stage, self._cluster, f"lose {what}"
-        office = self._copy_office()
         with stage.fault(name, victims), contextlib.ExitStack() as silence:
             if cut_off:
                 with stage.partition(between(victims, stage.others(victims))):
@@ -89,20 +98,28 @@ class SiteDisasters:
                     cluster.kill(victims)
                     silence.enter_context(unsent_data_lost())
             stage.crash(victims)
-            plan = self._plan(victims)
-            report = self._carry_out(plan)
-        recovered = time.monotonic()
-        seated = [replica["name"] for replica in report["onto"]]
-        voters = [node for node in cluster.nodes if node.name in seated]
-        cluster.write_off(victims, voters)
-        self._wait_for_gateways(name)
-        stage.followers.catch_up_by_checkpoint(name)
+            recovered = self.recover(victims)
+        seated = [replica["name"] for replica in recovered.report["onto"]]
+        cluster.write_off(victims, [node for node in cluster.nodes if node.name in seated])
+        self.follow(name, recovered)
         cluster.site.wait_until_open()
-        self._acknowledge(recovered)
+        self._try_returning(stage.rng.choice(victims), recovered.report)
+        self._rebuild()
+
+    def recover(self, victims: list[Node], *flags: object) -> Recovered:
+        office = self._copy_office()
+        plan = self._plan(victims, flags)
+        return Recovered(self._carry_out(plan), time.monotonic(), plan, office)
+
+    def follow(self, after: str, recovered: Recovered) -> None:
+        """Every bank must follow, and the plan must be spent."""
+        stage, (report, end, plan, office) = self._stage, recovered
+        stage.followers.catch_up_by_checkpoint(after)
+        self._wait_for_gateways(after)
+        self._cluster.site.wait_until_open(or_refilling=True)
+        self.acknowledge(end)
         impostors.refuse_plan(stage, "a plan that has been carried out", plan)
         impostors.refuse_second_successor(stage, plan, office, report)
-        self._try_returning(stage.rng.choice(victims), report)
-        self._rebuild()
 
     def _copy_office(self) -> Path:
         office = Path(tempfile.mkdtemp(prefix="office ", dir=self._stage.scratch))
@@ -110,12 +127,12 @@ class SiteDisasters:
             shutil.copy(self._cluster.directory / name, office)
         return office
 
-    def _plan(self, victims: list[Node]) -> Path:
+    def _plan(self, victims: list[Node], flags: Sequence[object]) -> Path:
         stage, operators = self._stage, self._stage.operators
         offer = operators.offer()
         named = [bank for bank in offer["banks"] if bank["seen"] > offer["last"]]
         stage.note("following", "the banks that a dry run names, with nothing lost", named, [])
-        plan = operators.plan(operators.recover, "--accept-loss-after", offer["last"])
+        plan = operators.plan(operators.recover, "--accept-loss-after", offer["last"], *flags)
         first, second = stage.rng.sample([1, 2, 3], 2)
         operators.approve(plan, first)
         impostors.refuse_plan(stage, "a plan with one approval", plan)
@@ -162,17 +179,22 @@ class SiteDisasters:
                 time.sleep(0.02)
             self._stage.record.add(Followed(bank, f"{after}, in Python", None, [None], {}))
 
-    def _acknowledge(self, since: float) -> None:
+    def acknowledge(self, since: float) -> None:
         """The readers page by seqno, which a bank may do again once it has done this."""
         site = self._cluster.site
-        for bank in site.banks():
+        with site.operator(site.replicas) as operator:
+            *_, loss = (e for e in operator.recoveries() if "loss_accepted" in e["completeness"])
+        epoch, after = loss["epoch"], loss["completeness"]["loss_accepted"]["after"]
+
+        def by(bank: str) -> LossAcknowledged:
             with site.client(bank, site.replicas) as client:
-                *_, loss = (e for e in client.recoveries() if "loss_accepted" in e["completeness"])
-                epoch, after = loss["epoch"], loss["completeness"]["loss_accepted"]["after"]
                 start = time.monotonic()
                 client.acknowledge(epoch)
-            done = LossAcknowledged(bank, epoch, after, since, start, time.monotonic())
-            self._stage.record.add(done)
+            return LossAcknowledged(bank, epoch, after, since, start, time.monotonic())
+
+        with ThreadPoolExecutor() as pool:
+            for done in pool.map(by, site.banks()):
+                self._stage.record.add(done)
 
     def _try_returning(self, node: Node, report: Json) -> None:
         """A machine that was given up for lost comes back with its disk, and is then destroyed."""

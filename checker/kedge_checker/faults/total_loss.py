@@ -32,9 +32,7 @@ def lose_every_disk(stage: Stage, collected: int) -> None:
     cluster, site = stage.cluster, stage.cluster.site
     stage.mend_archive()
     cluster.start(cluster.nodes)
-    bank = site.banks()[0]
-    with site.client(bank, site.replicas) as payer:
-        paid = _pay(stage, bank, payer)
+    paid = pay(stage)
     with stage.fault(NAME, cluster.nodes):
         struck = time.monotonic()
         stage.crash(cluster.nodes, power_loss_share=1)
@@ -49,7 +47,15 @@ def lose_every_disk(stage: Stage, collected: int) -> None:
         after = int(offer[1])
         report = cluster.program.must(*recover, "--accept-loss-after", after)
     stage.followers.catch_up(NAME, report["fingerprint"], ["loss_accepted"])
+    note(stage, paid, struck, after, report, collected)
+    reread(site, cluster.program, stage.record, NAME, collected)
 
+
+def note(
+    stage: Stage, paid: list[Paid], struck: float, after: int, report: Json, collected: int
+) -> None:
+    """Records what became of the last payments, and what the service says of its loss."""
+    site = stage.cluster.site
     with site.operator(site.replicas) as operator:
         recorded = operator.recoveries()[-1]
     kept = read_stretch(site, site.replicas[0], range(collected + 1, after + 1))
@@ -57,9 +63,14 @@ def lose_every_disk(stage: Stage, collected: int) -> None:
         (struck - each.end, each.seqnos[-1], len(each.seqnos), _is_among(each, kept, collected + 1))
         for each in paid
     ]
-    told = _page_beyond(stage, bank, after)
+    told = _page_beyond(stage, site.banks()[0], after)
     stage.record.add(TotalLoss(after, report, recorded, told, payments))
-    reread(site, cluster.program, stage.record, NAME, collected)
+
+
+def pay(stage: Stage) -> list[Paid]:
+    site = stage.cluster.site
+    with site.client(site.banks()[0], site.replicas) as payer:
+        return _pay(stage, site.banks()[0], payer)
 
 
 def _pay(stage: Stage, bank: str, payer: Client) -> list[Paid]:

@@ -1,15 +1,21 @@
 """The record, indexed for the checks."""
 
+import multiprocessing
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
-from itertools import accumulate, groupby
+from itertools import accumulate, count, groupby
+from typing import TypeVar
 
 from kedge.model import Json
 from kedge_checker import digests
 from kedge_checker.judge.books import Books
+from kedge_checker.ledger import BATCH, Ledger
 from kedge_checker.record import Attempt, LossAcknowledged, Read, Record, Request
+
+T = TypeVar("T")
 
 
 class Floor:
@@ -72,16 +78,12 @@ class History:
         """Each request's first 200."""
         self.losses = record.all(LossAcknowledged)
         self.books = Books()
-        self.applied: dict[str, Applied] = {}
         self.unruly: list[tuple[int, Json, str | None]] = []
         """Transactions out of place or with a wrong outcome: the place, and the rules' reason."""
-        self.times = Times()
-        place = 1
-        for batch in self.ledger.batches():
-            self._execute(place, batch)
-            self.times.follow(batch)
-            self._sort_by_request(each for each in batch if each["kind"] == "payment")
-            place += len(batch)
+        with _beside(_by_request, self.ledger) as sorted_out:
+            for place, batch in zip(count(1, BATCH), self.ledger.batches()):
+                self._execute(place, batch)
+            self.applied, self.times = sorted_out()
         acknowledged = [(each.end, each.body["last"]) for each in self.acknowledgements]
         read = [(each.end, self._shown(each)) for each in record.all(Read) if each.status == 200]
         self.floor = Floor(acknowledged + read)
@@ -97,18 +99,6 @@ class History:
             if wrong or found["seqno"] != place:
                 self.unruly.append((place, found, reason))
 
-    def _sort_by_request(self, payments: Iterable[Json]) -> None:
-        def origin(payment: Json) -> tuple[str, str, str, int]:
-            return request_of(payment), payment["bank"], payment["channel"], payment["sequence"]
-
-        for (request, bank, channel, sequence), group in groupby(payments, origin):
-            run = list(group)
-            applied = self.applied.setdefault(request, Applied(run[0]["seqno"], set()))
-            applied.senders.add((bank, channel, sequence))
-            applied.size += len(run)
-            applied.terms = digests.of_terms(run, applied.terms)
-            applied.outcomes = digests.of_outcomes(run, applied.outcomes)
-
     def _shown(self, read: Read) -> int:
         """The highest seqno that a successful read showed to be committed."""
         if read.kind == "account":
@@ -119,6 +109,37 @@ class History:
             return int(read.target)
         starts = self.books.channels.get((read.caller, read.target), [])
         return starts[read.body["sequence"] - 1] if 0 < read.body["sequence"] <= len(starts) else 0
+
+
+def _by_request(ledger: Ledger) -> tuple[dict[str, Applied], Times]:
+    def origin(payment: Json) -> tuple[str, str, str, int]:
+        return request_of(payment), payment["bank"], payment["channel"], payment["sequence"]
+
+    requests: dict[str, Applied] = {}
+    times = Times()
+    for batch in ledger.batches():
+        times.follow(batch)
+        payments = (each for each in batch if each["kind"] == "payment")
+        for (request, bank, channel, sequence), group in groupby(payments, origin):
+            run = list(group)
+            applied = requests.setdefault(request, Applied(run[0]["seqno"], set()))
+            applied.senders.add((bank, channel, sequence))
+            applied.size += len(run)
+            applied.terms = digests.of_terms(run, applied.terms)
+            applied.outcomes = digests.of_outcomes(run, applied.outcomes)
+    return requests, times
+
+
+@contextmanager
+def _beside(work: Callable[[Ledger], T], ledger: Ledger) -> Iterator[Callable[[], T]]:
+    """Does the work in a fork, since one core takes minutes over a long ledger."""
+    fork = multiprocessing.get_context("fork")
+    ours, theirs = fork.Pipe(duplex=False)
+    process = fork.Process(target=lambda: theirs.send(work(ledger)), daemon=True)
+    process.start()
+    theirs.close()
+    yield ours.recv
+    process.join()
 
 
 def request_of(payment: Json) -> str:

@@ -1,0 +1,42 @@
+"""A bank that makes one call, sleeps through every recovery, and must catch up in one step."""
+
+import shutil
+
+from kedge_checker.clients.gateway import ANSWERED, Teller
+from kedge_checker.clients.site import Site
+from kedge_checker.faults import signers
+from kedge_checker.faults.stage import Stage
+
+CHECKPOINT = "checkpoint"
+
+
+def fall_asleep(stage: Stage) -> None:
+    """It has the Python client, and `kedge follow` beside a stack of its own."""
+    site = stage.cluster.site
+    teller = _teller(stage)
+    teller.insist(None)
+    teller.crash()
+    own = teller.identity.parent.with_name("own stack") / "service.pem"
+    own.parent.mkdir()
+    shutil.copy(site.identity, own)
+    own.with_name(CHECKPOINT).write_text(site.newest_checkpoint(teller.bank))
+    stage.followers.once(teller.bank, own, stage.cluster.replicas)
+
+
+def wake(stage: Stage) -> None:
+    """One call and one command, and each must hold today's certificate."""
+    teller, due = _teller(stage), signers.of_certificate(stage.cluster.site.identity)
+    found = teller.try_once(None).what, signers.of_certificate(teller.identity)
+    teller.crash()
+    stage.note("following", "the first call of a bank that slept", found, (ANSWERED, due))
+    own = teller.identity.parent.with_name("own stack") / "service.pem"
+    seen = own.with_name(CHECKPOINT).read_text()
+    stage.followers.once(teller.bank, own, stage.cluster.mirrors, "--checkpoint", seen)
+    stage.note("following", "kedge follow at a bank that slept", signers.of_certificate(own), due)
+
+
+def _teller(stage: Stage) -> Teller:
+    """It knows the addresses of the service as it was first."""
+    site = stage.cluster.first_site
+    site = Site(site.keys, site.nodes, [])
+    return Teller(site, site.banks()[0], site.keys / "sleeper")
