@@ -205,6 +205,29 @@ fn the_end_of_the_log_goes_first_and_again_if_it_vanishes() {
 }
 
 #[test]
+fn a_survivor_that_has_a_little_more_uploads_only_that() {
+    let archive = LEDGER.disk(|_| false);
+    let rig = |id, open: &kedge_store::OpenPart| {
+        let (disk, chain) = (LEDGER.disk(|_| true), LEDGER.chain.clone());
+        let archive = Some(Arc::new(Archive::on_disk(archive.clone())));
+        let vetted = Default::default();
+        let history =
+            kedge_history::History::new(disk.clone(), archive, chain, open.clone(), vetted);
+        Rig::of(id, &disk, history, None)
+    };
+    let mut rigs = [rig(0, &LEDGER.earlier), rig(1, &LEDGER.open)];
+    run_together(&mut rigs, Duration::from_secs(30));
+    let names = archive.list(UNSEALED).unwrap();
+    let [newest, before] =
+        [0, 1].map(|place| UnsealedName::parse(&names[place].0).unwrap().indexes);
+    assert!(
+        !before.is_empty() && newest.start == before.end,
+        "{names:?}"
+    );
+    assert_eq!(Index(newest.end), Index::after(LEDGER.open.last_id()));
+}
+
+#[test]
 fn replicas_share_the_uploads_and_cover_for_one_that_cannot() {
     let archive = LEDGER.disk(|_| false);
     let cut_off = LEDGER.disk(|_| false);

@@ -52,6 +52,8 @@ pub struct Ledger {
     pub files: Vec<(String, Bytes)>,
     /// The newest epoch's log.
     pub open: OpenPart,
+    /// The same, before the last round of payments.
+    pub earlier: OpenPart,
     pub chain: Chain,
 }
 
@@ -208,6 +210,7 @@ impl Ledger {
         };
         writer.execute(0, Request::accounts((0..6).map(account).collect()).unwrap());
         let mut chain = Chain::genesis(&anchor(0));
+        let mut earlier = writer.sealer.open_part().clone();
         for (epoch, rounds) in [(0, 0..200), (1, 200..203), (2, 203..505)] {
             if epoch > 0 {
                 let opening = writer.succeed(epoch);
@@ -217,6 +220,7 @@ impl Ledger {
                 writer.open(opening);
             }
             for round in rounds {
+                earlier = writer.sealer.open_part().clone();
                 writer.execute(epoch, payments(round, seed));
                 if format < Format::NEWEST && round == 400 {
                     let links = chain.links().to_vec();
@@ -246,6 +250,7 @@ impl Ledger {
                 .map(|cut| (cut.name().to_string(), cut.bytes()))
                 .collect(),
             open: writer.sealer.open_part().clone(),
+            earlier,
             leaves: writer.leaves,
             chain,
         }
