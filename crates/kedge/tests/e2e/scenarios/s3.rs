@@ -206,37 +206,27 @@ fn empty_machines_restore_the_state_between_the_dry_run_and_the_recovery() {
     logs.iter().for_each(|log| fs::write(log, "").unwrap());
     site.cluster.replicas().iter().for_each(Node::empty_disk);
     site.command("start replica1 replica2 replica3").ok();
-    for node in site.cluster.replicas() {
-        let log = site.cluster.dir().join(format!("logs/{}.log", node.name));
-        // One that is slow to start misses a dry run.
-        eventually("it has restored the state", || {
-            site.cluster.recover().arg("--dry-run").refused();
-            let log = fs::read(&log).unwrap();
-            (String::from_utf8_lossy(&log).contains("restored seqno")).then_some(())
-        });
-    }
-    assert!(files_under(&site.cluster.node("replica1").data.join("ledger")).is_empty());
+    let restores = |node: &Node| {
+        let log = fs::read(site.cluster.dir().join(format!("logs/{}.log", node.name)));
+        let log = String::from_utf8_lossy(&log.unwrap()).into_owned();
+        log.matches("restored seqno").count()
+    };
+    let replicas = site.cluster.replicas();
+    // One that is slow to start misses a dry run.
+    let refusal = eventually("all have restored the state", || {
+        let refusal = site.cluster.recover().arg("--dry-run").refused();
+        (replicas.iter().all(|node| restores(node) == 1)).then_some(refusal)
+    });
+    assert!(files_under(&replicas[0].data.join("ledger")).is_empty());
 
-    // No restore could begin now. A search reads only the newest segment.
-    let mut bucket = site.bucket.state();
-    let names = bucket.objects.keys().cloned();
-    let (mut segments, others): (Vec<_>, Vec<_>) = names.partition(|it| it.ends_with(".segment"));
-    segments.pop();
-    let snapshots = others.into_iter().filter(|it| it.starts_with("snapshots/"));
-    bucket.cold = snapshots.chain(segments).collect();
-    drop(bucket);
-    let refusal = site.cluster.recover().arg("--dry-run").refused();
     let (_, last) = refusal.message.rsplit_once("--accept-loss-after ").unwrap();
-    let report = site
-        .cluster
-        .recover()
-        .with("--accept-loss-after", last)
-        .ok();
+    let recover = site.cluster.recover().with("--accept-loss-after", last);
+    let report = recover.ok();
     assert!(
         report["searches"][0]["requests"].as_u64() > Some(0),
         "{report}"
     );
-    site.bucket.state().cold.clear();
+    assert_eq!(replicas.iter().map(restores).min(), Some(1));
     witness.pay(1);
     witness.check();
 }
