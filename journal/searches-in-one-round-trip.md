@@ -46,8 +46,8 @@ The state at the start of the open segment does not depend on where the history 
 once it has the evidence of the last cut, usually in the first 8 MB. The recovery takes that state if the heads are equal, and executes the rest. A dry
 run must not begin hours of reading, so this gives up where a full replay would begin.
 
-Acknowledged payments that no mirror had are still lost when every replica and spare goes at once: 10 and 20 in two runs at 15,000 a second, and the
-history found ended where the best mirror did. A mirror is fed only after the commit, which is when the bank is told. Dropping the feed's 4 ms of
+Acknowledged payments that no mirror had are still lost when every replica and spare goes at once: 10, 20 and 60 in three runs at 15,000 a second. In the one
+that we compared, the history found ended where the best mirror did. A mirror is fed only after the commit, which is when the bank is told. Dropping the feed's 4 ms of
 gathering would save a small part of the 59 ms once lost on separate machines, and cost each mirror a signature for every block. We left it.
 
 ## One dry run
