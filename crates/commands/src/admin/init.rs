@@ -245,9 +245,11 @@ fn new_machines<'a>(
 ) -> anyhow::Result<Vec<(NodeRole, &'a Machine)>> {
     let mut new = Vec::new();
     for (role, machine) in cluster.machines() {
+        let is_same = |node: &Member| (&node.name, &node.url) == (&machine.name, &machine.url);
         match operator.nodes().find(|known| known.name == machine.name) {
-            // A recovery took it off the operator's list when a spare took its place.
-            None if folder.node(&machine.name).config().exists() => {}
+            // It was removed or lost, and this copy of the file still has it.
+            None if operator.removed.iter().any(is_same)
+                || folder.node(&machine.name).config().exists() => {}
             None => new.push((role, machine)),
             Some(known) if known.url == machine.url => {}
             Some(known) => bail!(Refusal::new(

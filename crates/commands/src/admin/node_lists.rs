@@ -1,11 +1,11 @@
-//! Keeps the operator's lists of nodes true as nodes are seated, made spares, removed or lost:
+//! Keeps the operator's lists of nodes true as nodes are seated, moved, removed or lost:
 //! `operator.toml`, the `cluster.toml` that it names, and a local cluster's `cluster.json`.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use kedge_books::Member;
-use kedge_node::config::OperatorConfig;
+use kedge_node::config::{ClusterConfig, Machine, OperatorConfig};
 use kedge_recovery::Outcome;
 use toml_edit::{ArrayOfTables, DocumentMut, Item, Table, value};
 
@@ -61,53 +61,117 @@ pub fn refile<'a>(
             Listing::read(&folder)?.write(&folder)?;
         }
     }
-    let default = folder.path().join("cluster.toml");
-    let description = before.description.as_ref().unwrap_or(&default);
-    if !description.exists() {
-        return Ok(());
-    }
-    let updated = update_description(description, &before, &moved);
-    updated.with_context(|| format!("cannot update {}", description.display()))
+    edit_description(&folder, &before, |document| {
+        move_tables(document, &before, &moved)
+    })
 }
 
-/// The operator wrote this file, so all else in it stays as it is, comments included.
-fn update_description(
-    path: &Path,
+/// Notes each named node's site. A recovery's plan takes sites from `operator.toml`, and would
+/// otherwise put a node that has moved back where it was prepared.
+pub fn set_sites(config: &Path, sites: &[(&String, &String)]) -> anyhow::Result<()> {
+    let mut operator = OperatorConfig::load(config)?;
+    (operator.sites).extend(
+        sites
+            .iter()
+            .map(|&(name, site)| (name.clone(), site.clone())),
+    );
+    init::write_operator_config(config, operator.clone())?;
+    let folder = Folder::new(&config.with_file_name("."))?;
+    edit_description(&folder, &operator, |document| {
+        let mut is_changed = false;
+        for key in ["replicas", "spares", "mirrors"] {
+            let mut tables = tables_of(document, key);
+            let mut has_moved = false;
+            for &(name, site) in sites {
+                if let Some(table) = tables.iter_mut().find(|table| describes(table, name)) {
+                    (table["site"], has_moved) = (value(site), true);
+                }
+            }
+            if has_moved {
+                put_tables(document, key, tables);
+                is_changed = true;
+            }
+        }
+        is_changed
+    })
+}
+
+/// Saves `cluster.toml` if `edit` says that it changed it. The operator wrote this file, so all else
+/// in it stays as it is, comments included.
+fn edit_description(
+    folder: &Folder,
+    operator: &OperatorConfig,
+    edit: impl FnOnce(&mut DocumentMut) -> bool,
+) -> anyhow::Result<()> {
+    let Some(path) = find_description(folder, operator) else {
+        return Ok(());
+    };
+    let update = || {
+        let mut document = String::from_utf8(folder::read(&path)?)?.parse::<DocumentMut>()?;
+        match edit(&mut document) {
+            true => folder::replace(&path, document.to_string()),
+            false => Ok(()),
+        }
+    };
+    update().with_context(|| format!("cannot update {}", path.display()))
+}
+
+/// Release 0.2.0 and local clusters name none. Theirs is in the folder or, as in the runbook, beside it.
+fn find_description(folder: &Folder, operator: &OperatorConfig) -> Option<PathBuf> {
+    if let Some(named) = &operator.description {
+        return named.exists().then(|| named.clone());
+    }
+    let is_ours = |path: &PathBuf| {
+        let is_known = |one: &Machine| {
+            (operator.nodes()).any(|node| (&node.name, &node.url) == (&one.name, &one.url))
+        };
+        ClusterConfig::load(path).is_ok_and(|cluster| cluster.replicas.iter().any(is_known))
+    };
+    ["cluster.toml", "../cluster.toml"]
+        .into_iter()
+        .map(|name| folder.path().join(name))
+        .find(is_ours)
+}
+
+fn move_tables(
+    document: &mut DocumentMut,
     operator: &OperatorConfig,
     moved: &[(&Member, List)],
-) -> anyhow::Result<()> {
-    let mut document = String::from_utf8(folder::read(path)?)?.parse::<DocumentMut>()?;
-    let mut lists = [(List::Replicas, "replicas"), (List::Spares, "spares")].map(|(list, key)| {
-        let tables = (document.get(key).cloned()).and_then(|item| item.into_array_of_tables().ok());
-        (list, key, Vec::from_iter(tables.unwrap_or_default()), false)
-    });
+) -> bool {
+    let mut lists = [(List::Replicas, "replicas"), (List::Spares, "spares")]
+        .map(|(list, key)| (list, key, tables_of(document, key), false));
     for &(node, to) in moved {
         let mut taken = None;
         for (_, _, tables, is_changed) in lists.iter_mut().filter(|(list, ..)| *list != to) {
-            if let Some(at) = tables.iter().position(|table| describes(table, node)) {
+            if let Some(at) = tables.iter().position(|table| describes(table, &node.name)) {
                 (taken, *is_changed) = (Some(tables.remove(at)), true);
             }
         }
         if let Some((_, _, tables, is_changed)) = lists.iter_mut().find(|(list, ..)| *list == to)
-            && !tables.iter().any(|table| describes(table, node))
+            && !tables.iter().any(|table| describes(table, &node.name))
         {
             tables.push(taken.unwrap_or_else(|| new_table(node, operator)));
             *is_changed = true;
         }
     }
-    let mut is_stale = false;
+    let is_changed = lists.iter().any(|(.., is_changed)| *is_changed);
     for (_, key, tables, _) in lists.into_iter().filter(|(.., is_changed)| *is_changed) {
-        document.insert(key, Item::ArrayOfTables(ArrayOfTables::from_iter(tables)));
-        is_stale = true;
+        put_tables(document, key, tables);
     }
-    match is_stale {
-        true => folder::replace(path, document.to_string()),
-        false => Ok(()),
-    }
+    is_changed
 }
 
-fn describes(table: &Table, node: &Member) -> bool {
-    table.get("name").and_then(Item::as_str) == Some(&node.name)
+fn tables_of(document: &DocumentMut, key: &str) -> Vec<Table> {
+    let tables = (document.get(key).cloned()).and_then(|item| item.into_array_of_tables().ok());
+    Vec::from_iter(tables.unwrap_or_default())
+}
+
+fn put_tables(document: &mut DocumentMut, key: &str, tables: Vec<Table>) {
+    document.insert(key, Item::ArrayOfTables(ArrayOfTables::from_iter(tables)));
+}
+
+fn describes(table: &Table, name: &str) -> bool {
+    table.get("name").and_then(Item::as_str) == Some(name)
 }
 
 /// For a node that was prepared from another file, or is taken back.

@@ -1,6 +1,6 @@
 //! The flags that say which service to call, and as whom.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -98,15 +98,20 @@ impl Connection {
         Ok(find(prepared.may_vote().chain(&prepared.removed), name)?)
     }
 
-    /// Moves those nodes to `list` in the operator's files. The service has changed already, so a
-    /// file that cannot be written fails nothing.
+    /// Moves those nodes to `list` in the operator's files.
     pub fn refile(&self, names: &[String], list: List, out: Output) {
-        let Some(dir) = &self.dir else { return };
         let moves = names.iter().map(|name| (name.as_str(), list));
-        let refile = || node_lists::refile(&Folder::new(dir)?.config(), moves);
-        if let Err(error) = refile() {
+        self.update_files(|config| node_lists::refile(config, moves), out);
+    }
+
+    /// Gives `update` the path of `operator.toml`, if there is one. The service has changed already,
+    /// so a file that cannot be written fails nothing.
+    pub fn update_files(&self, update: impl FnOnce(&Path) -> anyhow::Result<()>, out: Output) {
+        let Some(dir) = &self.dir else { return };
+        let folder = Folder::new(dir).map_err(Into::into);
+        if let Err(error) = folder.and_then(|folder| update(&folder.config())) {
             out.say(format_args!(
-                "Warning: {error:#}. Mend that, and run this command again."
+                "Warning: {error:#}. The change is made, so put it in that file by hand."
             ));
         }
     }

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::changes::Changer;
 use super::nodes::find;
-use crate::admin::node_lists::List;
+use crate::admin::node_lists::{self, List};
 use crate::output::{Output, Refusal};
 
 #[derive(clap::Subcommand)]
@@ -108,10 +108,16 @@ impl Policy {
             );
         }
         if !changes.is_empty() {
-            return self
-                .changer
-                .apply(&changes, "The policy is changed.", out)
-                .await;
+            (self.changer.apply(&changes, "The policy is changed.", out)).await?;
+            let sites = Vec::from_iter(changes.iter().filter_map(|change| match change {
+                Change::Site { name, site } => Some((name, site)),
+                _ => None,
+            }));
+            if !(sites.is_empty() || self.changer.only_plans()) {
+                let update = |config: &_| node_lists::set_sites(config, &sites);
+                self.changer.connection.update_files(update, out);
+            }
+            return Ok(());
         }
         let now = self.changer.connection.client()?.directory().await?;
         let mut text = format!(

@@ -29,7 +29,7 @@ pub struct OperatorConfig {
     /// Replicas and spares that were removed or lost. No command calls them, but one may be added again.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub removed: Vec<Member>,
-    /// The site of each node that was prepared with one, by its name.
+    /// The site of each node that has one, by its name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sites: BTreeMap<String, String>,
 }

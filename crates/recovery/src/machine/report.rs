@@ -97,11 +97,22 @@ impl Machine {
         (left < self.settings().sites_needed).then_some(left)
     }
 
+    /// Counts as the minter will: by the operator's file, or else by the directory.
+    ///
+    /// The sites were named after the file was written. The plan counts each replica as a site, and
+    /// names no new number. The minter lowers it all the same, and nobody knows to raise it again.
     pub(super) fn sites_left(&self, members: &[Member]) -> u32 {
+        let recorded = BTreeMap::from_iter(self.settings().sites);
         let live = members
             .iter()
             .filter(|one| !self.seating.dead.contains(&id_of(one)));
-        BTreeSet::from_iter(live.map(|member| self.plan.site(member))).len() as u32
+        let sites = live.map(|member| {
+            let named = self.plan.sites.get(&member.name);
+            named
+                .or(recorded.get(&id_of(member)))
+                .unwrap_or(&member.name)
+        });
+        BTreeSet::from_iter(sites).len() as u32
     }
 
     /// How banks would come by the certificate of a recovery on these grounds.

@@ -1,7 +1,7 @@
 //! The operator's files stay true, and the operator is told what a stray machine is.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -31,7 +31,7 @@ fn every_change_of_replicas_or_spares_leaves_both_files_true() {
         "[[spares]]\nname = 'far'\nurl = 'https://127.0.0.1:1'",
     )
     .unwrap();
-    cluster.change("init --add").with("--config", more).ok();
+    cluster.change("init --add").with("--config", &more).ok();
     let [r1, r2, r3, s1, s2] = ["replica1", "replica2", "replica3", "spare1", "spare2"];
     cluster.node(r3).kill();
     for (words, wanted) in [
@@ -62,6 +62,12 @@ fn every_change_of_replicas_or_spares_leaves_both_files_true() {
     let text = fs::read_to_string(&described).unwrap();
     assert!(text.starts_with("# Ours.\n"), "{text}");
     assert_eq!(cluster.command("add").ok()["name"], "replica4");
+
+    // An older copy of the description brings no removed node back, once its folder has left.
+    fs::rename(cluster.dir().join("nodes/far"), cluster.dir().join("far")).unwrap();
+    cluster.change("spare remove far").ok();
+    let again = cluster.change("init --add").with("--config", &more);
+    assert!(again.refused().message.contains("under a new name"));
 }
 
 #[test]
@@ -107,4 +113,40 @@ fn a_dry_run_says_why_a_running_spare_cannot_be_used() {
     let said = String::from_utf8([said.stdout, said.stderr].concat()).unwrap();
     let is_why = |line: &str| line.contains("r3") && line.contains("operator");
     assert!(said.lines().any(is_why), "{said}");
+}
+
+#[test]
+fn sites_that_were_named_later_reach_the_files_and_a_recovery_counts_them() {
+    let cluster = Cluster::up("--replicas 5 --banks 0 --sites a");
+    // As release 0.2.0 and the runbook leave them: beside the folder, which does not name the file.
+    let office = cluster.dir().join("office");
+    fs::create_dir(&office).unwrap();
+    for name in [
+        "service.pem",
+        "operator.pem",
+        "operator.key",
+        "operator.toml",
+    ] {
+        fs::copy(cluster.dir().join(name), office.join(name)).unwrap();
+    }
+    let sites = "replica1=b,replica2=b,replica3=c,replica4=c,replica5=d";
+    let policy = kedge("policy --sites-needed 3").with("--site", sites);
+    policy.with("--dir", &office).ok();
+    let read = |path: PathBuf| toml::from_str::<Value>(&fs::read_to_string(path).unwrap()).unwrap();
+    assert_eq!(read(office.join("operator.toml"))["sites"]["replica5"], "d");
+    let described = read(cluster.dir().join("cluster.toml"));
+    assert_eq!(described["replicas"][4]["site"], "d");
+
+    // With no sites in the file, the ledger's count.
+    let settings = office.join("operator.toml");
+    let text = fs::read_to_string(&settings).unwrap();
+    fs::write(&settings, text.split("[sites]").next().unwrap()).unwrap();
+    cluster.settle();
+    let recover = kedge("recover --dry-run --onto replica1,replica2,replica3");
+    let plan = recover.with("--config", settings).ok();
+    assert_eq!(plan["sites_needed"], 2, "{plan}");
+    assert!(
+        plan["warnings"].to_string().contains("sites_lowered"),
+        "{plan}"
+    );
 }
