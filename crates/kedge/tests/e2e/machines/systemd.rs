@@ -27,7 +27,7 @@ fn is_restarted_after(status: i32) -> bool {
 /// Runs the unit's `ExecCondition` on that machine's folder.
 fn is_started(site: &Site, number: usize) -> bool {
     let condition = setting("ExecCondition")
-        .unwrap()
+        .unwrap_or("true")
         .replace("/var/lib/kedge/", "");
     let mut shell = Command::new("sh");
     shell
