@@ -59,6 +59,7 @@ which on 4 cores is 1 to 1.5 s before any tunnel takes its part. A third was the
 | --- | --- |
 | Lay terms out by squares of eight by eight bytes, not byte by byte | That loop had 6.3% of the samples. Written with `array::map` it still had 4.1%, so it now works in place; that was not profiled again. |
 | Encode the first snapshot's pieces as they are written | With both: peak memory at the opening went from 0.92–1.26 GB to 0.88–0.91, and 3.9 s of processor time, in one run on a busy machine. |
+| Both, on a quiet machine with three replicas | The restore went from 0.74–0.76 s to 0.65–0.71, page faults from 335,000 to 230,000, and the peak from 1.3 GB to 0.88. |
 | Build the index while slices arrive | Not built. It hides at most 0.3 s, only if cores are idle then, and small batches cost more than one large one. |
 | Ask for the manifest while the tail is hashed | Not built: 0.05 s. |
 | Hedge slow reads | Not built. A stored chunk lies on one server, whichever gateway is asked. |

@@ -28,6 +28,9 @@ checked one share, and none another, for that day. A share now follows from the 
 
 ## A statement
 
+All these together, on a quiet machine under payments: a quiet account's statement went from 1.28 s to 0.48 and 0.67, and the busiest one's from 1.65 to 0.98 and 1.12. Verifying went
+from 50 s to 16.5 and 15.0. What deltas say of an account is also remembered, since a trace showed one statement reading the same delta four times.
+
 | what it waited for | what was done |
 | --- | --- |
 | The epoch's first snapshot, since the sealer followed no entry before that was written | Readers are shown the entries meanwhile. Its pieces had all been encoded before any was written, 450 MB of new pages; now 32 at a time. |
