@@ -60,16 +60,19 @@ fn a_replica_that_has_lost_its_archive_setting_says_so_even_on_an_empty_disk() {
     }
 }
 
+/// One replica's note is from before its last drops, as after a kill between the two.
 #[test]
 fn restarts_under_a_budget_raise_no_alarm() {
     let (cluster, witness, _archive) = archiving_cluster("--disk-budget 1KB");
     for _ in 0..4 {
-        (0..12).for_each(|_| _ = witness.pay(super::SNAPSHOT_EVERY));
         let node = &cluster.replicas()[0];
+        let note = eventually("a note", || fs::read(node.data.join("verified")).ok());
+        (0..12).for_each(|_| _ = witness.pay(super::SNAPSHOT_EVERY));
         eventually("drops", || {
             (super::archive::sealed(&node.data).len() < 6).then_some(())
         });
         cluster.crash();
+        fs::write(node.data.join("verified"), note).unwrap();
         cluster.start(&cluster.nodes());
         pay_past_a_snapshot(&cluster, &witness);
         for node in cluster.replicas() {
