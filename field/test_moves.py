@@ -2,7 +2,9 @@
 
 import shutil
 
-from rig import expect, free_port
+from rig import expect, free_port, kedge
+
+from kedge import Client, Payment
 
 
 def test_every_address_changes(site):
@@ -60,3 +62,27 @@ def test_a_mirror_outlives_all_the_replicas_in_its_configuration(site):
     service.start("mirror1")
     service.pay(10)
     assert service.opens(30), service.log("mirror1")[-600:]
+
+
+def test_both_clients_pay_through_a_replica_that_joined_after_they_last_called(site):
+    """They believe only a replica that a roster lists, and have pinned one without it."""
+    service = site.service()
+    held = [shutil.copy(service.identity, site.dir / name) for name in ("rust", "python")]
+    certificate, key = (service.office / f"banks/bank.{end}" for end in ("pem", "key"))
+
+    def pay_through(name):
+        url = f"https://127.0.0.1:{service.ports[name]}"
+        paid = kedge(
+            *("pay", "--from", "A", "--to", "B", "--amount", 1, "--currency", "EUR"),
+            *("--url", url, "--identity", held[0], "--cert", certificate, "--key", key),
+        )
+        assert paid.ok, paid
+        with Client([url], identity=held[1], certificate=certificate, key=key) as bank:
+            bank.channel(name).pay([Payment("A", "B", 1, "EUR")])
+
+    pay_through("replica1")
+    service.prepare("replica4")
+    service.start("replica4")
+    service.operate("replica", "replace", "replica3", "replica4")
+    pay_through("replica4")
+    assert service.balance() == 4
