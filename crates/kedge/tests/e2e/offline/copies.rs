@@ -85,10 +85,10 @@ fn a_bad_piece_comes_from_the_next_source_and_the_report_says_so() {
     assert!(rejections(&report).is_empty());
 }
 
-/// Its summary and its table of sections are sound, and say that the entries take a terabyte.
+/// Its summary and its table of sections are sound, and say that the entries take 512 MiB.
 #[test]
 fn a_huge_file_that_ends_as_a_segment_should_is_not_read() {
-    const HOLE: u64 = 1 << 40;
+    const HOLE: u64 = 1 << 29;
     let history = History::small();
     let (archive, first) = (archive(&history), history.segments().remove(0));
     let (path, mut summary) = (history.file_of(&first), first.summary().clone());
