@@ -102,7 +102,10 @@ fn good_disks_that_return_keep_what_was_committed_and_stop_the_service() {
 #[test]
 fn good_disks_that_return_after_a_recovery_raise_an_alarm_and_keep_what_it_lost() {
     for_seeds(0..6, |seed| {
-        let (added, lost) = ([0, 5, 90][seed as usize % 3], [8, 50][seed as usize / 3]);
+        let (added, lost) = (
+            [0, 5, 90][seed as usize % 3],
+            [8, 50][seed as usize / 3 % 2],
+        );
         let mut world = busy(seed, 7);
         world.come_to_rest();
         let (everyone, fork) = (world.by_rank(), world.status(0).commit);
