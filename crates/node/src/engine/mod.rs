@@ -238,12 +238,16 @@ impl Engine {
         self.promised_at.lock().map(|then| then.elapsed())
     }
 
-    /// Has `successor` stand, and returns once another replica leads.
+    /// Has `successor` stand, and returns once the log holds an entry of a later leader.
+    ///
+    /// A leader stops as soon as it has heard of its successor, and leaves its token there. The power
+    /// fails. Its log does not show who has the token, so its disk cannot count in a bare majority.
     pub async fn hand_over(&self, successor: ReplicaId) {
+        let (led, mut appended) = (self.term(), self.core.log.appended.subscribe());
         self.allow_elections(false);
         let _ = self.raft.trigger().transfer_leader(successor.0).await;
-        self.until_leader(|leader| leader.is_some_and(|id| id != self.core.host.id))
-            .await;
+        let is_later = |last: &Option<EntryId>| last.is_some_and(|last| last.term > led);
+        let _ = appended.wait_for(is_later).await;
     }
 
     /// Whether this replica leads, and a majority has answered it lately. It only saves callers a

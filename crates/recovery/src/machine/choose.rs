@@ -112,12 +112,14 @@ pub fn log_summaries(reports: &Reports) -> LogSummaries {
     choice::plausible(logs, reports.values().map(|report| report.voted))
 }
 
-/// The disks that make a bare majority no bar to the old identity: see [`is_fence_firm`].
+/// The disks that make a bare majority no bar to the old identity: see [`is_fence_firm`]. With every
+/// voter fenced, an image has nobody to go on with, whoever held its token.
 pub fn with_tokens_out(reports: &Reports, logs: &LogSummaries, best: &LogSummary) -> Ids {
     let counts = |id: &ReplicaId| logs.get(id).is_some_and(|log| log.counts);
-    let is_firm =
-        |id: &ReplicaId| is_fence_firm(reports[id].token_holder, |id| reports.contains_key(id));
+    let is_fenced = |id: &ReplicaId| reports.contains_key(id);
+    let is_firm = |id: &ReplicaId| is_fence_firm(reports[id].token_holder, is_fenced);
     let is_bar = best.quorum.outlasts_a_rollback(counts)
+        || best.quorum.voters().iter().all(is_fenced)
         || best.quorum.may_elect(|id| counts(id) && is_firm(id));
     let weak = logs
         .keys()

@@ -304,8 +304,8 @@ impl Machine {
                     if !with_tokens_out(reports, &logs, &logs[&best]).is_empty() =>
                 {
                     format!(
-                        "That is a bare majority, and one of them stopped while a leader that is not here \
-                     needed it. An image of that machine could revive the old service.\nBring another \
+                        "That is a bare majority, and one of them stopped while a leader that may not be \
+                     here needed it. An image of that machine could revive the old service.\nBring another \
                      replica back; or, if the others will never start again, go on with {accept}"
                     )
                 }

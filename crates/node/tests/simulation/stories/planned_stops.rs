@@ -181,3 +181,49 @@ fn an_image_of_a_stopped_replica_does_not_revive_an_identity_that_a_recovery_end
         assert_eq!(image_a_stopped_follower(seed, true), (false, true));
     });
 }
+
+/// The leader hands over and leaves its token with its successor, and then the power fails.
+#[test]
+fn four_disks_are_enough_with_the_one_that_holds_the_token_of_a_leader_that_handed_over() {
+    for_seeds(SEEDS, |seed| {
+        let (mut world, left) = three_down(seed);
+        world.stop_cleanly(left[0]);
+        world.cut_all_power();
+        world.start(left.clone());
+        world.run_for(SECOND);
+        let onto = left.iter().map(|at| world.machines[*at].member.clone());
+        let onto = onto.collect();
+        let recovered = world.recover(|plan| {
+            (plan.attestation.disks_intact, plan.replicas) = (true, Some(onto));
+        });
+        assert!(recovered.is_ok(), "{recovered:?}");
+        world.finish();
+    });
+}
+
+/// A replica with a token out votes again, and the power fails before it has opened. Nothing shows
+/// any more who had the token, but every machine is there to be fenced.
+#[test]
+fn two_of_three_disks_are_enough_whoever_holds_a_token_if_all_three_machines_answer() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = busy(seed, 3);
+        let ranks = world.by_rank();
+        let (leader, stopped) = (ranks[0], ranks[1]);
+        world.machines[ranks[2]].kill();
+        world.until_acknowledged(10);
+        world.stop_cleanly(stopped);
+        world.machines[leader].kill();
+        world.start([stopped]);
+        world.run_for(SECOND);
+        let term = world.status(stopped).term;
+        world.start(0..3);
+        world.expect("it votes", |world| world.status(stopped).term > term);
+        world.cut_all_power();
+        world.machines[leader].empty_disk();
+        world.mend();
+        world.run_for(SECOND);
+        let recovered = world.recover(|plan| plan.attestation.disks_intact = true);
+        assert!(recovered.is_ok(), "{recovered:?}");
+        world.finish();
+    });
+}
