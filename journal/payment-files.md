@@ -11,8 +11,20 @@ another hash and paid everything again. On a named channel it was known only unt
 | look for the rows in the ledger, by payer | chosen: it is the one record that every desk shares, and it knows the outcomes |
 
 The search goes back five days, which spans a long weekend and leaves a weekly run of equal rows
-alone. It reads the newest first and at most 500,000 payments, since one busy account has more in
-minutes. The unchanged file is still known for ever, by its channel.
+alone. The unchanged file is still known for ever, by its channel.
+
+One busy account has 500,000 payments in minutes, so the search stops there. At first it then paid. It went back in
+four steps, but read each step oldest first, so after 510,000 payments a file that was corrected at once paid twice.
+
+| for a busy payer | outcome |
+| --- | --- |
+| read the newest first | 500,000 are four minutes of one bank at full load |
+| read on, or refuse | hours for each file, or `--again` as a habit, which also pays the unchanged file twice |
+| look up every row by its reference | one call a row, for files of millions |
+| look up 256 rows at even intervals | chosen: exact up to 256 rows, and a sorted or corrected file repeats nearly all. A row with no reference has its payer read to the end |
+
+The search also asked for a time that a ledger just upgraded from format 1 cannot place, so every file was refused with a
+400 for five days. It now starts at seqno 1 there.
 
 A row that a gateway happened to pay does not refuse a file, but most of a file's rows do.
 

@@ -2,8 +2,12 @@
 //!
 //! A clerk pays 500 rows, and one is rejected. She corrects it and pays the file again, whose hash
 //! is now another. The other 499 are paid twice. So each row is looked for in the ledger itself.
+//!
+//! A busy payer has more payments than can be read. Rows are then looked up one by one, and those of
+//! a long file at even intervals: one that has settled refuses the file, and a file that was sorted
+//! or corrected repeats nearly all.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::{Duration, SystemTime};
 
 use anyhow::bail;
@@ -15,20 +19,22 @@ use kedge_trust::{Code, Seqno, Time};
 use super::OWN_CHANNEL;
 use crate::output::{Output, Refusal};
 
-const MINUTE: Duration = Duration::from_secs(60);
-/// How far back each step looks, newest first, in minutes. The last spans a long weekend, and
-/// stops short of last week's run of the same rows.
-const STEPS: [u32; 4] = [2, 60, 24 * 60, 5 * 24 * 60];
+/// Spans a long weekend, and stops short of last week's run of the same rows.
+const LATELY: Duration = Duration::from_secs(5 * 24 * 60 * 60);
 /// A busy account has millions of payments a day, and a few seconds read this many.
 const MOST_READ: usize = 500_000;
 /// With more payers, reading all of the bank's payments takes fewer calls.
 const MOST_PAYERS: usize = 64;
+const MOST_LOOKED_UP: usize = 256;
 const LINES_NAMED: usize = 10;
 
 pub(super) struct Earlier<'a> {
     channel: &'a str,
     payments: &'a [Payment],
     rows: HashMap<Payment, Sightings>,
+    since: Time,
+    /// Every row at this interval has been compared with all that was sent since then.
+    interval: usize,
 }
 
 #[derive(Default)]
@@ -54,35 +60,41 @@ impl<'a> Earlier<'a> {
             channel,
             payments,
             rows: rows.collect(),
+            since: Time::from(SystemTime::now() - LATELY),
+            interval: 1,
         };
         let mut payers = BTreeSet::from_iter(payments.iter().map(|row| Some(&row.from)));
         if payers.len() > MOST_PAYERS {
             payers = [None].into();
         }
-        let (now, mut until, mut read) = (SystemTime::now(), None, 0);
-        for minutes in STEPS {
-            let since = Time::from(now - minutes * MINUTE);
-            for payer in &payers {
-                let which = PageParameters {
-                    account: payer.cloned(),
-                    since: Some(since),
-                    until,
-                    limit: Some(MAX_PAGE),
-                    ..PageParameters::default()
-                };
-                read += earlier
-                    .read(client, which, MOST_READ.saturating_sub(read))
-                    .await?;
-            }
-            if read >= MOST_READ {
-                out.say(format_args!(
-                    "These accounts are busy, so the file was compared with only {read} of their recent payments."
-                ));
-                break;
-            }
-            until = Some(since);
+        let mut left = MOST_READ;
+        for payer in payers {
+            let read = earlier.read(client, (payer, None), left).await?;
+            left = left.saturating_sub(read);
+        }
+        if left == 0 {
+            earlier.look_up(client, out).await?;
         }
         Ok(earlier)
+    }
+
+    async fn look_up(&mut self, client: &Client, out: Output) -> Result<(), Error> {
+        self.interval = self.payments.len().div_ceil(MOST_LOOKED_UP);
+        let rows = self.payments.iter().step_by(self.interval);
+        out.say(format_args!(
+            "These accounts are busy, so {} of the file's {} rows are looked up one by one. That is \
+             slow for a row with no reference of its own; --again pays without looking.",
+            rows.len(),
+            self.payments.len()
+        ));
+        let subjects = rows.map(|row| match row.reference.is_empty() {
+            true => (Some(&row.from), None),
+            false => (None, Some(&row.reference)),
+        });
+        for subject in BTreeSet::from_iter(subjects) {
+            self.read(client, subject, usize::MAX).await?;
+        }
+        Ok(())
     }
 
     /// Whether this channel has had every row, and none moved money.
@@ -93,8 +105,10 @@ impl<'a> Earlier<'a> {
 
     /// A gateway may make one payment that equals a row by chance, but not most of a file.
     pub(super) fn check_none_settled(&self, lines: &[usize]) -> anyhow::Result<()> {
-        let elsewhere = self.rows.values().filter_map(|row| row.elsewhere).count();
-        let is_same_file = elsewhere > 1 && 2 * elsewhere > self.rows.len();
+        let compared: HashSet<_> = self.payments.iter().step_by(self.interval).collect();
+        let elsewhere = compared.iter().filter_map(|row| self.rows[*row].elsewhere);
+        let elsewhere = elsewhere.count();
+        let is_same_file = elsewhere > 1 && 2 * elsewhere > compared.len();
         let settled = self.payments.iter().zip(lines).filter_map(|(row, line)| {
             let row = &self.rows[row];
             Some((
@@ -110,8 +124,9 @@ impl<'a> Earlier<'a> {
         let named =
             Vec::from_iter(named.map(|(line, seqno)| format!("line {line} as seqno {seqno}")));
         let message = format!(
-            "{count} of these {} payments have settled already ({}{}), so nothing was paid now. \
+            "{}{count} of these {} payments have settled already ({}{}), so nothing was paid now. \
              Take them out of the file, or pay all of it once more with --again",
+            if self.interval > 1 { "at least " } else { "" },
             lines.len(),
             named.join(", "),
             if count > LINES_NAMED {
@@ -127,14 +142,26 @@ impl<'a> Earlier<'a> {
     async fn read(
         &mut self,
         client: &Client,
-        mut which: PageParameters,
+        (account, reference): (Option<&String>, Option<&String>),
         most: usize,
     ) -> Result<usize, Error> {
+        let mut which = PageParameters {
+            account: account.cloned(),
+            reference: reference.cloned(),
+            since: Some(self.since),
+            limit: Some(MAX_PAGE),
+            ..PageParameters::default()
+        };
         let mut read = 0;
         while read < most {
             let page = match client.page(&which).await {
                 // The bank has no such account, so nothing was paid from it.
                 Err(error) if error.code() == Code::NotFound => break,
+                // The ledger cannot place that time, as just after the upgrade from format 1.
+                Err(error) if error.code() == Code::BadRequest && which.since.is_some() => {
+                    which.since = None;
+                    continue;
+                }
                 page => page?,
             };
             read += page.transactions.len();
@@ -151,6 +178,9 @@ impl<'a> Earlier<'a> {
         let Detail::Payment(sent) = &transaction.detail else {
             return;
         };
+        if transaction.time.is_some_and(|time| time < self.since) {
+            return;
+        }
         let Some(row) = self.rows.get_mut(&sent.payment()) else {
             return;
         };

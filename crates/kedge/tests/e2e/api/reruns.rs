@@ -5,8 +5,8 @@ use std::fs;
 use serde_json::{Value, json};
 
 use super::files::pay;
-use super::{Service, ok, payment};
-use crate::harness::Kedge;
+use super::{Service, account, ok, payment};
+use crate::harness::{Kedge, kedge, scratch};
 
 fn file(rows: &[&str]) -> String {
     format!(
@@ -42,6 +42,51 @@ fn no_row_is_paid_twice_because_its_file_was_sorted_corrected_or_sent_on_a_named
         assert_eq!(service.balance("b"), 3 + 8 * (round - 1));
         send(&[&three, &two]).words("--again").ok();
     }
+}
+
+/// Pays these rows, and then the same with the first one corrected.
+#[track_caller]
+fn assert_paid_once(service: &Service, rows: &[String]) {
+    let mut rows = Vec::from_iter(rows.iter().map(String::as_str));
+    pay(service, "run.csv", &file(&rows)).ok();
+    let corrected = format!("{}!", rows[0]);
+    rows[0] = &corrected;
+    let refusal = pay(service, "run.csv", &file(&rows)).refused();
+    assert_eq!(refusal.code, "already_sent");
+}
+
+/// The command reads 500,000 of a payer's payments before it takes that payer for busy.
+#[test]
+fn no_row_is_paid_twice_because_its_payer_is_busy() {
+    let service = Service::up("");
+    service.open(&[account("busy", "bank01", "EUR", 1_000_000)]);
+    let (bank, batch) = (
+        service.cluster.bank("bank01"),
+        vec![payment("busy", "c", 1); 8000],
+    );
+    (1..=64).for_each(|sequence| _ = ok(service.pay(&bank, sequence, &batch)));
+
+    let wages = |month: &str, count| {
+        Vec::from_iter((0..count).map(|number| format!("busy,b,1,EUR,{month} {number}")))
+    };
+    assert_paid_once(&service, &wages("May", 3));
+    assert_paid_once(&service, &wages("June", 1000));
+    let without_references = ["busy,b,2,EUR,", "busy,b,3,EUR,"].map(String::from);
+    assert_paid_once(&service, &without_references);
+    assert_eq!(service.balance("b"), 1008);
+}
+
+/// Five days ago lies among transactions that have no time.
+#[test]
+fn a_file_is_paid_once_just_after_the_upgrade_from_format_1() {
+    let history = scratch();
+    let synth = kedge("synth --size 100KB --format-1 1GB --accounts 50");
+    synth.with("--dir", history.path()).ok();
+    let service = Service::importing(history.path(), "--banks 1");
+    service.open(&["a1", "b"].map(|id| account(id, "bank01", "EUR", 100)));
+    let rows = ["a1,b,1,EUR,rent", "a1,b,2,EUR,wages"].map(String::from);
+    assert_paid_once(&service, &rows);
+    assert_eq!(service.balance("b"), 3);
 }
 
 #[test]
