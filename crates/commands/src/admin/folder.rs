@@ -7,6 +7,7 @@
 //! nodes/NAME/     node.toml  node.pem  node.key  service.pem  operator.pem  data/
 //! ```
 
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -179,6 +180,12 @@ pub fn replace(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
     write(path, |path| {
         files::replace(path, contents.as_ref(), Readers::Anyone)
     })
+}
+
+/// Makes a folder for a ledger, which only its owner may enter. One that exists stays as it is.
+pub fn create_private(path: &Path) -> io::Result<()> {
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    (fs::DirBuilder::new().recursive(true).mode(0o700)).create(path)
 }
 
 /// Makes the file's folder first, and names the file in any error.

@@ -192,7 +192,10 @@ fn prepare_nodes(
 ) -> anyhow::Result<Vec<Member>> {
     let machines = new_machines(folder, cluster, &operator)?;
     let nodes = machines.par_iter().map(|(_, Machine { name, url, .. })| {
-        let key = folder.node(name).keys().generate(name)?;
+        let node = folder.node(name);
+        folder::create_private(node.path())
+            .with_context(|| format!("cannot make {}", node.path().display()))?;
+        let key = node.keys().generate(name)?;
         Ok(Member {
             name: name.clone(),
             url: url.clone(),

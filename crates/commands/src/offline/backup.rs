@@ -10,6 +10,7 @@ use kedge_store::LocalDisk;
 use kedge_trust::Code;
 
 use super::{FOLDERS, check_data_directory, gauge, with_warnings};
+use crate::admin::folder::create_private;
 use crate::output::{Output, Refusal};
 
 #[derive(clap::Args)]
@@ -73,7 +74,7 @@ impl Arguments {
 /// Takes the lock that a node takes, which keeps out both a node and a second backup.
 fn lock(folder: &Path) -> anyhow::Result<File> {
     let cannot_use = || format!("cannot use {}", folder.display());
-    fs::create_dir_all(folder).with_context(cannot_use)?;
+    create_private(folder).with_context(cannot_use)?;
     let lock = File::open(folder).with_context(cannot_use)?;
     match lock.try_lock() {
         Ok(()) => Ok(lock),

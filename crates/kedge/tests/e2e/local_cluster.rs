@@ -98,6 +98,19 @@ fn mistakes_are_named_and_keys_are_private() {
 }
 
 #[test]
+fn no_other_user_of_the_machine_can_read_a_nodes_ledger_or_its_backup() {
+    let cluster = Cluster::up("--replicas 1 --mirrors 1 --banks 1");
+    let backup = cluster.dir().join("backups/kedge");
+    let back_up = kedge("backup").with("--data", cluster.node("replica1").data);
+    back_up.with("--to", &backup).ok();
+    let nodes = ["replica1", "mirror1"].map(|name| cluster.dir().join("nodes").join(name));
+    for folder in nodes.iter().chain([&backup]) {
+        let mode = folder.metadata().unwrap().permissions().mode();
+        assert_eq!(mode & 0o777, 0o700, "{folder:?}");
+    }
+}
+
+#[test]
 fn a_cluster_opens_from_a_synthetic_history_without_changing_or_copying_it() {
     let source = scratch();
     let synth =
