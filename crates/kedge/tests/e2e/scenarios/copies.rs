@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
@@ -197,20 +196,10 @@ fn a_huge_object_in_the_archive_is_replaced_unread() {
         .unwrap()
         .set_len(1 << 40)
         .unwrap();
-    // Each replica samples a share of the archive as it starts. Shares can overlap, and then rotate.
-    let is_replaced = || fs::metadata(&path).is_ok_and(|it| it.len() == good.len() as u64);
-    for patience in [5, 10, 20, 40] {
-        cluster.command("down").ok();
-        cluster.command("up").ok();
-        let deadline = Instant::now() + Duration::from_secs(patience);
-        eventually("a sample has had its time", || {
-            (is_replaced() || Instant::now() > deadline).then_some(())
-        });
-        if is_replaced() {
-            break;
-        }
-    }
-    assert!(is_replaced());
+    cluster.command("up").ok();
+    eventually("it is replaced", || {
+        (fs::metadata(&path).ok()?.len() == good.len() as u64).then_some(())
+    });
     witness.check();
 }
 

@@ -226,7 +226,7 @@ fn empty_machines_restore_the_state_between_the_dry_run_and_the_recovery() {
         report["searches"][0]["requests"].as_u64() > Some(0),
         "{report}"
     );
-    assert_eq!(replicas.iter().map(restores).min(), Some(1));
+    assert_eq!(Vec::from_iter(replicas.iter().map(restores)), [1; 3]);
     witness.pay(1);
     witness.check();
 }

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Witness, eventually, kedge};
+use crate::harness::{Cluster, Node, Witness, eventually, kedge};
 
 fn holds_a_service_key(cluster: &Cluster, name: &str) -> bool {
     let files = std::fs::read_dir(cluster.dir().join("nodes").join(name)).unwrap();
@@ -159,4 +159,30 @@ fn a_node_can_be_added_after_a_recovery_gave_a_spare_a_lost_replicas_place() {
     assert_eq!(cluster.recover().ok()["lost"], json!(["replica5"]));
     assert_eq!(cluster.command("add --spare").ok()["name"], "spare2");
     assert_eq!(cluster.node("spare1").role, "replica");
+}
+
+#[test]
+fn warm_spares_are_seated_before_one_whose_disk_is_empty() {
+    let cluster = Cluster::up("--replicas 3 --spares 4 --banks 1");
+    let last = Witness::of(&cluster).pay(5);
+    for node in cluster.nodes() {
+        eventually("it is current", || {
+            (cluster.wait_open(&node)["commit"].as_u64() >= Some(last)).then_some(())
+        });
+    }
+    let cold = cluster.node("spare1");
+    cluster.replicas().iter().for_each(Node::kill);
+    cold.kill();
+    cold.empty_disk();
+    cluster.start(std::slice::from_ref(&cold));
+    let recover = || (cluster.recover()).with("--accept-loss-after", last.to_string());
+    eventually("the empty one could take a seat", || {
+        let onto_it = recover().words("--dry-run --onto spare1,spare2,spare3");
+        onto_it.result().ok()
+    });
+    let onto = recover().ok()["onto"].take();
+    let onto = onto.as_array().unwrap().iter();
+    let mut names = Vec::from_iter(onto.map(|one| one["name"].as_str().unwrap()));
+    names.sort_unstable();
+    assert_eq!(names, ["spare2", "spare3", "spare4"]);
 }
