@@ -1,6 +1,7 @@
 //! Uploads never end unsaid, and a disk budget raises no false alarm.
 
 use std::fs;
+use std::path::PathBuf;
 
 use serde_json::json;
 
@@ -60,10 +61,11 @@ fn a_replica_that_has_lost_its_archive_setting_says_so_even_on_an_empty_disk() {
     }
 }
 
-/// One replica's note is from before its last drops, as after a kill between the two.
+/// One replica's note is from long before its last drops. Another's lacks only the very last, as
+/// after a kill between the two.
 #[test]
 fn restarts_under_a_budget_raise_no_alarm() {
-    let (cluster, witness, _archive) = archiving_cluster("--disk-budget 1KB");
+    let (cluster, witness, archive) = archiving_cluster("--disk-budget 1KB");
     for _ in 0..4 {
         let node = &cluster.replicas()[0];
         let note = eventually("a note", || fs::read(node.data.join("verified")).ok());
@@ -71,12 +73,26 @@ fn restarts_under_a_budget_raise_no_alarm() {
         eventually("drops", || {
             (super::archive::sealed(&node.data).len() < 6).then_some(())
         });
+        let other = &cluster.replicas()[1];
+        let next_to_go = eventually("all that another keeps is archived", || {
+            let kept = super::archive::sealed(&other.data);
+            let is_archived = |path: &PathBuf| {
+                let name = path.strip_prefix(&other.data).unwrap();
+                archive.path().join(name).exists()
+            };
+            (kept.len() < 3 && kept.iter().all(is_archived)).then_some(kept.into_iter().min()?)
+        });
         cluster.crash();
         fs::write(node.data.join("verified"), note).unwrap();
+        // It may have gone already.
+        let _ = fs::remove_file(next_to_go);
         cluster.start(&cluster.nodes());
         pay_past_a_snapshot(&cluster, &witness);
         for node in cluster.replicas() {
-            assert_eq!(cluster.wait_open(&node)["alarms"], json!([]));
+            let status = eventually("its history is complete", || {
+                Some(cluster.wait_open(&node)).filter(|it| it["history_complete"] == true)
+            });
+            assert_eq!(status["alarms"], json!([]));
         }
     }
     witness.check();
