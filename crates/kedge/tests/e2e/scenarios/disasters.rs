@@ -283,7 +283,6 @@ fn no_loss_is_named_or_accepted_while_the_archive_is_unmounted() {
 fn going_back_to_an_earlier_certificate_records_the_loss_from_where_its_successor_left() {
     let (cluster, witness) = archived(3);
     let (first, nodes) = (cluster.save_identity("first.pem"), cluster.replicas());
-    let parting = cluster.wait_open(&cluster.leader())["commit"].clone();
     cluster.crash();
     let [early, late] = [0, 100].map(|payments| {
         cluster.start(&nodes);
@@ -306,7 +305,8 @@ fn going_back_to_an_earlier_certificate_records_the_loss_from_where_its_successo
     };
     put_back(&early, 3);
     early.1.restore(&cluster.dir().join("store"));
-    let successor = cluster.command("recover").ok()["fingerprint"].take();
+    let mut report = cluster.command("recover").ok();
+    let (successor, parting) = (report["fingerprint"].take(), report["seqno"].take());
     eventually("the archive holds the successor", || {
         (cluster.wait_open(&cluster.leader())["unarchived"] == 0).then_some(())
     });
