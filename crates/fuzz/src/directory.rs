@@ -13,7 +13,7 @@ use kedge_restore::{Options, Sources, audit, inspect, own_log, restore};
 use kedge_store::{Hole, MemoryDisk, ReplicaId, Sealed, SegmentName, Tail, write_atomic};
 use kedge_trust::{Format, Seqno};
 
-use crate::sample::SAMPLE;
+use crate::sample::{Sample, both};
 use crate::{pick, picking};
 
 // The frame of docs/formats/segments.md.
@@ -21,14 +21,18 @@ pub const HEADER: usize = 16;
 const MARKER: &[u8] = b"\xffK";
 
 struct Frame {
+    sample: &'static Sample,
     file: &'static str,
     bytes: Range<usize>,
 }
 
+/// Of each sample. One byte could not pick among them all.
+static FRAMES: LazyLock<Vec<Vec<Frame>>> = LazyLock::new(|| both().map(frames_of).collect());
+
 /// Every frame but most entries, which are alike and would crowd the rest out.
-static FRAMES: LazyLock<Vec<Frame>> = LazyLock::new(|| {
+fn frames_of(sample: &'static Sample) -> Vec<Frame> {
     let mut frames = Vec::new();
-    for (file, bytes) in &SAMPLE.files {
+    for (file, bytes) in &sample.files {
         let (mut start, mut entries) = (0, 0);
         while bytes[start..].starts_with(MARKER) {
             let end = start
@@ -38,6 +42,7 @@ static FRAMES: LazyLock<Vec<Frame>> = LazyLock::new(|| {
             entries += usize::from(is_entry);
             if !is_entry || entries <= 2 || file.contains("-open-") {
                 frames.push(Frame {
+                    sample,
                     file,
                     bytes: start..end,
                 });
@@ -46,27 +51,28 @@ static FRAMES: LazyLock<Vec<Frame>> = LazyLock::new(|| {
         }
     }
     frames
-});
+}
 
-pub fn seeds() -> Vec<Vec<u8>> {
+pub fn seeds<const SAMPLE: usize>() -> Vec<Vec<u8>> {
     picking(
-        FRAMES
+        FRAMES[SAMPLE]
             .iter()
-            .map(|frame| &SAMPLE.files[frame.file][frame.bytes.clone()][HEADER..]),
+            .map(|frame| &frame.sample.files[frame.file][frame.bytes.clone()][HEADER..]),
     )
 }
 
-pub fn run(input: &[u8]) {
-    let Some((frame, body)) = pick(&FRAMES, input) else {
+pub fn run<const SAMPLE: usize>(input: &[u8]) {
+    let Some((frame, body)) = pick(&FRAMES[SAMPLE], input) else {
         return;
     };
+    let sample = frame.sample;
     let (disk, forged) = (Arc::new(MemoryDisk::new(0)), forge(frame, body));
     // Without the snapshots after it, a segment's delta is on the path of every restore.
     let needed_from = SegmentName::parse(frame.file).map_or(Seqno(u64::MAX), |name| name.first());
     let is_later = |name: &str| {
         name.ends_with(".snapshot") && *name >= *kedge_store::snapshot::name(needed_from)
     };
-    for (name, bytes) in SAMPLE.files.iter().filter(|(name, _)| !is_later(name)) {
+    for (name, bytes) in sample.files.iter().filter(|(name, _)| !is_later(name)) {
         write_atomic(
             &*disk,
             name,
@@ -74,14 +80,14 @@ pub fn run(input: &[u8]) {
         )
         .unwrap();
     }
-    mends_and_sets_aside(&disk.backup());
-    restores_only_the_true_state(&disk);
-    serves_only_the_true_history(disk);
+    mends_and_sets_aside(sample, &disk.backup());
+    restores_only_the_true_state(sample, &disk);
+    serves_only_the_true_history(sample, disk);
 }
 
 /// These only have to end, since a restore verifies whatever they leave.
-fn mends_and_sets_aside(disk: &MemoryDisk) {
-    if let Ok(Some(own)) = Tail::read(disk, &SAMPLE.anchor.fingerprint())
+fn mends_and_sets_aside(sample: &Sample, disk: &MemoryDisk) {
+    if let Ok(Some(own)) = Tail::read(disk, &sample.anchor.fingerprint())
         && let Some(hole) = own
             .damage
             .as_ref()
@@ -89,8 +95,8 @@ fn mends_and_sets_aside(disk: &MemoryDisk) {
     {
         drop(hole.fill(disk, &own, &own));
     }
-    drop(lost::note_beyond(disk, SAMPLE.chain.links()));
-    let began = SAMPLE.chain.links().last().map(|link| link.claims().last);
+    drop(lost::note_beyond(disk, sample.chain.links()));
+    let began = sample.chain.links().last().map(|link| link.claims().last);
     if let Ok(Some(branch)) = lost::beyond(disk, began.unwrap_or_default().next()) {
         drop(lost::read(disk, &branch, |_| {
             Ok::<_, kedge_store::Error>(())
@@ -98,8 +104,8 @@ fn mends_and_sets_aside(disk: &MemoryDisk) {
     }
 }
 
-fn restores_only_the_true_state(disk: &Arc<MemoryDisk>) {
-    let (sources, anchor) = (Sources::one(disk.clone()), &SAMPLE.anchor);
+fn restores_only_the_true_state(sample: &Sample, disk: &Arc<MemoryDisk>) {
+    let (sources, anchor) = (Sources::one(disk.clone()), &sample.anchor);
     let inspected = inspect(
         Some(&**disk),
         &sources,
@@ -132,12 +138,12 @@ fn restores_only_the_true_state(disk: &Arc<MemoryDisk>) {
         reports
             .iter()
             .flatten()
-            .all(|report| report.state_digest == SAMPLE.digest)
+            .all(|report| report.state_digest == sample.digest)
     );
 }
 
-fn serves_only_the_true_history(disk: Arc<MemoryDisk>) {
-    let (chain, open) = (SAMPLE.chain.clone(), SAMPLE.open.clone());
+fn serves_only_the_true_history(sample: &Sample, disk: Arc<MemoryDisk>) {
+    let (chain, open) = (sample.chain.clone(), sample.open.clone());
     let history = History::new(disk, None, chain, open, Vetted::default());
     let banks_page = || {
         history
@@ -146,10 +152,10 @@ fn serves_only_the_true_history(disk: Arc<MemoryDisk>) {
             .ok()
     };
     let before_the_scrub = banks_page();
-    for (_, sealed, _) in &SAMPLE.segments {
+    for (_, sealed, _) in &sample.segments {
         let (seqno, truth) = (
             sealed.first(),
-            &SAMPLE.leaves[sealed.first().index() as usize..],
+            &sample.leaves[sealed.first().index() as usize..],
         );
         if let Ok(page) = history.page(seqno, 10, None) {
             assert_eq!(page.leaves, truth[..10.min(page.leaves.len())]);
@@ -183,7 +189,7 @@ fn serves_only_the_true_history(disk: Arc<MemoryDisk>) {
 
 /// The file with `body` in that frame, and everything around it made to fit.
 fn forge(frame: &Frame, body: &[u8]) -> Vec<u8> {
-    let (original, Range { start, end }) = (&SAMPLE.files[frame.file], frame.bytes.clone());
+    let (original, Range { start, end }) = (&frame.sample.files[frame.file], frame.bytes.clone());
     let mut file = original[..start].to_vec();
     put_frame(&mut file, &original[start..], body);
     let Ok(sealed) = Sealed::parse(frame.file, original) else {
@@ -219,7 +225,7 @@ fn forge(frame: &Frame, body: &[u8]) -> Vec<u8> {
 }
 
 /// Appends a frame of the kind that `like` begins with.
-fn put_frame(file: &mut Vec<u8>, like: &[u8], body: &[u8]) {
+pub fn put_frame(file: &mut Vec<u8>, like: &[u8], body: &[u8]) {
     let header = [
         &like[..4],
         &(body.len() as u32).to_be_bytes(),
@@ -236,13 +242,12 @@ mod tests {
     /// Otherwise every input would die at a checksum, and the target would test nothing.
     #[test]
     fn forging_a_frame_with_its_own_body_gives_the_original_file() {
-        assert!(FRAMES.len() <= 256);
-        for (frame, seed) in FRAMES.iter().zip(seeds()) {
-            assert!(
-                forge(frame, &seed[1..]) == SAMPLE.files[frame.file],
-                "{}",
-                frame.file
-            );
+        for (frames, seeds) in FRAMES.iter().zip([seeds::<0>(), seeds::<1>()]) {
+            assert!(frames.len() <= 256);
+            for (frame, seed) in frames.iter().zip(seeds) {
+                let original = &frame.sample.files[frame.file];
+                assert!(forge(frame, &seed[1..]) == *original, "{}", frame.file);
+            }
         }
     }
 }

@@ -1,19 +1,23 @@
 //! Files that people write and pass around: lists, settings, plans and certificates.
 
+use std::fs;
 use std::path::Path;
 
 use kedge_books::{AccountChange, NewAccount, Payment, Plan, Proposal};
+use kedge_commands::admin::node_lists::{self, List};
 use kedge_commands::admin::{approve, folder};
 use kedge_commands::client::rows::{self, Row};
 use kedge_node::config::{ClusterConfig, NodeConfig, OperatorConfig};
+use kedge_rules::consent::Consent;
 use kedge_trust::{Fingerprint, RecoveryPlan, Seqno};
+use serde_json::json;
 
 use crate::messages::changes;
 use crate::{in_folder, pick, picking};
 
 type Reader = fn(&Path);
 
-const FILES: [(&str, Reader); 10] = [
+const FILES: [(&str, Reader); 13] = [
     ("payments.csv", list::<Payment>),
     ("payments.json", list::<Payment>),
     ("accounts.csv", list::<NewAccount>),
@@ -24,7 +28,17 @@ const FILES: [(&str, Reader); 10] = [
     ("recovery.json", plan),
     ("changes.json", plan),
     ("bank.pem", |path| drop(folder::usable_key_in(path))),
+    ("cluster.toml", edited),
+    ("cluster.json", edited),
+    ("operator.key.signed", consents),
 ];
+
+const KEYS: &str = "identity = 's.pem'\ncertificate = 'c.pem'\nkey = 'c.key'\n";
+const URL: &str = "https://[::1]:7400";
+
+fn member(name: &str, key: Fingerprint) -> String {
+    format!("name = '{name}'\nurl = '{URL}'\nkey = '{key}'\n")
+}
 
 pub fn run(input: &[u8]) {
     if let Some(((name, read), bytes)) = pick(&FILES, input) {
@@ -34,8 +48,7 @@ pub fn run(input: &[u8]) {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let key = Fingerprint([1; 32]);
-    let member = format!("name = 'r1'\nurl = 'https://[::1]:7400'\nkey = '{key}'\n");
-    let keys = "identity = 's.pem'\ncertificate = 'c.pem'\nkey = 'c.key'\n";
+    let member = member("r1", key);
     let recovery = Plan::Recovery(RecoveryPlan {
         accept_loss_after: Some(Seqno(7)),
         sites: [("r1".into(), "north".into())].into(),
@@ -44,6 +57,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         ..Default::default()
     });
     let proposed = |plan| serde_json::to_string(&Proposal::new(key, 3, plan)).unwrap();
+    let consent = Consent::to(&Proposal::new(key, 3, recovery.clone()));
+    let node = json!({"name": "r1", "role": "spare", "url": URL, "pid": 7, "data": "data"});
     picking([
         "\u{feff}sep=;\r\nFrom;to;amount;currency;reference\r\n\r\nA;é;5;EUR;\"x\n\"\"\"\r\n"
             .into(),
@@ -54,12 +69,15 @@ pub fn seeds() -> Vec<Vec<u8>> {
         format!(
             "name = 'r2'\nrole = 'replica'\nurl = 'https://r2:7400'\nlisten = '0.0.0.0:7400'\n\
              data = 'data'\noperator = 'o.pem'\narchive = 's3://a/b'\ndisk_budget = '2.5GB'\n\
-             {keys}[[peers]]\n{member}"
+             {KEYS}[[peers]]\n{member}"
         ),
-        format!("{keys}[[replicas]]\n{member}[sites]\nr1 = 'north'\n"),
+        format!("{KEYS}[[replicas]]\n{member}[sites]\nr1 = 'north'\n"),
         proposed(recovery),
         proposed(Plan::Changes(changes())),
         include_str!("../../trust/tests/golden/bank.pem").into(),
+        format!("# Ours.\n[[replicas]]\nname = 'r1'\nurl = '{URL}'\nsite = 'a'\n"),
+        json!({"nodes": [node]}).to_string(),
+        json!([consent, consent]).to_string(),
     ])
 }
 
@@ -74,6 +92,30 @@ fn list<T: Row>(path: &Path) {
 fn cluster(path: &Path) {
     if let Ok(config) = ClusterConfig::load(path) {
         let _ = (config.check_whole(), config.sites_needed());
+    }
+}
+
+/// The commands that change nodes edit these files, which people have edited too.
+fn edited(path: &Path) {
+    let config = path.with_file_name("operator.toml");
+    let [r1, r2] = [1, 2].map(|n| member(&format!("r{n}"), Fingerprint([n; 32])));
+    let lists = format!(
+        "[[replicas]]\n{r1}[[replicas]]\n{}",
+        r2.replace("7400", "7401")
+    );
+    fs::write(
+        &config,
+        format!("{KEYS}description = 'cluster.toml'\n{lists}"),
+    )
+    .unwrap();
+    let _ = node_lists::set_sites(&config, &[(&"r1".into(), &"b".into())]);
+    let _ = node_lists::refile(&config, [("r1", List::Spares)]);
+    assert_eq!(OperatorConfig::load(&config).unwrap().spares[0].name, "r1");
+}
+
+fn consents(path: &Path) {
+    if let Ok(signed) = serde_json::from_slice::<Vec<Consent>>(&fs::read(path).unwrap()) {
+        (signed.iter()).for_each(|next| _ = next.rival(&signed, &Default::default()));
     }
 }
 

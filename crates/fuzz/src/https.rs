@@ -9,7 +9,7 @@ use serde_json::json;
 use crate::messages::{self, replicas_agree_on};
 use crate::{pick, picking};
 
-const READERS: [fn(&[u8]); 14] = [
+const READERS: [fn(&[u8]); 20] = [
     payments,
     accounts,
     account_changes,
@@ -24,6 +24,12 @@ const READERS: [fn(&[u8]); 14] = [
     reply::<wire::ProblemBody>,
     reply::<wire::Recoveries>,
     reply::<wire::SignedCheckpoint>,
+    reply::<wire::Accounts>,
+    reply::<wire::Channels>,
+    reply::<wire::Listing>,
+    reply::<wire::Status>,
+    query::<wire::AccountsParameters>,
+    query::<wire::CheckpointParameters>,
 ];
 
 pub fn run(input: &[u8]) {
@@ -40,6 +46,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let mut listed = json!({"seqno": 7, "time": time, "kind": "payment", "status": "settled",
         "bank": "bank01", "channel": "c", "sequence": 1});
     (listed.as_object_mut().unwrap()).extend(payment.as_object().unwrap().clone());
+    let held = json!({"id": "new", "bank": "bank01", "currency": "EUR", "credit_limit": 9,
+        "frozen": false, "balance": -3, "as_of": 9});
     let results = [
         json!({"seqno": 7, "time": time, "status": "settled"}),
         json!({"seqno": 8, "time": time, "status": "rejected", "reason": "not_owner"}),
@@ -63,10 +71,21 @@ pub fn seeds() -> Vec<Vec<u8>> {
         json!({"error": {"code": "history_lost", "message": "m", "epoch": 2, "after": 5}}),
         json!({"recoveries": []}),
         json!({"seqno": 3, "root": root, "signed": "d28440a04040", "proof": [root]}),
+        json!({"accounts": [held], "next": "new"}),
+        json!({"channels": [{"channel": "c", "sequence": 1}]}),
+        json!({"operator": [root], "auditors": [], "banks": {"bank01": [root]}, "mirrors": [],
+            "replicas": [messages::member()], "sites": {"r1": "a"}, "banks_follow": "approved",
+            "snapshot_every": 9, "operators_needed": 2, "version": 3, "as_of": 9}),
+        json!(wire::Status::starting(
+            "r1",
+            wire::Role::Spare,
+            root.parse().unwrap()
+        )),
     ];
     let written = |value: &serde_json::Value| value.to_string();
     let seeds = bodies.iter().map(written).chain(texts);
-    picking(seeds.chain(replies.iter().map(written)))
+    let queries = ["after=a&limit=9".into(), "from=3".into()];
+    picking(seeds.chain(replies.iter().map(written)).chain(queries))
 }
 
 fn payments(body: &[u8]) {

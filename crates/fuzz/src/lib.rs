@@ -11,10 +11,12 @@ mod lineage;
 mod messages;
 mod notes;
 mod sample;
+mod search;
 mod signed;
 mod slices;
 mod stamped;
 mod state;
+mod tallies;
 
 /// One family of parsers.
 pub struct Target {
@@ -24,7 +26,7 @@ pub struct Target {
     pub run: fn(&[u8]),
 }
 
-pub const TARGETS: [Target; 16] = [
+pub const TARGETS: [Target; 20] = [
     Target {
         name: "receipt",
         seeds: signed::receipts,
@@ -66,6 +68,16 @@ pub const TARGETS: [Target; 16] = [
         run: slices::slice,
     },
     Target {
+        name: "terms",
+        seeds: slices::packed_terms,
+        run: slices::terms,
+    },
+    Target {
+        name: "tally",
+        seeds: tallies::seeds,
+        run: tallies::run,
+    },
+    Target {
         name: "manifest",
         seeds: slices::manifests,
         run: slices::manifest,
@@ -81,9 +93,19 @@ pub const TARGETS: [Target; 16] = [
         run: messages::run,
     },
     Target {
-        name: "directory",
-        seeds: directory::seeds,
-        run: directory::run,
+        name: "directory-2",
+        seeds: directory::seeds::<0>,
+        run: directory::run::<0>,
+    },
+    Target {
+        name: "directory-3",
+        seeds: directory::seeds::<1>,
+        run: directory::run::<1>,
+    },
+    Target {
+        name: "search",
+        seeds: search::seeds,
+        run: search::run,
     },
     Target {
         name: "note",

@@ -1,23 +1,32 @@
 //! What replicas, mirrors and the recovery command send each other.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kedge_api::query::{HistoryQuery, Query};
 use kedge_books::{Batch, Change, Member, NewAccount, Payment, Principal, Request, Signer};
 use kedge_mirror::wire;
 use kedge_peer as peer;
-use kedge_protocol::{self as protocol, Append, Call, ServiceCall, Submit, Vote, steps::Look};
+use kedge_protocol::{self as protocol, Append, Call, ServiceCall, Submit, Vote, steps};
 use kedge_restore::{FirstSegment, Report};
 use kedge_rules::clearance::Candidacy;
-use kedge_store::ReplicaId;
-use kedge_trust::{Epoch, Fingerprint, LedgerId, Seqno, ServiceKey, Term};
+use kedge_store::{Entry, EntryId, Head, ReplicaId};
+use kedge_trust::{Checkpoint, Epoch, Fingerprint, LedgerId, Seqno, ServiceKey, Term};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::pick;
 use crate::sample::SAMPLE;
 
-const DECODERS: [fn(&[u8]); 17] = [
+/// The layout of what a run of the mirrors' feed says besides its blocks.
+type Preface = (
+    Vec<(Option<Head>, Vec<Entry>, EntryId)>,
+    (Checkpoint, Bytes),
+    Option<RangeInclusive<Seqno>>,
+);
+
+const DECODERS: [fn(&[u8]); 32] = [
     call,
     framed::<protocol::Reply>,
     framed::<wire::Call>,
@@ -35,6 +44,21 @@ const DECODERS: [fn(&[u8]); 17] = [
     plain::<kedge_books::Reply>,
     plain::<Report>,
     plain::<protocol::SourceReport>,
+    plain::<steps::Searched>,
+    plain::<steps::Settings>,
+    plain::<steps::Prepared>,
+    plain::<steps::Vitals>,
+    plain::<steps::Verdict>,
+    plain::<(protocol::Appended, protocol::Reading)>,
+    plain::<<protocol::Compare as protocol::Request>::Reply>,
+    plain::<<protocol::Submit as protocol::Request>::Reply>,
+    plain::<<protocol::AskOperators as protocol::Request>::Reply>,
+    plain::<<protocol::ReadArchive as protocol::Request>::Reply>,
+    plain::<<steps::FetchFound as protocol::Request>::Reply>,
+    plain::<kedge_history::Holdings>,
+    plain::<kedge_history::Seqnos>,
+    plain::<kedge_restore::ReplayStatus>,
+    plain::<Preface>,
 ];
 
 pub fn run(input: &[u8]) {
@@ -58,16 +82,19 @@ fn call(frame: &[u8]) {
     }
 }
 
-/// Whatever requests a leader takes, every replica can replay the block that it makes.
-pub fn replicas_agree_on(requests: &[Request]) {
-    let signer = Signer {
+pub fn signer() -> Signer {
+    Signer {
         key: Arc::new(ServiceKey::from_seed([0; 32])),
         ledger: LedgerId([0; 16]),
         epoch: Epoch(0),
-    };
+    }
+}
+
+/// Whatever requests a leader takes, every replica can replay the block that it makes.
+pub fn replicas_agree_on(requests: &[Request]) {
     let (before, _) = &SAMPLE.blocks[SAMPLE.blocks.len() - 1];
     let (mut leader, mut follower) = (before.clone(), before.clone());
-    let (block, _) = leader.execute(requests, &signer, Term(1));
+    let (block, _) = leader.execute(requests, &signer(), Term(1));
     follower.replay(&block).unwrap();
     follower.commit();
     leader.commit();
@@ -101,7 +128,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let look = Call::Recovery(
         key,
         Box::new(
-            Look {
+            steps::Look {
                 anchor: SAMPLE.anchor.pem().into(),
             }
             .into(),
@@ -132,11 +159,14 @@ pub fn seeds() -> Vec<Vec<u8>> {
     ];
     // Zeros are the first variant of every enum, and empty lists.
     let zeros = (0..DECODERS.len() as u8).map(|decoder| seed(decoder, &(1u8, [[0u8; 32]; 6])));
+    // Ones are a list of one item, an option that is set, and a text of one byte.
+    let ones = (0..DECODERS.len() as u8).map(|decoder| seed(decoder, &[[1u8; 32]; 16]));
     calls
         .chain([look])
         .map(|call| seed(0, &(1u8, 7u64, call)))
         .chain(others)
         .chain(zeros)
+        .chain(ones)
         .collect()
 }
 
@@ -152,7 +182,7 @@ pub fn changes() -> Vec<Change> {
     requests().into_iter().flat_map(of_request).collect()
 }
 
-fn member() -> Member {
+pub fn member() -> Member {
     Member {
         name: "mirror1".into(),
         url: "https://localhost:1".into(),

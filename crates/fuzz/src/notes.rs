@@ -1,21 +1,34 @@
 //! A node's and an archive's notes, given right checksums, and the names of their files.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kedge_books::Member;
+use kedge_books::{Member, Principal};
 use kedge_node::host::{ChosenNote, DurableStateFile, OperatorsNote};
 use kedge_store::{
     LostBranch, Marker, MemoryDisk, SegmentName, Unsealed, UnsealedName, write_atomic,
     write_doubled_note,
 };
-use kedge_trust::Fingerprint;
+use kedge_trust::{Fingerprint, Lineage, Seqno};
 
 use crate::directory::HEADER;
-use crate::messages::plain;
+use crate::messages::{member, plain};
 use crate::sample::SAMPLE;
 use crate::{pick, picking};
 
-const READERS: [fn(&[u8]); 11] = [
+/// The layout of an archive's note of rival runs.
+type Conflict = (u64, Vec<String>);
+/// The fields of a mirror's note `known`, in their order.
+type Known = (
+    Option<(Fingerprint, Seqno)>,
+    BTreeMap<Fingerprint, Principal>,
+    Vec<Member>,
+    Vec<Member>,
+    Option<Lineage>,
+    Option<Vec<u8>>,
+);
+
+const READERS: [fn(&[u8]); 13] = [
     standing,
     standing,
     parent,
@@ -27,6 +40,8 @@ const READERS: [fn(&[u8]); 11] = [
     plain::<Vec<Member>>,
     plain::<LostBranch>,
     plain::<Marker>,
+    plain::<Conflict>,
+    |json| drop(serde_json::from_slice::<Known>(json)),
 ];
 const KEY: Fingerprint = Fingerprint([1; 32]);
 
@@ -40,6 +55,14 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let in_full = include_bytes!("../../node/tests/golden/v2/standing-in-full");
     let parent = serde_json::to_vec(&(KEY, &crate::lineage::CASES[0].pins.parent)).unwrap();
     let segment = SAMPLE.files.keys().find(|name| name.ends_with(".segment"));
+    let known: Known = (
+        Some((KEY, Seqno(7))),
+        [(KEY, Principal::Operator)].into(),
+        vec![member()],
+        Vec::new(),
+        Some(crate::lineage::CASES[0].lineage.clone()),
+        Some(vec![1]),
+    );
     // Ones are a list of one item, an option that is set, and a text of one byte.
     let ones = [1; 200];
     picking([
@@ -54,6 +77,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         &ones,
         &ones,
         &ones,
+        &ones,
+        &serde_json::to_vec(&known).unwrap(),
     ])
 }
 

@@ -1,7 +1,8 @@
 //! The true ledger that inputs are made from and compared with.
 //!
-//! `sample/` is the output of
+//! `sample/` goes from format 1 to 2. It is release 0.2.0's output of
 //! `kedge synth --size 30KB --recoveries 2 --crashed 1 --accounts 28 --snapshot-every 20 --format-1 6KB`.
+//! `sample-3/` goes from format 1 to 3, and is 0.3.0's output of the same with one recovery.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -14,9 +15,14 @@ use kedge_store::snapshot::SnapshotFile;
 use kedge_store::{
     Entry, FileSource, LEDGER, LocalDisk, OpenPart, PIECES, SNAPSHOTS, Sealed, Tail,
 };
-use kedge_trust::{Anchor, Chain, Hash, Sidecar};
+use kedge_trust::{Anchor, Chain, Hash, ProvenEvidence, Seqno, Sidecar};
 
-pub static SAMPLE: LazyLock<Sample> = LazyLock::new(Sample::read);
+pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| Sample::read("sample"));
+pub static SAMPLE_3: LazyLock<Sample> = LazyLock::new(|| Sample::read("sample-3"));
+
+pub fn both() -> impl Iterator<Item = &'static Sample> {
+    [&*SAMPLE, &*SAMPLE_3].into_iter()
+}
 
 pub struct Sample {
     pub anchor: Anchor,
@@ -35,8 +41,8 @@ pub struct Sample {
 }
 
 impl Sample {
-    fn read() -> Self {
-        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("sample");
+    fn read(folder: &str) -> Self {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join(folder);
         let anchor = Anchor::from_pem(&std::fs::read(folder.join("service.pem")).unwrap()).unwrap();
         let disk = Arc::new(LocalDisk::new(folder.join("data")));
         let listing = ["", LEDGER, SNAPSHOTS, PIECES]
@@ -66,6 +72,14 @@ impl Sample {
         };
         sample.take_apart();
         sample
+    }
+
+    /// The evidence of the cut at `seqno`, if there is a snapshot there.
+    pub fn evidence(&self, seqno: Seqno) -> Option<ProvenEvidence> {
+        let mut snapshots = self.snapshots.iter();
+        let (file, sidecar) = snapshots.find(|(file, _)| file.packing.end.seqno() == seqno)?;
+        let proven = file.receipt.verify(&self.anchor, Some(sidecar)).unwrap();
+        Some(proven.evidence().unwrap())
     }
 
     fn take_apart(&mut self) {

@@ -1,7 +1,8 @@
 //! Receipts and sidecars, with the links and certificates that come with them.
 
-use kedge_trust::{Anchor, BlockHeader, Dispatch, Hash, Link, Receipt, Sidecar};
+use kedge_trust::{Anchor, BlockHeader, Checkpoint, Dispatch, Hash, Link, Receipt, Sidecar};
 
+use crate::messages::signer;
 use crate::sample::SAMPLE;
 use crate::{pick, picking};
 
@@ -12,7 +13,10 @@ pub fn receipts() -> Vec<Vec<u8>> {
         .snapshots
         .iter()
         .map(|(snapshot, _)| snapshot.receipt.to_bytes());
+    let (signer, start) = (signer(), Checkpoint::of(&SAMPLE.tail.head().start));
+    let checkpoint = start.sign(&signer.key, signer.ledger, signer.epoch);
     let others = [
+        &checkpoint[..],
         SAMPLE.chain.links()[0].bytes(),
         &SAMPLE.blocks[0].1.signature,
         SAMPLE.anchor.pem().as_bytes(),
@@ -37,6 +41,7 @@ pub fn receipt(input: &[u8]) {
     let _ = (
         BlockHeader::peek(bytes),
         Dispatch::verify(bytes, &SAMPLE.anchor),
+        Checkpoint::verify(bytes, &SAMPLE.anchor),
         Anchor::from_pem(bytes),
     );
 }

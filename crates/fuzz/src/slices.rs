@@ -1,107 +1,152 @@
 //! Slices, full terms and manifests, parsed without the checks that would turn a forgery away.
 
+use std::ptr;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use kedge_books::{Delta, FullTerms, Slice, State, Unverified};
+use kedge_books::{Delta, FullTerms, NewAccount, Request, Slice, State, Unverified};
 use kedge_store::{
     FileSource, Image, Manifest, MemoryDisk, Ranges, Sealed, encode_note, write_atomic,
     write_doubled_note,
 };
-use kedge_trust::Format;
-use kedge_trust::ProvenEvidence;
+use kedge_trust::{Format, ProvenEvidence, Term};
 
-use crate::sample::SAMPLE;
+use crate::directory::HEADER;
+use crate::messages::signer;
+use crate::sample::{SAMPLE_3, Sample, both};
 use crate::{pick, picking};
 
-const FRAME_HEADER: usize = 16;
+/// A segment in format 2 or 3, between the state at its start and its delta.
+struct Segment {
+    sample: &'static Sample,
+    /// The state at its sample's upgrade.
+    first: &'static State,
+    before: &'static State,
+    sealed: &'static Sealed,
+    delta: Delta,
+    evidence: Option<ProvenEvidence>,
+}
 
-/// The segments in format 2, each between the state at its start and its delta.
-static SEGMENTS: LazyLock<Vec<&(State, Sealed, Bytes)>> = LazyLock::new(|| {
-    let segments = SAMPLE.segments.iter();
-    Vec::from_iter(segments.filter(|(_, sealed, _)| !sealed.head().earlier.is_empty()))
+static SEGMENTS: LazyLock<Vec<Segment>> = LazyLock::new(|| {
+    let mut segments = Vec::new();
+    for sample in both() {
+        let mut first = None;
+        for (before, sealed, delta) in &sample.segments {
+            if !sealed.head().earlier.is_empty() {
+                segments.push(Segment {
+                    sample,
+                    first: first.get_or_insert(before),
+                    before,
+                    sealed,
+                    delta: Delta::decode(delta.clone()).unwrap(),
+                    evidence: sample.evidence(sealed.last()),
+                });
+            }
+        }
+    }
+    segments
 });
 
-static EVIDENCE: LazyLock<Vec<ProvenEvidence>> = LazyLock::new(|| {
-    let receipts = SAMPLE.snapshots.iter();
-    let proven = receipts.map(|(file, sidecar)| file.receipt.verify(&SAMPLE.anchor, Some(sidecar)));
-    Vec::from_iter(proven.map(|leaf| leaf.unwrap().evidence().unwrap()))
-});
-
-fn body(sealed: &Sealed, from: u64, to: u64) -> Bytes {
-    SAMPLE.files[sealed.name()].slice(from as usize + FRAME_HEADER..to as usize)
+impl Segment {
+    fn body(&self, from: u64, to: u64) -> Bytes {
+        self.sample.files[self.sealed.name()].slice(from as usize + HEADER..to as usize)
+    }
 }
 
 /// Each true slice, then every part of each state, then the terms of a chunk.
 pub fn slices() -> Vec<Vec<u8>> {
-    let stored = SEGMENTS.iter().map(|(_, sealed, _)| {
-        let at = sealed.summary().offsets;
-        body(sealed, at.slice, at.delta).to_vec()
+    let stored = SEGMENTS.iter().map(|segment| {
+        let at = segment.sealed.summary().offsets;
+        segment.body(at.slice, at.delta).to_vec()
     });
-    let whole = SEGMENTS.iter().map(|(state, ..)| {
+    let whole = SEGMENTS.iter().map(|Segment { before, .. }| {
         let mut slice = Vec::new();
-        (state.parts()).for_each(|part| state.put_part(part, &mut slice));
+        (before.parts()).for_each(|part| before.put_part(part, &mut slice));
         slice
     });
-    let terms = SEGMENTS[0].0.full_terms(&[0]).0;
+    let terms = SEGMENTS[0].before.full_terms(&[0]).0;
     picking(stored.chain(whole).chain([terms]))
 }
 
 pub fn slice(input: &[u8]) {
-    let Some(((before, sealed, delta), bytes)) = pick(&SEGMENTS, input) else {
+    let Some((segment, bytes)) = pick(&SEGMENTS, input) else {
         return;
     };
-    let deltas = [Delta::decode(delta.clone()).unwrap()];
+    let (before, sealed, deltas) = (segment.before, segment.sealed, [segment.delta.clone()]);
     let decode = |format| FullTerms::decode(format, bytes).ok();
     let terms = Vec::from_iter([Format::V2, Format::V3].into_iter().filter_map(decode));
     for (cut, older) in [(before.seqno(), &State::empty()), (sealed.last(), before)] {
         let parts = (terms.clone(), Vec::from_iter(Slice::decode(cut, bytes)));
+        parts.1.iter().for_each(|slice| _ = slice.trace(1));
         let _ = Unverified::from_slices(older.clone(), parts, &deltas, sealed.end().clone());
     }
 }
 
+/// A state in format 3 with one full chunk of accounts, whose ids differ in length.
+static FULL: LazyLock<State> = LazyLock::new(|| {
+    let (before, _) = &SAMPLE_3.blocks[SAMPLE_3.blocks.len() - 1];
+    let (mut executor, mut ids) = (before.clone(), 0..);
+    while executor.state().full_chunks() == 0 {
+        let account = |id: u64| NewAccount {
+            id: format!("{id:x}"),
+            bank: "bank01".into(),
+            currency: "EUR".into(),
+            credit_limit: id % 3,
+        };
+        let accounts = (&mut ids).take(1000).map(account).collect();
+        executor.execute(&[Request::accounts(accounts).unwrap()], &signer(), Term(1));
+        executor.commit();
+    }
+    executor.into_state()
+});
+
+pub fn packed_terms() -> Vec<Vec<u8>> {
+    vec![FULL.full_terms(&[0]).0]
+}
+
+/// Whatever unpacks is hashed as a restore does, which reads every row.
+pub fn terms(input: &[u8]) {
+    let _ = FullTerms::decode(Format::V3, input);
+}
+
 pub fn manifests() -> Vec<Vec<u8>> {
-    picking(SEGMENTS.iter().map(|(_, sealed, _)| {
-        let at = sealed.summary().offsets;
-        body(sealed, at.manifest, at.summary)
+    picking(SEGMENTS.iter().map(|segment| {
+        let at = segment.sealed.summary().offsets;
+        segment.body(at.manifest, at.summary)
     }))
 }
 
 /// Whatever a manifest says, following it ends, and gives the true state or none.
 pub fn manifest(input: &[u8]) {
-    let Some(((before, sealed, delta), bytes)) = pick(&SEGMENTS, input) else {
+    let Some((segment, bytes)) = pick(&SEGMENTS, input) else {
         return;
     };
     let Ok(manifest) = Manifest::decode(Bytes::copy_from_slice(bytes)) else {
         return;
     };
-    let Some(mut image) = Image::new(&manifest, SEGMENTS[0].0.seqno(), 0) else {
+    let Some(mut image) = Image::new(&manifest, segment.first.seqno(), 0) else {
         return;
     };
-    let mut wanted = image.wanted();
+    let (mut wanted, end) = (image.wanted(), segment.sealed.end());
     if wanted.is_empty() {
         wanted = manifest.links_extents();
     }
-    _ = manifest
-        .ranges()
-        .map(|it| it.holding(sealed.last()).is_some());
+    _ = (manifest.ranges()).map(|it| it.holding(end.seqno()).is_some());
     while let Some(extent) = wanted.pop() {
         let range = extent.bytes.start as usize..extent.bytes.end as usize;
-        let file = SAMPLE.files.get(&extent.name.to_string());
+        let file = segment.sample.files.get(&extent.name.to_string());
         let found = file.and_then(|file| Some(file.slice_ref(file.get(range)?)));
         if let Ok(fetched) = extent.decode(found.unwrap_or_default()) {
             image.add(fetched);
             wanted.extend(image.wanted());
         }
     }
-    let Some(evidence) = EVIDENCE.iter().find(|it| it.seqno == sealed.last()) else {
-        return;
-    };
-    let older = Some(SEGMENTS[0].0.clone());
-    if let Ok(state) = image.finish((older, None), sealed.end().clone(), evidence) {
-        let mut truth = before.clone();
-        let delta = Delta::decode(delta.clone()).unwrap();
-        truth.apply(&delta, sealed.end().clone()).unwrap();
+    let older = Some(segment.first.clone());
+    if let Some(evidence) = &segment.evidence
+        && let Ok(state) = image.finish((older, None), end.clone(), evidence)
+    {
+        let mut truth = segment.before.clone();
+        truth.apply(&segment.delta, end.clone()).unwrap();
         assert!(state.balances().eq(truth.balances()));
     }
 }
@@ -109,12 +154,12 @@ pub fn manifest(input: &[u8]) {
 const RANGES_FILE: &str = "ranges/99999999999999999-1";
 
 pub fn range_files() -> Vec<Vec<u8>> {
-    let summaries = || SEGMENTS.iter().map(|(_, sealed, _)| sealed.summary());
+    let of_one = SEGMENTS.iter().filter(|it| ptr::eq(it.sample, &*SAMPLE_3));
     let ranges = Ranges {
-        start: SEGMENTS[0].1.head().start.clone(),
-        ranges: summaries().map(|it| it.range.clone()).collect(),
+        start: of_one.clone().next().unwrap().sealed.head().start.clone(),
+        ranges: of_one.map(|it| it.sealed.summary().range.clone()).collect(),
     };
-    vec![encode_note(&ranges)[FRAME_HEADER..].to_vec()]
+    vec![encode_note(&ranges)[HEADER..].to_vec()]
 }
 
 /// Whatever a file of ranges says, what is found in it covers the seqno that was asked for.
@@ -123,7 +168,7 @@ pub fn range_file(input: &[u8]) {
     write_doubled_note(&disk, RANGES_FILE, input).unwrap();
     let doubled = disk.read(RANGES_FILE, 0..u64::MAX).unwrap();
     write_atomic(&disk, RANGES_FILE, &doubled[..doubled.len() / 2]).unwrap();
-    for (_, sealed, _) in SEGMENTS.iter() {
+    for Segment { sealed, .. } in SEGMENTS.iter() {
         for ranges in Ranges::find(&disk, sealed.last()) {
             let found = ranges.holding(sealed.last());
             assert!(found.is_none_or(|(_, range)| range.end() >= sealed.last().0));

@@ -1,11 +1,11 @@
-//! The sample ledger carried on into format 2, with every kind of block that it has.
+//! The sample ledger carried on into the newest format, with every kind of block that it has.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use bytes::Bytes;
-use kedge_books::{Block, Executor, Request, Shadow, Signer, Stamp, State, Transaction, parties};
+use kedge_books::{Block, Executor, Request, Shadow, Stamp, State, Transaction, parties};
 use kedge_trust::merkle::Frontier;
-use kedge_trust::{Epoch, LedgerId, ServiceKey, Term, Time};
+use kedge_trust::{Term, Time};
 
 use crate::messages;
 use crate::sample::SAMPLE;
@@ -21,11 +21,7 @@ pub struct Stamped {
 
 impl Stamped {
     fn make() -> Self {
-        let signer = Signer {
-            key: Arc::new(ServiceKey::from_seed([0; 32])),
-            ledger: LedgerId([0; 16]),
-            epoch: Epoch(0),
-        };
+        let signer = messages::signer();
         let mut executor = SAMPLE.blocks[SAMPLE.blocks.len() - 1].0.clone();
         let before = executor.state().clone();
         let (mut shadow, mut blocks) = (Shadow::new(before.clone()), Vec::new());

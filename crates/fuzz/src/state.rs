@@ -6,19 +6,20 @@ use bytes::Bytes;
 use kedge_books::{
     Block, Delta, Executor, Outline, Piece, PieceEntry, State, Transaction, Unverified, parties,
 };
+use kedge_store::Sealed;
 use kedge_trust::ProvenEvidence;
 use kedge_trust::merkle::Frontier;
 
-use crate::sample::SAMPLE;
+use crate::sample::{SAMPLE, Sample, both};
 use crate::stamped::STAMPED;
 use crate::{pick, picking};
 
-static BLOCKS: LazyLock<Vec<(Executor, Block)>> =
+pub static BLOCKS: LazyLock<Vec<(Executor, Block)>> =
     LazyLock::new(|| [&STAMPED.blocks[..], &SAMPLE.blocks].concat());
 
 /// Each delta, after the state that it applies to and the tree that it leads to.
 static DELTAS: LazyLock<Vec<(State, Frontier, Bytes)>> = LazyLock::new(|| {
-    let segments = SAMPLE.segments.iter().cloned();
+    let segments = both().flat_map(|sample| sample.segments.iter().cloned());
     let deltas = segments.map(|(before, sealed, delta)| (before, sealed.end().clone(), delta));
     deltas.chain([STAMPED.delta.clone()]).collect()
 });
@@ -58,9 +59,11 @@ pub fn delta(input: &[u8]) {
         return;
     };
     let mut state = before.clone();
-    if let Ok(delta) = Delta::decode(Bytes::copy_from_slice(bytes))
-        && state.apply_all(&[delta], end.clone()).is_ok()
-    {
+    let Ok(delta) = Delta::decode(Bytes::copy_from_slice(bytes)) else {
+        return;
+    };
+    let _ = delta.trace(1);
+    if state.apply_all(&[delta], end.clone()).is_ok() {
         state.digest();
     }
 }
@@ -69,78 +72,59 @@ pub fn delta(input: &[u8]) {
 struct Base {
     outline: Outline,
     pieces: Vec<(PieceEntry, Bytes)>,
+    /// The next segment, and the state after it.
+    next: (&'static Sealed, Delta, &'static State),
     evidence: ProvenEvidence,
 }
 
 /// A snapshot's file is not signed, so any base may be offered with any deltas on top.
-static BASE: LazyLock<Base> = LazyLock::new(|| {
-    let (before, sealed, _) = &SAMPLE.segments[BASE_SEGMENT];
-    let outline = State::outline(&mut before.clone());
-    let (snapshot, sidecar) = SAMPLE
-        .snapshots
-        .iter()
-        .find(|(file, _)| file.packing.end == *sealed.end())
-        .unwrap();
-    Base {
-        pieces: outline
-            .pieces
-            .iter()
-            .map(|entry| (*entry, before.piece(entry.id).unwrap()))
-            .collect(),
-        evidence: snapshot
-            .receipt
-            .verify(&SAMPLE.anchor, Some(sidecar))
-            .unwrap()
-            .evidence()
-            .unwrap(),
-        outline,
+static BASES: LazyLock<Vec<Base>> = LazyLock::new(|| both().map(Base::of).collect());
+
+impl Base {
+    fn of(sample: &'static Sample) -> Self {
+        let [(before, sealed, delta), (after, ..)] = &sample.segments[6..8] else {
+            unreachable!()
+        };
+        let outline = State::outline(&mut before.clone());
+        let piece = |entry: &PieceEntry| (*entry, before.piece(entry.id).unwrap());
+        Base {
+            pieces: outline.pieces.iter().map(piece).collect(),
+            next: (sealed, Delta::decode(delta.clone()).unwrap(), after),
+            evidence: sample.evidence(sealed.last()).unwrap(),
+            outline,
+        }
     }
+}
+
+static PIECES: LazyLock<Vec<(&Base, &(PieceEntry, Bytes))>> = LazyLock::new(|| {
+    let of_base = |base: &'static Base| base.pieces.iter().map(move |piece| (base, piece));
+    BASES.iter().flat_map(of_base).collect()
 });
-const BASE_SEGMENT: usize = 6;
 
 pub fn pieces() -> Vec<Vec<u8>> {
-    picking(
-        BASE.pieces
-            .iter()
-            .map(|(_, bytes)| bytes.clone())
-            .chain([BASE.outline.encode().into()]),
-    )
+    let outlines = BASES.iter().map(|base| base.outline.encode().into());
+    picking((PIECES.iter().map(|(_, (_, bytes))| bytes.clone())).chain(outlines))
 }
 
 pub fn piece(input: &[u8]) {
-    let Some(((replaced, _), bytes)) = pick(&BASE.pieces, input) else {
+    let Some(((base, (replaced, _)), bytes)) = pick(&PIECES, input) else {
         return;
     };
     if let Ok(outline) = Outline::decode(bytes) {
         outline.digest();
     }
-    let decode = |(entry, own): &(PieceEntry, Bytes)| {
-        Piece::decode(
-            entry.id,
-            if entry == replaced {
-                Bytes::copy_from_slice(bytes)
-            } else {
-                own.clone()
-            },
-        )
+    let decode = |(entry, own): &(PieceEntry, Bytes)| match entry == replaced {
+        true => Piece::decode(entry.id, Bytes::copy_from_slice(bytes)),
+        false => Piece::decode(entry.id, own.clone()),
     };
-    let Ok(pieces) = BASE.pieces.iter().map(decode).collect() else {
+    let Ok(pieces) = base.pieces.iter().map(decode).collect() else {
         return;
     };
-    let (_, sealed, delta) = &SAMPLE.segments[BASE_SEGMENT];
-    let loaded = Unverified::from_pieces(pieces, BASE.outline.frontier.clone())
-        .and_then(|base| {
-            base.apply_all(
-                &[Delta::decode(delta.clone()).unwrap()],
-                sealed.end().clone(),
-            )
-        })
-        .and_then(|state| state.verify(&BASE.evidence));
+    let (sealed, delta, after) = &base.next;
+    let loaded = Unverified::from_pieces(pieces, base.outline.frontier.clone())
+        .and_then(|state| state.apply_all(std::slice::from_ref(delta), sealed.end().clone()))
+        .and_then(|state| state.verify(&base.evidence));
     if let Ok(state) = loaded {
-        assert!(
-            state
-                .balances()
-                .eq(SAMPLE.segments[BASE_SEGMENT + 1].0.balances())
-        );
+        assert!(state.balances().eq(after.balances()));
     }
 }

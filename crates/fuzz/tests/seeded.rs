@@ -12,7 +12,7 @@ use rand::prelude::*;
 #[global_allocator]
 static MEMORY: PeakAlloc = PeakAlloc;
 
-/// No input here is over a few kilobytes, whatever lengths it claims.
+/// No input here is over 100 KB, whatever lengths it claims.
 const MOST_MEMORY: usize = 16 << 20;
 
 /// The largest numbers in the encodings that are in use, and a deeply nested CBOR array.
@@ -66,8 +66,8 @@ fn no_input_panics_takes_much_memory_or_is_accepted_when_false() {
         let (seeds, random) = ((target.seeds)(), &mut StdRng::seed_from_u64(seed));
         seeds.iter().for_each(|input| (target.run)(input));
         let runs = match target.name {
-            "directory" | "client" => 600,
-            "file" | "note" => 5_000,
+            "directory-2" | "directory-3" | "client" | "search" | "terms" => 600,
+            "file" | "note" | "tally" => 5_000,
             _ => 20_000,
         };
         for run in 0..runs * setting("KEDGE_FUZZ_TIMES", 1) {
