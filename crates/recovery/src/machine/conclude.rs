@@ -96,12 +96,11 @@ impl Machine {
             let step = (&self.rounds.records, "record the new identity");
             self.await_enough(step, fenced, |ids| fenced.is_final(ids))?;
         }
-        // In mid-change a record can be final before the new voters have signed. And a rerun may
-        // have fewer disks than the link claims, so that emptied ones must countersign.
+        // In mid-change a record can be final before the new voters have signed. Their roster, or a
+        // rerun, may also have fewer disks than the link claims, so that emptied ones must countersign.
         if !succession::is_settled(successor, &self.rounds.records.answers) {
             self.linger(Timer::Signatures, !self.rounds.records.pending.is_empty())?;
-            if concluding.minted.is_none() && !std::mem::replace(&mut self.has_countersigned, true)
-            {
+            if !std::mem::replace(&mut self.has_countersigned, true) {
                 let unsigned = self
                     .rounds
                     .records

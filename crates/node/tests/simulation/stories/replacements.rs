@@ -9,7 +9,7 @@ use kedge_rules::safeguards::Safeguard;
 
 use super::SEEDS;
 use crate::runner::for_seeds;
-use crate::world::{SECOND, Shape, Task, World};
+use crate::world::{SECOND, Shape, TICK, Task, World};
 
 impl World {
     fn dismissal_of(&self, place: usize) -> Task<()> {
@@ -107,4 +107,29 @@ fn a_recovery_at_any_moment_of_the_leaders_replacement_is_signed() {
         recover_as_the_leader_is_replaced(seed).1
     });
     assert!(are_followed.contains(&false));
+}
+
+/// Four disks of the five voters count, but only three of the four on the next roster.
+#[test]
+fn a_recovery_at_any_moment_of_a_removal_is_signed_although_another_disk_is_empty() {
+    for_seeds(0..20, |seed| {
+        let shape = Shape {
+            disk_time: 10 * TICK,
+            ..Shape::of(5)
+        };
+        let mut world = World::new(seed, shape);
+        world.until_open(0..5);
+        let (first, ranks) = (world.anchor(), world.by_rank());
+        world.machines[ranks[3]].empty_disk();
+        let name = world.machines[ranks[4]].member.name.clone();
+        world.change(&ranks[..3], vec![Change::RemoveReplica { name }]);
+        world.run_for(SECOND * (seed as u32 % 20) / 50);
+        world.start([ranks[3]]);
+        world.recover(|_| {}).unwrap();
+        world.until_open([ranks[1]]);
+        let from = Some(first.fingerprint());
+        let lineage = world.insist([ranks[1]], |replica| async move { replica.lineage(from) });
+        assert!(lineage.follow(&first, None).is_ok());
+        world.finish();
+    });
 }
