@@ -22,3 +22,11 @@ scrape_configs:
           - kedge5.example.com:7400
           - kedge6.example.com:7400
           - kedge7.example.com:7400
+          - spare1.example.com:7400
+          - spare2.example.com:7400
+          - spare3.example.com:7400
+      - labels:
+          role: mirror
+        targets:
+          - mirror1.example.com:7400
+          - mirror2.example.com:7400
