@@ -8,10 +8,15 @@ use crate::messages::{requests, signer};
 use crate::state::BLOCKS;
 use crate::{pick, picking};
 
-/// Each block, then each block's tally.
+/// Each block, then each block's tally, then the same at the highest seqnos.
 pub fn seeds() -> Vec<Vec<u8>> {
     let tallies = BLOCKS.iter().map(|(_, block)| tally_of(block).unwrap());
-    [crate::state::blocks(), picking(tallies)].concat()
+    let moved = BLOCKS.iter().map(|(_, block)| {
+        let mut block = block.clone();
+        block.first.0 = u64::MAX - 1 - u64::from(block.count);
+        tally_of(&block).unwrap()
+    });
+    [crate::state::blocks(), picking(tallies), picking(moved)].concat()
 }
 
 fn tally_of(block: &Block) -> Option<Vec<u8>> {

@@ -21,8 +21,8 @@ pub const BORDER: u64 = 64;
 
 /// How many records an upgrade holds if it begins at `first`, and brings in that many links.
 pub(super) fn upgrade_records(first: Seqno, links: usize) -> u64 {
-    let least = first.index() + links.max(1) as u64;
-    least.next_multiple_of(BORDER) - first.index()
+    let past_border = first.index() % BORDER;
+    (past_border + links.max(1) as u64).next_multiple_of(BORDER) - past_border
 }
 
 /// Whether `block` is an upgrade, if it is sound.
