@@ -148,6 +148,7 @@ mod checked {
     #[should_panic = "borrowed the channel already"]
     fn a_borrow_beside_another_of_the_same_channel_panics() {
         let (sender, receiver) = channel(1);
-        _ = (*sender.borrow(), *receiver.borrow());
+        let _held = sender.borrow();
+        _ = receiver.borrow();
     }
 }
