@@ -209,7 +209,11 @@ impl Log {
                 self.disk.uncache(name);
             }
             self.note_commit()?;
-            Ok(self.disk.sync_folder(LEDGER)?)
+            // There is no folder until the first segment begins.
+            if !kept.is_empty() {
+                self.disk.sync_folder(LEDGER)?;
+            }
+            Ok(())
         };
         self.report(sync());
     }
@@ -414,4 +418,20 @@ impl Writing {
 fn last_header(log: &OpenSegment) -> Option<Bytes> {
     let block = log.entries.iter().rev().find_map(Entry::block)?;
     Some(Bytes::copy_from_slice(&block.signature))
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_store::LocalDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_log_in_which_no_segment_has_begun_raises_no_alarm() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = Log::new(Arc::new(LocalDisk::new(folder.path())));
+        log.writing.lock().archived = Some(None);
+        log.sync();
+        assert_eq!(log.alarms(), [""; 0]);
+    }
 }
