@@ -57,6 +57,17 @@ impl Sites {
         self.needed <= 1 || self.with(has).count() >= self.needed as usize
     }
 
+    /// How many of the nodes that `work` may fail, whichever they are, and leave enough sites.
+    /// `None` where one site is enough.
+    pub fn failures_survived(&self, work: impl Fn(&ReplicaId) -> bool) -> Option<usize> {
+        let working = self.nodes.values();
+        let mut sizes = Vec::from_iter(working.map(|ids| ids.iter().filter(|id| work(id)).count()));
+        sizes.sort_unstable();
+        let others = self.needed.checked_sub(1).filter(|others| *others > 0)?;
+        let fatal: usize = sizes.iter().rev().skip(others as usize).sum();
+        Some(fatal.saturating_sub(1))
+    }
+
     /// Whether nothing can be released without one of these nodes. So their logs hold all that was
     /// acknowledged, perhaps on one disk, and once they are fenced the identity is shut out.
     ///

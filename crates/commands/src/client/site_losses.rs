@@ -30,12 +30,16 @@ pub struct SiteLoss {
     outcome: Outcome,
 }
 
-/// For each site and each pair, if the operator has named any. `works` is asked of a node's name.
-pub fn foresee(
-    listing: &Listing,
-    voters: &[String],
-    works: impl Fn(&str) -> bool,
-) -> Vec<SiteLoss> {
+#[derive(Default)]
+pub struct Foresight {
+    /// For each site and each pair, if the operator has named any.
+    pub losses: Vec<SiteLoss>,
+    /// How many more nodes may fail before too few sites work, if several are needed.
+    pub failures_survived: Option<usize>,
+}
+
+/// `works` is asked of a node's name.
+pub fn foresee(listing: &Listing, voters: &[String], works: impl Fn(&str) -> bool) -> Foresight {
     let nodes = listing.replicas.iter().chain(&listing.spares);
     let nodes = BTreeMap::from_iter(nodes.map(|node| (ReplicaId::of(&node.key), &node.name)));
     let site_of = |id: &ReplicaId| listing.sites.get(nodes[id]).unwrap_or(nodes[id]);
@@ -68,7 +72,10 @@ pub fn foresee(
         let lost = lost.into_iter().cloned().collect();
         SiteLoss { lost, outcome }
     };
-    losses.into_iter().map(judge).collect()
+    Foresight {
+        losses: losses.into_iter().map(judge).collect(),
+        failures_survived: sites.failures_survived(|id| works(nodes[id])),
+    }
 }
 
 pub fn in_words(losses: &[SiteLoss]) -> Option<String> {

@@ -18,7 +18,7 @@ pub struct Verdict {
     #[serde(rename = "verdict")]
     pub words: String,
     pub can_commit: bool,
-    /// How many more voters may fail. `None` unless all of them were asked.
+    /// How many more nodes may fail, whichever they are. `None` unless all voters were asked.
     pub failures_survived: Option<usize>,
     /// What the loss of each named site, and of each pair, would do now.
     pub site_losses: Vec<SiteLoss>,
@@ -39,15 +39,15 @@ impl Verdict {
                 .any(|node| node.name == name && node.confirming().is_some())
         };
         let foresee = |listing| site_losses::foresee(listing, voters(&replicas), works);
-        let site_losses = listing.map(foresee).unwrap_or_default();
+        let sites = listing.map(foresee).unwrap_or_default();
         let can_commit = nodes.iter().any(|node| node.confirming().is_some());
         let (words, failures_survived) = match can_commit {
-            true => margin(&replicas),
+            true => margin(&replicas, sites.failures_survived),
             false => (stopped(&replicas), None),
         };
         let sentences = [
             Some(words),
-            site_losses::in_words(&site_losses),
+            site_losses::in_words(&sites.losses),
             of_others(&with(&[Role::Spare]), "spares are warm"),
             of_others(&with(&[Role::Mirror]), "mirrors are current"),
             of_faults(nodes),
@@ -60,7 +60,7 @@ impl Verdict {
             words: Vec::from_iter(sentences.flatten()).join(" "),
             can_commit,
             failures_survived,
-            site_losses,
+            site_losses: sites.losses,
         }
     }
 }
@@ -78,7 +78,7 @@ fn voters<'a>(replicas: &[&'a Witness]) -> &'a [String] {
     newest.map_or(&[][..], |status| &status.voters)
 }
 
-fn margin(replicas: &[&Witness]) -> (String, Option<usize>) {
+fn margin(replicas: &[&Witness], by_sites: Option<usize>) -> (String, Option<usize>) {
     let confirming = || replicas.iter().filter_map(|node| node.confirming());
     let voters = voters(replicas);
     let works = |voter: &&String| confirming().any(|status| status.name == **voter);
@@ -91,10 +91,11 @@ fn margin(replicas: &[&Witness]) -> (String, Option<usize>) {
             to tell how many failures it survives.";
         return (words.into(), None);
     };
-    let outlook = match spare {
+    let survived = by_sites.map_or(spare, |by_sites| by_sites.min(spare));
+    let outlook = match survived {
         0 => "but one more failure stops payments".into(),
         1 => "and survives one more failure".into(),
-        _ => format!("and survives {spare} more failures"),
+        _ => format!("and survives {survived} more failures"),
     };
     let mut words = format!(
         "The service takes payments, {outlook}: {} of {} replicas work",
@@ -108,7 +109,7 @@ fn margin(replicas: &[&Witness]) -> (String, Option<usize>) {
         words += ". If another crashes, restarting it is not enough: the service stays closed \
             until the others return, or until a recovery";
     }
-    (words + ".", Some(spare))
+    (words + ".", Some(survived))
 }
 
 fn stopped(replicas: &[&Witness]) -> String {
