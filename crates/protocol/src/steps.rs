@@ -423,6 +423,7 @@ pub struct Prepared {
     pub report: Report,
     /// The replicas that the recovered directory lists.
     pub replicas: Vec<Member>,
+    pub spares: Vec<Member>,
     /// The hash of the last cut's manifest, which also covers the log's unsigned entries.
     pub manifest: Option<Hash>,
     pub has_archive: bool,

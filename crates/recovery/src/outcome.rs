@@ -28,7 +28,7 @@ pub struct Outcome {
     pub stopped: Vec<String>,
     /// The replicas of the new identity.
     pub onto: Vec<Member>,
-    /// The parent's replicas that did not answer, and are not among those.
+    /// The parent's replicas that did not answer and are not among those, and the spares that go too.
     pub lost: Vec<String>,
     /// Whether any new replica has an archive, which then gets the opening.
     #[serde(skip)]

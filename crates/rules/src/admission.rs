@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use kedge_books::{Change, Member, Threshold};
 use kedge_store::EntryId;
-use kedge_trust::{Fingerprint, Seqno};
+use kedge_trust::{Completeness, Fingerprint, Seqno};
 use serde::{Deserialize, Serialize};
 
 use crate::safeguards::Safeguard::{LoggedKeysCount, PeersVouchForKeys};
@@ -112,4 +112,22 @@ pub fn operators_after<'a>(
 /// between that went by the voters would admit it again, and hand it the new key.
 pub fn replicas_after<'a>(named: Option<&'a [Member]>, recovered: &'a [Member]) -> &'a [Member] {
     named.unwrap_or(recovered)
+}
+
+/// Which of the recovered directory's `spares` the new identity lists no more, beside its `seated`.
+///
+/// A drill must not feed the real service's spares. And where a loss is accepted and the listed nodes
+/// could not fill the seats of the old `replicas`, the spares without a seat are lost too. Ransomware
+/// has their keys, with which it would go on reading the ledger and counting as a site.
+pub fn dismissed_spares<'a>(
+    (replicas, spares): (&[Member], &'a [Member]),
+    seated: &[Member],
+    grounds: Completeness,
+) -> Vec<&'a Member> {
+    let has_seat = |node: &&Member| seated.iter().any(|one| one.key == node.key);
+    let filled = replicas.iter().chain(spares).filter(has_seat).count();
+    let is_loss = matches!(grounds, Completeness::LossAccepted { .. });
+    let are_dismissed = grounds.is_drill() || (is_loss && filled < replicas.len());
+    let unseated = spares.iter().filter(|spare| !has_seat(spare));
+    unseated.filter(|_| are_dismissed).collect()
 }

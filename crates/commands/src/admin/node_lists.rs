@@ -21,7 +21,7 @@ pub enum List {
     Removed,
 }
 
-/// The lost replicas go, and the spares that took their seats become replicas.
+/// The lost nodes go, and the spares that took their seats become replicas.
 pub fn after_recovery(config: &Path, outcome: &Outcome) -> anyhow::Result<()> {
     let lost = (outcome.lost.iter()).map(|name| (name.as_str(), List::Removed));
     let seated = (outcome.onto.iter()).map(|node| (node.name.as_str(), List::Replicas));

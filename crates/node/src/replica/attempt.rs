@@ -132,18 +132,14 @@ impl Attempt {
             Some(earlier) => earlier.finished,
             None => replica.end_epoch(anchor, own, step, job).await?,
         };
+        let directory = finished.executor.committed().directory();
         let prepared = Prepared {
             report: finished.report.clone(),
             manifest: finished.sealer.manifest().map(Manifest::hash),
-            sites_needed: finished.executor.committed().directory().sites_needed(),
+            sites_needed: directory.sites_needed(),
             has_archive: replica.host.setup.archive.is_some(),
-            replicas: (finished
-                .executor
-                .committed()
-                .directory()
-                .replicas()
-                .cloned())
-            .collect(),
+            replicas: directory.replicas().cloned().collect(),
+            spares: directory.spares().cloned().collect(),
         };
         self.restored = Some(RestoredLog {
             ballot,

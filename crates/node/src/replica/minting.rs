@@ -9,6 +9,7 @@ use kedge_protocol::Refusal;
 use kedge_protocol::statements::{Installation, certificate_hash};
 use kedge_protocol::steps::{LogEnd, Mint, NOTED_STEPS};
 use kedge_restore::{EpochPlan, Finished, FirstSegment};
+use kedge_rules::admission::dismissed_spares;
 use kedge_store::Membership;
 use kedge_trust::{
     Anchor, BanksFollow, Chain, Completeness, Epoch, Fingerprint, Format, Hash, Lineage,
@@ -93,10 +94,10 @@ fn place_replicas(old: &Directory, step: &Mint, changes: &mut Vec<Change>) {
         name: name.clone(),
         site: site.clone(),
     }));
-    // A drill must not feed the real service's spares.
-    let spares = old.spares().filter(|_| step.completeness.is_drill());
-    let unseated = spares.filter(|spare| step.replicas.iter().all(|one| one.name != spare.name));
-    changes.extend(unseated.map(|spare| Change::RemoveSpare {
+    let replicas = Vec::from_iter(old.replicas().cloned());
+    let spares = Vec::from_iter(old.spares().cloned());
+    let dismissed = dismissed_spares((&replicas, &spares), &step.replicas, step.completeness);
+    changes.extend(dismissed.iter().map(|spare| Change::RemoveSpare {
         name: spare.name.clone(),
     }));
     let site = |one: &Member| match step.sites.get(&one.name) {

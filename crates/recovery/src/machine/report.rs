@@ -6,6 +6,7 @@ use kedge_books::Member;
 use kedge_protocol::Minted;
 use kedge_protocol::steps::Settings;
 use kedge_restore::Warning;
+use kedge_rules::admission::dismissed_spares;
 use kedge_store::ReplicaId;
 use kedge_trust::{BanksFollow, Code, Completeness, Fingerprint, Lineage, Pins, Route, Seqno};
 
@@ -386,7 +387,9 @@ impl Machine {
         let is_lost = |old: &&Member| {
             !stopped.contains(&id_of(old)) && members.iter().all(|one| one.key != old.key)
         };
-        let lost = restored[minter].replicas.iter().filter(is_lost);
+        let (replicas, spares) = (&restored[minter].replicas, &restored[minter].spares);
+        let dismissed = dismissed_spares((replicas, spares), members, completeness);
+        let lost = replicas.iter().filter(is_lost).chain(dismissed);
         Outcome {
             has_archive: restored.values().any(|one| one.has_archive),
             report,

@@ -386,6 +386,7 @@ impl Nodes<'_> {
                 .into_iter()
                 .map(member)
                 .collect(),
+            spares: Vec::new(),
             manifest: None,
             has_archive: false,
             sites_needed: 1,

@@ -187,6 +187,39 @@ fn a_plan_spreads_the_seats_over_sites_and_lowers_sites_needed_to_those_that_are
     });
 }
 
+/// Ransomware has the spares' keys too.
+#[test]
+fn lost_spares_leave_with_the_replicas_and_the_status_counts_the_sites_that_remain() {
+    let shape = "--replicas 3 --spares 2 --sites a,b,c,d --mirrors 1";
+    let cluster = Cluster::up(&format!("{shape} {APPROVALS}"));
+    let witness = Witness::of(&cluster);
+    until_current(&cluster, witness.pay(20));
+    let lost = ["replica1", "replica2", "spare1", "spare2"];
+    let _dark = Dark::of(lost.map(|name| cluster.node(name)));
+    for site in ["e", "f"] {
+        cluster.command("add --spare").with("--site", site).ok();
+    }
+
+    let error = shortfall(&cluster, 2);
+    let report = cluster.carry_out(|| accepting(&cluster, &error));
+    assert_eq!(names(&report["onto"]), ["replica3", "spare3", "spare4"]);
+    assert_eq!(names(&report["lost"]), lost);
+    witness.move_to(vec![cluster.node("spare3").url]);
+    witness.pay(1);
+    witness.check();
+    let directory = cluster.change("directory").ok();
+    assert_eq!(directory["spares"], json!([]), "{directory}");
+    let file = fs::read_to_string(cluster.dir().join("operator.toml")).unwrap();
+    assert!(!file.contains("[[spares]]"), "{file}");
+
+    // Three sites are needed, and each has one node.
+    let status = eventually("all three work", || {
+        let status = cluster.change("status").result().ok()?;
+        (status["verdict"].to_string().contains("3 of 3")).then_some(status)
+    });
+    assert_eq!(status["failures_survived"], 0, "{status}");
+}
+
 #[test]
 fn empty_machines_get_what_the_archive_lacks_from_the_one_mirror_that_is_neither_dark_nor_false() {
     let cluster = Cluster::empty();
