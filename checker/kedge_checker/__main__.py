@@ -10,6 +10,7 @@ import traceback
 from contextlib import closing
 from pathlib import Path
 
+from kedge.identity import CANNOT_FOLLOW
 from kedge_checker import run
 from kedge_checker.clients import load
 from kedge_checker.clients.site import Site
@@ -28,6 +29,8 @@ def main() -> int:
 
 
 def _run(given: argparse.Namespace) -> int:
+    if given.sites:
+        _require_following()
     no_sandbox = sandbox.enter()
     directory = given.dir or Path(tempfile.mkdtemp(prefix="kedge-check-"))
     if directory.exists() and any(directory.iterdir()):
@@ -66,6 +69,7 @@ def _machine(given: argparse.Namespace) -> int:
 
 def _office(given: argparse.Namespace) -> int:
     """An act that fails is on the record. The next is still tried, since the machines go on."""
+    _require_following()
     settings = Settings(*(getattr(given, name) for name in Settings.__match_args__))
     with closing(Office(settings, given.part)) as office:
         for step in timetable.when_due(timetable.PARTS[given.part], timetable.OFFICE, given.begun):
@@ -75,6 +79,12 @@ def _office(given: argparse.Namespace) -> int:
                 traceback.print_exc()
                 Writer(given.dir, "stalls").add(Stall(f"{step}: {stall!r}"))
     return 0
+
+
+def _require_following() -> None:
+    """Or the banks' clients would seem to fail, minutes later."""
+    if CANNOT_FOLLOW:
+        sys.exit(f"{CANNOT_FOLLOW}; run `pip install ./python` first")
 
 
 def _verdict(directory: Path, excused: list[str]) -> int:

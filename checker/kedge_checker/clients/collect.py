@@ -2,6 +2,7 @@
 
 import base64
 import json
+import multiprocessing
 import random
 import tempfile
 from collections.abc import Callable
@@ -39,7 +40,7 @@ def collect(site: Site, directory: Path, program: Program, copies: int | None = 
     """
     writer = Writer(directory, "final")
     try:
-        with ProcessPoolExecutor(READERS) as pool:
+        with readers(3 * READERS if copies else READERS) as pool:
             differences = _save_ledger(site, pool, directory / LEDGER, copies or len(site.nodes))
             record = Record.load(directory)
             accounts = [opened.account["id"] for opened in record.all(Opened)]
@@ -56,6 +57,11 @@ def collect(site: Site, directory: Path, program: Program, copies: int | None = 
         writer.add(Stall(f"a node did not serve its ledger, balances or chains: {error!r}"))
         return 0
     return len(record.ledger)
+
+
+def readers(count: int) -> Executor:
+    """Not forks: a client's threads outlast its call, and a fork would inherit their locks."""
+    return ProcessPoolExecutor(count, multiprocessing.get_context("spawn"))
 
 
 def last_seqno(site: Site) -> int:

@@ -3,13 +3,12 @@
 import random
 import tempfile
 import time
-from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
 from kedge import KedgeError
 from kedge_checker import digests
-from kedge_checker.clients.collect import PAGE, READERS, read_stretch, stretches
+from kedge_checker.clients.collect import PAGE, READERS, read_stretch, readers, stretches
 from kedge_checker.clients.site import Site
 from kedge_checker.ledger import as_lines
 from kedge_checker.program import Program, Stalled
@@ -20,7 +19,7 @@ def reread(
     site: Site, program: Program, record: Writer, after: str, last: int, one_in: int = 1
 ) -> None:
     """Reads up to the seqno `last`, each stretch from another replica. Stops at a failure."""
-    with ProcessPoolExecutor(READERS) as pool:
+    with readers(READERS) as pool:
         for event in pool.map(
             partial(_reread, site, program, after), stretches(last, PAGE)[::one_in]
         ):

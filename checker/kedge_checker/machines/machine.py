@@ -56,6 +56,12 @@ class Machine:
         disks.overwrite(draft, self._fetch("service.pem"))
         draft.replace(self._folder / "service.pem")
 
+    def take_peers(self) -> None:
+        file = self._folder / "node.toml"
+        more = self._fetch(f"{name_of(self.place, 1)}.peers")
+        disks.overwrite(file, file.read_bytes() + b"\n" + more)
+        os.sync()
+
     def start(self) -> None:
         """The node inherits a lock on its own log, which shows for as long as it lives."""
         with (self.logs / "node.log").open("a") as log:

@@ -100,6 +100,10 @@ class Office:
     def prepare(self, places: Sequence[int], generation: int) -> None:
         self._prepared = self._service.prepare(places, generation)
 
+    def introduce_mirrors(self) -> None:
+        """An emptied mirror knows only its `peers`, and the first replicas will all be gone."""
+        self._service.hand_out_peers()
+
     def adopt_sites(self) -> None:
         """From here on two of three operators approve, and nobody is handed a certificate."""
         service, keys = self._service, self._service.directory / "operators"

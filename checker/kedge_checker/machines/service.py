@@ -50,9 +50,7 @@ class Service(Cluster):
         self.site.identity.symlink_to(self.directory / "service.pem")
 
     def prepare(self, places: Sequence[int], generation: int) -> list[str]:
-        """New spares take the URLs of lost machines, whose tables go. Returns their names."""
-        for file in (self._settings, self.directory / "operator.toml"):
-            _drop_tables(file, self.at(places))
+        """New spares take the URLs of lost machines. Returns their names."""
         new = {place: name_of(place, generation) for place in places}
         with self._settings.open("a") as settings:
             for place, name in new.items():
@@ -62,6 +60,14 @@ class Service(Cluster):
         self.program.must("init", "--config", self._settings, "--dir", self.directory, "--add")
         self._hand_out_folders()
         return list(new.values())
+
+    def hand_out_peers(self) -> None:
+        """For each mirror, the tables that name the others."""
+        mirrors = tomllib.loads((self.directory / "operator.toml").read_text())["mirrors"]
+        for mirror in mirrors:
+            tables = "".join(_table("peers", **other) for other in mirrors if other != mirror)
+            (self.handed_out / "draft").write_text(tables)
+            (self.handed_out / "draft").replace(self.handed_out / f"{mirror['name']}.peers")
 
     def look(self) -> None:
         """Learns from the ledger who serves, and sends the clients there."""
@@ -98,16 +104,6 @@ class Service(Cluster):
                 packed.add(folder, ".")
             (self.handed_out / "draft").replace(self.handed_out / f"{folder.name}.tar")
             shutil.rmtree(folder)
-
-
-def _drop_tables(file: Path, lost: list[str]) -> None:
-    settings = tomllib.loads(file.read_text())
-    roles = {role: settings.pop(role, []) for role in ("replicas", "spares", "mirrors")}
-    kept = [(role, each) for role in roles for each in roles[role] if each["url"] not in lost]
-    sites = settings.pop("sites", {})
-    sites = {each["name"]: sites[each["name"]] for _, each in kept if each["name"] in sites}
-    tables = "".join(_table(role, **each) for role, each in kept)
-    file.write_text(_lines(settings) + tables + f"[sites]\n{_lines(sites)}" * bool(sites))
 
 
 def _table(role: str, **settings: object) -> str:

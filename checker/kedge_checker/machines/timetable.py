@@ -78,7 +78,10 @@ def _prepare(at: float, places: Sequence[int], generation: int) -> Part:
 
 
 def _approved(first: float, count: int) -> Iterator[Step | Outside]:
-    """All replicas crash, and three to seven disks no longer count. So too few can sign."""
+    """All replicas crash, and three to seven disks no longer count. So too few can sign.
+
+    The office looks only after the crash: replicas that still verify their history look closed too.
+    """
     spoilt = cycle([A + B, REPLICAS, A + C, B + C, A])
     for number in range(count):
         at, power = first + number * APPROVED_EVERY, number % 3 == 1
@@ -88,7 +91,7 @@ def _approved(first: float, count: int) -> Iterator[Step | Outside]:
             places = next(spoilt)
             yield Step(at, places, "lose_standing")
             yield Step(at, [p for p in REPLICAS if p not in places], "restart")
-        yield _office(at, "recover_approved", power)
+        yield _office(at + (3 if power else 0.5), "recover_approved", power)
 
 
 def _in_order(*steps: Iterable[Step | Outside]) -> Part:
@@ -120,6 +123,7 @@ FIRST = _in_order(
 SECOND = _in_order(
     _prepare(0, A + B, 2),
     [_office(3, "rebuild", A + B, ())],
+    [_office(30, "introduce_mirrors"), Step(31, MIRRORS, "take_peers")],
     [Outside(60, C, "power"), Outside(60, D, "power"), Outside(64, C + D, "on", "lose_machine")],
     [_office(60, "lose_sites", "every replica", C + D)],
     _prepare(85, C + D, 3),
@@ -136,15 +140,15 @@ SECOND = _in_order(
 )
 
 LAST = _in_order(
-    [_office(0, "hire_tellers"), _office(12, "pay_onto_mirrors"), Step(14, [HONEST], "kill")],
-    [_office(16, "tell_the_liar_more"), Step(18, REPLICAS + SPARES, "kill")],
-    [Step(19, [LIAR], "falsify_log"), Step(20, [HONEST], "start")],
-    [Step(20, REPLICAS + SPARES, "replace_disk"), _office(23, "recover_from_mirrors")],
-    [_office(55, "need_two_sites"), Outside(70, A + B, "cut"), _office(73, "pay_in_the_cut")],
-    [Outside(85, A, "power"), Outside(85, B, "power"), Outside(108, A + B, "heal")],
-    [_office(91, "accept_the_loss"), Outside(110, A, "on", "list_lost")],
-    [_office(128, "lose_every_disk"), Step(140, A, "lose_machine")],
-    *(_power(151, places, "replace_disk") for places in (C, D, MIRRORS)),
+    [_office(0, "hire_tellers"), _office(22, "pay_onto_mirrors"), Step(24, [HONEST], "kill")],
+    [_office(26, "tell_the_liar_more"), Step(28, REPLICAS + SPARES, "kill")],
+    [Step(29, [LIAR], "falsify_log"), Step(30, [HONEST], "start")],
+    [Step(30, REPLICAS + SPARES, "replace_disk"), _office(33, "recover_from_mirrors")],
+    [_office(75, "need_two_sites"), Outside(95, A + B, "cut"), _office(98, "pay_in_the_cut")],
+    [Outside(110, A, "power"), Outside(110, B, "power"), Outside(150, A + B, "heal")],
+    [_office(116, "accept_the_loss"), Outside(152, A, "on", "list_lost")],
+    [_office(175, "lose_every_disk"), Step(190, A, "lose_machine")],
+    *(_power(200, places, "replace_disk") for places in (C, D, MIRRORS)),
 )
 
 PARTS = {1: FIRST, 2: SECOND, 3: LAST}
