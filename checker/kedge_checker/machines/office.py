@@ -128,8 +128,9 @@ class Office:
         sleeper.fall_asleep(self._stage)
 
     def reread(self, after: str) -> None:
-        service = self._service
-        reread(service.site, service.program, self._record, after, last_seqno(service.site))
+        """All of it would take 90 s, and the next fault would not wait."""
+        site, program = self._service.site, self._service.program
+        reread(site, program, self._record, after, last_seqno(site), ONE_STRETCH_IN)
 
     def drill(self) -> None:
         impostors.drill_on_the_spares(self._stage)
