@@ -5,12 +5,13 @@ The roster's replicas and the spares are tried only once none of the given nodes
 
 import queue
 import random
-import threading
 import time
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from functools import partial
 
+from kedge import threads
 from kedge.check import Caller, Check, Disqualified
 from kedge.model import Json
 from kedge.transport import Answered, Broken, Link, NotSent, Response, address
@@ -241,7 +242,7 @@ class Route:
         is_unbroken = node.silent_since and now - node.asked_at < self._caller.timeout + SILENT
         node.silent_since = node.silent_since if is_unbroken else now
         node.is_checking, node.asked_at = True, now
-        threading.Thread(target=check, daemon=True).start()
+        threads.start(check)
 
     def _commits(self, held: Held) -> bool:
         """Whether a pinned replica shows that the identity which is held still commits. The time
@@ -256,7 +257,7 @@ class Route:
             node = self._nodes.get(replica["url"])
             if (wait := SILENT - (node.silence(now) if node and node.is_checking else 0)) > 0:
                 deadlines[replica["url"]] = now + wait
-                threading.Thread(target=ask, args=[replica], daemon=True).start()
+                threads.start(partial(ask, replica))
         with suppress(queue.Empty):
             while deadlines:
                 url, commits = answers.get(

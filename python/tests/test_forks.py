@@ -1,11 +1,14 @@
 """A client that was made before a `fork()` never gives one process the other's answers."""
 
 import os
+import socket
+import threading
+import time
 from functools import partial
 
 import pytest
 
-from kedge import KedgeError, Payment
+from kedge import Client, KedgeError, Payment, threads
 from real_cluster import PAYEE, PAYER
 
 
@@ -41,3 +44,33 @@ def test_a_channel_that_a_child_has_used_is_refused_to_its_parent(cluster):
         assert os.waitpid(in_child(lambda: channel.pay(one)), 0)[1] == 0
         with pytest.raises(KedgeError, match="its own channel"):
             channel.pay(one)
+
+
+def leave_a_handshake_behind(cluster, silent):
+    """Calls through a first node that does not answer, and returns the threads left running."""
+    urls = [f"https://127.0.0.1:{silent.getsockname()[1]}", *cluster.urls()]
+    keys = {"certificate": cluster.home / "operator.pem", "key": cluster.home / "operator.key"}
+    before = threading.enumerate()
+    with Client(urls, identity=cluster.identity, **keys) as operator:
+        operator.account(PAYER)
+    return [each for each in threading.enumerate() if each not in before and each.name == "kedge"]
+
+
+def test_a_fork_waits_for_handshakes_that_outlast_a_call(cluster, monkeypatch):
+    monkeypatch.setattr(threads, "LONGEST_WAIT", 60)
+    with socket.create_server(("127.0.0.1", 0)) as slow:
+        left = leave_a_handshake_behind(cluster, slow)
+        assert left
+        threading.Timer(0.5, slow.accept()[0].close).start()
+        child = in_child(lambda: None)
+        assert not any(thread.is_alive() for thread in left)
+    assert os.waitpid(child, 0)[1] == 0
+
+
+def test_a_dark_node_does_not_hold_a_fork_up_until_its_timeout(cluster):
+    with socket.create_server(("127.0.0.1", 0)) as dark:
+        left, began = leave_a_handshake_behind(cluster, dark), time.monotonic()
+        child = in_child(lambda: None)
+        assert time.monotonic() - began < 2 * threads.LONGEST_WAIT
+        assert any(thread.is_alive() for thread in left)
+    assert os.waitpid(child, 0)[1] == 0
