@@ -59,3 +59,56 @@ says that it lists only what the bank sent.
 - With `banks_follow = "approved"`, root on the replicas could not replace lost operators.
 - A drill's plan told its signers that it would end the identity, and that they attested the other replicas dead.
 - `kedge lost --bank` said "none of it is that bank's" to the payee of every lost payment.
+
+## The whole course, on separate machines
+
+A model that had not read the code followed the manual at 9a328e0 on 13 one-core virtual machines, in four sites 4 to 12 ms
+apart: the sample's 7 replicas, 3 spares and 2 mirrors, and one machine for the operators, the banks and a SeaweedFS bucket.
+The machines' own init was not systemd, so each node ran in a fresh container that booted systemd 252 and the sample unit.
+Files went by HTTP where the runbook says `scp`, and the program was copied, not built. A machine was lost by killing
+its container and deleting its disk. The commands were rehearsed in network namespaces and then run once from a script, so
+a pause below has no person's time in it. A Python client paid up to 20 times a second, and its acknowledgements were
+compared with the ledger after each stage. The ledger stayed under 1,000 transactions.
+
+| stage | the paying bank's longest pause | acknowledged, and lost | a bank with only the old certificate |
+| --- | --- | --- | --- |
+| set up, back up, drill with approvals and a bank | 0.14 s | 0 | |
+| lose two sites | 3.8 s | 0 | followed; one that had never called halted |
+| grow to 7 replicas and 3 spares again | 0.15 s | 0 | |
+| ransomware on all ten | 9.0 s | 0 | followed both recoveries, through a mirror |
+| ransomware again, just after both mirrors went down | until it had reconciled | 33 | |
+| upgrade another service from 0.2.0, under that release's client | 0.54 s | 0 | |
+| lose two sites of that one | 4.2 s | 0 | followed; one that had not called with the new client halted |
+
+The payer and the payee of the 33 both halted, and took the eight steps of reconciling.md with nothing else. The balance at the
+last kept seqno agreed with the payer's books, a lost file paid once more and a kept one was refused, and the final balance
+was the sum of all that was due. Three of the four recoveries warned `not_archived` though the bucket was up; the cause was not sought.
+
+| disaster | numbered steps | what a person does, with two approvers |
+| --- | --- | --- |
+| two sites | 4 | keeps the lost machines off, and runs 4 commands: plan, approve twice, recover |
+| ransomware | 5 | switches off, revokes the S3 credentials, edits one file and runs `kedge init --add`; for each of three machines, 3 copies, the credentials and 2 lines to start it; then the same 4 commands |
+
+Passing the plan between the approvers is not counted, nor growing again: one approved plan for each replica, one for the
+spares and one for `sites_needed`. Revoking the credentials was not tried.
+
+| what the manual did not say | now |
+| --- | --- |
+| That the bucket must exist, how `/etc/default/kedge` is written, and that a mirror needs no credentials but a drill with `--archive` does | the set-up and the drill say so |
+| That ransomware has the archive's credentials too | step 1 revokes them |
+| That an approver needs the program and a certificate, and an approved drill still needs `--drill` | both are said |
+| That banks need the URLs after a recovery onto new machines. A command-line bank got `unavailable` while the mirrors were down | a step afterwards |
+| How to run the recovery that `status` calls due after a lost site | as for two sites |
+| That an emptied mirror cannot start once all its `peers` are gone | a step afterwards, after which it opened |
+| The upgrade's commands, its new unit, and that each bank must call once with the new client | upgrading.md has them |
+| The sample for Prometheus had no spares or mirrors | it has them |
+
+The rehearsal found three faults in the program. They were mended before the run above, which showed none of them.
+
+- After ransomware the lost spares stayed listed, with their keys admitted and no warning.
+- With three replicas in three sites and `sites_needed` 3, `status` said that the service survived one more failure. Stopping a follower stopped payments.
+- In mid-upgrade each mirror raised an alarm that it could not keep its log, which it had yet to begin.
+
+Tried only in the namespaces, and before those fixes: an emptied disk, a reboot, one lost site replaced by spares, the recovery that
+is then due, a removed replica that systemd leaves stopped, and ransomware that took the bucket too, recovered from a backup and
+the mirrors with `--without-archive`. None lost a payment.
