@@ -105,15 +105,21 @@ impl Replica {
     }
 
     /// A replica that does not follow never loads the new ledger, which would do this.
+    ///
+    /// The fence calls off this very task. The note is written all the same, and is no news to the
+    /// next turn. So the alarm is raised where the note is written.
     async fn set_aside_beyond(&self, links: Vec<Link>) {
-        let disk = self.host.setup.disk.clone();
-        let noted = offload(move || kedge_local::lost::note_beyond(&*disk, &links)).await;
+        let host = self.host.clone();
         let failed = |error| {
             vec![format!(
                 "cannot compare this log with the new ledger: {error}"
             )]
         };
-        (noted.unwrap_or_else(failed).into_iter()).for_each(|alarm| self.host.alarm(alarm));
+        offload(move || {
+            let noted = kedge_local::lost::note_beyond(&*host.setup.disk, &links);
+            (noted.unwrap_or_else(failed).into_iter()).for_each(|alarm| host.alarm(alarm));
+        })
+        .await;
     }
 
     fn search_for_successor(&self, anchor: &Anchor) -> Search {

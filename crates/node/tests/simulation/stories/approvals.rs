@@ -35,12 +35,17 @@ pub(super) fn with_approvals(mut world: World) -> World {
 
 impl World {
     fn approved_recovery(&self, version: u64, accept_loss_after: Option<Seqno>) -> Proposal {
+        self.approved_onto(&self.machines, version, accept_loss_after)
+    }
+
+    fn approved_onto(
+        &self,
+        onto: &[Machine],
+        version: u64,
+        accept_loss_after: Option<Seqno>,
+    ) -> Proposal {
         let plan = Plan::Recovery(RecoveryPlan {
-            onto: self
-                .machines
-                .iter()
-                .map(|one| (&one.member).into())
-                .collect(),
+            onto: onto.iter().map(|one| (&one.member).into()).collect(),
             accept_loss_after,
             banks_follow: BanksFollow::Approved,
             ..RecoveryPlan::default()
@@ -160,5 +165,33 @@ fn wherever_an_approved_recovery_dies_banks_are_led_only_to_the_identity_that_op
             (0..5).all(|place| leads_to(world, place) == Some(world.anchor()))
         });
         world.until_open(0..5);
+    });
+}
+
+/// They have no seat. Hearing of the successor fences them, which calls off whatever they are doing.
+#[test]
+fn replicas_that_return_with_more_than_an_accepted_loss_kept_raise_an_alarm() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = two_of_three(seed, 5);
+        world.come_to_rest();
+        let last = world.status(0).commit;
+        let backups = Vec::from_iter(world.machines[..3].iter().map(|one| one.disk.backup()));
+        let committed = world.commit_changes(&[0, 1, 2], 8, 0);
+        world.machines.iter_mut().for_each(Machine::kill);
+        (world.machines.iter_mut().zip(backups)).for_each(|(one, disk)| one.swap_disk(disk));
+        world.start(0..3);
+        let approval = world.approved_onto(&world.machines[..3], 0, Some(last));
+        let replicas = Vec::from_iter(world.machines[..3].iter().map(|one| one.member.clone()));
+        let approved = |plan: &mut kedge_recovery::Plan| {
+            (plan.approval, plan.replicas) = (Some(approval), Some(replicas));
+            plan.attestation.accept_loss_after = Some(last);
+        };
+        world.recover(approved).unwrap();
+
+        world.start(3..5);
+        let both = format!("seqno {committed}, and the service went on from seqno {last} ");
+        world.expect("both say what they hold", |world| {
+            (3..5).all(|place| (world.status(place).alarms.iter()).any(|it| it.contains(&both)))
+        });
     });
 }
