@@ -229,6 +229,22 @@ impl Machine {
             silent,
             "this spare does not answer, and cannot be used",
         );
+        if self.is_dry_run && !plan.drill {
+            // Until some machine has the directory, the operator's file stands in for it.
+            let listed = BTreeMap::from_iter(self.settings().sites);
+            let is_listed = |one: &&Member| listed.is_empty() || listed.contains_key(&id_of(one));
+            let spares = Vec::from_iter(plan.spares.iter().filter(is_listed).cloned());
+            let dismissed =
+                dismissed_spares((&choice.replicas, &spares), members, choice.completeness);
+            warn(
+                Code::TooFewReplicas,
+                plan.spares
+                    .iter()
+                    .filter(|one| dismissed.contains(one))
+                    .collect(),
+                "this spare gets no seat, so it is taken for lost and removed",
+            );
+        }
         let archive_of = |id| {
             looks
                 .answers
@@ -389,6 +405,8 @@ impl Machine {
         };
         let (replicas, spares) = (&restored[minter].replicas, &restored[minter].spares);
         let dismissed = dismissed_spares((replicas, spares), members, completeness);
+        // The real service keeps the spares that a drill's copy drops.
+        let dismissed = dismissed.into_iter().filter(|_| !self.plan.drill);
         let lost = replicas.iter().filter(is_lost).chain(dismissed);
         Outcome {
             has_archive: restored.values().any(|one| one.has_archive),

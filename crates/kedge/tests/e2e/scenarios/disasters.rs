@@ -201,6 +201,11 @@ fn lost_spares_leave_with_the_replicas_and_the_status_counts_the_sites_that_rema
     }
 
     let error = shortfall(&cluster, 2);
+    let warnings = accepting(&cluster, &error).words("--dry-run").ok()["warnings"].to_string();
+    assert!(
+        warnings.contains("spare1, spare2: this spare gets no seat"),
+        "{warnings}"
+    );
     let report = cluster.carry_out(|| accepting(&cluster, &error));
     assert_eq!(names(&report["onto"]), ["replica3", "spare3", "spare4"]);
     assert_eq!(names(&report["lost"]), lost);

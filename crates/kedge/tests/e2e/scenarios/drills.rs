@@ -158,3 +158,10 @@ fn a_bank_that_meets_a_drill_in_a_disaster_is_not_halted() {
         .refused();
     assert_eq!(refusal.code, "unavailable", "{refusal:?}");
 }
+
+#[test]
+fn a_drill_names_no_spare_as_lost_for_having_no_seat() {
+    let (cluster, _witness) = with_warm_spares();
+    let report = drill(&cluster).words("--onto spare1,spare2").ok();
+    assert!(!report["lost"].to_string().contains("spare"), "{report}");
+}
