@@ -1,7 +1,7 @@
 """History that an earlier release wrote."""
 
 import pytest
-from rig import release, within
+from rig import release, sealed_ends, within
 
 
 @pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
@@ -13,6 +13,8 @@ def test_a_lost_old_segment_hides_only_its_own_transactions(site, version):
         service = site.service(snapshot_every=250, archive=archive)
         service.pay(2500)
         assert service.opens(60)
+        # 0.1.0 leaves no marker, so an archive that is still empty would rightly be refused.
+        assert within(60, lambda: sealed_ends(archive))
         service.stop()
     service.start()
     service.pay(1000)
