@@ -115,3 +115,29 @@ the row for the restarted replica was measured with it, and the others without.
 Once damage could mend its checksums, one seed in 250 lost a segment for good. A replica did not check the signatures in its own copy, since rot forges none. Before dropping that copy it found the archive's different, took its own for the true one, and overwrote the only other. Signatures are now checked before a copy goes anywhere or is preferred to another.
 
 Reading peers' files through their handlers broke replay at first: reads come from several threads, which drew on the network's dice in no fixed order and could read the real clock.
+
+## Two seeds at the end
+
+Neither lost a payment. Both would have halted every bank for nothing.
+
+**A token whose holder was unknown.** Three replicas, a planned stop and the leader's disk emptied: the recovery asked for a loss to be
+accepted. We guessed that the simulated operator expected too much, and that was wrong. A disk shows who holds its token only by an entry of that
+leader's term, and a leader that handed over stopped before its successor's first. So it was no rare case: with three of seven down and the
+leader stopped, `--disks-intact` was refused in 60 seeds of 60, although the holder was among the four.
+
+| option | why not, or why |
+| --- | --- |
+| Take the holder from the vote | A later vote may be for a candidate that never won, while the old leader goes on |
+| Note the holder in `standing` | 0.2.0 refuses a field that it does not know |
+| Leave no token without that entry | The leader could then never restart with three down |
+| **Hand over until that entry has come** | It costs a stop about one round trip |
+| **Count the disk if every voter is fenced** | For a replica that has voted again since. An image then has nobody to go on with |
+
+A follower that stops in the moment after an election, with some voter gone for good, still costs a recorded loss.
+
+**A removal beside an empty disk.** Four of the five voters' disks counted, but only three of the four on the next roster, so the succession
+lacked a signature. Emptied replicas could already countersign, and the command asked them only in a rerun. It now always does. They need a
+majority of both rosters that has kept running; without that the certificate still goes by hand.
+
+The story of good disks that return after a recovery had once failed, with no log kept. It indexed its cases by the seed, so every seed from 6
+on panicked, which may have been that failure. Mended, it passed 600 seeds.
