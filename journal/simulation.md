@@ -141,3 +141,10 @@ majority of both rosters that has kept running; without that the certificate sti
 
 The story of good disks that return after a recovery had once failed, with no log kept. It indexed its cases by the seed, so every seed from 6
 on panicked, which may have been that failure. Mended, it passed 600 seeds.
+
+## A second lost at an opening
+
+On separate machines one opening in three took a second longer. A site was late for the roll call, and the new leader began by taking the spares in.
+It made no block until that change was released, which needed the late site, whose nodes needed a block to be vouched for. Only the leader's second
+of grace for silent sites ended the wait. A story that pauses that site for 300 ms showed it in every seed. The change is now waited for only while enough
+sites answer, with no grace.

@@ -15,13 +15,16 @@ pub struct Edit {
 
 impl Edit {
     /// Returns once the change is committed, this replica no longer leads, or too few sites answer.
+    ///
+    /// A new leader takes the spares in, which needs a site that is late. That site's nodes ask to be
+    /// vouched for, which takes a block, and none is made until this returns.
     pub async fn apply(self, engine: &Engine) {
         if engine.core.log.window.read().membership() != self.from {
             return;
         }
         let deposed = engine.until_leader(|leader| leader != Some(engine.core.host.id));
         let short_of_sites = async {
-            while engine.shortfall().is_none() {
+            while !engine.core.log.release.lacks_sites() {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };

@@ -66,6 +66,11 @@ impl Led {
     fn is_answering(&self, id: &ReplicaId) -> bool {
         (self.answers.get(id)).is_some_and(|(_, when)| when.elapsed() < SITE_SILENCE)
     }
+
+    fn lacks_sites(&self, own: ReplicaId) -> bool {
+        let answers = |id: &ReplicaId| *id == own || self.is_answering(id);
+        (self.copies.sites()).is_some_and(|(_, sites)| !sites.suffice(answers))
+    }
 }
 
 impl Release {
@@ -198,13 +203,18 @@ impl Release {
         (committed >= Some(*since)).then(|| directory.clone())
     }
 
+    /// Whether too few sites have answered lately, however new this leader is.
+    pub fn lacks_sites(&self) -> bool {
+        self.led.lock().lacks_sites(self.own)
+    }
+
     /// Why this leader can release nothing, if too few sites have answered lately. It only saves
     /// callers a wait: no answer depends on it.
     pub fn shortfall(&self) -> Option<String> {
         let led = self.led.lock();
         let (_, sites) = led.copies.sites()?;
         let answers = |id: &ReplicaId| *id == self.own || led.is_answering(id);
-        (!sites.suffice(answers) && led.began.elapsed() > SITE_SILENCE).then(|| {
+        (led.lacks_sites(self.own) && led.began.elapsed() > SITE_SILENCE).then(|| {
             format!(
                 "a payment needs {} sites, and the leader hears only from: {}. Bring another back, \
                  or lower the number with `kedge policy --sites-needed`",

@@ -309,3 +309,22 @@ fn a_new_identity_opens_on_its_first_roll_call_wherever_that_is_called() {
         assert_eq!(world.status(0).term, 2);
     });
 }
+
+/// The new leader takes the spares in first, and that change waits for the site that is late.
+#[test]
+fn a_site_that_is_a_little_late_for_an_opening_delays_it_no_more_than_that() {
+    for_seeds(SEEDS, |seed| {
+        let mut world = four_sites(seed);
+        world.kill(SPARES);
+        let (first, plan) = (world.anchor(), world.operator.plan());
+        world.operator.begin(plan, None);
+        world.expect("it is published", |world| world.anchor() != first);
+        THIRD.for_each(|place| world.machines[place].pause());
+        world.run_for(SECOND * 3 / 10);
+        world.start(THIRD);
+        let identity = world.anchor().fingerprint();
+        let is_open = |world: &World| world.is_open(0) && world.status(0).fingerprint == identity;
+        assert!(world.run_until(SECOND / 2, is_open), "{}", world.describe());
+        world.finish();
+    });
+}
