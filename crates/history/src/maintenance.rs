@@ -140,7 +140,9 @@ impl Maintenance {
     pub fn last_uploader(&self, history: &History) -> Option<Box<dyn Worker>> {
         let archive = history.archive().filter(|_| !history.chain().is_drill())?;
         let guarded = recognise::GuardedArchive::new(self, archive);
-        Some(Box::new(upload::Uploader::new(guarded)))
+        Some(Box::new(upload::LastUploader(upload::Uploader::new(
+            guarded,
+        ))))
     }
 
     /// The worker that makes `index`. It lets go of the disk with the others.

@@ -4,9 +4,10 @@
 //! recovery the archive gets the parent's end, then the opening. One replica does it all; each of
 //! the others steps in, in turn, once the archive has not moved for a while.
 
+use std::iter::successors;
 use std::time::Duration;
 
-use kedge_ledger::ProvenSegment;
+use kedge_ledger::{ProvenSegment, Reader, Tree};
 use kedge_store::{Index, Unsealed};
 
 use super::backlog::with_evidence;
@@ -180,17 +181,54 @@ impl Uploader {
                 break;
             }
         }
-        lacking.reverse();
-        for segment in with_evidence(history, &reader, lacking, []) {
+        self.see_to(history, &reader, lacking)?;
+        Ok(newest)
+    }
+
+    /// Verifies the archive's copies of `segments`, given newest first, and uploads what it lacks.
+    fn see_to(
+        &self,
+        history: &History,
+        reader: &Reader,
+        mut segments: Vec<ProvenSegment>,
+    ) -> Result<(), Error> {
+        segments.reverse();
+        for segment in with_evidence(history, reader, segments, []) {
             let found = self.archive.examine(history, &segment)?;
             // An old segment with no good copy must not keep new payments out of the archive.
             if let Err(error @ Error::Storage { .. }) =
-                self.archive.mend(history, &reader, &segment, found)
+                self.archive.mend(history, reader, &segment, found)
             {
                 return Err(error);
             }
         }
-        Ok(newest)
+        Ok(())
+    }
+}
+
+/// The uploader of a replica whose other workers have stopped, and which hears no peer any more.
+///
+/// A peer uploads two segments, and the fence comes before word of that. This replica finds the
+/// newer in the archive and looks no further back, so it calls the older unarchived for ever.
+pub(super) struct LastUploader(pub Uploader);
+
+impl Worker for LastUploader {
+    fn step(&mut self, history: &History, now: Duration) -> Pace {
+        let pace = self.0.step(history, now);
+        let (reach, archived) = {
+            let state = self.0.archive.state();
+            (state.reach(), state.inventory.archive.archived.clone())
+        };
+        if reach >= Some(reach_of(history, true)) {
+            let reader = history.reader();
+            let ending =
+                |tree: &Tree| (tree.seqno().0 > 0).then(|| reader.last_segment(tree).ok())?;
+            let back = successors(ending(&history.sealed_top()), |later| ending(later.start()));
+            let unknown = (back.take(MOST_SEGMENTS)).filter(|one| !archived.contains(one.last()));
+            let failure = self.0.see_to(history, &reader, unknown.collect()).err();
+            self.0.archive.state().archive().upload_failure = failure.as_ref().map(cause);
+        }
+        pace
     }
 }
 
