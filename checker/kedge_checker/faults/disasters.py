@@ -149,14 +149,20 @@ class Disasters:
         self._recover("recover, all killed", interruptions=self._interrupt(nodes_too=True))
 
     def replicas_die_halfway(self) -> None:
-        """The command lives on, and may finish or refuse."""
+        """The command lives on. It may finish, refuse, or leave them out, to be added again."""
         with self._stage.fault("replicas killed in a recovery", []):
             victims = self._stage.minority()
             process = self._begin()
             self._stage.linger(0, self._usual_seconds)
             self._cluster.kill(victims)
-            finish(process)
+            left_out = finish(process).output.get("lost", [])
+        if not set(left_out) <= {victim.name for victim in victims}:
+            raise Stalled(f"a recovery left out replicas that were running: {left_out}")
         self._recover("recover after replicas died")
+        for victim in victims:
+            if victim.name in left_out:
+                self._cluster.start([victim])
+                self._cluster.program.must(*self._cluster.change_replicas("add", victim))
 
     def spoilt_halfway(self) -> None:
         """One disk forgets what an interrupted recovery wrote on it."""
