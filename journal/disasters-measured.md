@@ -52,10 +52,46 @@ last commit, and the slow runs all began after that, the quick series on 100,000
 Banks did not resume at all in the first runs. They had only the replicas' and spares' addresses, and all of those were dark. The manual now
 tells them to keep some mirrors' too.
 
+## The last series
+
+All on separate machines, with 10 million accounts and 20 mirrors. The first column is what the manual gave before the search took one round trip,
+and the runbook one dry run.
+
+| disaster | f70263f | 9a328e0 | 6eed21d |
+| --- | --- | --- | --- |
+| the large site, and one more replica | 1.47, 2.56, 2.48 | 2.71, 1.62, 1.44 | 1.64, 1.57, 1.79 |
+| two sites | 5.81, 5.40, 4.96 | 1.29, 1.23, 1.76 | |
+| all seven replicas | 3.91, 1.91, 1.20 | 1.25, 1.30, 1.22 | |
+| empty machines, 204 GB | none, 10.12, 8.82 | 5.53, 6.14, 5.89 | |
+
+The power cut and the 500 mirrors were not run again.
+
+**The run of 2.71 s** spent exactly 1.0 s between the election and the opening. We suspected the roll's timeout on dark replicas, the wait for clocks,
+a full pipeline and a repeated handover, and eleven runs on one machine did not show it. The simulation did, once one site opened late. The new leader was
+taking in the spare that had no seat, which needed that site; that site's replicas needed a block to be vouched for; and no block is made during a change
+of members. Only the leader's second of grace ended it. Three runs on machines cannot show that it is gone, but the story failed on 4 seeds of 4 and now passes on 40.
+
+**Empty machines still miss 5 s.** The dry run's merge takes 2.0 to 2.2 s for 72 MB of a mirror's log. The recovery merges again, reads 1 MB in 24
+requests, and still takes 1.1 s; we did not find out why. The restore then takes another second.
+
+**An earlier three runs of that row are not in the table,** since the mirrors were not ready. They had started on empty disks just after an import, when the only
+snapshot was the oldest, and so could not catch up until the first cut, a few seconds before the loss.
+
+| what the mirrors had | the commands took | outcome |
+| --- | --- | --- |
+| a log that joined the archive | 4.2 s | 640 payments lost, and all banks halted |
+| a log that began after a segment which the archive still lacked | 24.2 s | Seven merges, in each command, found no way across the gap. It warned that mirrors showed more, and lost 299,000 transactions that banks had been told of |
+| no state yet | 3.9 s | It named all 20 as silent, and lost what the archive lacked. Banks had nobody to show them the way |
+
+So a mirror protects only the payments after a point that the archive has. A merge that fails for a gap could stop after the first try.
+
 ## The cold reopen
 
 Reading 231 MB for 491 took the restore from 2.4 to 4.3 s down to 1.75 to 2.3, and banks that are new to the service gave 0.7 s of that back. We
 blamed the benchmark's banks for sharing one folder and its lock. With a folder each, the 0.7 s stayed. Banks that follow a recovery do not pay it.
+
+The cause was the sealer's first snapshot, in the way of the first payment. At 204 GB, 0.2.0 took 3.20 to 5.09 s and that build 3.40 to 4.16. With it mended, another
+set of machines took 2.36 to 2.55. The earlier releases ran there on 8 GB only, which spares them the most.
 
 ## A flaw in the benchmark
 
