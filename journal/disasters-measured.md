@@ -22,6 +22,9 @@ With 1, we made 28 runs of each kind. Those left out of the table did not report
 machines' scripts had slipped. One exception was a fault. A merge hung for 17 s on mirrors that were ahead of every disk, which we
 could not reproduce, and stalled mirrors are now passed over after a second.
 
+Repeated at 10 million accounts, [the result](../docs/performance/disaster.md#what-sites_needed-buys) was the same, but that no sudden loss cost a payment
+with 1, and that 3 added only 2 to 3 ms to a typical p50. The twentieth cut with 1 was not read before its machines went.
+
 ## What the time went to
 
 | build | two sites lost, 10 million accounts | cause |
