@@ -88,6 +88,9 @@ Each was on the code and the faults of its hour, so a seed's number means nothin
 | with disk budgets and corrupted memory | about 5,000 | 3: the fenced opening, the false block, and the stall |
 | the same, while the write path changed, with the narrower excuse for latecomers | 11,000 over four commits | 0 |
 | the same, on `18ef9dc` | 10,000 | 0 |
+| the same, on `71b4b32` | 7,000 | 1: [the removal beside an empty disk](#two-seeds-at-the-end) |
+| the same, for 0.3.0: 5,500 on `b15b6ff`, 3,500 on `6eed21d` and 1,000 on `77e0e51` | 10,000 | 0 |
+| the first of those again, on `77e0e51` | 1,000 | 0 |
 
 None of these failures was a lost payment or a wrong answer. A seed has on average 17 faults, one
 finished recovery and 570 acknowledged payments.
