@@ -4,7 +4,10 @@ A test asks for an outcome, not a design. Where it accepts a warning or a refusa
 on standard output or standard error.
 """
 
+import os
+
 import pytest
+from network import private_network
 from rig import Site, program
 
 
@@ -13,3 +16,18 @@ def site(tmp_path):
     assert program().exists(), f"{program()} is missing; run `cargo build --release` or set KEDGE"
     with Site(tmp_path) as site:
         yield site
+
+
+@pytest.fixture
+def network():
+    if os.geteuid() != 0:
+        pytest.skip("a network of the test's own needs root")
+    with private_network() as network:
+        yield network
+
+
+@pytest.fixture
+def isolated_site(site, network):
+    """A site on a network of its own, which is its `network`."""
+    with Site(site.dir, network) as isolated:
+        yield isolated

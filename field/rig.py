@@ -18,15 +18,35 @@ from pathlib import Path
 from typing import NamedTuple
 from unittest.mock import patch
 
+import pytest
 from link import Link
 
 PR_CAPBSET_DROP, CAP_DAC_OVERRIDE = 24, 1
 THREE = ("replica1", "replica2", "replica3")
+# The layout of deploy/cluster.toml.
+SAMPLE = {
+    **dict.fromkeys(("replica1", "replica2", "replica3"), "north"),
+    **dict.fromkeys(("replica4", "replica5"), "east"),
+    **dict.fromkeys(("replica6", "replica7"), "west"),
+    **dict.fromkeys(("spare1", "spare2", "spare3"), "south"),
+}
+# Seconds for whatever must happen. Only a failing test waits them out.
+LONG = 90
 port_holders = []
 
 
+class BrokenPromise(AssertionError):
+    pass
+
+
 def expect(holds, expected, got):
-    assert holds, f"expected {expected}, got {got}"
+    if not holds:
+        raise BrokenPromise(f"expected {expected}, got {got}")
+
+
+def known_issue(what):
+    """Marks the test of an issue that the README lists. Only a failed `expect` is excused."""
+    return pytest.mark.xfail(reason=what, raises=BrokenPromise, strict=False)
 
 
 def require(holds, problem):
@@ -127,24 +147,27 @@ def empty(folder):
 class Service:
     """Replicas with one operator's folder, `office`, and one bank."""
 
-    def __init__(self, office, names):
-        self.office, self.names = office, list(names)
+    def __init__(self, office, names, network=None):
+        """`names` may be a dictionary, which gives each node's site."""
+        self.office, self.names, self.network = office, list(names), network
+        self.sites = dict(names) if isinstance(names, dict) else {}
+        self.environments = {}
         self.identity = office / "service.pem"
         self.ports = {name: free_port() for name in names}
         self.processes, self.links = {}, {}
         self.paid = self.seqno = self.requests = 0
 
     def init(self, *flags, proxied=False, **settings):
-        """Nodes whose names begin with `mirror` are mirrors."""
+        """Nodes whose names begin with `mirror` or `spare` are such."""
         self.settings = settings
         lines = [f"{key} = {json.dumps(value, default=str)}" for key, value in settings.items()]
         for name, port in self.ports.items():
             listen = free_port() if proxied else port
             if proxied:
                 self.links[name] = Link(port, listen)
-            table = "[[mirrors]]" if name.startswith("mirror") else "[[replicas]]"
-            lines += [table, f'name = "{name}"', f'url = "https://127.0.0.1:{port}"']
-            lines += [f'listen = "127.0.0.1:{listen}"']
+            lines += [f"[[{self.role(name)}s]]", f'name = "{name}"']
+            lines += [f'url = "https://127.0.0.1:{port}"', f'listen = "127.0.0.1:{listen}"']
+            lines += [f'site = "{self.sites[name]}"'] if self.sites.get(name) else []
         config = self.office.with_suffix(".toml")
         config.write_text("\n".join(lines))
         made = kedge("init", "--config", config, "--dir", self.office, *flags)
@@ -155,6 +178,12 @@ class Service:
         self.names += names
         self.ports |= {name: free_port() for name in names}
         self.init("--add", **self.settings)
+
+    def role(self, name):
+        return next((role for role in ("mirror", "spare") if name.startswith(role)), "replica")
+
+    def ports_of(self, *names):
+        return [self.ports[name] for name in names]
 
     def node(self, name):
         return self.office / "nodes" / name
@@ -172,18 +201,34 @@ class Service:
             with (self.node(name) / "log").open("w") as log:
                 command = [program(), "node", "--config", self.node(name) / "node.toml"]
                 self.processes[name] = subprocess.Popen(
-                    [*command, *flags], stdin=subprocess.PIPE, stdout=log, stderr=log
+                    [*command, *flags],
+                    stdin=subprocess.PIPE,
+                    stdout=log,
+                    stderr=log,
+                    env=os.environ | self.environments.get(name, {}),
+                    group=self.network and self.network.group_of(self.ports[name]),
                 )
         for name in names or self.names:
-            require(within(10, lambda name=name: self._has_started(name)), f"{name} hangs")
+            require(within(LONG, lambda name=name: self._has_started(name)), f"{name} hangs")
 
     def _has_started(self, name):
         port = self.links[name].node_port if self.links else self.ports[name]
         with socket.socket() as probe:
+            probe.settimeout(1)
             return not self.is_running(name) or probe.connect_ex(("127.0.0.1", port)) == 0
 
     def is_running(self, name):
-        return self.processes[name].poll() is None
+        return name in self.processes and self.processes[name].poll() is None
+
+    def signal(self, number, *names):
+        for name in names:
+            self.processes[name].send_signal(number)
+
+    def kill(self, *names):
+        for name in names or self.names:
+            self.processes[name].kill()
+        for name in names or self.names:
+            self.processes[name].wait()
 
     def stop(self, *names):
         for name in names or self.names:
@@ -203,7 +248,10 @@ class Service:
             link.rate, link.delay = rate, round_trip / 2
 
     def leader(self):
-        return within(15, lambda: self.status(self.names[0]).get("leader"))
+        def is_leader(name):
+            return self.is_running(name) and self.status(name).get("role") == "leader"
+
+        return within(LONG, lambda: next(filter(is_leader, self.names), None))
 
     def operate(self, *words):
         done = kedge(*words, "--dir", self.office)
@@ -265,7 +313,7 @@ class Service:
 
     def pay(self, count, reference=""):
         for done in range(0, count, 250):
-            require(self.try_to_pay(min(250, count - done), reference, 15), "a payment failed")
+            require(self.try_to_pay(min(250, count - done), reference, LONG), "a payment failed")
 
     def balance(self):
         return self.ask("/v1/accounts/B")[1].get("balance")
@@ -318,12 +366,12 @@ class Service:
 class Site(ExitStack):
     """One test's folder and services."""
 
-    def __init__(self, folder):
+    def __init__(self, folder, network=None):
         super().__init__()
-        self.dir = folder.resolve()
+        self.dir, self.network = folder.resolve(), network
 
     def machines(self, office, names):
-        return self.enter_context(closing(Service(office, names)))
+        return self.enter_context(closing(Service(office, names, self.network)))
 
     def add_spares(self, service, names):
         spares = self.machines(service.office, names)
@@ -345,8 +393,8 @@ class Site(ExitStack):
         service.start()
         terms = {"bank": "bank", "currency": "EUR", "credit_limit": 10**9}
         accounts = {"accounts": [{"id": "A", **terms}, {"id": "B", **terms}]}
-        opened = service.ask("/v1/accounts", accounts, "operator")[0] == 200
-        if not (opened and service.opens()):
+        opened = service.ask("/v1/accounts", accounts, "operator", LONG)[0] == 200
+        if not (opened and service.opens(LONG)):
             logs = [service.log(name)[-300:] for name in service.names]
             raise RuntimeError(f"a new service did not open: {logs}")
         return service

@@ -49,7 +49,7 @@ def test_restore_drill_beside_production(site):
     production = site.service()
     production.pay(1500)
     backup = production.back_up(site.dir / "backup")
-    drill = site.machines(site.dir / "drill", ["spare1", "spare2", "spare3"])
+    drill = site.machines(site.dir / "drill", ["drill1", "drill2", "drill3"])
     shutil.copytree(production.office, drill.office, ignore=shutil.ignore_patterns("nodes"))
     settings = drill.office / "operator.toml"
     settings.write_text(settings.read_text().partition("[[replicas]]")[0] + "replicas = []\n")
