@@ -257,6 +257,10 @@ class Service:
         done = kedge(*words, "--dir", self.office)
         require(done.ok, f"{words}: {done}")
 
+    def new_key(self, name):
+        """Makes a key that `call` knows as that caller, and gives its fingerprint."""
+        return kedge("key", "new", self.office / name).json["fingerprint"]
+
     def as_bank(self, *words):
         return kedge(*words, "--dir", self.office, "--as", "bank")
 
@@ -266,26 +270,29 @@ class Service:
     def is_archived(self):
         return all(self.status(name).get("unarchived") == 0 for name in self.names)
 
-    def call(self, name, path, body=None, caller="banks/bank"):
-        """Gives the HTTP status and the reply, or 0 and {} if there is none."""
+    def connect(self, name, caller="banks/bank", timeout=5):
         context = ssl.create_default_context(cafile=self.identity)
         context.load_cert_chain(self.office / f"{caller}.pem", self.office / f"{caller}.key")
-        node = http.client.HTTPSConnection(
-            "127.0.0.1", self.ports[name], timeout=5, context=context
+        return http.client.HTTPSConnection(
+            "127.0.0.1", self.ports[name], timeout=timeout, context=context
         )
+
+    def call(self, name, path, body=None, caller="banks/bank", headers=()):
+        """Gives the HTTP status and the reply, or 0 and {} if there is none."""
+        node = self.connect(name, caller)
         with closing(node), suppress(OSError, http.client.HTTPException):
-            node.request("POST" if body else "GET", path, body and json.dumps(body))
+            node.request("POST" if body else "GET", path, body and json.dumps(body), dict(headers))
             reply = node.getresponse()
             return reply.status, json.loads(reply.read())
         return 0, {}
 
-    def ask(self, path, body=None, caller="banks/bank", seconds=15):
+    def ask(self, path, body=None, caller="banks/bank", seconds=15, headers=()):
         """Tries the running replicas until one gives a final answer or the time is up."""
         deadline = time.monotonic() + seconds
         while True:
             replicas = [name for name in self.names if not name.startswith("mirror")]
             for name in filter(self.is_running, replicas):
-                status, reply = self.call(name, path, body, caller)
+                status, reply = self.call(name, path, body, caller, headers)
                 if 0 < status < 500 or time.monotonic() > deadline:
                     return status, reply
             if time.monotonic() > deadline:

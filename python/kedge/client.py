@@ -2,6 +2,7 @@
 
 - A 503, or a node that cannot be reached, applied nothing: try the next node.
 - A 504 or a broken connection may have applied the request: send the very same one again.
+- A change carries the precondition last given, so that no late attempt undoes a later change.
 - A channel has one request in flight, and takes no other until that one's outcome is known.
 """
 
@@ -49,6 +50,8 @@ from kedge.trust.folder import Folder
 PAGE = 10_000
 FEED_WAIT = 10
 MOST_PLACES = 512
+# The writes that say what should hold. The others are numbered, or can undo nothing.
+CONDITIONAL = ("/v1/account-changes", "/v1/directory")
 
 _routes: weakref.WeakSet[Route] = weakref.WeakSet()
 
@@ -269,15 +272,24 @@ class Client:
         self._trust.folder.is_closed = False
         deadline = began + self._patience + hold
         in_doubt = is_repeated = False
+        precondition = "new" if data is not None and path in CONDITIONAL else None
         while node := route.connect(began, deadline):
             try:
-                response = route.send(node, path, data, hold, is_repeated)
+                response = route.send(node, path, data, hold, is_repeated, precondition)
             except (NotSent, Broken) as error:
                 in_doubt |= isinstance(error, Broken)
                 route.leave(node.url, error)
             else:
                 if response.status == 200:
                     return response
+                if precondition and response.code in ("precondition_needed", "overtaken"):
+                    if in_doubt and response.code == "overtaken":
+                        raise OutcomeUnknown(str(_refusal(response)))
+                    was_asking = precondition == "new"
+                    precondition = response.json()["error"]["precondition"]
+                    if was_asking or time.monotonic() < deadline:
+                        continue
+                    raise _given_up(_refusal(response), in_doubt)
                 if response.is_definite:
                     is_about_caller = response.status in (401, 403, 405, 408)
                     if in_doubt and data is not None and is_about_caller:

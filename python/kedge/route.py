@@ -92,7 +92,15 @@ class Route:
                     self._check(node)
             self._collect(POLL)
 
-    def send(self, on: Link, path: str, body: bytes | None, hold: float, claims: bool) -> Response:
+    def send(
+        self,
+        on: Link,
+        path: str,
+        body: bytes | None,
+        hold: float,
+        claims: bool,
+        precondition: str | None = None,
+    ) -> Response:
         """With `claims` the node is also told of the newest checkpoint."""
         trust, sent_at = self._trust, time.monotonic()
         ticket = trust.folder.ticket(on.era)
@@ -108,7 +116,7 @@ class Route:
             return on.era != trust.folder.era or (is_dark and any(node.ready for node in nodes))
 
         watch = is_futile if trust.newest().names_roster else None
-        response = on.send(path, body, hold, watch, trust.claim() if claims else None)
+        response = on.send(path, body, hold, watch, trust.claim() if claims else None, precondition)
         if response.status != 200:
             return response
         # A thief has a mirror's key, and its certificate outlasts its revocation. A bank turns to

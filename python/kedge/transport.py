@@ -144,6 +144,7 @@ class Link:
         hold: float = 0,
         is_futile: Callable[[], bool] | None = None,
         claim: Checkpoint | None = None,
+        precondition: str | None = None,
     ) -> Response:
         """POSTs `data` to `path`, or GETs `path` if there is none.
 
@@ -152,6 +153,8 @@ class Link:
         headers = {} if data is None else {"Content-Type": "application/json"}
         if claim:
             headers["Kedge-Checkpoint"] = f"{claim[0]}:{claim[1]}"
+        if precondition:
+            headers["Kedge-Precondition"] = precondition
         if not self.is_open:
             raise NotSent(f"{self.url} has closed the connection")
         try:

@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use kedge_books::TurnedBack;
 use kedge_protocol::Refusal;
 use kedge_trust::Code;
 use kedge_wire::{Problem, ProblemBody};
@@ -43,9 +44,11 @@ impl ApiError {
             Code::NotFound => StatusCode::NOT_FOUND,
             Code::ReadOnly | Code::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Code::BodyTooSlow => StatusCode::REQUEST_TIMEOUT,
-            Code::SequenceConflict | Code::HistoryLost | Code::HistoryDiverged => {
-                StatusCode::CONFLICT
-            }
+            Code::SequenceConflict
+            | Code::PreconditionNeeded
+            | Code::Overtaken
+            | Code::HistoryLost
+            | Code::HistoryDiverged => StatusCode::CONFLICT,
             Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Code::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
             // Whatever else a node refuses is its own trouble, which another may not share.
@@ -62,6 +65,7 @@ impl From<Refusal> for ApiError {
             expected: None,
             after: None,
             epoch: None,
+            precondition: None,
         })
     }
 }
@@ -92,6 +96,25 @@ impl From<Loss> for ApiError {
         );
         let mut error = Self::new(Code::HistoryLost, message);
         (error.0.after, error.0.epoch) = (Some(after), Some(epoch));
+        error
+    }
+}
+
+impl From<TurnedBack> for ApiError {
+    fn from(why: TurnedBack) -> Self {
+        let (mut error, precondition) = match why {
+            TurnedBack::Stale(precondition) => {
+                let message = "send the same request again, with error.precondition as its Kedge-Precondition";
+                (Self::new(Code::PreconditionNeeded, message), precondition)
+            }
+            TurnedBack::Overtaken(precondition) => {
+                let message = "another change was made while this one was on its way. If an earlier \
+                    attempt at this one got no answer, it may have been made and then undone, so \
+                    look at what holds now before you ask for it again";
+                (Self::new(Code::Overtaken, message), precondition)
+            }
+        };
+        error.0.precondition = Some(precondition.to_string().into());
         error
     }
 }

@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use kedge_books::{Principal, Request};
+use kedge_books::{Precondition, Principal, Request};
 use kedge_peer::Stream;
 use kedge_protocol::Refusal;
 use kedge_trust::{Checkpoint, Code, Fingerprint, Lineage, Seqno};
@@ -62,8 +62,18 @@ pub trait Service: Send + Sync + 'static {
 
     /// Applies a request. `Ok` is the acknowledgement. After `outcome_unknown` it may have been
     /// applied; after any other refusal it never will be. The leader refuses with `unknown_key`
-    /// if its directory no longer lists `key`, the caller's.
-    async fn submit(&self, key: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal>;
+    /// if its directory no longer lists `key`, the caller's, in a role that may ask for this.
+    async fn submit_with(
+        &self,
+        key: Fingerprint,
+        request: Request,
+        precondition: Option<Precondition>,
+    ) -> Result<Acknowledgement, Refusal>;
+
+    /// The same with no precondition.
+    async fn submit(&self, key: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {
+        self.submit_with(key, request, None).await
+    }
 
     /// Answers from committed state that reflects everything acknowledged before the call.
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal>;

@@ -12,7 +12,7 @@ use axum::extract::{self, FromRequestParts, Path, State};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use kedge_books::limits::MAX_CHANNELS;
-use kedge_books::{Batch, Change, Principal, Reply, Request};
+use kedge_books::{Batch, Change, Precondition, Principal, Reply, Request};
 use kedge_peer::tls::host_and_port;
 use kedge_tasks::offload;
 use kedge_trust::{Code, Epoch, Seqno};
@@ -33,6 +33,10 @@ const INLINE_BYTES: usize = 32 << 10;
 
 /// Turns a body from this caller into a request.
 type Parser = fn(&Principal, &[u8]) -> Result<Request, ApiError>;
+
+/// What a request's header said.
+#[derive(Clone)]
+pub(super) struct GivenPrecondition(pub(super) Result<Precondition, &'static str>);
 
 /// Who may make a kind of write.
 #[derive(Clone, Copy)]
@@ -79,6 +83,7 @@ pub(super) async fn open_accounts(
 
 /// Changes accounts' credit limits, and freezes or unfreezes them.
 #[utoipa::path(post, path = "/v1/account-changes", tag = "operator", request_body = AccountChangesRequest,
+    params(("Kedge-Precondition" = Option<String>, Header, nullable = false, description = "`new`, and then each `error.precondition`")),
     responses((status = 200, body = Results<AccountChangeResult>)))]
 pub(super) async fn change_accounts(
     State(api): State<Arc<Api>>,
@@ -120,8 +125,9 @@ pub(super) async fn acknowledge(
     Ok(with_checkpoint(body, checkpoint))
 }
 
-/// Adds and revokes keys and nodes: all of the changes, or none. Repeating a change is harmless.
+/// Adds and revokes keys and nodes: all of the changes, or none.
 #[utoipa::path(post, path = "/v1/directory", tag = "operator", request_body = ChangesRequest,
+    params(("Kedge-Precondition" = Option<String>, Header, nullable = false, description = "`new`, and then each `error.precondition`")),
     responses((status = 200, body = Applied)))]
 pub(super) async fn change_directory(
     State(api): State<Arc<Api>>,
@@ -150,7 +156,9 @@ async fn write(
     writer: Writer,
     parse: Parser,
 ) -> Result<Response, ApiError> {
+    let precondition = http.extensions().get().map(|GivenPrecondition(it)| *it);
     let (caller, json) = receive(api, http, writer).await?;
+    let precondition = precondition.transpose().map_err(ApiError::malformed)?;
     let request = if json.len() <= INLINE_BYTES {
         parse(&caller.principal, &json)?
     } else {
@@ -162,7 +170,10 @@ async fn write(
         Request::Payments(batch) => Some((batch.channel().to_owned(), batch.sequence())),
         _ => None,
     };
-    let done = api.service.submit(caller.key, request).await?;
+    let done = api
+        .service
+        .submit_with(caller.key, request, precondition)
+        .await?;
     Ok(with_checkpoint(
         respond(api, done.reply, items, place)?,
         done.checkpoint,
@@ -253,6 +264,7 @@ fn respond(
             error.0.expected = Some(expected);
             Err(error)
         }
+        Reply::TurnedBack(why) => Err(why.into()),
         Reply::TooManyChannels => {
             let message = format!("a bank may have {MAX_CHANNELS} channels; use one that exists");
             Err(ApiError::new(Code::TooManyChannels, message))

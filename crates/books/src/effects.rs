@@ -108,10 +108,12 @@ impl Effects {
 
     /// Whether a bank or the operator changed anything, as against the service's own records.
     pub(crate) fn has_business(&self) -> bool {
-        !self.channels.is_empty()
-            || !self.opened.is_empty()
-            || !self.limits.is_empty()
-            || self.directory.is_some()
+        !self.channels.is_empty() || !self.opened.is_empty() || self.has_change()
+    }
+
+    /// Whether an account's limits or the directory changed.
+    pub(crate) fn has_change(&self) -> bool {
+        !self.limits.is_empty() || self.directory.is_some()
     }
 
     /// Takes `state` back to where it was before these changes.

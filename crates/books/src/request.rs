@@ -5,9 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::account::{AccountChange, AccountChangeOutcome, AccountOutcome, NewAccount};
 use crate::batch::Batch;
-use crate::directory::Change;
+use crate::directory::{Change, Principal};
 use crate::limits::{self, Invalid};
 use crate::payment::Outcome;
+use crate::precondition::TurnedBack;
 
 /// A unit of work that lands in one block, whole or not at all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +54,27 @@ impl Request {
             (Self::AccountChanges(changes), Some(key)) => Self::AccountChangesBy(key, changes),
             (request, _) => request,
         }
+    }
+
+    /// Whether the holder of a key in this role may ask for it.
+    pub fn suits(&self, role: &Principal) -> bool {
+        let suits = |change: &Change| match (change, role) {
+            (Change::AcknowledgeLoss { bank, .. }, _) => *role == Principal::Bank(bank.clone()),
+            (_, Principal::Replica(_)) => change.is_lineage(),
+            (_, Principal::Operator) => !change.is_lineage(),
+            _ => false,
+        };
+        match (self, role) {
+            (Self::Payments(batch), Principal::Bank(bank)) => batch.bank() == bank,
+            (Self::Accounts(_) | Self::AccountChanges(_), Principal::Operator) => true,
+            (Self::Changes(changes), _) => changes.iter().all(suits),
+            _ => false,
+        }
+    }
+
+    /// Whether it is an operator's change, which a late attempt at an earlier one could undo.
+    pub fn ends_preconditions(&self) -> bool {
+        matches!(self, Self::ChangesBy(..) | Self::AccountChangesBy(..))
     }
 
     /// How many things it asks for.
@@ -147,4 +169,6 @@ pub enum Reply {
     /// On an error, none of the changes was made.
     Changes(Result<(), String>),
     Recorded,
+    /// It came with a precondition that has lapsed, and reached no block.
+    TurnedBack(TurnedBack),
 }

@@ -12,13 +12,14 @@ use hyper::{Request, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use kedge_trust::{Anchor, Checkpoint, Fingerprint, certificate_fingerprint};
 use kedge_wire::{
-    CHECKPOINT_HEADER, Gathered, POLICY_HEADER, Problem, ProblemBody, SIGNED_CHECKPOINT_HEADER,
-    checkpoint_from_header, checkpoint_to_header,
+    CHECKPOINT_HEADER, Gathered, POLICY_HEADER, PRECONDITION_HEADER, Problem, ProblemBody,
+    SIGNED_CHECKPOINT_HEADER, checkpoint_from_header, checkpoint_to_header,
 };
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
+use crate::write::Write;
 use crate::{Halted, tls};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -128,7 +129,7 @@ impl Connection {
     pub(crate) async fn request(
         &self,
         path: &str,
-        body: Option<Bytes>,
+        body: Option<Write>,
         claim: Option<Checkpoint>,
         longest_reply: usize,
     ) -> Result<Reply, Failure> {
@@ -144,7 +145,10 @@ impl Connection {
         if let Some(claim) = claim {
             request = request.header(CHECKPOINT_HEADER, checkpoint_to_header(claim));
         }
-        let request = request.body(Full::new(body.unwrap_or_default()));
+        if let Some(precondition) = body.as_ref().and_then(Write::precondition) {
+            request = request.header(PRECONDITION_HEADER, precondition);
+        }
+        let request = request.body(Full::new(body.map(|it| it.json).unwrap_or_default()));
         let response =
             (self.sender.clone()).try_send_request(request.expect("its parts are valid"));
         let response = response

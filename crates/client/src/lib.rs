@@ -2,7 +2,7 @@
 //!
 //! A [`Client`] repeats each call until a node gives a definite answer or its patience runs
 //! out. That is safe because every write can be repeated: payments carry a channel and a
-//! sequence number, and the rest describe a state rather than a step.
+//! sequence number, and changes a precondition, so that no late attempt undoes a later change.
 //!
 //! The client starts from the certificate in its anchor file. After a disaster recovery it follows
 //! the service to the next one, and replaces the file. If the recovery may have lost anything that
@@ -40,6 +40,7 @@ mod statement;
 mod tls;
 mod transport;
 mod trust;
+mod write;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -5,6 +5,8 @@
 //! | no connection, 503, or a mirror's 405 | never | another node, after a pause |
 //! | 503 `overloaded` | never | the same node, after a longer pause |
 //! | 504, a broken connection, or silence | perhaps | the same bytes to another node |
+//! | 409 `precondition_needed` | never | the same bytes, with the precondition given |
+//! | 409 `overtaken` | never | likewise, unless an earlier attempt may have been applied |
 //! | a node that cannot be followed | never | another node; the caller gets it once none passes |
 //! | any other error | never | the caller gets it |
 //!
@@ -14,12 +16,14 @@ use std::time::{Duration, Instant};
 
 use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use bytes::Bytes;
+use kedge_follower::Refused;
 use kedge_trust::Code;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::connection::Failure;
 use crate::route::{self, Node, Verdict};
 use crate::transport::Checked;
+use crate::write::Write;
 use crate::{Client, Error, Halted};
 
 /// An attempt that takes this long makes the client look for a newer leader.
@@ -36,7 +40,7 @@ const PAUSE_SHARE: u32 = 4;
 #[derive(Clone)]
 struct Request<'a> {
     path: &'a str,
-    body: Option<Bytes>,
+    body: Option<Write>,
     hold: Duration,
     /// Whether an attempt has failed, so that the service may be about to be recovered.
     is_repeated: bool,
@@ -59,7 +63,7 @@ impl Client {
         let (mut in_doubt, mut pauses) = (false, Pauses::default());
         let mut request = Request {
             path,
-            body,
+            body: body.map(|json| Write::new(path, json)),
             hold,
             is_repeated: false,
         };
@@ -77,6 +81,11 @@ impl Client {
                 }
                 Err(failure) => failure,
             };
+            let was_asking = request.body.as_ref().is_some_and(Write::is_asking);
+            let is_renewed = (request.body.as_mut()).is_some_and(|write| write.renew(&failure));
+            if is_renewed && was_asking {
+                continue;
+            }
             let overloaded = matches!(&failure, Failure::Answered { problem, .. } if problem.code == Code::Overloaded.name());
             if !overloaded && !is_definite(&failure) {
                 self.route.failed(node, failure.clone(), writes);
@@ -86,6 +95,13 @@ impl Client {
                 Failure::NotSent(_)
                 | Failure::Halted(_)
                 | Failure::Answered { status: 503, .. } => {}
+                Failure::Answered { .. }
+                    if is_renewed && !(in_doubt && failure.code() == Some(Code::Overtaken)) => {}
+                Failure::Answered { problem, .. } if is_renewed => {
+                    return Err(Error::OutcomeUnknown {
+                        last: problem.message,
+                    });
+                }
                 Failure::Answered { .. }
                     if !is_definite(&failure) && !self.route.are_all_mirrors() => {}
                 // This no says nothing about the earlier attempt.
@@ -128,12 +144,16 @@ impl Client {
         body: Option<Bytes>,
     ) -> Result<Bytes, Error> {
         let (transport, address) = (&self.route.transport, route::parse(url)?);
-        match timeout(
-            SHORTEST_ATTEMPT,
-            transport.send_unchecked(&address, path, body),
-        )
-        .await
-        {
+        let mut body = body.map(|json| Write::new(path, json));
+        let exchange = async {
+            loop {
+                match transport.send_unchecked(&address, path, body.clone()).await {
+                    Err(failure) if body.as_mut().is_some_and(|it| it.renew(&failure)) => {}
+                    answer => return answer,
+                }
+            }
+        };
+        match timeout(SHORTEST_ATTEMPT, exchange).await {
             Ok(Ok(answer)) => Ok(answer),
             Ok(Err(Failure::Answered { status, problem })) => {
                 Err(Error::Refused { status, problem })

@@ -19,6 +19,7 @@ use crate::flight::Flight;
 use crate::follow::Pass;
 use crate::liveness::Silences;
 use crate::trust::{Rank, Trust};
+use crate::write::Write;
 use crate::{Error, Settings, follow, tls};
 
 /// A node that names a policy which it cannot give is asked no more often than this.
@@ -78,7 +79,7 @@ impl Transport {
         &self,
         on: &Checked,
         path: &str,
-        body: Option<Bytes>,
+        body: Option<Write>,
         claims: bool,
     ) -> Result<Bytes, Failure> {
         let departure = self.coalescer.lock().join(Instant::now().into());
@@ -164,7 +165,7 @@ impl Transport {
         self: &Arc<Self>,
         address: &Authority,
         path: &str,
-        body: Option<Bytes>,
+        body: Option<Write>,
     ) -> Result<Bytes, Failure> {
         let link = self.link(address).await?;
         if !link.is_under(&self.trust.newest())

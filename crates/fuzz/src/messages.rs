@@ -76,7 +76,8 @@ fn framed<T: DeserializeOwned>(frame: &[u8]) {
 }
 
 fn call(frame: &[u8]) {
-    if let Ok((_, Call::Service(_, ServiceCall::Submit(Submit(_, requests))))) = peer::decode(frame)
+    if let Ok((_, Call::Service(_, ServiceCall::Submit(Submit(_, requests, _))))) =
+        peer::decode(frame)
     {
         replicas_agree_on(&requests);
     }
@@ -121,7 +122,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     };
     let service = requests()
         .into_iter()
-        .map(|request| Submit(key, vec![request]).into());
+        .map(|request| Submit(key, vec![request], protocol::Trailing(None)).into());
     let calls = service
         .chain([ServiceCall::Append(append)])
         .map(|call| Call::Service(key, call));

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use kedge_api::query::{Answer, Query};
 use kedge_api::service::{Acknowledgement, PeerKind, Service, Status};
-use kedge_books::{Principal, Request};
+use kedge_books::{Precondition, Principal, Request};
 use kedge_follow::{Search, unless_inquiry};
 use kedge_peer::Stream;
 use kedge_protocol::{AnchorFile, Refusal};
@@ -116,7 +116,12 @@ impl Service for MirrorNode {
         (directory.lineage().policies().last()).map(|last| last.statement.version)
     }
 
-    async fn submit(&self, _: Fingerprint, _: Request) -> Result<Acknowledgement, Refusal> {
+    async fn submit_with(
+        &self,
+        _: Fingerprint,
+        _: Request,
+        _: Option<Precondition>,
+    ) -> Result<Acknowledgement, Refusal> {
         let message = "this node is a mirror; send writes to a replica";
         Err(Refusal::new(Code::ReadOnly, message))
     }

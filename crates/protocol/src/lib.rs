@@ -12,6 +12,7 @@ mod service;
 mod source;
 pub mod statements;
 pub mod steps;
+mod trailing;
 
 use std::time::Duration;
 
@@ -32,6 +33,7 @@ pub use request::{Request, TypedCall};
 pub use service::*;
 pub use source::{AskSource, SourceReport};
 pub use steps::{Choices, DiskReport, FetchEntries, Minted, Prepare, RecoveryStep, Successor};
+pub use trailing::Trailing;
 
 use self::request::requests;
 

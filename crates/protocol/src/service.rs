@@ -9,7 +9,7 @@ use kedge_trust::{Evidence, Fingerprint, Roster, Seqno, Signature, Signed, Term}
 use serde::{Deserialize, Serialize};
 
 use super::request::requests;
-use super::{Append, Appended, Reading, Start, Vote, VoteAsked, VoteGiven};
+use super::{Append, Appended, Reading, Start, Trailing, Vote, VoteAsked, VoteGiven};
 
 requests! {
     pub enum ServiceCall {
@@ -94,9 +94,14 @@ pub struct Redeem {
     pub start: Start,
 }
 
-/// Requests from the holder of this key, each of which has an answer of its own.
+/// Requests from the holder of this key, each of which has an answer of its own. One that has a
+/// precondition comes alone.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Submit(pub Fingerprint, pub Vec<kedge_books::Request>);
+pub struct Submit(
+    pub Fingerprint,
+    pub Vec<kedge_books::Request>,
+    pub Trailing<kedge_books::Precondition>,
+);
 
 /// The reply to a request that is committed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -32,6 +32,8 @@ pub enum Code {
     MethodNotAllowed,
     BodyTooSlow,
     SequenceConflict,
+    PreconditionNeeded,
+    Overtaken,
     HistoryLost,
     TooLarge,
     Recovering,

@@ -23,6 +23,8 @@ pub use replies::*;
 pub use requests::*;
 pub use status::*;
 
+/// Keeps a late attempt at a change from undoing a later change. See [`kedge_books::Precondition`].
+pub const PRECONDITION_HEADER: &str = "kedge-precondition";
 /// The largest request body.
 pub const MAX_BODY_BYTES: usize = 16 << 20;
 /// The most transactions in one page.

@@ -30,6 +30,10 @@ pub struct Problem {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub epoch: Option<Epoch>,
+    /// With `precondition_needed` and `overtaken`: the value of `Kedge-Precondition` for the next attempt.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub precondition: Option<Box<str>>,
 }
 
 /// One result for each item of a request, in the same order.

@@ -91,6 +91,8 @@ pub struct Executor {
     uncommitted: VecDeque<Committed>,
     /// The last cut among committed blocks.
     cut: Seqno,
+    /// No committed block after this seqno changes an account's limits or the directory.
+    changed: Seqno,
     /// Corruption that the next journal is to carry.
     #[cfg(feature = "faults")]
     corrupted: Vec<crate::state::accounts::AccountNumber>,
@@ -101,6 +103,7 @@ impl Executor {
     pub fn new(state: State) -> Self {
         Self {
             cut: state.seqno(),
+            changed: state.seqno(),
             books: IndexedState::new(state),
             uncommitted: VecDeque::new(),
             #[cfg(feature = "faults")]
@@ -197,6 +200,26 @@ impl Executor {
         (block, replies)
     }
 
+    /// A seqno after which no block, committed or not, changes an account's limits or the directory.
+    pub fn last_change(&self) -> Seqno {
+        let last = (self.uncommitted.iter()).rfind(|executed| executed.effects.has_change());
+        last.map_or(self.changed, |executed| executed.block.last())
+    }
+
+    /// Whether executing `request` now would change either.
+    pub fn would_change(&mut self, request: &Request, signer: &Signer) -> bool {
+        let mut effects = Effects::begin(&self.books.state, 0);
+        let stamp = Stamp {
+            time: self.books.state.time,
+            secret: Default::default(),
+        };
+        let (requests, identity) = (std::slice::from_ref(request), signer.key.public());
+        execute::execute(&mut self.books, requests, (stamp, &identity), &mut effects);
+        let has_change = effects.has_change();
+        self.books.undo(effects);
+        has_change
+    }
+
     /// Executes another node's block, as uncommitted. Checks every outcome, the root in its header
     /// and where it closes a segment, but not who signed it. An error changes nothing.
     pub fn replay(&mut self, block: &Block) -> Result<(), Divergence> {
@@ -267,7 +290,7 @@ impl Executor {
         }
         bulk::replay(&mut self.books, blocks)?;
         self.books.state.frontier = end;
-        self.cut = last;
+        (self.cut, self.changed) = (last, last);
         Ok(())
     }
 
@@ -281,7 +304,7 @@ impl Executor {
         let indexed = self.books.state.account_count();
         self.books.state.apply_all(deltas, end)?;
         self.books.index.extend(&self.books.state.accounts, indexed);
-        self.cut = self.tip();
+        (self.cut, self.changed) = (self.tip(), self.tip());
         Ok(())
     }
 
@@ -302,6 +325,9 @@ impl Executor {
         let oldest = self.uncommitted.pop_front().expect("a block to commit");
         if oldest.block.closes.is_some() {
             self.cut = oldest.block.last();
+        }
+        if oldest.effects.has_change() {
+            self.changed = oldest.block.last();
         }
         oldest
     }

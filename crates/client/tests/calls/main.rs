@@ -4,6 +4,7 @@ mod admission;
 mod checkpoints;
 mod decisions;
 mod identity;
+mod preconditions;
 mod retired;
 mod retries;
 mod stage;

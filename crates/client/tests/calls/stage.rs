@@ -10,7 +10,7 @@ use kedge_api as api;
 use kedge_api::query::{Answer, Query};
 use kedge_api::service::PeerKind;
 use kedge_api::service::{Acknowledgement, Readiness, Role, Service, Status};
-use kedge_books::{Outcome, Payment, Principal, Reply, Request};
+use kedge_books::{Outcome, Payment, Precondition, Principal, Reply, Request, TurnedBack};
 use kedge_client::wire::SignedCheckpoint;
 use kedge_client::{Client, Settings};
 use kedge_peer::Stream;
@@ -47,6 +47,10 @@ pub struct Script {
     pub refusals: VecDeque<Refusal>,
     /// The sequence numbers of the requests that arrived.
     pub seen: Vec<u64>,
+    /// What the next changes get, if no refusal is due. After these they are made.
+    pub turns_back: VecDeque<TurnedBack>,
+    /// What came with the changes that arrived.
+    pub preconditions: Vec<Option<Precondition>>,
     /// The checkpoint in its acknowledgements, and in its answers about the state.
     pub names: Option<Checkpoint>,
     /// Its answer to `GET /v1/checkpoint`.
@@ -198,9 +202,19 @@ impl Service for Node {
         lineage.ok_or_else(|| Refusal::catching_up("it keeps no ledger"))
     }
 
-    async fn submit(&self, _: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {
+    async fn submit_with(
+        &self,
+        _: Fingerprint,
+        request: Request,
+        precondition: Option<Precondition>,
+    ) -> Result<Acknowledgement, Refusal> {
         let Request::Payments(batch) = request else {
-            unimplemented!("only banks call")
+            let mut script = self.script.lock();
+            script.preconditions.push(precondition);
+            script.refusals.pop_front().map_or(Ok(()), Err)?;
+            let reply = (script.turns_back.pop_front()).map_or(Reply::Recorded, Reply::TurnedBack);
+            let checkpoint = None;
+            return Ok(Acknowledgement { reply, checkpoint });
         };
         self.script.lock().seen.push(batch.sequence());
         self.stall(batch.bank()).await;

@@ -54,7 +54,7 @@ pub async fn run(engine: Arc<Engine>) {
 
 async fn attest(engine: &Engine, own: Evidence) {
     match agreed(engine, own).await {
-        Some(agreed) if agreed == own => drop(engine.propose(None, Request::Evidence(own)).await),
+        Some(agreed) if agreed == own => drop(engine.sequence(Request::Evidence(own)).await),
         Some(_) => engine.core.end(Ending::Diverged(format!(
             "a majority computed other digests than this replica at seqno {}",
             own.seqno

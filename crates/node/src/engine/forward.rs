@@ -43,7 +43,7 @@ pub async fn run(engine: Arc<Engine>, mut waiting: mpsc::Receiver<Forwarded>) {
         for (key, (requests, responders)) in by_key {
             let engine = engine.clone();
             calls.spawn(async move {
-                let replies = engine.forward(key, requests).await;
+                let replies = engine.forward(key, requests, None).await;
                 for (responder, reply) in responders.into_iter().zip(replies) {
                     let _ = responder.send(reply);
                 }

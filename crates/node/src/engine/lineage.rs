@@ -228,7 +228,7 @@ impl Engine {
 
     /// Commits a change of the service's own, as the leader. Says whether that worked.
     pub(super) async fn record(&self, change: Change) -> bool {
-        let recorded = self.sequence(None, Request::Changes(vec![change])).await;
+        let recorded = self.sequence(Request::Changes(vec![change])).await;
         matches!(recorded.map(|done| done.reply), Ok(Reply::Changes(Ok(()))))
     }
 }

@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_protocol::Refusal;
-use kedge_protocol::{self as protocol, Acknowledgement, Confirm, Connection, ServiceCall, Submit};
+use kedge_protocol::{
+    self as protocol, Acknowledgement, Confirm, Connection, ServiceCall, Submit, Trailing,
+};
 
 use crate::host::Host;
-use kedge_books::{Member, Request};
+use kedge_books::{Member, Precondition, Reply, Request};
 use kedge_rules::sites::Sites;
 use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Code, Fingerprint, Seqno};
@@ -32,16 +34,27 @@ impl Engine {
         key: Fingerprint,
         request: Request,
     ) -> Result<Acknowledgement, Refusal> {
+        self.submit_with(key, request, None).await
+    }
+
+    pub async fn submit_with(
+        &self,
+        key: Fingerprint,
+        request: Request,
+        precondition: Option<Precondition>,
+    ) -> Result<Acknowledgement, Refusal> {
         if self.is_leading() {
-            return self.propose(Some(key), request).await;
+            return self.propose(Some(key), request, precondition).await;
         }
-        let reply = if request.weight() < forward::SMALL_BYTES {
+        let reply = if request.weight() < forward::SMALL_BYTES && precondition.is_none() {
             let (responder, reply) = oneshot::channel();
             let queued = self.forwarded.try_send((key, request, responder));
             queued.map_err(not_queued)?;
             reply.await.ok()
         } else {
-            Box::pin(self.forward(key, vec![request])).await.pop()
+            Box::pin(self.forward(key, vec![request], precondition))
+                .await
+                .pop()
         };
         reply.unwrap_or_else(|| Err(Refusal::outcome_unknown()))
     }
@@ -51,8 +64,12 @@ impl Engine {
         &self,
         key: Fingerprint,
         requests: Vec<Request>,
+        precondition: Option<Precondition>,
     ) -> Vec<Result<Acknowledgement, Refusal>> {
-        let (count, call) = (requests.len(), Submit(key, requests));
+        let (count, call) = (
+            requests.len(),
+            Submit(key, requests, Trailing(precondition)),
+        );
         let replies = self
             .ask_leader(call, Host::forwarding_connection, COMMIT_TIMEOUT)
             .await;
@@ -73,6 +90,7 @@ impl Engine {
         &self,
         key: Option<Fingerprint>,
         request: Request,
+        precondition: Option<Precondition>,
     ) -> Result<Acknowledgement, Refusal> {
         if let Request::Payments(batch) = &request {
             let wait = self
@@ -85,8 +103,9 @@ impl Engine {
             }
         }
         let is_change = matches!(request, Request::Changes(_));
-        let acknowledgement = self.sequence(key, request).await?;
-        if is_change {
+        let proposal = |responder| Proposal::Request(key, request, precondition, responder);
+        let (acknowledgement, _) = self.enqueue(proposal).await?;
+        if is_change && !matches!(acknowledgement.reply, Reply::TurnedBack(_)) {
             // Boxed, like all that a payment does not do: each would allocate and copy room for it.
             Box::pin(self.publish_change(acknowledgement.checkpoint.map(|it| it.seqno))).await?;
         }
@@ -103,12 +122,9 @@ impl Engine {
         self.commit_policy().await
     }
 
-    pub(super) async fn sequence(
-        &self,
-        key: Option<Fingerprint>,
-        request: Request,
-    ) -> Result<Acknowledgement, Refusal> {
-        let proposal = |responder| Proposal::Request(key, request, responder);
+    /// Applies a request of the service's own.
+    pub(super) async fn sequence(&self, request: Request) -> Result<Acknowledgement, Refusal> {
+        let proposal = |responder| Proposal::Request(None, request, None, responder);
         Ok(self.enqueue(proposal).await?.0)
     }
 

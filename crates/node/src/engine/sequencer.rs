@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kedge_books::{Change, Directory, Reply, Request};
+use kedge_books::{Change, Directory, Precondition, Reply, Request, Signer};
 use kedge_local::machine::{self, Machine, Responder, next_index};
 use kedge_protocol::{Acknowledgement, Refusal};
-use kedge_store::{Entry, EntryId};
+use kedge_store::{Entry, EntryId, Index};
 use kedge_trust::{Code, Fingerprint, Format, Seqno};
 use openraft::errors::{ClientWriteError, ForwardReason};
 use openraft::impls::ProgressResponder;
@@ -42,7 +42,12 @@ const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub enum Proposal {
     /// From the holder of a key, or else from the service itself.
-    Request(Option<Fingerprint>, Request, Responder),
+    Request(
+        Option<Fingerprint>,
+        Request,
+        Option<Precondition>,
+        Responder,
+    ),
     /// Asks for an entry that is made after it was proposed, and is answered once that is in the log.
     Barrier(Responder),
     Members(Edit),
@@ -50,11 +55,11 @@ pub enum Proposal {
 
 impl Proposal {
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Request(_, request, _) if request.weight() >= SMALL_BYTES)
+        matches!(self, Self::Request(_, request, ..) if request.weight() >= SMALL_BYTES)
     }
 
     fn refuse(self) {
-        if let Self::Request(_, _, responder) | Self::Barrier(responder) = self {
+        if let Self::Request(.., responder) | Self::Barrier(responder) = self {
             let _ = responder.send(Err(Refusal::no_leader()));
         }
     }
@@ -66,6 +71,8 @@ struct Batch {
     responders: Vec<Responder>,
     barriers: Vec<Responder>,
     bytes: usize,
+    /// That of the last request.
+    precondition: Option<Precondition>,
     edit: Option<Edit>,
 }
 
@@ -78,19 +85,20 @@ impl Batch {
         directory: &Directory,
         shortfall: Option<&Refusal>,
     ) {
-        while self.bytes < BLOCK_BYTES
+        while !self.is_full()
             && let Some(proposal) = first.take().or_else(|| proposals.try_recv().ok())
         {
             match proposal {
-                // The replica that took the request may not have heard of a revocation yet.
-                Proposal::Request(Some(key), _, responder)
-                    if directory.principal(&key).is_none() =>
+                // A bank holds a request's body back. Its key is revoked, and given to another
+                // bank. The body then pays from the first bank's account.
+                Proposal::Request(Some(key), request, _, responder)
+                    if !(directory.principal(&key)).is_some_and(|role| request.suits(&role)) =>
                 {
                     let refusal =
                         Refusal::new(Code::UnknownKey, format!("key {key} has been revoked"));
                     let _ = responder.send(Err(refusal));
                 }
-                Proposal::Request(key, request, responder) => {
+                Proposal::Request(key, request, precondition, responder) => {
                     if let Some(shortfall) = shortfall.filter(|_| !may_end_shortfall(&request)) {
                         let _ = responder.send(Err(shortfall.clone()));
                         continue;
@@ -98,10 +106,46 @@ impl Batch {
                     self.bytes += request.weight();
                     self.requests.push(request.asked_by(key));
                     self.responders.push(responder);
+                    self.precondition = precondition;
                 }
                 Proposal::Barrier(responder) => self.barriers.push(responder),
                 Proposal::Members(edit) => self.edit = Some(edit),
             }
+        }
+    }
+
+    /// Only payments are followed by more, so every request is judged by the directory and the
+    /// accounts' terms that it will meet.
+    fn is_full(&self) -> bool {
+        let ends_block = |last: &Request| !matches!(last, Request::Payments(_));
+        self.bytes >= BLOCK_BYTES || self.requests.last().is_some_and(ends_block)
+    }
+
+    /// Turns the last request back if its precondition has lapsed, unless it would change nothing:
+    /// so a repeat succeeds. `tip` ends the log, and `answered` is the last entry to answer a change.
+    fn check_precondition(
+        &mut self,
+        machine: &mut Machine,
+        signer: &Signer,
+        tip: EntryId,
+        answered: Index,
+    ) {
+        let (Some(precondition), Some(request)) = (self.precondition, self.requests.last()) else {
+            return;
+        };
+        let now = Precondition {
+            epoch: signer.epoch,
+            term: tip.term,
+            index: tip.index.0,
+            seen: machine.committed_seqno(),
+        };
+        if request.ends_preconditions()
+            && let Err(why) = precondition.check(now, answered.0, machine.executor.last_change())
+            && machine.executor.would_change(request, signer)
+            && let Some((_, responder)) = self.requests.pop().zip(self.responders.pop())
+        {
+            let (reply, checkpoint) = (Reply::TurnedBack(why), None);
+            let _ = responder.send(Ok((Acknowledgement { reply, checkpoint }, tip)));
         }
     }
 
@@ -221,6 +265,7 @@ async fn lead(
     let mut in_flight = FuturesUnordered::new();
     let mut signed_commit = Seqno(0);
     let mut last_made = Instant::now();
+    let mut answered = tip.entry.index;
     loop {
         let applied = engine.core.applied.borrow().seqno;
         let is_unsigned = in_flight.is_empty() && applied > signed_commit;
@@ -284,12 +329,23 @@ async fn lead(
                 batch.refuse();
                 return None;
             };
+            batch.check_precondition(machine, signer, previous, answered);
+            let is_change = batch
+                .requests
+                .last()
+                .is_some_and(Request::ends_preconditions);
+            let answered = if is_change { id.index } else { answered };
             let stamp = core.stamp(machine.executor.state().time());
             let entry = machine.lead(id, &batch.requests, batch.responders, signer, stamp);
-            Some((entry, Tip::of(machine)?, machine.committed_seqno()))
+            Some((
+                entry,
+                Tip::of(machine)?,
+                machine.committed_seqno(),
+                answered,
+            ))
         };
         let entry;
-        (entry, tip, signed_commit) =
+        (entry, tip, signed_commit, answered) =
             machine::with(&engine.core.machine, |_| batch_bytes, execute).await?;
         release.note_block(id, &tip.directory);
         let Some(outcome) = append(engine, previous, &entry).await else {

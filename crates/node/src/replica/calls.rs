@@ -237,8 +237,8 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
         ServiceCall::Redeem(asked) => {
             Redeem::reply(planned_stop::honour(replica, engine, caller, asked).await)
         }
-        ServiceCall::Submit(Submit(key, requests)) => {
-            let propose = |request| engine.propose(Some(key), request);
+        ServiceCall::Submit(Submit(key, requests, precondition)) => {
+            let propose = |request| engine.propose(Some(key), request, precondition.0);
             Submit::reply(Ok(futures::future::join_all(
                 requests.into_iter().map(propose),
             )

@@ -13,7 +13,7 @@ use arc_swap::ArcSwapOption;
 use async_trait::async_trait;
 use kedge_api::query::{Answer, Query};
 use kedge_api::service::{Acknowledgement, PeerKind, Service, Status};
-use kedge_books::{Principal, Request};
+use kedge_books::{Precondition, Principal, Request};
 use kedge_peer::Stream;
 use kedge_protocol::{RecoveryStep, Refusal, Reply};
 use kedge_rules::fence::Ballot;
@@ -254,8 +254,13 @@ impl Service for Port {
         self.https().policy_version()
     }
 
-    async fn submit(&self, key: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {
-        self.https().submit(key, request).await
+    async fn submit_with(
+        &self,
+        key: Fingerprint,
+        request: Request,
+        precondition: Option<Precondition>,
+    ) -> Result<Acknowledgement, Refusal> {
+        self.https().submit_with(key, request, precondition).await
     }
 
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {

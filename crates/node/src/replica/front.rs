@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use kedge_api::query::{self, Answer, Query};
 use kedge_api::service::{Acknowledgement, PeerKind, Progress, Readiness, Role, Service, Status};
-use kedge_books::{Directory, Principal, Request, View};
+use kedge_books::{Directory, Precondition, Principal, Request, View};
 use kedge_follow as follow;
 use kedge_peer::{self as peer, Stream};
 use kedge_protocol as protocol;
@@ -199,8 +199,16 @@ impl Service for Replica {
         policy.map(|policy| policy.version)
     }
 
-    async fn submit(&self, key: Fingerprint, request: Request) -> Result<Acknowledgement, Refusal> {
-        self.serving()?.engine.submit(key, request).await
+    async fn submit_with(
+        &self,
+        key: Fingerprint,
+        request: Request,
+        precondition: Option<Precondition>,
+    ) -> Result<Acknowledgement, Refusal> {
+        self.serving()?
+            .engine
+            .submit_with(key, request, precondition)
+            .await
     }
 
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {

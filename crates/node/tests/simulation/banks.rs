@@ -36,7 +36,7 @@ fn bank_key(bank: u8) -> Fingerprint {
     Fingerprint([bank; 32])
 }
 
-fn account_id(account: u8) -> String {
+pub fn account_id(account: u8) -> String {
     format!("A{account}")
 }
 

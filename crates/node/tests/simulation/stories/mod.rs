@@ -8,6 +8,7 @@ mod corruption;
 mod disasters;
 mod every_write;
 mod forgetful_disks;
+mod late_attempts;
 mod latecomers;
 mod lost_payments;
 mod outsiders;

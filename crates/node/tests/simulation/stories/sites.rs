@@ -8,7 +8,7 @@ use kedge_api::service::{Role, Service};
 use kedge_books::{Change, Principal, Reply, Request};
 use kedge_node::host::Vault;
 use kedge_node::replica::Replica;
-use kedge_protocol::{Connection, FetchKey, Request as _, Submit};
+use kedge_protocol::{Connection, FetchKey, Request as _, Submit, Trailing};
 use kedge_recovery::Milestone;
 use kedge_restore::own_log;
 use kedge_trust::{Code, Seqno};
@@ -201,6 +201,7 @@ fn a_spare_is_warm_without_the_key_and_gets_it_only_as_a_replica() {
             let change = Submit(
                 OPERATOR,
                 vec![Request::Changes(vec![Change::SitesNeeded(1)])],
+                Trailing(None),
             );
             async move {
                 let key = leader.ask(&FetchKey.under(identity), SECOND).await.err();

@@ -1,0 +1,44 @@
+//! The body of a write, with the precondition that keeps a late attempt from undoing a later change.
+
+use bytes::Bytes;
+use hyper::header::HeaderValue;
+use kedge_books::Precondition;
+
+use crate::connection::Failure;
+
+/// The writes that say what should hold. The others are numbered, or can undo nothing.
+const CONDITIONAL: [&str; 2] = ["/v1/account-changes", "/v1/directory"];
+
+#[derive(Clone)]
+pub(crate) struct Write {
+    pub(crate) json: Bytes,
+    precondition: Option<Precondition>,
+}
+
+impl Write {
+    pub(crate) fn new(path: &str, json: Bytes) -> Self {
+        let precondition = CONDITIONAL.contains(&path).then_some(Precondition::NEW);
+        Self { json, precondition }
+    }
+
+    pub(crate) fn precondition(&self) -> Option<HeaderValue> {
+        let text = self.precondition?.to_string();
+        Some(text.try_into().expect("it is letters, digits and dots"))
+    }
+
+    /// Whether it has yet to be given a precondition, and so cannot have changed anything.
+    pub(crate) fn is_asking(&self) -> bool {
+        self.precondition == Some(Precondition::NEW)
+    }
+
+    /// Takes the precondition that came with `failure`, if that turned this write back.
+    pub(crate) fn renew(&mut self, failure: &Failure) -> bool {
+        let Failure::Answered { problem, .. } = failure else {
+            return false;
+        };
+        let given = (problem.precondition.as_ref()).and_then(|text| text.parse().ok());
+        let given = self.precondition.and(given);
+        self.precondition = given.or(self.precondition);
+        given.is_some()
+    }
+}

@@ -1,0 +1,105 @@
+"""An attempt at a change that its sender gave up arrives after a later change."""
+
+import signal
+import time
+
+import pytest
+from rig import LONG, expect, require
+
+from kedge import AccountChange, Client
+
+UNFREEZE = {"changes": [{"id": "A", "frozen": False}]}
+
+
+def is_frozen(service):
+    return service.ask("/v1/accounts/A", seconds=LONG)[1]["frozen"]
+
+
+def behind_a_paused_follower(service, first, then):
+    """`first` is sent to a follower that is paused, and answered by another replica. The follower
+    wakes after `then`."""
+    leader = service.leader()
+    follower = next(name for name in service.names if name != leader)
+    ports = service.ports_of(follower, *set(service.names) - {follower})
+    with Client(
+        [f"https://127.0.0.1:{port}" for port in ports],
+        identity=service.identity,
+        certificate=service.office / "operator.pem",
+        key=service.office / "operator.key",
+        patience=LONG,
+    ) as operator:
+        operator.account("A")
+        service.signal(signal.SIGSTOP, follower)
+        first(operator)
+        then()
+        service.signal(signal.SIGCONT, follower)
+        require(service.opens(LONG), "the follower did not come back")
+        time.sleep(1)
+
+
+def test_an_abandoned_attempt_does_not_undo_a_freeze(site):
+    service = site.service()
+    service.operate("change-accounts", "A", "--freeze")
+    for _ in range(3):
+        behind_a_paused_follower(
+            service,
+            lambda operator: operator.change_accounts([AccountChange("A", frozen=False)]),
+            lambda: service.operate("change-accounts", "A", "--freeze"),
+        )
+        expect(is_frozen(service), "A to stay frozen", "A thawed")
+
+
+def test_an_abandoned_attempt_does_not_list_a_revoked_key_again(site):
+    service = site.service()
+    addition = {"changes": [{"add_bank": {"name": "bank", "key": service.new_key("gateway")}}]}
+    for _ in range(3):
+        behind_a_paused_follower(
+            service,
+            lambda operator: operator.call("/v1/directory", addition),
+            lambda: service.operate("key", "revoke", service.office / "gateway.pem"),
+        )
+        status, _ = service.ask("/v1/accounts/A", caller="gateway", seconds=LONG)
+        expect(status == 403, "the key to stay out", status)
+
+
+def unfreeze(service, precondition):
+    headers = {"Kedge-Precondition": precondition}
+    status, reply = service.ask("/v1/account-changes", UNFREEZE, "operator", LONG, headers)
+    return status, reply.get("error", {})
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize(
+    ("later", "code"),
+    [(["--freeze"], "precondition_needed"), (["--unfreeze", "--freeze"], "overtaken")],
+)
+def test_a_precondition_lapses_with_any_later_change(site, later, code, restarts):
+    """The values are as they were, and a freeze of what is frozen is not even in the ledger."""
+    service = site.service()
+    service.operate("change-accounts", "A", "--freeze")
+    status, error = unfreeze(service, "new")
+    expect((status, error.get("code")) == (409, "precondition_needed"), "a precondition", status)
+
+    for flag in later:
+        service.operate("change-accounts", "A", flag)
+    if restarts:
+        service.kill()
+        service.start()
+    status, error = unfreeze(service, error["precondition"])
+    expect((status, error.get("code")) == (409, code), code, (status, error))
+    expect(is_frozen(service), "A to stay frozen", "A thawed")
+
+
+def test_a_precondition_is_renewed_and_a_repeat_succeeds(site):
+    service = site.service()
+    service.operate("change-accounts", "A", "--freeze")
+    precondition = "new"
+    for _ in range(20):
+        status, error = unfreeze(service, precondition)
+        if status != 409:
+            break
+        precondition = error["precondition"]
+    assert (status, is_frozen(service)) == (200, False)
+    assert precondition != "new"
+    assert unfreeze(service, precondition)[0] == 200
+    assert unfreeze(service, "soon")[0] == 400
