@@ -1,7 +1,7 @@
 """The check of every new connection: the follower's conversation, over HTTPS.
 
 A node whose certificate has not verified is sent nothing but the fingerprint of the one that is
-held, and the caller's newest checkpoint.
+held, and the caller's newest checkpoint; and none of its refusals is passed on.
 """
 
 import base64
@@ -15,7 +15,7 @@ from kedge.identity import CANNOT_FOLLOW, Identity, identity_in
 from kedge.model import Checkpoint, Json
 from kedge.transport import Answered, Broken, Credentials, Link, NotSent, Response, Unverified
 from kedge.trust import Held, Trust
-from kedge.trust.folder import Withheld
+from kedge.trust.folder import Ticket, Withheld
 
 if not CANNOT_FOLLOW:
     from cryptography import x509
@@ -24,18 +24,21 @@ if not CANNOT_FOLLOW:
     from kedge import follower
     from kedge.verifier import Anchor, Rejected
     from kedge.verifier.checkpoint import verified
+    from kedge.verifier.succession import loss_in
 
 ATTEMPTS = 3
 """A check is overtaken when another adopts the successor first, or a late reply is stored."""
 
 
 class Disqualified(Exception):
-    """The node failed a check. It is credible if it is a replica or a spare: a mirror may lie."""
+    """The node failed a check. It is credible if it is a replica or a spare: a mirror may lie.
 
-    def __init__(self, halted: Halted, is_credible: bool) -> None:
+    `ends` is what was held, if such a node has gone on from that to a later identity.
+    """
+
+    def __init__(self, url: str, halted: Halted, is_credible: bool, ends: Ticket | None) -> None:
         super().__init__(str(halted))
-        self.halted = halted
-        self.is_credible = is_credible
+        self.url, self.halted, self.is_credible, self.ends = url, halted, is_credible, ends
 
 
 @dataclass(frozen=True)
@@ -67,6 +70,19 @@ class Caller:
             if followed := follower.trace(node.send, _anchor(held.identity), held.pins, True):
                 self.trust.learn(held, followed)
                 self.trust.folder.refresh()
+
+    def prove_again(self, node: Link) -> None:
+        """Has a mirror show again that its history holds all that this folder was told.
+
+        Every replica is rolled back, and the mirror goes on with their new history while a reader's
+        connection stays open. Its larger checkpoint would replace the only proof of the loss.
+        """
+        held = self.trust.held()
+        with suppress(NotSent, Answered, Halted):
+            proved = follower.prove(node.send, _anchor(held.identity), held.checkpoints, None)
+            if self.trust.stay(held, proved.owed) is not None:
+                return
+        raise Broken(f"{node.url} has not shown that it holds what this caller was told")
 
     def signed_checkpoint(self, node: Link, response: Response) -> Checkpoint | None:
         """The checkpoint that covers a mirror's reply, unless one that is stored does."""
@@ -102,15 +118,31 @@ class Check:
                     return link
             except Halted as halted:
                 raise self._disqualified(halted, held) from halted
+            except Answered as refusal:
+                if self._is_believed(refusal.response):
+                    raise
+                raise NotSent(f"{self._url} is no open replica of the service") from refusal
             except Broken as error:
                 self.link, failure = None, NotSent(str(error))
                 if not was_open:
                     break
         raise failure
 
+    def _is_believed(self, refusal: Response) -> bool:
+        """A stranger at one of the URLs says `sequence_conflict` while the replicas elect a leader.
+        The bank would take that for the answer to a request that it never sent, and pay again."""
+        if not (self.link and self._under):
+            return False
+        is_about_key = refusal.code in ("unknown_key", "forbidden")
+        if is_about_key and refusal.status in (401, 403):
+            return not self._trust.rules_out(_key_of(self.link))
+        return refusal.status == 503
+
     def _passes(self, held: Held) -> bool:
         trust, identity = self._trust, held.identity
         is_vouched = self._reach(identity)
+        if is_vouched and held.stop:
+            raise Disqualified(self._url, self._advised(held.stop), is_credible=True, ends=None)
         followed = None
         if identity.names_roster:
             followed = follower.trace(self._ask, _anchor(identity), held.pins, is_vouched)
@@ -130,7 +162,10 @@ class Check:
                 seen = held.given
             proved = follower.prove(self._ask, _anchor(identity), seen, successor)
             newest, owed = proved.newest, proved.owed
-        era = trust.adopt(held, successor) if successor else trust.stay(held, owed)
+        if successor:
+            era = trust.adopt(held, successor, loss_in(successor.halt))
+        else:
+            era = trust.stay(held, owed)
         if era is None or not self.link:
             return False
         self.link.era = era
@@ -176,12 +211,22 @@ class Check:
         return link.send(path, claim=self._trust.claim())
 
     def _disqualified(self, halted: Halted, held: Held) -> Disqualified:
-        claimed, is_vouched = halted.claimed, self._under == held.identity
-        is_listed = is_vouched and not held.identity.names_roster
+        is_vouched = self._under == held.identity
+        is_listed, is_later = is_vouched and not held.identity.names_roster, False
         if self.link and self.link.is_open:
             is_listed |= self._trust.rank(_key_of(self.link)) != "other"
             with suppress(Broken, ValueError):
-                claimed = claimed or follower.claimed_in(self._ask("/v1/succession").json())
+                own = follower.anchor_in(self._ask("/v1/succession").json())
+                halted.claimed = halted.claimed or (own.fingerprint if own else None)
+                is_later = bool(own and held.identity.is_before(identity_in(own.pem)))
+        # A replica that lags may lack the newest roster.
+        is_credible = is_listed and not (is_vouched and halted.code == "succession_invalid")
+        ends = held.ticket if is_credible and is_later and not halted.is_drill else None
+        return Disqualified(self._url, self._advised(halted), is_credible, ends)
+
+    def _advised(self, halted: Halted) -> Halted:
+        claimed, files = halted.claimed, self._trust.folder.files
+        state = f" --state {files.state}" if files.is_apart else ""
         advice = f"After a recovery, put the operator's new certificate in {self._file}"
         if halted.is_drill:
             advice = (
@@ -191,14 +236,12 @@ class Check:
         elif claimed:
             advice = (
                 f"Stop paying, and have the operator confirm that the service is identity "
-                f"{claimed}. Then run `kedge follow --once --accept {claimed}` on {self._file}, "
-                "and reconcile before you pay again"
+                f"{claimed}. Then run `kedge follow --once --accept {claimed}{state}` on "
+                f"{self._file}, and reconcile before you pay again"
             )
-        # A replica that lags may lack the newest roster.
-        may_lag = is_vouched and halted.code == "succession_invalid"
-        told = Halted(halted.code, f"{self._url}: {halted.message}. {advice}", claimed)
+        told = Halted(halted.code, f"{self._url}: {halted.message}. {advice}", claimed, halted.loss)
         told.is_drill = halted.is_drill
-        return Disqualified(told, is_listed and not may_lag)
+        return told
 
     @property
     def _file(self) -> str:

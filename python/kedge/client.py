@@ -92,7 +92,7 @@ class Client:
     ) -> None:
         if not urls:
             raise ValueError("give the URL of at least one node")
-        credentials = Credentials(Path(identity), Path(certificate), Path(key))
+        credentials = Credentials(*(Path(name).absolute() for name in (identity, certificate, key)))
         if follow not in (None, "lossless", "approved"):
             raise ValueError(f"follow is {follow!r}, but must be 'lossless' or 'approved'")
         files = Files(credentials.identity, Path(state) if state else None)
@@ -118,9 +118,10 @@ class Client:
 
     def channel(self, name: str, sequence: int | None = None) -> "Channel":
         """The channel `name`, going on after `sequence`, or after the last request applied."""
-        if sequence is None:
-            sequence = self.call(f"/v1/channels/{segment(name)}").json()["sequence"]
-        return Channel(self, name, sequence)
+        if sequence is not None:
+            return Channel(self, name, sequence)
+        sequence = self.call(f"/v1/channels/{segment(name)}").json()["sequence"]
+        return Channel(self, name, sequence, is_resumed=False)
 
     def open_accounts(self, accounts: Sequence[NewAccount]) -> list[Json]:
         """Opens accounts, as the operator. One opened by a lost attempt comes back as `exists`."""
@@ -195,46 +196,59 @@ class Client:
         *,
         cursor: str | None = None,
         wait: float = 0,
+        reconciled: int = 0,
         **only: Unpack[Filter],
     ) -> Page:
         """One page, from the seqno `start` or after `cursor`. An empty one takes `wait` seconds.
 
-        It raises `HistoryLost` if what was read before has been lost in a recovery.
+        It raises `HistoryLost` if what was read before has been lost in a recovery, or if `start`
+        lies beyond a loss. A bank acknowledges that loss. An auditor or the operator cannot, and
+        gives its epoch as `reconciled`.
         """
 
         def read(start: int | None, cursor: str | None) -> Json:
             place = {"from": start, "cursor": cursor, "limit": PAGE, "wait": wait or None}
             return self.call(_path("/v1/transactions", **place, **only), hold=wait).json()
 
+        # A seqno cannot say which history it means, but the page that led to it can.
+        known = self._places.get(_path(str(start), **only))
         try:
             page = read(start, cursor)
         except HistoryLost as lost:
-            # A seqno cannot say which history it means, but the page that led to it can.
-            known = self._places.get(_path(str(start), **only))
             if not known or not self._trust.has_crossed(lost.epoch):
                 raise
             page = read(None, known)
-        if cursor is None:
-            for place in page["next"], *(last["seqno"] + 1 for last in page["transactions"][-1:]):
-                if place:
-                    self._places[_path(str(place), **only)] = page["cursor"]
-            self._places = dict(list(self._places.items())[-MOST_PLACES:])
+        if passed := [loss for loss in page.get("losses", []) if loss["epoch"] > reconciled]:
+            if not known:
+                raise _passed(passed[0]["after"], passed[0]["epoch"])
+            page = read(None, known)
+        for place in page["next"], *(last["seqno"] + 1 for last in page["transactions"][-1:]):
+            if place:
+                self._places[_path(str(place), **only)] = page["cursor"]
+        self._places = dict(list(self._places.items())[-MOST_PLACES:])
         return Page(page["transactions"], page["cursor"], page["next"] is None)
 
-    def transactions(self, start: int = 1, **only: Unpack[Filter]) -> Iterator[Json]:
+    def transactions(
+        self, start: int = 1, *, reconciled: int = 0, **only: Unpack[Filter]
+    ) -> Iterator[Json]:
         """Every transaction that the caller may read, from the seqno `start`, in ledger order."""
-        page = self.page(start, **only)
+        page = self.page(start, reconciled=reconciled, **only)
         yield from page.transactions
         while not page.is_last:
             page = self.page(cursor=page.cursor, **only)
             yield from page.transactions
 
     def feed(
-        self, start: int | None = None, *, cursor: str | None = None, **only: Unpack[Filter]
+        self,
+        start: int | None = None,
+        *,
+        cursor: str | None = None,
+        reconciled: int = 0,
+        **only: Unpack[Filter],
     ) -> Iterator[Page]:
         """Pages for ever, each as soon as it has a transaction, or else after a few seconds."""
         while True:
-            page = self.page(start, cursor=cursor, wait=FEED_WAIT, **only)
+            page = self.page(start, cursor=cursor, wait=FEED_WAIT, reconciled=reconciled, **only)
             yield page
             start, cursor = None, page.cursor
 
@@ -295,20 +309,25 @@ class Client:
                     if in_doubt and data is not None and is_about_caller:
                         raise OutcomeUnknown(str(_refusal(response)))
                     raise _refusal(response)
-                in_doubt |= response.status >= 500 and response.status != 503
+                in_doubt |= response.leaves_doubt
                 route.leave(node.url, Answered(response))
                 time.sleep(max(0, min(_pause_asked(response), deadline - time.monotonic())))
             is_repeated = True
-        raise _given_up(route.failures(began)[0], in_doubt and data is not None)
+        gravest = route.failures(began)[0]
+        if isinstance(gravest, Disqualified) and gravest.ends:
+            self._trust.remember(gravest.ends, gravest.url, gravest.halted)
+        raise _given_up(gravest, in_doubt and data is not None)
 
 
 class Channel:
     """A numbered line of one bank's requests. `sequence` is the last number known applied."""
 
-    def __init__(self, client: Client, name: str, sequence: int) -> None:
+    def __init__(self, client: Client, name: str, sequence: int, is_resumed: bool = True) -> None:
         self.name = name
         self.sequence = sequence
         self._client = client
+        # Whether an earlier run may have sent the next request, as after a crash.
+        self._is_resumed = is_resumed
         self._in_doubt: tuple[Payment, ...] | None = None
         # Memory that forked processes share, with a mark of the channel's last use by any of them.
         self._last_use, self._own_use = mmap.mmap(-1, 8), bytes(8)
@@ -334,7 +353,7 @@ class Channel:
         try:
             answer = self._client.send("/v1/payments", data).json()
         except Unavailable as error:
-            if earlier is not None:
+            if earlier is not None or self._is_resumed:
                 raise OutcomeUnknown(str(error)) from error
             self._in_doubt = None
             raise
@@ -342,7 +361,7 @@ class Channel:
             self._in_doubt = earlier
             raise
         except Halted as halted:
-            halted.in_doubt |= earlier is not None
+            halted.in_doubt |= earlier is not None or self._is_resumed
             self._in_doubt = request if halted.in_doubt else None
             raise
         self._check_not_shared(OutcomeUnknown)
@@ -352,12 +371,14 @@ class Channel:
         )
         if not is_its_own or len(results) != len(request):
             raise OutcomeUnknown("the answer is to another request; send this one again")
-        self._in_doubt = None
-        self.sequence += 1
-        return [
+        outcomes = [
             Outcome(each["seqno"], each["status"], each.get("reason"), each.get("time"))
             for each in results
         ]
+        # A caller that is interrupted repeats the request, so the doubt must last until it has the
+        # outcomes. Nothing is called from here on, and so no signal's handler runs.
+        self._in_doubt, self._is_resumed, self.sequence = None, False, self.sequence + 1
+        return outcomes
 
     def _check_not_shared(self, kind: type[KedgeError]) -> None:
         """Two processes give equal payments one number. Both hear `settled`, and one is paid."""
@@ -390,6 +411,14 @@ def _refusal(response: Response) -> Refused:
         return Refused(response.status, error["code"], error["message"])
     except (ValueError, KeyError, TypeError):
         return Refused(response.status, f"http_{response.status}", repr(response.body[:200]))
+
+
+def _passed(after: int, epoch: int) -> HistoryLost:
+    message = (
+        f"the recovery into epoch {epoch} lost what came after seqno {after}. Undo what you read "
+        f"of that and read from {after + 1}, or else give reconciled={epoch}"
+    )
+    return HistoryLost(message, after, epoch)
 
 
 def _given_up(gravest: Exception, in_doubt: bool) -> KedgeError:

@@ -1,5 +1,7 @@
 """What can go wrong, sorted by what the caller may conclude about its money."""
 
+from kedge.model import Json
+
 
 class KedgeError(Exception):
     """The base of every error that the client raises."""
@@ -44,13 +46,17 @@ class Halted(KedgeError):
 
     `code` is `loss_accepted`, `disks_attested`, `succession_invalid` or `history_diverged`.
     `claimed` is the fingerprint that a node says is now the service's, which nothing shows.
+    `loss` has the `epoch` and `after` of what that node admits, if it admits a loss.
     `in_doubt` says whether an earlier attempt at this request may have been applied.
     """
 
-    def __init__(self, code: str, message: str, claimed: str | None) -> None:
+    def __init__(
+        self, code: str, message: str, claimed: str | None, loss: Json | None = None
+    ) -> None:
         super().__init__(f"{code}: {message}")
         self.code = code
         self.message = message
         self.claimed = claimed
+        self.loss = loss
         self.in_doubt = False
         self.is_drill = False

@@ -14,7 +14,7 @@ from kedge.transport import Answered, NotSent, Response
 from kedge.verifier import Anchor, Rejected
 from kedge.verifier.checkpoint import holds, verified
 from kedge.verifier.formats import MALFORMED, Link
-from kedge.verifier.succession import Followed, verify
+from kedge.verifier.succession import Followed, loss_in, verify
 
 Ask = Callable[[str], Response]
 """GETs a path from the node."""
@@ -49,7 +49,8 @@ def trace(ask: Ask, held: Anchor, pins: Json, is_vouched: bool) -> Followed | No
         # A replica that has just started may not have its rosters yet.
         if is_vouched and not lineage.get("links") and not pins.get("roster"):
             return None
-        halted = Halted(why.code, why.message, claimed_in(lineage))
+        own = anchor_in(lineage)
+        halted = Halted(why.code, why.message, own.fingerprint if own else None, loss_in(why))
         with suppress(*MALFORMED):
             links = [Link.read(bytes.fromhex(link)) for link in lineage["links"]]
             halted.is_drill = any(link.completeness[0] == "drill" for link in links)
@@ -67,7 +68,7 @@ def check_objections(
     if successor.halt and objection:
         why = f"{successor.halt.message}. It is not followed: {objection}"
         claimed = Anchor.from_pem(successor.certificate.encode()).fingerprint
-        raise _if_open(ask, Halted(successor.halt.code, why, claimed))
+        raise _if_open(ask, Halted(successor.halt.code, why, claimed, loss_in(successor.halt)))
 
 
 def prove(
@@ -89,9 +90,8 @@ def prove(
         why = f"the service's history does not hold seqno {checkpoint[0]} as this caller saw it"
         loss = successor.halt if successor else None
         if loss and loss.code == "loss_accepted":
-            raise Halted(
-                loss.code, f"{loss.message}. It is not followed: {why}", anchor.fingerprint
-            )
+            why = f"{loss.message}. It is not followed: {why}"
+            raise Halted(loss.code, why, anchor.fingerprint, loss_in(loss))
         raise Halted("history_diverged", why, anchor.fingerprint)
     return Proved(newest if seen else signed_in(ask("/v1/checkpoint"), anchor), owed)
 
@@ -105,9 +105,9 @@ def signed_in(response: Response, anchor: Anchor) -> Checkpoint:
         raise Halted(why.code, why.message, anchor.fingerprint) from why
 
 
-def claimed_in(lineage: Json) -> str | None:
+def anchor_in(lineage: Json) -> Anchor | None:
     with suppress(Rejected, *MALFORMED):
-        return Anchor.from_pem(lineage["certificate"].encode()).fingerprint
+        return Anchor.from_pem(lineage["certificate"].encode())
     return None
 
 

@@ -118,6 +118,10 @@ class Route:
         watch = is_futile if trust.newest().names_roster else None
         response = on.send(path, body, hold, watch, trust.claim() if claims else None, precondition)
         if response.status != 200:
+            # A thief of a mirror's key could say `sequence_conflict` of a payment that has settled.
+            if body is not None and not on.is_replica and response.code != "read_only":
+                kind = Broken if response.leaves_doubt else NotSent
+                raise kind(f"{on.url} is no listed replica: HTTP status {response.status}")
             return response
         # A thief has a mirror's key, and its certificate outlasts its revocation. A bank turns to
         # it while the replicas are down. It says "settled", and no ledger ever saw the payment.
@@ -133,6 +137,8 @@ class Route:
                 replace(ticket, doubt=None),
                 self._caller.signed_checkpoint(on, response),
             )
+            if response.checkpoint not in (None, trust.folder.own):
+                self._caller.prove_again(on)
         try:
             trust.folder.deliver(ticket, checkpoint)
         except Withheld:

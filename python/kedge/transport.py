@@ -63,6 +63,11 @@ class Response:
         """Whether another node would say the same."""
         return self.status < 500 and self.code != "read_only"
 
+    @property
+    def leaves_doubt(self) -> bool:
+        """Whether a write that got this refusal may have been applied."""
+        return self.status >= 500 and self.status != 503
+
     def json(self) -> Json:
         value: Json = json.loads(self.body)
         return value

@@ -1,7 +1,10 @@
 """Drives a running cluster, and checks its receipts with other people's COSE libraries."""
 
 import json
+import os
 import re
+import select
+import signal
 import subprocess
 
 import cbor2
@@ -14,6 +17,16 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from kedge import Client
 
 PAYER, PAYEE = "../Zürich ?#%", ".."
+LONG = 90  # Seconds for whatever must happen.
+
+
+def succeeds(child):
+    """Waits for a forked child, and ends one that hangs."""
+    handle = os.pidfd_open(child)
+    if not select.select([handle], [], [], LONG)[0]:
+        os.kill(child, signal.SIGKILL)
+    os.close(handle)
+    return os.waitpid(child, 0)[1] == 0
 
 
 class Cluster:

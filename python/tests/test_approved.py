@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from kedge import Client, Halted, HistoryLost, NewAccount, Payment
-from real_cluster import PAYEE, PAYER, Cluster
+from real_cluster import PAYEE, PAYER, Cluster, succeeds
 
 ONE = [Payment(PAYER, PAYEE, 1, "EUR")]
 
@@ -58,7 +58,7 @@ def pay_and_crash(cluster, name, **more):
             os._exit(not client.channel(name).pay(ONE)[0].settled)
         finally:
             os._exit(1)
-    assert os.waitpid(child, 0)[1] == 0
+    assert succeeds(child)
 
 
 def pay_by_command(cluster, name):

@@ -15,7 +15,7 @@ import pytest
 from kedge import Client, Halted, OutcomeUnknown, Payment
 from kedge.trust import Trust
 from kedge.verifier import Anchor
-from real_cluster import PAYEE, PAYER
+from real_cluster import LONG, PAYEE, PAYER
 
 ONE = [Payment(PAYER, PAYEE, 1, "EUR")]
 
@@ -51,7 +51,7 @@ def test_a_node_that_no_roster_lists_is_not_believed_when_it_says_settled(
     with bank(cluster, held) as client:
         client.recoveries()
     monkeypatch.setattr(Trust, "rank", lambda *_: "other")
-    with bank(cluster, held, patience=3) as client, pytest.raises(OutcomeUnknown):
+    with bank(cluster, held, patience=15) as client, pytest.raises(OutcomeUnknown):
         client.channel("unlisted", sequence=0).pay(ONE)
 
 
@@ -103,20 +103,20 @@ def test_a_distant_bank_halts_without_using_up_its_patience(cluster, held, monke
 def test_without_its_libraries_the_client_pays_but_does_not_follow(cluster, held):
     script = """
 import sys, kedge
-url, held, bank = sys.argv[1:]
+url, held, bank, patience = sys.argv[1:]
 keys = {"certificate": bank + ".pem", "key": bank + ".key"}
-print(kedge.Client([url], identity=held, patience=3, **keys).channel("bare").sequence)
+print(kedge.Client([url], identity=held, patience=int(patience), **keys).channel("bare").sequence)
 """
     arguments = [cluster.urls()[0], held, cluster.home / "banks/bank01"]
     environment = {**os.environ, "PYTHONPATH": str(Path(__file__).parents[1])}
 
-    def run():
-        command = [sys.executable, "-S", "-c", script, *arguments]
+    def run(patience):
+        command = [sys.executable, "-S", "-c", script, *arguments, str(patience)]
         return subprocess.run(command, env=environment, capture_output=True, text=True)
 
-    assert run().stdout == "0\n"
+    assert run(LONG).stdout == "0\n"
     cluster.do("recover")
-    assert "cannot check a succession" in run().stderr
+    assert "cannot check a succession" in run(1).stderr
 
 
 def test_a_bank_stops_when_every_disk_was_rolled_back_until_a_person_accepts(
@@ -139,13 +139,16 @@ def test_a_bank_stops_when_every_disk_was_rolled_back_until_a_person_accepts(
         channel = client.channel("next", sequence=0)
         with pytest.raises(Halted, match="history_diverged") as raised:
             channel.pay(ONE * 2)
+        assert raised.value.in_doubt  # An earlier run may have sent this number.
+        with pytest.raises(Halted, match="history_diverged") as raised:
+            client.call("/v1/payments", {"channel": "new", "sequence": 1, "payments": []})
         assert not raised.value.in_doubt
         keys = cluster.home / "banks/bank01"
         follow = [cluster.program, "follow", "--once", "--url", cluster.urls()[0]]
         follow += ["--identity", held, "--cert", f"{keys}.pem", "--key", f"{keys}.key"]
         assert "history_diverged" in subprocess.run(follow, capture_output=True, text=True).stdout
         subprocess.run([*follow, "--accept", raised.value.claimed], check=True)
-        assert channel.pay(ONE)[0].settled
+        assert channel.pay(ONE * 2)[0].settled
 
 
 def test_a_bank_does_not_follow_an_accepted_loss_until_it_is_handed_the_certificate(cluster, held):

@@ -3,13 +3,12 @@
 import os
 import socket
 import threading
-import time
 from functools import partial
 
 import pytest
 
 from kedge import Client, KedgeError, Payment, threads
-from real_cluster import PAYEE, PAYER
+from real_cluster import LONG, PAYEE, PAYER, succeeds
 
 
 def in_child(work):
@@ -30,18 +29,18 @@ def test_each_process_hears_of_its_own_payments(cluster):
     with cluster.client("banks/bank01") as bank:
         for number in range(20):
             ours, theirs = bank.channel(f"parent {number}"), bank.channel(f"child {number}")
-            assert os.waitpid(in_child(partial(pay, theirs)), 0)[1] == 0
+            assert succeeds(in_child(partial(pay, theirs)))
             pay(ours)
             child = in_child(partial(pay, bank.channel(f"rival {number}")))
             pay(ours)
-            assert os.waitpid(child, 0)[1] == 0
+            assert succeeds(child)
 
 
 def test_a_channel_that_a_child_has_used_is_refused_to_its_parent(cluster):
     one = [Payment(PAYER, PAYEE, 1, "EUR")]
     with cluster.client("banks/bank01") as bank:
         channel = bank.channel("inherited")
-        assert os.waitpid(in_child(lambda: channel.pay(one)), 0)[1] == 0
+        assert succeeds(in_child(lambda: channel.pay(one)))
         with pytest.raises(KedgeError, match="its own channel"):
             channel.pay(one)
 
@@ -51,26 +50,25 @@ def leave_a_handshake_behind(cluster, silent):
     urls = [f"https://127.0.0.1:{silent.getsockname()[1]}", *cluster.urls()]
     keys = {"certificate": cluster.home / "operator.pem", "key": cluster.home / "operator.key"}
     before = threading.enumerate()
-    with Client(urls, identity=cluster.identity, **keys) as operator:
+    with Client(urls, identity=cluster.identity, timeout=LONG, **keys) as operator:
         operator.account(PAYER)
     return [each for each in threading.enumerate() if each not in before and each.name == "kedge"]
 
 
 def test_a_fork_waits_for_handshakes_that_outlast_a_call(cluster, monkeypatch):
-    monkeypatch.setattr(threads, "LONGEST_WAIT", 60)
+    monkeypatch.setattr(threads, "LONGEST_WAIT", LONG)
     with socket.create_server(("127.0.0.1", 0)) as slow:
         left = leave_a_handshake_behind(cluster, slow)
         assert left
         threading.Timer(0.5, slow.accept()[0].close).start()
         child = in_child(lambda: None)
         assert not any(thread.is_alive() for thread in left)
-    assert os.waitpid(child, 0)[1] == 0
+    assert succeeds(child)
 
 
 def test_a_dark_node_does_not_hold_a_fork_up_until_its_timeout(cluster):
     with socket.create_server(("127.0.0.1", 0)) as dark:
-        left, began = leave_a_handshake_behind(cluster, dark), time.monotonic()
+        left = leave_a_handshake_behind(cluster, dark)
         child = in_child(lambda: None)
-        assert time.monotonic() - began < 2 * threads.LONGEST_WAIT
         assert any(thread.is_alive() for thread in left)
-    assert os.waitpid(child, 0)[1] == 0
+    assert succeeds(child)

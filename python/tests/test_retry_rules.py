@@ -99,13 +99,45 @@ def test_the_same_request_is_sent_until_it_is_answered(connect, node):
 
 
 def test_a_refused_request_leaves_its_number_free(connect, node):
-    channel = connect(error(503, "recovering"), error(400, "malformed"), SETTLED, patience=0)
+    refusals = error(503, "recovering"), error(400, "malformed")
+    channel = connect(SETTLED, *refusals, SETTLED, patience=0)
+    channel.pay(OTHER)
     with pytest.raises(Unavailable):
         channel.pay(ONE)
     with pytest.raises(Refused, match="malformed"):
         channel.pay(OTHER)
     channel.pay(ONE)
-    assert [request["sequence"] for request in node.seen] == [1, 1, 1]
+    assert [request["sequence"] for request in node.seen] == [1, 2, 2, 2]
+
+
+def test_a_request_that_an_earlier_run_may_have_sent_is_never_said_not_to_be_applied(connect):
+    channel = connect(error(503, "recovering"), SETTLED, patience=0)
+    for payments in (ONE, OTHER):
+        with pytest.raises(OutcomeUnknown):
+            channel.pay(payments)
+    assert channel.pay(ONE)[0].settled
+
+
+def test_an_interrupt_while_the_outcomes_are_made_does_not_pay_twice(connect, node, monkeypatch):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    channel = connect(SETTLED, SETTLED)
+    with monkeypatch.context() as patched, pytest.raises(KeyboardInterrupt):
+        patched.setattr("kedge.client.Outcome", interrupt)
+        channel.pay(ONE)
+    assert channel.pay(ONE)[0].settled
+    assert [request["sequence"] for request in node.seen] == [1, 1]
+
+
+def test_a_change_of_folder_does_not_lose_the_key(node, tmp_path, monkeypatch):
+    make_certificate(tmp_path, "bank")
+    monkeypatch.chdir(tmp_path)
+    urls, keys = [f"https://127.0.0.1:{node.server_port}"], {"key": "bank.key"}
+    client = Client(urls, identity="service.pem", certificate="bank.pem", patience=0, **keys)
+    monkeypatch.chdir("/")
+    node.script.append(SETTLED)
+    assert client.channel("gw", sequence=0).pay(ONE)[0].settled
 
 
 def test_a_request_in_doubt_stays_so_and_blocks_all_others(connect, node):
@@ -132,7 +164,7 @@ def test_a_loss_names_the_last_seqno_kept_and_is_not_retried(connect):
 def test_only_the_identity_in_the_file_is_trusted_and_the_file_is_read_again(connect, tmp_path):
     identity, _ = make_certificate(tmp_path, "retired")
     channel = connect(SETTLED, patience=0, identity=identity)
-    with pytest.raises(Unavailable, match="CERTIFICATE_VERIFY_FAILED"):
+    with pytest.raises(OutcomeUnknown, match="CERTIFICATE_VERIFY_FAILED"):
         channel.pay(ONE)
     identity.write_bytes((tmp_path / "service.pem").read_bytes())
     assert channel.pay(ONE)[0].settled

@@ -20,6 +20,7 @@ from kedge_checker.program import Stalled
 BANKS = 5
 HALT = "loss_accepted"
 ONLY_MIRRORS, REAL_LOSS = "only mirrors are left, and one lies", "lose payments with two sites"
+EVERY_LOSS = 2**64  # The operator's searches keep nothing that a loss could undo.
 ON_MIRRORS = "only on mirrors"
 TRUE, FALSE = "the account as it was opened", "an account that no one chose"
 
@@ -89,9 +90,11 @@ def must_keep_what_mirrors_had(stage: Stage, tellers: list[Teller], collected: i
         _must_follow(stage, teller, ONLY_MIRRORS)
     with stage.cluster.site.operator(stage.cluster.site.replicas) as operator:
         for teller in tellers:
-            kept = operator.transactions(collected, reference=f"{ON_MIRRORS} {teller.bank}")
+            reference = f"{ON_MIRRORS} {teller.bank}"
+            kept = operator.transactions(collected, reconciled=EVERY_LOSS, reference=reference)
             stage.note("archive", f"{teller.bank}'s payment on the mirrors", len(list(kept)), 1)
-        false = [each for each in operator.transactions(collected) if FALSE in str(each)]
+        since = operator.transactions(collected, reconciled=EVERY_LOSS)
+        false = [each for each in since if FALSE in str(each)]
         stage.note("archive", "falsified transactions in the ledger", false, [])
 
 
@@ -168,7 +171,7 @@ def _must_halt(stage: Stage, teller: Teller, after: str, since: int) -> None:
     teller.start()
     stage.note("following", f"{who} restarts and reads", teller.insist(None).what, HALT)
     with stage.cluster.site.operator(stage.cluster.site.replicas) as operator:
-        applied = list(operator.transactions(since, reference=reference))
+        applied = list(operator.transactions(since, reconciled=EVERY_LOSS, reference=reference))
     stage.note("following", f"{who} has paid since", applied, [])
 
 

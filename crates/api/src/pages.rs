@@ -4,15 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
-use kedge_trust::Seqno;
-use kedge_wire::{MAX_WAIT_SECONDS, Page, PageParameters};
+use kedge_trust::{Checkpoint, Code, Seqno};
+use kedge_wire::{MAX_WAIT_SECONDS, Page, PageParameters, PassedLoss, SignedCheckpoint, from_json};
+use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
 use super::Api;
 use super::caller::Caller;
 use super::error::ApiError;
 use super::feeds::Feed;
-use super::query::{Answer, Filter, HistoryQuery, Interest, PageQuery, Query, Start, only_bank};
+use super::query::{
+    Answer, Filter, HistoryQuery, Interest, PageQuery, Place, Query, Start, json, only_bank,
+};
 use super::reads::{JSON, Parameters, Reply, ask, page_size, reply};
 
 /// A page of the transactions that the caller may see, in ledger order.
@@ -30,12 +33,15 @@ pub(super) async fn transactions(
             "reference is empty; give the text to look for",
         ));
     }
-    let (deadline, mut page) = (Instant::now() + wait, page_query(parameters)?);
+    let place = parameters.cursor.as_deref().map(str::parse::<Place>);
+    let mut place = place.transpose().map_err(ApiError::malformed)?;
+    let (deadline, mut page) = (Instant::now() + wait, page_query(parameters, place)?);
     let interest = Interest::of(only_bank(&caller.principal)?, &page, reference.as_deref());
     let feed = (!wait.is_zero()).then(|| Feed::new(&api, interest));
     if feed.is_some() {
         api.feeds.next_round().await;
     }
+    let mut passed = Vec::new();
     loop {
         let query = match reference.clone() {
             Some(text) => HistoryQuery::Referenced(page.clone(), text),
@@ -45,8 +51,15 @@ pub(super) async fn transactions(
         if let (Answer::HistoryLost(loss), Start::From(_)) = (&answer, page.start) {
             return Err(ApiError::unacknowledged(*loss));
         }
+        if let (Answer::HistoryLost(_), Some(place)) = (&answer, place.take())
+            && is_kept(&api, &mut caller, place).await?
+        {
+            page.start = Start::Cursor(place.proved());
+            continue;
+        }
         let (
             Answer::Checkpointed {
+                body,
                 nothing_yet: Some(cursor),
                 checkpoint,
                 ..
@@ -54,11 +67,14 @@ pub(super) async fn transactions(
             Some(feed),
         ) = (&answer, &feed)
         else {
-            return reply(JSON, answer);
+            return reply(JSON, with_losses(answer, passed)?);
         };
         if Instant::now() >= deadline {
-            return reply(JSON, answer);
+            return reply(JSON, with_losses(answer, passed)?);
         }
+        let empty: Page = read(body)?;
+        passed.extend(empty.losses);
+        place = empty.cursor.parse().ok();
         let more = async {
             match checkpoint.is_some_and(|end| cursor.position() >= end.seqno) {
                 true => feed.woken().await,
@@ -72,6 +88,47 @@ pub(super) async fn transactions(
     }
 }
 
+/// Whether the ledger holds all that a reader has read, though some of that is beyond a loss.
+async fn is_kept(api: &Api, caller: &mut Caller, place: Place) -> Result<bool, ApiError> {
+    let Some(seen) = place.checkpoint() else {
+        return Ok(false);
+    };
+    let query = Query::History(HistoryQuery::Checkpoint(Some(seen.seqno)));
+    let body = match ask(api, caller, query).await {
+        Ok(answer) => answer.into_body()?,
+        Err(error) => match Code::named(&error.0.code) {
+            Code::HistoryDiverged | Code::BadRequest => return Ok(false),
+            _ => return Err(error),
+        },
+    };
+    let SignedCheckpoint {
+        seqno, root, proof, ..
+    } = read(&body)?;
+    Ok(Checkpoint { seqno, root }.holds(&seen, &proof).is_ok())
+}
+
+/// Puts back the losses that the first read passed, since a read by cursor names none.
+///
+/// After a loss an auditor's place lies beyond the ledger's end, so its first read is empty. Told
+/// nothing, it would keep payments that no longer exist, and miss those that took their seqnos.
+fn with_losses(mut answer: Answer, losses: Vec<PassedLoss>) -> Result<Answer, ApiError> {
+    if let Answer::Checkpointed { body, .. } = &mut answer
+        && !losses.is_empty()
+    {
+        *body = json(&Page {
+            losses,
+            ..read(body)?
+        });
+    }
+    Ok(answer)
+}
+
+/// A mirror has its answers from a replica.
+fn read<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
+    let unreadable = |why| format!("this node cannot read a replica's answer; try another: {why}");
+    from_json(body).map_err(|why| ApiError::new(Code::CatchingUp, unreadable(why)))
+}
+
 fn wait(seconds: Option<f64>) -> Result<Duration, ApiError> {
     match seconds.unwrap_or(0.0) {
         seconds @ 0.0..=MAX_WAIT_SECONDS => Ok(Duration::from_secs_f64(seconds.abs())),
@@ -81,10 +138,10 @@ fn wait(seconds: Option<f64>) -> Result<Duration, ApiError> {
     }
 }
 
-fn page_query(parameters: PageParameters) -> Result<PageQuery, ApiError> {
-    let start = match (parameters.from, parameters.cursor) {
+fn page_query(parameters: PageParameters, place: Option<Place>) -> Result<PageQuery, ApiError> {
+    let start = match (parameters.from, place) {
         (Some(_), Some(_)) => return Err(ApiError::malformed("give from or cursor, not both")),
-        (None, Some(cursor)) => Start::Cursor(cursor.parse().map_err(ApiError::malformed)?),
+        (None, Some(place)) => Start::Cursor(place.cursor),
         (from, None) => Start::From(from.unwrap_or(Seqno(1)).max(Seqno(1))),
     };
     Ok(PageQuery {

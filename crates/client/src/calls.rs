@@ -9,32 +9,54 @@ use kedge_trust::{Epoch, Seqno};
 use kedge_wire::{
     Account, AccountChangeResult, AccountChangesRequest, AccountParameters, AccountResult,
     Accounts, AccountsParameters, AccountsRequest, ChangesRequest, ChannelPosition, Channels,
-    Listing, MAX_WAIT_SECONDS, NamedChannel, Page, PageParameters, PaymentResult, PaymentsRequest,
-    Recoveries, Recovery, Results, Status,
+    Listing, MAX_WAIT_SECONDS, NamedChannel, Page, PageParameters, PaymentResult, Recoveries,
+    Recovery, Results, Status,
 };
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::numbered::Numbered;
 use crate::{Client, Error};
 
-const LONGEST_QUERY: usize = 2048;
+/// The longest reference, an id and a cursor fit, with every byte escaped.
+const LONGEST_QUERY: usize = 6 << 10;
 
 impl Client {
     /// Makes payments as request number `sequence` on one of the bank's channels. Making the
     /// same call again returns the same results and moves no money.
+    ///
+    /// An earlier call may have sent this very request, so it is never [`Error::Unavailable`].
     pub async fn pay(
         &self,
         channel: &str,
         sequence: u64,
         payments: &[Payment],
     ) -> Result<Vec<PaymentResult>, Error> {
-        self.send_payments(payments_body(channel, sequence, payments))
+        let paid = self.pay_new(channel, sequence, payments).await;
+        paid.map_err(Error::in_doubt)
+    }
+
+    /// The same for a request that nobody has sent before, so that an error can say that nothing
+    /// was applied.
+    pub async fn pay_new(
+        &self,
+        channel: &str,
+        sequence: u64,
+        payments: &[Payment],
+    ) -> Result<Vec<PaymentResult>, Error> {
+        self.send_payments(&Numbered::new(channel, sequence, payments))
             .await
     }
 
-    pub(crate) async fn send_payments(&self, body: Bytes) -> Result<Vec<PaymentResult>, Error> {
-        Ok(self.post::<Results<_>>("/v1/payments", body).await?.results)
+    pub(crate) async fn send_payments(
+        &self,
+        request: &Numbered,
+    ) -> Result<Vec<PaymentResult>, Error> {
+        let reply = self
+            .call("/v1/payments", Some(request.body.clone()))
+            .await?;
+        request.results_in(&reply)
     }
 
     /// Opens accounts, as the operator. If a first attempt's reply was lost, accounts that this
@@ -136,9 +158,7 @@ impl Client {
             }
             page => page?,
         };
-        if which.cursor.is_none() {
-            self.places.lock().note(which, &page);
-        }
+        self.places.lock().note(which, &page);
         Ok(page)
     }
 
@@ -194,14 +214,6 @@ impl Client {
     }
 }
 
-pub(crate) fn payments_body(channel: &str, sequence: u64, payments: &[Payment]) -> Bytes {
-    json(&PaymentsRequest {
-        channel: channel.into(),
-        sequence,
-        payments: payments.into(),
-    })
-}
-
 /// An id or a channel's name as part of a path.
 fn segment(name: &str) -> Result<String, Error> {
     check_name("an id or a channel's name", name)
@@ -219,7 +231,7 @@ fn with_query(path: &str, parameters: &impl Serialize) -> Result<String, Error> 
     }
 }
 
-fn json(request: &impl Serialize) -> Bytes {
+pub(crate) fn json(request: &impl Serialize) -> Bytes {
     serde_json::to_vec(request)
         .expect("requests are plain data")
         .into()

@@ -45,6 +45,7 @@ impl Client {
                 Verdict::Halted(mut halted)
                     if halted.is_credible || self.route.have_all_halted(began) =>
                 {
+                    self.route.transport.trust.remember(&halted).await;
                     halted.is_credible = true;
                     return Err(Error::Halted(halted));
                 }
@@ -92,6 +93,12 @@ impl Client {
     pub async fn accept_later(&self, identity: Fingerprint) -> Result<bool, Error> {
         self.accept_if(identity, |claimed| !is_before(claimed, &self.anchor()))
             .await
+    }
+
+    /// A person's decision on what clients have followed by themselves, up to the identity that is
+    /// held. Programs that may only read the files wait for it.
+    pub async fn accept_followed(&self) -> Result<(), Error> {
+        self.write_files(Trust::accept_crossed).await
     }
 
     async fn accept_if(

@@ -1,10 +1,9 @@
 //! A channel that numbers its own requests.
 
-use bytes::Bytes;
 use kedge_books::Payment;
 use kedge_wire::PaymentResult;
 
-use crate::calls::payments_body;
+use crate::numbered::Numbered;
 use crate::{Client, Error};
 
 /// One of a bank's channels, with at most one request in flight.
@@ -15,22 +14,30 @@ pub struct Channel {
     client: Client,
     name: String,
     sequence: u64,
-    in_doubt: Option<Bytes>,
+    in_doubt: Option<Numbered>,
+    /// Whether an earlier run may have sent the next request, as after a crash.
+    is_resumed: bool,
 }
 
 impl Client {
     /// Opens a channel after the last request that the service applied on it.
     pub async fn channel(&self, name: &str) -> Result<Channel, Error> {
-        Ok(self.channel_after(name, self.sequence(name).await?))
+        Ok(Channel {
+            is_resumed: false,
+            ..self.channel_after(name, self.sequence(name).await?)
+        })
     }
 
     /// Opens a channel whose last applied request is known to be `sequence`: 0 for a new one.
+    ///
+    /// An earlier run may have sent the next, so that one is in doubt until it is answered.
     pub fn channel_after(&self, name: &str, sequence: u64) -> Channel {
         Channel {
             client: self.clone(),
             name: name.into(),
             sequence,
             in_doubt: None,
+            is_resumed: true,
         }
     }
 }
@@ -51,9 +58,12 @@ impl Channel {
         if self.in_doubt.is_some() {
             return Err(Error::Unresolved { sequence });
         }
-        let body = payments_body(&self.name, sequence, payments);
+        let body = Numbered::new(&self.name, sequence, payments);
         self.in_doubt = Some(body.clone());
-        let results = self.send(body).await;
+        let mut results = self.send(body).await;
+        if self.is_resumed {
+            results = results.map_err(Error::in_doubt);
+        }
         match &results {
             Err(Error::Refused { .. } | Error::Unavailable { .. }) => self.in_doubt = None,
             Err(Error::Halted(halted)) if !halted.in_doubt => self.in_doubt = None,
@@ -65,15 +75,15 @@ impl Channel {
     /// Sends the request that is in doubt again, if there is one, and returns its results.
     pub async fn resolve(&mut self) -> Result<Option<Vec<PaymentResult>>, Error> {
         match self.in_doubt.clone() {
-            Some(body) => self.send(body).await.map(Some),
+            Some(body) => self.send(body).await.map(Some).map_err(Error::in_doubt),
             None => Ok(None),
         }
     }
 
-    async fn send(&mut self, body: Bytes) -> Result<Vec<PaymentResult>, Error> {
-        let results = self.client.send_payments(body).await?;
+    async fn send(&mut self, body: Numbered) -> Result<Vec<PaymentResult>, Error> {
+        let results = self.client.send_payments(&body).await?;
         self.sequence += 1;
-        self.in_doubt = None;
+        (self.in_doubt, self.is_resumed) = (None, false);
         Ok(results)
     }
 }

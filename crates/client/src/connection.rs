@@ -188,15 +188,12 @@ impl Connection {
 }
 
 impl Failure {
-    /// What it means for a request that was to follow the one that failed.
-    pub(crate) fn before_sending(self) -> Self {
+    /// Whether a write that ended so may have been applied.
+    pub(crate) fn leaves_doubt(&self) -> bool {
         match self {
-            Self::Answered {
-                status: 401 | 403 | 503,
-                ..
-            }
-            | Self::Halted(_) => self,
-            other => Self::NotSent(other.to_string()),
+            Self::Lost(_) => true,
+            Self::Answered { status, .. } => *status >= 500 && *status != 503,
+            Self::NotSent(_) | Self::Halted(_) => false,
         }
     }
 }

@@ -6,12 +6,14 @@ use std::path::{Path, PathBuf};
 use kedge_trust::{Code, Fingerprint, Halt, Seqno};
 use kedge_wire::Problem;
 
+use crate::trust::Ticket;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The service gave a definite no. Repeating the call will not help.
     #[error("{}", problem.message)]
     Refused { status: u16, problem: Problem },
-    /// No node took the call in time. None of its attempts was applied, or ever will be.
+    /// No node took the call in time. No attempt at this request was applied, or ever will be.
     #[error("the service did not take the request, and nothing was applied: {last}")]
     Unavailable { last: String },
     /// An attempt to write may have been applied. Only the same request again can tell.
@@ -37,8 +39,20 @@ impl Error {
     /// With `history_lost`: the last seqno that the ledger kept of what this reader had read.
     pub fn lost_after(&self) -> Option<Seqno> {
         match self {
-            Self::Refused { problem, .. } => problem.after,
+            Self::Refused { problem, .. } if self.code() == Code::HistoryLost => problem.after,
             _ => None,
+        }
+    }
+
+    /// What this means for a request, or a series of them, that may have been applied before.
+    pub fn in_doubt(self) -> Self {
+        match self {
+            Self::Unavailable { last } => Self::OutcomeUnknown { last },
+            Self::Halted(halted) => Self::Halted(Box::new(Halted {
+                in_doubt: true,
+                ..*halted
+            })),
+            other => other,
         }
     }
 
@@ -71,7 +85,11 @@ pub struct Halted {
     /// Whether the certificate that is held names no roster.
     pub(crate) is_by_hand: bool,
     pub(crate) is_drill: bool,
+    /// What was held, if a listed node has gone on from that to a later identity.
+    pub(crate) ends: Option<Ticket>,
     pub(crate) file: PathBuf,
+    /// The state's path, if it is apart from `file`.
+    pub(crate) state: Option<PathBuf>,
 }
 
 impl Halted {
@@ -99,6 +117,8 @@ impl fmt::Display for Halted {
             )?;
         }
         let (file, claimed) = (self.file.display(), self.claimed);
+        let state = self.state.as_ref();
+        let state = state.map_or(String::new(), |path| format!(" --state {}", path.display()));
         match claimed {
             _ if self.is_drill => write!(
                 out,
@@ -108,7 +128,7 @@ impl fmt::Display for Halted {
             Some(claimed) => write!(
                 out,
                 "Stop paying, and have the operator confirm that the service is identity {claimed}. \
-                 Then run `kedge follow --once --accept {claimed}` on {file}, and reconcile before \
+                 Then run `kedge follow --once --accept {claimed}{state}` on {file}, and reconcile before \
                  you pay again"
             ),
             None => write!(

@@ -1,7 +1,8 @@
 //! A reader that follows the ledger, and keeps its place.
 
 use kedge_books::Transaction;
-use kedge_wire::PageParameters;
+use kedge_trust::{Code, Epoch};
+use kedge_wire::{PageParameters, PassedLoss, Problem};
 
 use crate::{Client, Error};
 
@@ -11,10 +12,12 @@ const WAIT_SECONDS: f64 = 10.0;
 /// The transactions that the caller may see, each once and in order, as they commit.
 ///
 /// Store [`Feed::cursor`] together with what each batch did. If what was read has since been lost,
-/// [`Feed::next`] fails with `history_lost`, and [`Error::lost_after`] says what was kept.
+/// [`Feed::next`] fails with `history_lost`, and [`Error::lost_after`] says what was kept. So it does
+/// if it starts at a seqno beyond a loss, since a seqno cannot say which history it means.
 pub struct Feed {
     client: Client,
     parameters: PageParameters,
+    reconciled: Epoch,
 }
 
 impl Client {
@@ -26,14 +29,25 @@ impl Client {
                 wait: parameters.wait.or(Some(WAIT_SECONDS)),
                 ..parameters
             },
+            reconciled: Epoch(0),
         }
     }
 }
 
 impl Feed {
+    /// For an auditor or the operator, who cannot acknowledge a loss: nothing that this reader
+    /// holds was lost by a recovery up to the one into `epoch`.
+    pub fn reconciled(mut self, epoch: Epoch) -> Self {
+        self.reconciled = epoch;
+        self
+    }
+
     /// The next batch, which is empty if nothing came for a while. Dropping the call loses nothing.
     pub async fn next(&mut self) -> Result<Vec<Transaction>, Error> {
         let page = self.client.page(&self.parameters).await?;
+        if let Some(loss) = page.losses.iter().find(|loss| loss.epoch > self.reconciled) {
+            return Err(passed(*loss));
+        }
         self.parameters.go_on_from(page.cursor);
         Ok(page.transactions)
     }
@@ -42,4 +56,20 @@ impl Feed {
     pub fn cursor(&self) -> Option<&str> {
         self.parameters.cursor.as_deref()
     }
+}
+
+fn passed(PassedLoss { after, epoch }: PassedLoss) -> Error {
+    let problem = Problem {
+        code: Code::HistoryLost.name().into(),
+        message: format!(
+            "the recovery into epoch {epoch} lost what came after seqno {after}. Undo what you read \
+             of that and read from {}, or else start with `Feed::reconciled`",
+            after.next()
+        ),
+        after: Some(after),
+        epoch: Some(epoch),
+        ..Problem::default()
+    };
+    let status = 409;
+    Error::Refused { status, problem }
 }

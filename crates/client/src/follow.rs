@@ -1,7 +1,8 @@
 //! The check of every new connection: the follower's conversation, over HTTPS.
 //!
 //! Invariant: until the node's certificate has verified, it is sent nothing but the fingerprint of
-//! the certificate that is held, and the caller's newest checkpoint.
+//! the certificate that is held, and the caller's newest checkpoint; and none of its refusals is
+//! passed on.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use kedge_follower::{Lead, Node, Proved, Refused, Seen, Stop, trace};
 use kedge_trust::{Anchor, Code, Fingerprint, Followed, Halt, Lineage, Seqno};
-use kedge_wire::{SignedCheckpoint, from_json};
+use kedge_wire::{Problem, SignedCheckpoint, from_json};
 use rustls::CertificateError::{BadSignature, UnknownIssuer};
 use rustls::Error::InvalidCertificate;
 use serde::de::DeserializeOwned;
@@ -18,7 +19,7 @@ use tokio::time::timeout;
 use crate::Halted;
 use crate::connection::{Connection, Failure, Reply};
 use crate::transport::Transport;
-use crate::trust::{Era, Held, Rank, Trust};
+use crate::trust::{Era, Held, Rank, Trust, is_before};
 
 const OTHER_IDENTITY: &str = "it serves under another identity. If that lasts, it missed a recovery \
     or was left out of one, as its log will say";
@@ -58,7 +59,22 @@ pub(crate) async fn check(
     };
     let late = || Failure::NotSent(format!("https://{} did not answer", node.address));
     let checked = timeout(CHECK_TIMEOUT, attempts).await.map_err(|_| late())?;
-    checked.map_err(Failure::before_sending)
+    checked.map_err(|failure| before_sending(failure, node, &transport.trust))
+}
+
+/// What a failed check means for the request that was to follow it.
+///
+/// A thief of a mirror's key tells each bank that its key is revoked. If that were final, it could
+/// stop them all while the replicas elect a leader.
+fn before_sending(failure: Failure, node: &Connection, trust: &Trust) -> Failure {
+    let is_about_key = matches!(failure.code(), Some(Code::UnknownKey | Code::Forbidden));
+    match failure {
+        Failure::Answered {
+            status: 401 | 403, ..
+        } if is_about_key && !trust.rules_out(node.key()) => failure,
+        Failure::Answered { status: 503, .. } | Failure::Halted(_) => failure,
+        other => Failure::NotSent(other.to_string()),
+    }
 }
 
 async fn check_once(
@@ -109,6 +125,38 @@ pub(crate) async fn pin_again(node: &Connection, trust: &Arc<Trust>) {
     }
 }
 
+/// Has a mirror show again that its history holds all that this folder was told.
+///
+/// Every replica is rolled back, and the mirror goes on with their new history while a reader's
+/// connection stays open. Its larger checkpoint would replace the bank's only proof of the loss.
+pub(crate) async fn prove_again(node: &Connection, trust: &Arc<Trust>) -> Result<(), Failure> {
+    let held = trust.held().await;
+    let (lead, seen) = (Lead::staying(&held.anchor), held.seen(false, false));
+    if let Ok(proved) = lead.prove(&Asked::new(node, trust), &seen).await
+        && trust.settle(held, lead, proved).await.is_some()
+    {
+        return Ok(());
+    }
+    Err(Failure::Lost(format!(
+        "https://{} has not shown that it holds what this caller was told",
+        node.address
+    )))
+}
+
+/// Checks that a node which may confirm no read is a replica of an identity that has not ended.
+pub(crate) async fn check_replica(node: &Connection, trust: &Arc<Trust>) -> Result<(), Failure> {
+    pin_again(node, trust).await;
+    let held = trust.held().await;
+    Asked::new(node, trust).check_not_stopped(&held)?;
+    match held.anchor.roster().is_none() || trust.rank(node.key()) == Rank::Replica {
+        true => Ok(()),
+        false => Err(Failure::NotSent(format!(
+            "no roster lists https://{} as a replica",
+            node.address
+        ))),
+    }
+}
+
 /// The identity that a node says is its own, if its certificate bears that out, and its pins.
 pub(crate) async fn claimed(node: &Connection) -> Option<(Anchor, Option<Followed>)> {
     let lineage: Lineage = from_json(&node.ask("/v1/succession", None).await.ok()?.body).ok()?;
@@ -137,6 +185,7 @@ impl<'a> Asked<'a> {
 
     /// For a node under the identity that is held.
     async fn stay(&self, held: &Held, confirm: bool) -> Result<(Lead, Proved), Failure> {
+        self.check_not_stopped(held)?;
         let (staying, seen) = (Lead::staying(&held.anchor), held.seen(false, false));
         // Release 0.1.0 has neither rosters nor checkpoints.
         if !confirm && held.checkpoints.is_empty() && held.anchor.roster().is_none() {
@@ -154,6 +203,18 @@ impl<'a> Asked<'a> {
         }
     }
 
+    fn check_not_stopped(&self, held: &Held) -> Result<(), Failure> {
+        let Some(stop) = &held.stop else {
+            return Ok(());
+        };
+        Err(Failure::Halted(Box::new(Halted {
+            is_credible: true,
+            why: Some(stop.why.clone()),
+            claimed: Some(stop.claimed),
+            ..self.halted(stop.halt())
+        })))
+    }
+
     /// For a node under any other.
     async fn move_on(
         &self,
@@ -164,6 +225,20 @@ impl<'a> Asked<'a> {
             Ok(lead) => lead,
             Err(Stop::Later(why)) if why.code() != Some(Code::Recovering) => {
                 return Err(self.unverified(format_args!("{OTHER_IDENTITY}: {why}")));
+            }
+            // Anybody can say this. It is a reason to wait, and nothing else of it is kept.
+            Err(Stop::Later(_)) => {
+                let message = format!(
+                    "https://{} says that the service is being recovered",
+                    self.connection.address
+                );
+                let problem = Problem {
+                    code: Code::Recovering.name().into(),
+                    message,
+                    ..Problem::default()
+                };
+                let status = 503;
+                return Err(Failure::Answered { status, problem });
             }
             Err(stop) => return Err(self.failure(stop, held).await),
         };
@@ -221,17 +296,33 @@ impl<'a> Asked<'a> {
         let is_listed = self.trust.rank(node.key()) != Rank::Other || is_vouched && is_by_hand;
         // A replica that lags may lack the newest roster.
         let may_lag = is_vouched && matches!(halt, Halt::SuccessionInvalid(_));
+        let is_credible = is_listed && !may_lag;
+        let is_later = (claimed.as_ref()).is_some_and(|claimed| is_before(&held.anchor, claimed));
         Failure::Halted(Box::new(Halted {
-            is_credible: is_listed && !may_lag,
+            is_credible,
             is_by_hand,
             is_drill,
-            halt,
+            ends: (is_credible && is_later && !is_drill).then_some(held.ticket),
             why,
             claimed: claimed.map(|claimed| claimed.fingerprint()),
-            url,
-            file: self.trust.path().into(),
-            in_doubt: false,
+            ..self.halted(halt)
         }))
+    }
+
+    fn halted(&self, halt: Halt) -> Halted {
+        Halted {
+            halt,
+            why: None,
+            claimed: None,
+            url: format!("https://{}", self.connection.address),
+            in_doubt: false,
+            is_credible: false,
+            is_by_hand: false,
+            is_drill: false,
+            ends: None,
+            file: self.trust.path().into(),
+            state: self.trust.path_apart().map(Into::into),
+        }
     }
 
     fn unverified(&self, why: impl std::fmt::Display) -> Failure {

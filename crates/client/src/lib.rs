@@ -32,6 +32,7 @@ mod feed;
 mod flight;
 mod follow;
 mod liveness;
+mod numbered;
 mod own_stack;
 mod places;
 mod retry;

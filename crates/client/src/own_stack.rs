@@ -12,7 +12,7 @@ const LONGEST_FILE: usize = 1024;
 pub struct OwnStack {
     /// The newest checkpoint that the program was given. Without it no approved recovery is followed.
     pub newest: Option<Supplied>,
-    /// Whether the program goes on paying beside this client. No other client in the folder can then
+    /// Whether the program goes on paying with this certificate. No other client in the folder can then
     /// know the newest checkpoint.
     pub is_running: bool,
 }

@@ -38,6 +38,7 @@ impl Places {
 fn place(asked: &PageParameters, from: Seqno) -> PageParameters {
     PageParameters {
         from: Some(from),
+        cursor: None,
         limit: None,
         wait: None,
         ..asked.clone()

@@ -4,10 +4,11 @@
 //! | --- | --- | --- |
 //! | no connection, 503, or a mirror's 405 | never | another node, after a pause |
 //! | 503 `overloaded` | never | the same node, after a longer pause |
-//! | 504, a broken connection, or silence | perhaps | the same bytes to another node |
+//! | any other 5xx, a broken connection, or silence | perhaps | the same bytes to another node |
 //! | 409 `precondition_needed` | never | the same bytes, with the precondition given |
 //! | 409 `overtaken` | never | likewise, unless an earlier attempt may have been applied |
 //! | a node that cannot be followed | never | another node; the caller gets it once none passes |
+//! | a refusal of a write by a node that is no replica | never | another node |
 //! | any other error | never | the caller gets it |
 //!
 //! A pause ends as soon as a node that has not failed since says that it leads, or that it commits.
@@ -91,10 +92,12 @@ impl Client {
                 self.route.failed(node, failure.clone(), writes);
             }
             match failure.clone() {
-                Failure::Lost(_) | Failure::Answered { status: 504, .. } => in_doubt |= writes,
-                Failure::NotSent(_)
+                Failure::Lost(_)
+                | Failure::NotSent(_)
                 | Failure::Halted(_)
-                | Failure::Answered { status: 503, .. } => {}
+                | Failure::Answered { status: 500.., .. } => {
+                    in_doubt |= writes && failure.leaves_doubt();
+                }
                 Failure::Answered { .. }
                     if is_renewed && !(in_doubt && failure.code() == Some(Code::Overtaken)) => {}
                 Failure::Answered { problem, .. } if is_renewed => {
@@ -106,7 +109,7 @@ impl Client {
                     if !is_definite(&failure) && !self.route.are_all_mirrors() => {}
                 // This no says nothing about the earlier attempt.
                 Failure::Answered {
-                    status: 401 | 403 | 405 | 408 | 500..,
+                    status: 401 | 403 | 405 | 408,
                     problem,
                 } if in_doubt => {
                     return Err(Error::OutcomeUnknown {
@@ -118,12 +121,15 @@ impl Client {
                 }
             }
             let pause = pauses.next(started.elapsed(), overloaded);
-            let is_over = started.elapsed() + pause >= self.patience + hold;
+            let is_over = started.elapsed() + pause >= self.patience.saturating_add(hold);
             let halted = match (self.route.verdict(started), &failure) {
                 (Verdict::Halted(halted), _) if halted.is_credible || is_over => Some(halted),
                 (_, Failure::Halted(halted)) if is_over => Some(halted.clone()),
                 _ => None,
             };
+            if let Some(halted) = &halted {
+                self.route.transport.trust.remember(halted).await;
+            }
             if is_over || halted.is_some() {
                 return Err(given_up(halted.map_or(failure, Failure::Halted), in_doubt));
             }
@@ -144,28 +150,37 @@ impl Client {
         body: Option<Bytes>,
     ) -> Result<Bytes, Error> {
         let (transport, address) = (&self.route.transport, route::parse(url)?);
+        let (writes, mut is_sent) = (body.is_some(), false);
+        let limit = match writes {
+            true => self.patience.clamp(SHORTEST_ATTEMPT, LONGEST_ATTEMPT),
+            false => SHORTEST_ATTEMPT,
+        };
         let mut body = body.map(|json| Write::new(path, json));
         let exchange = async {
+            let link = transport.verified(&address, writes).await?;
+            is_sent = true;
             loop {
-                match transport.send_unchecked(&address, path, body.clone()).await {
+                let reply = link
+                    .connection
+                    .request(path, body.clone(), None, usize::MAX);
+                match reply.await {
                     Err(failure) if body.as_mut().is_some_and(|it| it.renew(&failure)) => {}
                     answer => return answer,
                 }
             }
         };
-        match timeout(SHORTEST_ATTEMPT, exchange).await {
-            Ok(Ok(answer)) => Ok(answer),
-            Ok(Err(Failure::Answered { status, problem })) => {
-                Err(Error::Refused { status, problem })
+        let answer = timeout(limit, exchange).await.unwrap_or_else(|_| {
+            transport.abandon(&address);
+            Err(Failure::Lost(format!("{url} did not answer")))
+        });
+        answer.map(|reply| reply.body).map_err(|failure| {
+            match (writes && is_sent && failure.leaves_doubt(), failure) {
+                (false, Failure::Answered { status, problem }) => {
+                    Error::Refused { status, problem }
+                }
+                (in_doubt, failure) => given_up(failure, in_doubt),
             }
-            Ok(Err(failure)) => Err(given_up(failure, false)),
-            Err(_) => {
-                transport.abandon(&address);
-                Err(Error::Unavailable {
-                    last: format!("{url} did not answer"),
-                })
-            }
-        }
+        })
     }
 
     /// A checked connection to the preferred node. Nothing has been sent, so another node is taken
@@ -230,7 +245,7 @@ impl Client {
 fn is_definite(failure: &Failure) -> bool {
     match failure {
         Failure::Answered { status, problem } => {
-            !matches!(status, 503 | 504) && problem.code != Code::ReadOnly.name()
+            *status < 500 && problem.code != Code::ReadOnly.name()
         }
         _ => false,
     }

@@ -101,7 +101,22 @@ impl Transport {
         {
             on.doubt();
         }
-        let reply = reply?;
+        let reply = match reply {
+            // A thief of a mirror's key could say `sequence_conflict` of a payment that has settled.
+            Err(refusal @ Failure::Answered { .. })
+                if writes
+                    && on.pass.rank != Rank::Replica
+                    && refusal.code() != Some(Code::ReadOnly) =>
+            {
+                on.doubt();
+                let story = format!("https://{} is no listed replica: {refusal}", node.address);
+                return Err(match refusal.leaves_doubt() {
+                    true => Failure::Lost(story),
+                    false => Failure::NotSent(story),
+                });
+            }
+            reply => reply?,
+        };
         // A thief has a mirror's key, and its certificate outlasts its revocation. A bank turns to
         // it while the replicas are down. It says "settled", and no ledger ever saw the payment.
         if writes && on.pass.rank != Rank::Replica {
@@ -116,10 +131,17 @@ impl Transport {
         }
         let (ticket, checkpoint) = match on.pass.rank {
             Rank::Replica => (ticket, reply.checkpoint),
-            _ => (
-                ticket.unconfirmed(),
-                self.signed_checkpoint(node, &reply).await?,
-            ),
+            _ => {
+                let signed = self.signed_checkpoint(node, &reply).await?;
+                if reply
+                    .checkpoint
+                    .is_some_and(|named| !self.trust.is_newest(named))
+                {
+                    let proved = follow::prove_again(node, &self.trust).await;
+                    proved.inspect_err(|_| on.doubt())?;
+                }
+                (ticket.unconfirmed(), signed)
+            }
         };
         match self.trust.deliver(ticket, checkpoint).await {
             Ok(()) => Ok(reply.body),
@@ -161,12 +183,12 @@ impl Transport {
     }
 
     /// Checks only the node's certificate, since one that confirms no read can pass no other check.
-    pub(crate) async fn send_unchecked(
+    /// For `writes` it must be a replica too.
+    pub(crate) async fn verified(
         self: &Arc<Self>,
         address: &Authority,
-        path: &str,
-        body: Option<Write>,
-    ) -> Result<Bytes, Failure> {
+        writes: bool,
+    ) -> Result<Arc<Link>, Failure> {
         let link = self.link(address).await?;
         if !link.is_under(&self.trust.newest())
             && let Err(failure) = self.check(link.clone(), false).await
@@ -174,11 +196,10 @@ impl Transport {
         {
             return Err(failure);
         }
-        Ok(link
-            .connection
-            .request(path, body, None, usize::MAX)
-            .await?
-            .body)
+        if writes {
+            follow::check_replica(&link.connection, &self.trust).await?;
+        }
+        Ok(link)
     }
 
     /// The identity that a node says is its own, if its certificate bears that out.

@@ -48,16 +48,20 @@ impl Output {
         self,
         value: &impl Serialize,
         text: impl Display,
-        error: Refusal,
+        error: impl Serialize,
     ) -> anyhow::Result<()> {
         #[derive(Serialize)]
-        struct Failing<T> {
+        struct Failing<T, E> {
             #[serde(flatten)]
             value: T,
-            error: Refusal,
+            error: E,
         }
         self.print(&Failing { value, error }, text)?;
         Err(anyhow::Error::msg(Printed))
+    }
+
+    pub fn is_json(self) -> bool {
+        self.json
     }
 
     /// Tells the user what is happening, on standard error.
@@ -92,6 +96,11 @@ impl Output {
                 let mut problem = problem.clone();
                 problem.message = refusal.message;
                 let _ = write_line(io::stdout(), json!({ "error": problem }));
+            }
+            Some(kedge_client::Error::Halted(halted)) if self.json => {
+                let mut error = json!(refusal);
+                error["in_doubt"] = halted.in_doubt.into();
+                let _ = write_line(io::stdout(), json!({ "error": error }));
             }
             _ => self.refuse(&refusal),
         }

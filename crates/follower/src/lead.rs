@@ -93,7 +93,15 @@ impl Lead {
 
     /// Whether some step rests on the operators' approval, and so may have lost something.
     pub fn is_approved(&self) -> bool {
-        matches!(self.route(), Some(Route::Approved(_)))
+        self.admits().is_some()
+    }
+
+    /// What such a step admits.
+    pub fn admits(&self) -> Option<&Halt> {
+        match self.route()? {
+            Route::Approved(provisional) => Some(provisional.halt()),
+            Route::Signed(_) => None,
+        }
     }
 
     /// What to pin from now on, if the lineage ends at the identity that is held.

@@ -1,6 +1,6 @@
 //! What crosses HTTPS: bodies, queries, cursors and headers, and the replies that a client reads.
 
-use kedge_api::query::Cursor;
+use kedge_api::query::Place;
 use kedge_books::{Batch, Request};
 use kedge_wire::{self as wire, from_json};
 use serde::de::DeserializeOwned;
@@ -125,7 +125,7 @@ fn query<T: DeserializeOwned>(query: &[u8]) {
 /// The input is its fields, which get the right check bytes.
 fn cursor(fields: &[u8]) {
     let check = &blake3::hash(fields).to_hex()[..8];
-    if let Ok(cursor) = format!("c{}{check}", hex::encode(fields)).parse::<Cursor>() {
+    if let Ok(cursor) = format!("c{}{check}", hex::encode(fields)).parse::<Place>() {
         assert_eq!(cursor.to_string().parse(), Ok(cursor));
     }
 }

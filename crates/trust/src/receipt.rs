@@ -121,8 +121,13 @@ impl Receipt {
     }
 
     fn prove_as_retired(&self, chain: &Chain, path: &[Hash]) -> Result<ProvenLeaf> {
+        // A receipt that was fetched just before a loss signs a tree that is gone, though the path
+        // shows that its leaf was kept. A snapshot's is also read for how far the ledger reached.
+        let may_outlast = leaf::kind(&self.leaf) != Some(leaf::Kind::Evidence);
         let signer_reigned = chain.endorsement_of(self.epoch).is_some_and(|reign| {
-            reign.previous == self.signer && reign.ledger == self.ledger && self.size <= reign.last
+            reign.previous == self.signer
+                && reign.ledger == self.ledger
+                && (may_outlast || self.size <= reign.last)
         });
         let root = chain
             .epoch_of(self.seqno())

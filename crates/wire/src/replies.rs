@@ -13,7 +13,7 @@ pub struct ProblemBody {
     pub error: Problem,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Problem {
     /// A stable name in snake case, for programs.
     pub code: String,

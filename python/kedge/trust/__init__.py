@@ -2,11 +2,13 @@
 
 - The identity changes only by a proved lead, or because the files did.
 - Once the replicas' signed succession has verified, no node is trusted under its parent again.
+- Once a call has halted on a listed node's word of a successor, no node passes under the parent.
 """
 
 from dataclasses import dataclass, replace
 from typing import TYPE_CHECKING, Literal
 
+from kedge.errors import Halted
 from kedge.identity import Identity, identity_in
 from kedge.model import Checkpoint, Json
 from kedge.trust.folder import Folder, Ticket
@@ -29,6 +31,8 @@ class Held:
     given: frozenset[Checkpoint]
     objection: str | None
     """Why no approved successor is followed."""
+    stop: Halted | None
+    """Why no node passes under `identity`."""
 
 
 class Trust:
@@ -69,6 +73,22 @@ class Trust:
             (rank for rank, nodes in listed if key in [one["key"] for one in nodes]), "other"
         )
 
+    def rules_out(self, key: str) -> bool:
+        """Whether a roster is known, and lists no replica with this key."""
+        return bool(self.listed()["replica"]) and self.rank(key) != "replica"
+
+    def remember(self, ended: Ticket, url: str, halted: Halted) -> None:
+        """Stores a halt that ends the identity which is held, before the caller is told of it.
+
+        A bank halts at a recovery onto the spares. The lost replicas return while the spares are
+        out of reach, and reopen. The bank pays there, into a ledger that nobody else has.
+        """
+        folder = self.folder
+        stop = {"claimed": halted.claimed, "loss": halted.loss, "why": f"{url} has said so before"}
+        with folder.updating():
+            if ended.is_for(folder.ticket(folder.era)) and not folder.state.halted:
+                folder.change_to(replace(folder.state, halted=stop))
+
     def held(self) -> Held:
         """What is believed, after another look at the files."""
         self.folder.refresh()
@@ -98,7 +118,7 @@ class Trust:
         folder.refresh()
         return held.ticket.era
 
-    def adopt(self, held: Held, followed: "Followed") -> int | None:
+    def adopt(self, held: Held, followed: "Followed", loss: Json | None) -> int | None:
         """Stops the parent's replies, then reads the checkpoints, then checks that each was proved.
 
         Replies stop because they need the locks that are held here. If a check fails they go on.
@@ -118,6 +138,8 @@ class Trust:
                 return None
             checkpoint = newest(*now.given) if followed.halt else folder.state.checkpoint
             state = folder.state.entering(identity)
+            if followed.halt and not state.crossed:
+                state = replace(state, crossed={"claimed": state.identity, "loss": loss, "why": ""})
             folder.change_to(replace(state, **followed.pins, checkpoint=checkpoint, owed=None))
             return folder.era
 
@@ -149,4 +171,22 @@ class Trust:
         taken = newest(state.checkpoint, record.checkpoint), state.owed
         checkpoints = given | {each for each in taken if each}
         ticket = folder.ticket(folder.era)
-        return Held(state.anchor, state.pins, ticket, checkpoints, given, objection)
+        stop = state.halted
+        if not stop and (crossed := folder.unproved_crossing()):
+            why = (
+                f"another program has followed it, but this one cannot write {folder.files.record}"
+                ", so nothing says what it was told. Accept it as a user who can"
+            )
+            stop = crossed | {"why": why}
+        halted = _halted(stop) if stop else None
+        return Held(state.anchor, state.pins, ticket, checkpoints, given, objection, halted)
+
+
+def _halted(stop: Json) -> Halted:
+    code, said = "succession_invalid", f"identity {stop['claimed']} has opened"
+    if (loss := stop.get("loss")) and loss.get("after") is None:
+        code, said = "disks_attested", f"identity {loss['identity']} rests on attested disks"
+    elif loss:
+        code = "loss_accepted"
+        said = f"identity {loss['identity']} may have lost what was after seqno {loss['after']}"
+    return Halted(code, f"{said}. It is not followed: {stop['why']}", stop["claimed"], loss)

@@ -14,6 +14,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from kedge.identity import CANNOT_FOLLOW, Identity, identity_in
+from kedge.model import Json
 from kedge.trust import shapes
 from kedge.trust.state import State
 
@@ -30,8 +31,7 @@ class Files:
         """A certificate that is a link has its state beside the link, so that it stays when the
         link moves. A link to the state is left under the other name, so that both lead to one."""
         self.certificate, self.is_apart = certificate.absolute(), state is not None
-        beside = [Path(f"{name}.state") for name in (self.certificate, certificate.resolve())]
-        names = [state] if state else beside
+        names = [state] if state else self._names_beside()
         self.state = next((name for name in names if name.exists()), names[0]).resolve()
         self.record = Path(f"{self.state}.seen")
         if not state and certificate.is_symlink():
@@ -50,6 +50,16 @@ class Files:
         except ValueError as error:
             logging.getLogger("kedge").warning("%s is damaged: %r", self.state, error)
             return None
+
+    def read_beside(self) -> Json:
+        """The state of the clients that replace the certificate, if there is one."""
+        for name in self._names_beside():
+            with suppress(OSError, ValueError):
+                return shapes.read(name.read_bytes(), shapes.STATE)
+        return {}
+
+    def _names_beside(self) -> list[Path]:
+        return [Path(f"{name}.state") for name in (self.certificate, self.certificate.resolve())]
 
     @contextmanager
     def locked(self) -> Iterator[None]:

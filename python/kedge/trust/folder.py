@@ -14,9 +14,10 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
 
-from kedge.model import Checkpoint
+from kedge.identity import Identity, identity_in
+from kedge.model import Checkpoint, Json
 from kedge.trust.files import Files, sync
-from kedge.trust.record import Record, RecordFile, new_doubt, remove
+from kedge.trust.record import Record, RecordFile, is_read_only, new_doubt, remove
 from kedge.trust.state import State, newest
 
 FLUSH_GAP = 0.25
@@ -52,13 +53,20 @@ class Folder:
         self.files, self._is_synced = files, is_synced
         self._in_file = files.read_certificate()
         self._stored = files.read_state() if self._in_file.can_verify else None
-        state = (self._stored or State(self._in_file.fingerprint)).meeting(self._in_file)
+        new = State(self._in_file.fingerprint, crossed=self._crossed_beside(self._in_file))
+        state = (self._stored or new).meeting(self._in_file, files.read_beside)
         self.state = replace(state, follow=follow or state.follow)
+        # The bank's choice, until the state's file has it. Another's older one must not win.
+        self._choice = follow
+        self._knew_at_crossing = False
         self.record = Record(state.identity, state.decisions)
         self.era = 0
         self.own: Checkpoint | None = None
         self.is_closed = self.is_recording = self._has_begun = self._has_warned = False
         self.after_fork()
+        # Others in the folder must not follow what this client would not, even before it calls.
+        if follow:
+            self.refresh()
 
     def after_fork(self) -> None:
         self.lock, self._has_flusher = threading.RLock(), False
@@ -66,6 +74,26 @@ class Folder:
     def ticket(self, era: int) -> Ticket:
         with self.lock:
             return Ticket(era, self.state.identity, self.state.decisions, self.record.doubt)
+
+    def unproved_crossing(self) -> Json | None:
+        """A possible loss that others have followed, by a record that may lack this one's replies.
+
+        A user who may only read the folder is told of a payment, and a recovery loses it. Another
+        program follows. The first would find the new identity, and pay on.
+        """
+        if not self._in_file.can_verify:
+            return self._crossed_beside(self._in_file)
+        if not self.state.crossed or self._knew_at_crossing or self.is_recording:
+            return None
+        crossed = self.state.crossed | {"claimed": self.state.identity}
+        return crossed if is_read_only(self.files.record) else None
+
+    def _crossed_beside(self, in_file: Identity) -> Json | None:
+        theirs = self.files.read_beside()
+        with suppress(OSError, ValueError):
+            if theirs.get("crossed") and identity_in(theirs.get("certificate") or "") == in_file:
+                return dict(theirs["crossed"], claimed=theirs["identity"])
+        return None
 
     @contextmanager
     def updating(self) -> Iterator[bool]:
@@ -97,12 +125,16 @@ class Folder:
                     record = file.read()
                     if record and record == file.stored and self.ticket(self.era).is_for(record):
                         self.record, self.is_recording, self._has_begun = record, True, True
+                        self._choice = None
                         return
         with self.updating():
             pass
 
     def change_to(self, state: State) -> None:
         before, self.state = self.state, state
+        if state.identity != before.identity and state.crossed:
+            self._knew_at_crossing = self.record.doubt is None and state.follow != "lossless"
+        self.era += bool(state.halted and not before.halted)
         if state.decisions != before.decisions:
             self.own, self.record = None, Record(state.identity, state.decisions)
         if (state.identity, state.decisions) != (before.identity, before.decisions):
@@ -204,8 +236,10 @@ class Folder:
             in_file = self.files.read_certificate()
         stored = self.files.read_state() if in_file.can_verify else None
         if stored and stored != self._stored:
-            state = state.merging(stored.meeting(in_file))
-        self.change_to(state.meeting(in_file) if in_file != self._in_file else state)
+            state = state.merging(stored.meeting(in_file, self.files.read_beside))
+        if in_file != self._in_file:
+            state = state.meeting(in_file, self.files.read_beside)
+        self.change_to(replace(state, follow=self._choice or state.follow))
         self._in_file, self._stored = in_file, stored
 
     def _save(self) -> None:
@@ -217,6 +251,7 @@ class Folder:
             if self.state != self._stored:
                 self.files.write_state(self.state)
             self._stored, self.record, self.is_recording = self.state, record, True
+            self._choice = None
             if anchor != self._in_file and not self.files.is_apart:
                 self.files.write_certificate(anchor)
                 self._in_file = anchor

@@ -4,6 +4,7 @@ It is one sector that is written in place, so it can be stored before every repl
 marked as synced, it counts only until the machine restarts.
 """
 
+import errno
 import json
 import os
 import secrets
@@ -81,6 +82,15 @@ class RecordFile:
                 os.fsync(self._handle)
         if not os.fstat(self._handle).st_nlink:
             raise FileNotFoundError("the record of checkpoints was removed")
+
+
+def is_read_only(path: Path) -> bool:
+    """Whether this user may not write it, and so may have left replies out of it."""
+    try:
+        with RecordFile(path, create=True):
+            return False
+    except OSError as error:
+        return error.errno in (errno.EACCES, errno.EPERM, errno.EROFS)
 
 
 def remove(path: Path) -> None:

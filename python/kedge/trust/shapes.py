@@ -26,6 +26,8 @@ _POLICY = {
     "spares": _NODES,
 }
 _PARENT = {"certificate": str, "roster": _ROSTER, "policy": _POLICY, "superseded": ([str], None)}
+_LOSS = {"identity": str, "epoch": int, "after": (int, None)}
+_STOP = ({"claimed": str, "loss": (_LOSS, None), "why": str}, None)
 
 STATE = {
     "identity": str,
@@ -41,6 +43,8 @@ STATE = {
     "earlier": ([str], None),
     "decided_epoch": (int, None),
     "follow": (str, None),
+    "halted": _STOP,
+    "crossed": _STOP,
 }
 RECORD = {
     "identity": str,

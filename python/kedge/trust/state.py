@@ -3,6 +3,7 @@
 The Rust client shares the format, which docs/formats/client-files.md describes.
 """
 
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import asdict, dataclass, field, replace
 from typing import Self
@@ -30,6 +31,10 @@ class State:
     earlier: list[str] = field(default_factory=list)
     decided_epoch: int | None = None
     follow: str | None = None
+    halted: Json | None = None
+    """A call has halted on a listed node's word of a successor, so this identity has ended."""
+    crossed: Json | None = None
+    """The first possible loss that a client has followed by proof, and no person has accepted."""
 
     @classmethod
     def from_json(cls, found: Json) -> Self:
@@ -57,8 +62,9 @@ class State:
     def anchor(self) -> Identity:
         return identity_in(self.certificate or "")
 
-    def meeting(self, in_file: Identity) -> Self:
-        """With the certificate that its file holds taken in. An older one is nobody's decision."""
+    def meeting(self, in_file: Identity, beside: Callable[[], Json]) -> Self:
+        """With the certificate that its file holds taken in. An older one is nobody's decision.
+        Nor is one that a client has followed to, as the state `beside` the file shows."""
         found = in_file.fingerprint
         was_left = found in (self.replaces, self.supplied)
         if self.certificate and (was_left or found == self.identity):
@@ -70,13 +76,21 @@ class State:
         is_same_ledger = minted and minted[0] == ledger
         if in_file.is_before(self.anchor) if self.certificate else is_same_ledger:
             return met
-        decided = replace(met, checkpoint=None, owed=None, decisions=self.decisions + 1)
+        if self.certificate and self.anchor.is_before(in_file):
+            theirs = beside()
+            was_held = found in (theirs.get("identity"), *(theirs.get("earlier") or []))
+            is_undecided = (theirs.get("decided_epoch") or 0) <= (self.anchor.epoch or 0)
+            if was_held and is_undecided and theirs.get("supplied") != found:
+                return self
+        forgotten = replace(met, checkpoint=None, owed=None, halted=None, crossed=None)
+        decided = replace(forgotten, decisions=self.decisions + 1)
         return decided if is_same_ledger else replace(decided, **NO_PINS)
 
     def entering(self, anchor: Identity) -> Self:
         is_new = self.identity not in (anchor.fingerprint, *self.earlier)
         earlier = [self.identity, *self.earlier][:MOST_EARLIER] if is_new else self.earlier
-        entered = replace(self, identity=anchor.fingerprint, certificate=anchor.pem)
+        halted = self.halted if self.identity == anchor.fingerprint else None
+        entered = replace(self, identity=anchor.fingerprint, certificate=anchor.pem, halted=halted)
         return replace(entered, replaces=None, earlier=earlier)
 
     def merging(self, theirs: Self) -> Self:
@@ -86,7 +100,8 @@ class State:
         if (theirs.decisions, theirs.identity) == (self.decisions, self.identity):
             # Two that each kept their own fields would rewrite the file in turn for ever.
             checkpoint = newest(self.checkpoint, theirs.checkpoint)
-            merged = replace(theirs.pinning(self.pins), checkpoint=checkpoint)
+            halted = theirs.halted or self.halted
+            merged = replace(theirs.pinning(self.pins), checkpoint=checkpoint, halted=halted)
         elif (theirs.decisions, not is_behind) > (self.decisions, False):
             merged = theirs
         return replace(merged, follow=theirs.follow or self.follow)

@@ -47,9 +47,10 @@ def _prove_through(anchor: Anchor, receipt: Receipt, sidecar: Sidecar) -> int:
         raise Rejected("sidecar_foreign", why)
     path = walk(anchor, sidecar.links, receipt.seqno)
     signer = (receipt.epoch + 1, receipt.signer, receipt.ledger)
+    # A receipt that was fetched just before a loss signs a lost tree, even for a kept leaf.
+    least = receipt.size if KINDS[receipt.leaf[8]] == "evidence" else 0
     if not any(
-        (link.epoch, link.previous, link.ledger) == signer and link.last >= receipt.size
-        for link in path
+        (link.epoch, link.previous, link.ledger) == signer and link.last >= least for link in path
     ):
         raise Rejected("not_endorsed", "the chain does not endorse the receipt's signer")
     # A retired key may be stolen, so the leaf must also lie under a root that the anchor fixes.

@@ -19,6 +19,20 @@ ADMISSIONS = [
 ]
 
 
+class Admitted(Rejected):
+    """A link admits a possible loss. `loss` is as a client's state keeps it."""
+
+    def __init__(self, code: str, message: str, link: Link) -> None:
+        super().__init__(code, message)
+        after = link.completeness[3] if code == "loss_accepted" else None
+        identity = Anchor(link.signer).fingerprint
+        self.loss: Json = {"identity": identity, "epoch": link.epoch, "after": after}
+
+
+def loss_in(why: Rejected | None) -> Json | None:
+    return why.loss if isinstance(why, Admitted) else None
+
+
 @dataclass(frozen=True)
 class Followed:
     """The newest certificate, and what to pin. The caller has yet to check its checkpoint."""
@@ -260,7 +274,10 @@ def _admitted(links: list[Link], why: str) -> Rejected:
                 said = (
                     f"identity {Anchor(link.signer).fingerprint} says {case}, after seqno {after}"
                 )
-                return Rejected(code, f"{said}; {why}" if why else said)
+                said = f"{said}; {why}" if why else said
+                return (
+                    _invalid(said) if code == "succession_invalid" else Admitted(code, said, link)
+                )
     return _invalid(why or "it rests on the operators' approval")
 
 

@@ -3,11 +3,13 @@
 //! After an accepted loss, seqnos are used again. A reader who went on from its old place would
 //! keep payments that no longer exist, and miss those that took their seqnos. So a cursor names
 //! the identity under which it was read, and that identity's successor says where it ended.
+//! A successor may also have kept more than it can vouch for. So the cursor that a reader is given
+//! has the root of what it has read, by which it goes on if that is all there.
 
 use std::fmt;
 use std::str::FromStr;
 
-use kedge_trust::{Endorsement, Epoch, Fingerprint, Link, Seqno};
+use kedge_trust::{Checkpoint, Endorsement, Epoch, Fingerprint, Hash, Link, Seqno};
 use serde::{Deserialize, Serialize};
 
 /// Banks store cursors, so these fields and their order are a format.
@@ -17,11 +19,19 @@ pub struct Cursor {
     /// Where the next page starts.
     pub(super) next: Seqno,
     /// The last seqno that the reader has been told about.
-    seen: Seqno,
+    pub(super) seen: Seqno,
     epoch: Epoch,
     identity: [u8; 8],
     /// The lowest seqno at which its history had been cut by a loss, or else `seen`.
     uncut: Seqno,
+}
+
+/// A cursor as a reader has it. Release 0.3.0 gives no root, and passes over one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Place {
+    pub cursor: Cursor,
+    /// The ledger's at the last seqno that the reader has been told about.
+    pub(super) root: Option<Hash>,
 }
 
 const VERSION: u8 = 1;
@@ -119,6 +129,22 @@ impl Cursor {
     }
 }
 
+impl Place {
+    /// What the ledger holds if the reader has lost nothing.
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        let seqno = self.cursor.seen;
+        self.root.map(|root| Checkpoint { seqno, root })
+    }
+
+    /// The cursor, for a ledger that holds [`Place::checkpoint`]. No loss refuses it.
+    pub fn proved(&self) -> Cursor {
+        Cursor {
+            seen: Seqno(0),
+            ..self.cursor
+        }
+    }
+}
+
 fn short(identity: Fingerprint) -> [u8; 8] {
     *identity.0.first_chunk().expect("a fingerprint is longer")
 }
@@ -130,9 +156,10 @@ fn check_bytes(fields: &[u8]) -> [u8; CHECK_BYTES] {
         .expect("a hash is longer")
 }
 
-impl fmt::Display for Cursor {
+impl fmt::Display for Place {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let fields = postcard::to_stdvec(self).expect("a cursor is plain data");
+        let mut fields = postcard::to_stdvec(&self.cursor).expect("a cursor is plain data");
+        fields.extend(self.root.iter().flat_map(|root| root.0));
         // The letter keeps a spreadsheet from taking it for a number.
         write!(
             formatter,
@@ -143,15 +170,17 @@ impl fmt::Display for Cursor {
     }
 }
 
-impl FromStr for Cursor {
+impl FromStr for Place {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let read = || {
             let bytes = hex::decode(text.strip_prefix('c')?).ok()?;
             let (fields, check) = bytes.split_last_chunk()?;
-            let cursor: Self = postcard::from_bytes(fields).ok()?;
-            (*check == check_bytes(fields) && cursor.version == VERSION).then_some(cursor)
+            let (cursor, rest) = postcard::take_from_bytes::<Cursor>(fields).ok()?;
+            let root = rest.first_chunk().copied().map(Hash);
+            let is_whole = *check == check_bytes(fields) && cursor.version == VERSION;
+            is_whole.then_some(Self { cursor, root })
         };
         read().ok_or("the cursor is not one that a page gave; pass it exactly as it came")
     }
@@ -170,10 +199,13 @@ mod tests {
             end: Seqno(500),
         };
         let cursor = lineage.cursor(Seqno(301));
-        let stored = cursor.to_string();
-        assert_eq!(stored[..33], *"c01ad02ac02030707070707070707ac02");
-        assert_eq!(stored.parse(), Ok(cursor));
-        assert!(stored.replace("ad02", "ad03").parse::<Cursor>().is_err());
-        assert!(stored[..stored.len() - 2].parse::<Cursor>().is_err());
+        for root in [None, Some(Hash([9; 32]))] {
+            let place = Place { cursor, root };
+            let stored = place.to_string();
+            assert_eq!(stored[..33], *"c01ad02ac02030707070707070707ac02");
+            assert_eq!(stored.parse(), Ok(place));
+            assert!(stored.replace("ad02", "ad03").parse::<Place>().is_err());
+            assert!(stored[..stored.len() - 2].parse::<Place>().is_err());
+        }
     }
 }

@@ -13,7 +13,7 @@ use kedge_tasks::offload;
 use kedge_trust::{Chain, Code, Epoch, Format, Link, Seqno, Time, leaf};
 use kedge_wire::{Account, Kinds, MAX_PAGE, Page, PassedLoss, Recoveries, Recovery};
 
-use super::cursor::{Lineage, Loss};
+use super::cursor::{Lineage, Loss, Place};
 use super::{
     Answer, Filter, HistoryQuery, Moment, News, PageQuery, Start, forbidden, json, not_found,
     only_bank, state,
@@ -128,10 +128,15 @@ impl Ledger {
         let next = page.next.unwrap_or(end);
         let is_over = page.next.is_none() && end < ledger_end;
         let cursor = self.lineage(self.chain.links()).cursor(next);
+        let root = self.checkpoint_to_keep().and_then(|now| match cursor.seen {
+            seen if seen == now.seqno => Some(now.root),
+            // Without a root a cursor only errs early, which is no reason to refuse the page.
+            seen => self.history.root_at(seen).ok().flatten(),
+        });
         let body = json(&Page {
             transactions: transactions.collect::<Result<_, _>>().map_err(unreadable)?,
             next: page.next,
-            cursor: cursor.to_string(),
+            cursor: Place { cursor, root }.to_string(),
             losses,
         });
         Ok(Answer::Checkpointed {

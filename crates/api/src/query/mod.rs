@@ -19,7 +19,7 @@ use kedge_trust::{Checkpoint, Code, Seqno, Time};
 use kedge_wire::Kinds;
 use serde::{Deserialize, Serialize};
 
-pub use self::cursor::{Cursor, Loss};
+pub use self::cursor::{Cursor, Loss, Place};
 pub use self::history::{Committed, Ledger};
 pub use self::news::{Interest, News};
 pub use self::state::{ReadState, from_state};
@@ -160,7 +160,7 @@ impl Answer {
     }
 }
 
-fn json(body: &impl Serialize) -> Bytes {
+pub(super) fn json(body: &impl Serialize) -> Bytes {
     let body = serde_json::to_vec(body);
     body.expect("replies are plain data").into()
 }

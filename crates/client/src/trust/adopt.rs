@@ -7,7 +7,7 @@ use kedge_follower::{Lead, Proved};
 use kedge_trust::{Anchor, Followed};
 
 use super::record::RecordFile;
-use super::{Era, Held, Trust};
+use super::{Era, Held, Stop, Trust};
 
 impl Trust {
     /// Takes the outcome of a check against `held`. `None` if the node must be checked again.
@@ -81,7 +81,9 @@ impl Trust {
         let mut state = belief.state.clone();
         state.enter(followed.anchor());
         (state.pins, state.owed) = (followed.pins(), None);
-        if lead.is_approved() {
+        if let Some(halt) = lead.admits() {
+            let crossed = Stop::new(halt, state.identity, String::new());
+            state.crossed.get_or_insert(crossed);
             state.checkpoint = now.given.last().copied();
             let is_fixed = self
                 .own_stack
@@ -100,6 +102,15 @@ impl Trust {
             self.warn(&mut in_files, &error);
         }
         Some(era)
+    }
+
+    /// A person's decision on the losses that clients have followed by themselves. Blocks.
+    pub(crate) fn accept_crossed(&self) -> io::Result<()> {
+        let lock = self.files.lock()?;
+        let mut in_files = self.in_files.lock();
+        self.reread(&mut in_files);
+        let crossed = self.belief.lock().state.crossed.take();
+        crossed.map_or(Ok(()), |_| self.write(&mut in_files, &lock).map(drop))
     }
 
     /// A person's decision: `anchor` is the service, whatever it has lost. Blocks.

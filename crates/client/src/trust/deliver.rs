@@ -18,7 +18,7 @@ use super::{Belief, Era, Trust};
 const FLUSH_GAP: Duration = Duration::from_millis(250);
 
 /// What was believed when a request was sent.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Ticket {
     pub(crate) era: Era,
     identity: Fingerprint,
@@ -86,6 +86,11 @@ impl Trust {
     /// Whether this process has stored `checkpoint` or a later one.
     pub(crate) fn has_stored(&self, checkpoint: Checkpoint) -> bool {
         Some(checkpoint) <= self.belief.lock().own
+    }
+
+    /// Whether `checkpoint` is the very one that this process was given last.
+    pub(crate) fn is_newest(&self, checkpoint: Checkpoint) -> bool {
+        Some(checkpoint) == self.belief.lock().own
     }
 
     /// Returns once a reply with this checkpoint may be delivered.

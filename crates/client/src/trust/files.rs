@@ -36,15 +36,7 @@ impl Files {
     /// A certificate that is a link has its state beside the link, so that it stays when the link
     /// moves. A link to the state is left under the other name, so that both lead to one.
     pub(super) fn new(certificate: &Path, state: Option<&Path>) -> Self {
-        let target = certificate.canonicalize();
-        let names = match state {
-            Some(state) => vec![state.to_owned()],
-            None => [Some(certificate), target.as_deref().ok()]
-                .into_iter()
-                .flatten()
-                .map(|name| name.with_added_extension("state"))
-                .collect(),
-        };
+        let names = state.map_or_else(|| names_beside(certificate), |state| vec![state.into()]);
         let found = names.iter().find_map(|name| name.canonicalize().ok());
         let first = || std::path::absolute(&names[0]).unwrap_or_else(|_| names[0].clone());
         let path = found.unwrap_or_else(first);
@@ -65,10 +57,13 @@ impl Files {
     }
 
     pub(super) fn read_state(&self) -> Option<State> {
-        let json = files::read_at_most(&self.state, LONGEST_STATE).ok()?;
-        let path = self.state.display();
-        let damaged = |error: &_| tracing::warn!("{path} is damaged, and is begun afresh: {error}");
-        serde_json::from_slice(&json).inspect_err(damaged).ok()
+        read_state(&self.state)
+    }
+
+    /// The state of the clients that replace the certificate, if this one's is apart.
+    pub(super) fn read_beside(&self) -> Option<State> {
+        let names = self.is_apart.then(|| names_beside(&self.certificate))?;
+        names.iter().find_map(|name| read_state(name))
     }
 
     pub(super) fn lock(&self) -> io::Result<Lock> {
@@ -92,4 +87,17 @@ impl Files {
         let target = self.certificate.canonicalize()?;
         files::replace(&target, anchor.pem().as_bytes(), Readers::Anyone)
     }
+}
+
+fn names_beside(certificate: &Path) -> Vec<PathBuf> {
+    let names = [Some(certificate.into()), certificate.canonicalize().ok()];
+    let beside = |name: PathBuf| name.with_added_extension("state");
+    names.into_iter().flatten().map(beside).collect()
+}
+
+fn read_state(path: &Path) -> Option<State> {
+    let json = files::read_at_most(path, LONGEST_STATE).ok()?;
+    let path = path.display();
+    let damaged = |error: &_| tracing::warn!("{path} is damaged, and is begun afresh: {error}");
+    serde_json::from_slice(&json).inspect_err(damaged).ok()
 }

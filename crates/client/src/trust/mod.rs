@@ -5,6 +5,7 @@
 //! - Once the replicas' signed succession has verified, no node is trusted under its parent again.
 //! - A reply is delivered only once its checkpoint is stored, and only under the identity held.
 //! - A checkpoint is dropped only for a later one, or by a person's decision.
+//! - Once a call has halted on a listed node's word of a successor, no node passes under the parent.
 //! - Memory is right even if the files cannot be written.
 //!
 //! Locks are taken in this order: the folder's, `in_files`, `belief`.
@@ -15,6 +16,7 @@ mod files;
 mod record;
 mod save;
 mod state;
+mod stop;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -26,16 +28,17 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 
-use self::deliver::Ticket;
+pub(crate) use self::deliver::Ticket;
 use self::files::Files;
 use self::record::Record;
 use self::save::InFiles;
 use self::state::State;
 pub(crate) use self::state::is_before;
-use crate::{Error, OwnStack, Settings};
+pub(crate) use self::stop::Stop;
+use crate::{Error, Halted, OwnStack, Settings};
 
 /// Changes whenever connections that were checked must be checked again.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Era(u64);
 
 pub(crate) struct Trust {
@@ -69,6 +72,10 @@ struct Belief {
     /// The checkpoint from the bank's own stack that has been used, or that a person wrote off.
     spent: Option<Checkpoint>,
     has_flusher: bool,
+    /// Whether the files cannot be written, so that they say nothing of what this program was told.
+    is_read_only: bool,
+    /// Whether this process knew its newest checkpoint when the state crossed a possible loss.
+    knew_at_crossing: bool,
     /// Changes when [`Trust::listed`] may have.
     listing: u64,
 }
@@ -84,6 +91,8 @@ pub(crate) struct Held {
     pub(crate) given: BTreeSet<Checkpoint>,
     /// Why no approved successor is followed.
     pub(crate) objection: Option<String>,
+    /// Why no node passes under `anchor`.
+    pub(crate) stop: Option<Stop>,
 }
 
 /// What a node is to a caller, by its key.
@@ -101,8 +110,15 @@ impl Trust {
         let files = Files::new(&settings.anchor, settings.state.as_deref());
         // The certificate is read first, since it is written last.
         let (in_file, stored) = (files.read_certificate()?, files.read_state());
-        let mut state = stored.clone().unwrap_or_else(|| State::new(&in_file));
-        state.meet(&in_file);
+        let mut state = stored.clone().unwrap_or_else(|| {
+            let beside = files.read_beside();
+            let beside = beside.filter(|theirs| theirs.identity == in_file.fingerprint());
+            State {
+                crossed: beside.and_then(|theirs| theirs.crossed),
+                ..State::new(&in_file)
+            }
+        });
+        state.meet(&in_file, || files.read_beside());
         state.follow = settings.follow.or(state.follow);
         let belief = Belief {
             era: Era::default(),
@@ -115,22 +131,34 @@ impl Trust {
             waiting: None,
             spent: None,
             has_flusher: false,
+            is_read_only: false,
+            knew_at_crossing: false,
             listing: 0,
         };
-        Ok(Self {
+        let trust = Self {
             record_path: record::path_beside(&files.state),
             files,
             is_synced: settings.sync_checkpoints,
             own_stack: settings.own_stack.clone(),
-            in_files: InFiles::new(in_file, stored).into(),
+            in_files: InFiles::new(in_file, stored, settings.follow).into(),
             belief: belief.into(),
             storing: Default::default(),
             adopted: Notify::new(),
-        })
+        };
+        // Others in the folder must not follow what this client would not, even before it calls.
+        if settings.follow.is_some() {
+            trust.refresh();
+        }
+        Ok(trust)
     }
 
     pub(crate) fn path(&self) -> &Path {
         &self.files.certificate
+    }
+
+    /// The state's path, unless it is the one that goes with the certificate's.
+    pub(crate) fn path_apart(&self) -> Option<&Path> {
+        self.files.is_apart.then_some(&self.files.state)
     }
 
     pub(crate) fn era(&self) -> Era {
@@ -190,6 +218,36 @@ impl Trust {
         } else {
             Rank::Other
         }
+    }
+
+    /// Whether a roster is known, and lists no replica with this key.
+    pub(crate) fn rules_out(&self, key: Option<Fingerprint>) -> bool {
+        let is_known = !self.belief.lock().replicas().is_empty();
+        is_known && self.rank(key) != Rank::Replica
+    }
+
+    /// Stores a halt that ends the identity which is held, before the caller is told of it.
+    ///
+    /// A bank halts at a recovery onto the spares. The lost replicas return while the spares are out
+    /// of reach, and reopen. The bank pays there, into a ledger that nobody else has.
+    pub(crate) async fn remember(self: &Arc<Self>, halted: &Halted) {
+        let (Some(ended), Some(claimed)) = (halted.ends, halted.claimed) else {
+            return;
+        };
+        let why = format!("{} has said so before", halted.url);
+        let stop = Stop::new(&halted.halt, claimed, why);
+        let remember = move |trust: &Self| {
+            {
+                let mut belief = trust.belief.lock();
+                if ended.is_under_same(&belief.ticket()) && belief.state.halted.is_none() {
+                    let mut state = belief.state.clone();
+                    state.halted = Some(stop);
+                    belief.change_to(state);
+                }
+            }
+            trust.refresh();
+        };
+        self.blocking(remember).await;
     }
 
     pub(crate) fn is_for_own_stack(&self) -> bool {
@@ -259,7 +317,21 @@ impl Trust {
             .checkpoint
             .filter(|taken| Some(*taken) > record.checkpoint);
         let taken = taken.into_iter().chain(state.owed);
+        // A user who may only read the folder is told of a payment, and a recovery loses it. Another
+        // program follows, by a record that lacks it. The first would find the new identity, and pay on.
+        let unproved = (state.crossed.clone())
+            .filter(|_| belief.is_read_only && !belief.knew_at_crossing)
+            .map(|mut stop| {
+                stop.claimed = state.identity;
+                stop.why = format!(
+                    "another program has followed it, but this one cannot write {}, so nothing \
+                     says what it was told. Accept it as a user who can",
+                    self.record_path.display()
+                );
+                stop
+            });
         Held {
+            stop: state.halted.clone().or(unproved),
             anchor: belief.anchor.clone(),
             pins: state.pins.clone(),
             ticket: belief.ticket(),
@@ -301,6 +373,11 @@ impl Belief {
     /// Makes `state` the one that is believed. It has an anchor.
     fn change_to(&mut self, state: State) {
         let is_decided = state.decisions != self.state.decisions;
+        if state.identity != self.state.identity && state.crossed.is_some() {
+            self.knew_at_crossing =
+                self.record.doubt.is_none() && state.follow != Some(BanksFollow::Lossless);
+        }
+        self.era.0 += u64::from(state.halted.is_some() && self.state.halted.is_none());
         if is_decided {
             self.own = None;
             self.record = Record::in_doubt(state.identity, state.decisions);

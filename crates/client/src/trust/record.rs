@@ -37,7 +37,7 @@ pub(super) struct Record {
 }
 
 /// Tells one spell of doubt from the next.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Doubt(u32);
 
 impl Doubt {
@@ -129,4 +129,11 @@ impl RecordFile {
 pub(super) fn remove(path: &Path) -> io::Result<()> {
     fs::remove_file(path)?;
     File::open(path.parent().unwrap_or(path))?.sync_all()
+}
+
+/// Whether this user may not write it, and so may have left replies out of it.
+pub(super) fn is_read_only(path: &Path) -> bool {
+    use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
+    let opened = RecordFile::open(path, true);
+    opened.is_err_and(|error| matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem))
 }

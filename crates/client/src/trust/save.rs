@@ -2,7 +2,7 @@
 
 use std::io;
 
-use kedge_trust::Anchor;
+use kedge_trust::{Anchor, BanksFollow};
 
 use super::Trust;
 use super::files::Lock;
@@ -18,16 +18,23 @@ pub(super) struct InFiles {
     /// Whether the record is the folder's, and not this process's alone.
     pub(super) is_recording: bool,
     has_warned: bool,
+    /// The bank's choice, until the state's file has it. Another process's older one must not win.
+    choice: Option<BanksFollow>,
 }
 
 impl InFiles {
-    pub(super) fn new(certificate: Anchor, state: Option<State>) -> Self {
+    pub(super) fn new(
+        certificate: Anchor,
+        state: Option<State>,
+        choice: Option<BanksFollow>,
+    ) -> Self {
         Self {
             certificate,
             state,
             has_begun: false,
             is_recording: false,
             has_warned: false,
+            choice,
         }
     }
 }
@@ -40,7 +47,9 @@ impl Trust {
         }
         let (lock, mut in_files) = (self.files.lock(), self.in_files.lock());
         self.reread(&mut in_files);
-        self.write(&mut in_files, &lock?).map(drop)
+        let saved = lock.and_then(|lock| self.write(&mut in_files, &lock).map(drop));
+        self.belief.lock().is_read_only = saved.is_err() && record::is_read_only(&self.record_path);
+        saved
     }
 
     /// Reads the files without the lock, and says whether there is nothing to write. In an outage
@@ -59,6 +68,7 @@ impl Trust {
             && (record.shared || !self.is_beside_running_stack());
         if is_in_step {
             (belief.record, in_files.is_recording, in_files.has_begun) = (record, true, true);
+            (belief.is_read_only, in_files.choice) = (false, None);
         }
         is_in_step
     }
@@ -102,12 +112,13 @@ impl Trust {
         let mut belief = self.belief.lock();
         let mut state = belief.state.clone();
         if let Some(mut theirs) = stored.clone().filter(|_| stored != in_files.state) {
-            theirs.meet(&certificate);
+            theirs.meet(&certificate, || self.files.read_beside());
             state.merge(theirs);
         }
         if certificate != in_files.certificate {
-            state.meet(&certificate);
+            state.meet(&certificate, || self.files.read_beside());
         }
+        state.follow = in_files.choice.or(state.follow);
         if state != belief.state {
             belief.change_to(state);
         }
@@ -126,6 +137,7 @@ impl Trust {
             let _may_be_gone = record::remove(&self.record_path);
         }
         in_files.is_recording = written.is_ok();
+        in_files.choice.take_if(|_| written.is_ok());
         written
     }
 

@@ -4,6 +4,8 @@
 use kedge_trust::{Anchor, BanksFollow, Checkpoint, Epoch, Fingerprint, Pins};
 use serde::{Deserialize, Serialize};
 
+use super::Stop;
+
 /// How many of the identities that were held before are remembered.
 const MOST_EARLIER: usize = 256;
 
@@ -28,6 +30,10 @@ pub(super) struct State {
     /// Losses up to this epoch were a person's to reconcile. Later ones were followed by proof.
     pub(super) decided_epoch: Option<Epoch>,
     pub(super) follow: Option<BanksFollow>,
+    /// A call has halted on a listed node's word of a successor, so this identity has ended.
+    pub(super) halted: Option<Stop>,
+    /// The first possible loss that a client has followed by proof, and no person has accepted.
+    pub(super) crossed: Option<Stop>,
 }
 
 impl State {
@@ -44,6 +50,8 @@ impl State {
             earlier: Vec::new(),
             decided_epoch: epoch(anchor),
             follow: None,
+            halted: None,
+            crossed: None,
         }
     }
 
@@ -56,7 +64,10 @@ impl State {
     ///
     /// A bank follows a recovery and pays. Its deployment then puts the first certificate back, and
     /// every disk is rolled back. Taken for a person's decision, that would erase the checkpoint.
-    pub(super) fn meet(&mut self, in_file: &Anchor) {
+    ///
+    /// A program with a state of its own is told of a payment that a recovery loses. Another follows,
+    /// and replaces the file. That is no person's decision either, as the state `beside` it shows.
+    pub(super) fn meet(&mut self, in_file: &Anchor, beside: impl FnOnce() -> Option<Self>) {
         let (found, held) = (in_file.fingerprint(), self.anchor());
         let was_left = [self.replaces, self.supplied].contains(&Some(found));
         if was_left && held.is_some() {
@@ -68,6 +79,17 @@ impl State {
             (None, minted) => (minted.zip(self.pins.roster.as_ref()))
                 .is_none_or(|((ledger, _), roster)| ledger != roster.ledger),
         };
+        let is_followed = |held: &Anchor| {
+            beside().is_some_and(|theirs| {
+                (theirs.identity == found || theirs.earlier.contains(&found))
+                    && theirs.supplied != Some(found)
+                    && theirs.decided_epoch <= epoch(held)
+                    && is_before(held, in_file)
+            })
+        };
+        if is_decision && held.as_ref().is_some_and(is_followed) {
+            return;
+        }
         if found != self.identity || held.is_none() {
             (self.supplied, self.decided_epoch) = (Some(found), epoch(in_file));
             self.enter(in_file);
@@ -85,11 +107,13 @@ impl State {
             self.pins = Pins::default();
         }
         (self.checkpoint, self.owed, self.decided_epoch) = (None, None, epoch(anchor));
+        (self.halted, self.crossed) = (None, None);
         self.decisions = self.decisions.saturating_add(1);
     }
 
     pub(super) fn enter(&mut self, anchor: &Anchor) {
         let left = std::mem::replace(&mut self.identity, anchor.fingerprint());
+        self.halted.take_if(|_| left != self.identity);
         if left != self.identity && !self.earlier.contains(&left) {
             self.earlier.insert(0, left);
             self.earlier.truncate(MOST_EARLIER);
@@ -109,6 +133,7 @@ impl State {
             let own = std::mem::replace(self, theirs);
             self.pin(own.pins);
             self.checkpoint = self.checkpoint.max(own.checkpoint);
+            self.halted = self.halted.take().or(own.halted);
         } else if (theirs.decisions, !is_behind) > (self.decisions, false) {
             *self = theirs;
         }

@@ -21,13 +21,20 @@ async fn the_same_request_is_sent_until_it_has_a_definite_answer() {
 #[tokio::test]
 async fn a_request_in_doubt_holds_its_channel_and_a_refused_one_does_not() {
     let stage = Stage::new(1).await;
+    let mut channel = impatient(&stage.bank("a")).channel_after("gw", 0);
+    // An earlier run may have sent the first request.
+    stage.nodes[0].script.lock().refusals = [Refusal::no_leader()].into();
+    assert!(matches!(
+        channel.pay(&payments(1, 0)).await,
+        Err(Error::OutcomeUnknown { .. })
+    ));
+    channel.resolve().await.unwrap();
     let refusals = [
         Refusal::no_leader(),
         Refusal::outcome_unknown(),
         Refusal::no_leader(),
     ];
     stage.nodes[0].script.lock().refusals = refusals.into();
-    let mut channel = impatient(&stage.bank("a")).channel_after("gw", 0);
     assert!(matches!(
         channel.pay(&payments(1, 0)).await,
         Err(Error::Unavailable { .. })
@@ -39,15 +46,26 @@ async fn a_request_in_doubt_holds_its_channel_and_a_refused_one_does_not() {
     // That this attempt was not applied says nothing about the one before.
     assert!(matches!(
         channel.resolve().await,
-        Err(Error::Unavailable { .. })
+        Err(Error::OutcomeUnknown { .. })
     ));
     assert!(matches!(
         channel.pay(&payments(3, 0)).await,
-        Err(Error::Unresolved { sequence: 1 })
+        Err(Error::Unresolved { sequence: 2 })
     ));
     assert_eq!(channel.resolve().await.unwrap().unwrap().len(), 2);
     assert_eq!(channel.pay(&payments(3, 0)).await.unwrap().len(), 3);
-    assert_eq!(stage.nodes[0].script.lock().seen, [1, 1, 1, 1, 2]);
+    assert_eq!(stage.nodes[0].script.lock().seen, [1, 1, 2, 2, 2, 2, 3]);
+}
+
+#[tokio::test]
+async fn only_a_request_that_nobody_has_sent_before_is_said_not_to_be_applied() {
+    let stage = Stage::new(1).await;
+    let (bank, one) = (impatient(&stage.bank("a")), payments(1, 0));
+    stage.nodes[0].script.lock().refusals = vec![Refusal::no_leader(); 2].into();
+    let repeat = bank.pay("gw", 1, &one).await;
+    assert!(matches!(repeat, Err(Error::OutcomeUnknown { .. })));
+    let new = bank.pay_new("gw", 1, &one).await;
+    assert!(matches!(new, Err(Error::Unavailable { .. })));
 }
 
 #[tokio::test]

@@ -124,7 +124,8 @@ async fn in_requests<T: Row, R>(
     for part in rows.chunks(MAX_ITEMS) {
         let done = results.len();
         let stopped = || format!("stopped after {done} accounts; it is safe to run this again");
-        results.extend(send(part).await.with_context(stopped)?);
+        let doubted = |error: Error| if done > 0 { error.in_doubt() } else { error };
+        results.extend(send(part).await.map_err(doubted).with_context(stopped)?);
     }
     Ok(results)
 }

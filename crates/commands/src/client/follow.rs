@@ -56,7 +56,8 @@ impl Follow {
         let in_file = self.checkpoint_file.clone().map(Supplied::File);
         settings.own_stack = Some(OwnStack {
             newest: self.checkpoint.map(Supplied::Checkpoint).or(in_file),
-            is_running: !self.once,
+            // A stack may have `--once` on a timer. Only accepting is for every bank.
+            is_running: !self.once || self.accept.is_none(),
         });
         let client = Client::new(settings)?;
         let (held, interrupted) = (client.identity(), interruption()?);
@@ -86,7 +87,10 @@ impl Follow {
         out: Output,
     ) -> anyhow::Result<()> {
         let mut decision = self.accept;
-        // For an identity that is held already, there is something to accept only if it halts.
+        // For an identity that is held already, the checkpoint is given up only if it halts.
+        if decision == Some(client.identity()) {
+            client.accept_followed().await?;
+        }
         if let Some(identity) = decision.filter(|identity| *identity != client.identity())
             && client.accept_later(identity).await?
         {

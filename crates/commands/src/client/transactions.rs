@@ -1,17 +1,21 @@
 //! Reading transactions, and the proof of them.
 
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use kedge_client::wire::{Kinds, MAX_PAGE, PageParameters, parse_time};
 use kedge_client::{Client, Error};
-use kedge_trust::{Code, Completeness, Seqno, Time};
+use kedge_trust::{Code, Completeness, Hash, Seqno, Sidecar, Time, merkle};
 use serde_json::json;
 
 use super::connection::Connection;
 use super::table::{layout, word};
 use crate::admin::folder;
 use crate::output::Output;
+
+/// No receipt or chain is longer.
+const LONGEST_PROOF: u64 = 64 << 20;
 
 #[derive(clap::Args)]
 pub struct Transactions {
@@ -192,11 +196,51 @@ impl Receipt {
             ("receipt", bytes)
         };
         let file = self.out.unwrap_or_else(|| format!("{seqno}.{kind}").into());
+        if let Some(aside) = set_aside(&file, &bytes)? {
+            out.say(format_args!(
+                "Warning: {} was for another transaction {seqno}, which a recovery lost. It is kept \
+                 as {}.",
+                file.display(),
+                aside.display()
+            ));
+        }
         folder::replace(&file, &bytes)?;
         let text = format!(
             "Saved the {kind} of transaction {seqno} as {}.",
             file.display()
         );
-        out.print(&json!({ "seqno": seqno, "file": file }), text)
+        out.print(
+            &json!({ "seqno": seqno, "file": file.to_string_lossy() }),
+            text,
+        )
+    }
+}
+
+/// Renames `file` if it proves another transaction than `new` does, at the same seqno.
+///
+/// After a loss seqnos are used again. A bank saves each receipt under its seqno, and so replaces
+/// its only proof of the payments that were lost.
+fn set_aside(file: &Path, new: &[u8]) -> anyhow::Result<Option<PathBuf>> {
+    let context = || format!("cannot keep what {} holds", file.display());
+    let old = match std::fs::metadata(file) {
+        Ok(found) if found.is_file() && found.len() <= LONGEST_PROOF => std::fs::read(file),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => return Ok(None),
+    };
+    match proved_by(&old.with_context(context)?).zip(proved_by(new)) {
+        Some((old, new)) if old.0 == new.0 && old.1 != new.1 => {
+            let aside = file.with_added_extension(format!("lost-{:.16}", old.1.to_string()));
+            std::fs::rename(file, &aside).with_context(context)?;
+            Ok(Some(aside))
+        }
+        _ => Ok(None),
+    }
+}
+
+/// The seqno and the leaf's hash that a receipt or a chain is for.
+fn proved_by(bytes: &[u8]) -> Option<(Seqno, Hash)> {
+    match kedge_trust::Receipt::from_bytes(bytes) {
+        Ok(receipt) => Some((receipt.seqno(), merkle::leaf_hash(receipt.leaf()))),
+        Err(_) => (Sidecar::from_bytes(bytes).ok()).map(|chain| (chain.seqno, chain.leaf_hash)),
     }
 }

@@ -48,12 +48,27 @@ impl History {
         let Some(last) = self.inclusion(from)? else {
             return Ok(Consistency::Unsalted);
         };
-        let border = self.leaf(Seqno((from.0 - from.0 % BORDER).max(1)))?;
-        if !border.is_some_and(|leaf| Transaction::is_salted(&leaf)) {
+        if !self.is_salted_at(from)? {
             return Ok(Consistency::Unsalted);
         }
         let leaf_hash = merkle::leaf_hash(&last.leaf);
         let proof = merkle::consistency_proof(leaf_hash, from.0, last.size.0, &last.path);
         Ok(Consistency::Proof(proof))
+    }
+
+    /// The root that the ledger had at a size from which [`History::consistency`] gives a proof.
+    pub fn root_at(&self, size: Seqno) -> Result<Option<Hash>, Error> {
+        Ok(match self.inclusion(size)? {
+            Some(last) if self.is_salted_at(size)? => {
+                let hash = merkle::leaf_hash(&last.leaf);
+                Some(merkle::earlier_root(hash, size.0, last.size.0, &last.path))
+            }
+            _ => None,
+        })
+    }
+
+    fn is_salted_at(&self, size: Seqno) -> Result<bool, Error> {
+        let border = self.leaf(Seqno((size.0 - size.0 % BORDER).max(1)))?;
+        Ok(border.is_some_and(|leaf| Transaction::is_salted(&leaf)))
     }
 }

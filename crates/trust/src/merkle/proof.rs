@@ -53,6 +53,13 @@ pub fn verify_inclusion(
     root_from_inclusion(leaf_hash, index, size, path) == Some(*root)
 }
 
+/// The root at size `old`, given the inclusion `path` in `new` of the last leaf of `old`.
+pub fn earlier_root(last_leaf_hash: Hash, old: u64, new: u64, path: &[Hash]) -> Hash {
+    let siblings = siblings(old - 1, 0..new).into_iter().zip(path);
+    let before = siblings.filter(|(leaves, _)| leaves.start < old);
+    before.fold(last_leaf_hash, |right, (_, left)| node_hash(left, &right))
+}
+
 /// The consistency proof from size `old` to `new`, given the inclusion `path` in `new` of the last
 /// leaf of `old`. The two differ only below the largest node that ends with that leaf.
 pub fn consistency_proof(last_leaf_hash: Hash, old: u64, new: u64, path: &[Hash]) -> Vec<Hash> {

@@ -383,7 +383,8 @@ impl Set {
             "not_endorsed",
         );
         self.receipt("abandoned-signer", abandoned, chain, "not_endorsed");
-        self.receipt("past-its-reign", past_reign, chain, "not_endorsed");
+        // As one that was fetched just before a loss. The chain proves its leaf.
+        self.receipt("past-its-reign", past_reign, chain, "ok");
     }
 }
 

@@ -108,7 +108,8 @@ fn exactly_the_clients_that_were_told_of_a_lost_payment_or_cannot_tell_stop() {
     let mut lost = Seqno(0);
     lose(&cluster, || {
         lost = told.pay_and_crash(&all, false);
-        looked_on.command("follow --once", &all).ok();
+        let look = format!("follow --once --accept {}", looked_on.holds());
+        looked_on.command(&look, &all).ok();
     });
     [synced, closed, unsynced]
         .into_iter()

@@ -1,0 +1,74 @@
+//! A request for payments, and the check that a reply is its own.
+
+use bytes::Bytes;
+use kedge_books::Payment;
+use kedge_wire::{PaymentResult, PaymentsRequest, from_json};
+use serde::Deserialize;
+
+use crate::Error;
+use crate::calls::json;
+
+#[derive(Clone)]
+pub(crate) struct Numbered {
+    pub(crate) body: Bytes,
+    channel: String,
+    sequence: u64,
+    count: usize,
+}
+
+/// Older releases do not say which request they answer.
+#[derive(Deserialize)]
+struct Reply {
+    channel: Option<String>,
+    sequence: Option<u64>,
+    results: Vec<PaymentResult>,
+}
+
+impl Numbered {
+    pub(crate) fn new(channel: &str, sequence: u64, payments: &[Payment]) -> Self {
+        Self {
+            body: json(&PaymentsRequest {
+                channel: channel.into(),
+                sequence,
+                payments: payments.into(),
+            }),
+            channel: channel.into(),
+            sequence,
+            count: payments.len(),
+        }
+    }
+
+    pub(crate) fn results_in(&self, reply: &[u8]) -> Result<Vec<PaymentResult>, Error> {
+        let last = match from_json::<Reply>(reply) {
+            Ok(reply) if self.is_answered_by(&reply) => return Ok(reply.results),
+            Ok(_) => "the answer is to another request".into(),
+            Err(why) => Error::from(why).to_string(),
+        };
+        Err(Error::OutcomeUnknown { last })
+    }
+
+    fn is_answered_by(&self, reply: &Reply) -> bool {
+        reply.channel.as_ref().is_none_or(|it| *it == self.channel)
+            && reply.sequence.is_none_or(|it| it == self.sequence)
+            && reply.results.len() == self.count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_answer_to_another_request_is_never_taken_for_this_ones() {
+        let answer = |text: &str| Numbered::new("gw", 2, &[]).results_in(text.as_bytes());
+        assert!(answer(r#"{"channel": "gw", "sequence": 2, "results": []}"#).is_ok());
+        for other in [
+            r#"{"channel": "gw", "sequence": 1, "results": []}"#,
+            r#"{"channel": "other", "results": []}"#,
+            r#"{"results": [{"seqno": 7, "status": "settled"}]}"#,
+            "<html>",
+        ] {
+            assert!(matches!(answer(other), Err(Error::OutcomeUnknown { .. })));
+        }
+    }
+}

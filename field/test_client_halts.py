@@ -1,0 +1,129 @@
+"""Only a person accepts the loss of what a client was told."""
+
+import shutil
+import signal
+from contextlib import contextmanager
+
+import pytest
+from desk import APPROVALS, Desk, go_back_to, image_of, recover_approved, roll_back
+from rig import LONG, THREE, require, within
+
+from kedge import Halted, Payment
+
+SPARES = ("spare1", "spare2", "spare3")
+BOTH = ("command", "python")
+
+
+@contextmanager
+def read_only(folder):
+    modes = {path: path.stat().st_mode for path in (folder, *folder.iterdir())}
+    for path, mode in modes.items():
+        path.chmod(mode & 0o555)
+    yield
+    for path, mode in modes.items():
+        path.chmod(mode)
+
+
+def test_a_program_with_a_state_of_its_own_halts_though_another_has_followed(site):
+    service = site.service(**APPROVALS)
+    desks = {by: Desk(service, site.dir / by) for by in BOTH}
+    for by, desk in desks.items():
+        require(desk.pay(by) == desk.pay(by, desk.dir / "idle") == "settled", "no payment")
+    backup = image_of(service, site.dir / "backup")
+    for by, desk in desks.items():
+        require(desk.pay(by, desk.dir / "told") == "settled", "no payment")
+    go_back_to(service, backup)
+
+    for by, desk in desks.items():
+        require(desk.pay(by) == "settled", "the first program did not follow")
+        assert [desk.pay(each, desk.dir / "told") for each in (by, *BOTH)] == ["loss_accepted"] * 3
+        assert desk.pay(by, desk.dir / "idle") == "settled"
+        desk.accept(service, "--state", desk.dir / "told")
+        assert desk.pay(by, desk.dir / "told") == "settled"
+
+
+def test_a_program_that_stores_no_checkpoint_halts_though_another_has_followed(site):
+    service = site.service(**APPROVALS)
+    desks = {by: Desk(service, site.dir / by) for by in BOTH}
+    for by, desk in desks.items():
+        require(desk.pay(by) == "settled", "no payment")
+    backup = image_of(service, site.dir / "backup")
+
+    def pay_without_storing(desk):
+        with read_only(desk.dir):
+            return [desk.pay(by) for by in (*BOTH, "bare")]
+
+    for desk in desks.values():
+        require(pay_without_storing(desk) == ["settled"] * 3, "no payment")
+    go_back_to(service, backup)
+
+    for by, desk in desks.items():
+        require(desk.pay(by) == "settled", "the first program did not follow")
+        assert pay_without_storing(desk) == ["loss_accepted"] * 3
+        desk.accept(service)
+        assert pay_without_storing(desk) == ["settled"] * 3
+
+
+def test_no_client_follows_a_loss_for_a_stack_that_has_follow_on_a_timer(site):
+    service = site.service(**APPROVALS)
+    desk = Desk(service, site.dir / "desk")
+    require(desk.run("follow", "--once").ok and desk.pay("command") == "settled", "no payment")
+    backup = image_of(service, site.dir / "backup")
+    service.pay(1)
+    go_back_to(service, backup)
+    assert [desk.pay(by) for by in BOTH] == ["loss_accepted"] * 2
+
+
+def test_a_new_clients_choice_of_lossless_outlasts_the_old_ones_closing(site):
+    service = site.service(**APPROVALS)
+    desk = Desk(service, site.dir / "desk")
+    with desk.client(follow="approved") as old:
+        old.channel("gateway").pay([Payment("A", "B", 1, "EUR")])
+        new = desk.client(follow="lossless")
+    with new:
+        new.account("B")
+        go_back_to(service, image_of(service, site.dir / "backup"))
+        with pytest.raises(Halted, match="only lossless"):
+            new.account("B")
+
+
+def test_a_bank_that_has_halted_does_not_pay_at_lost_replicas_that_return(site):
+    service = site.service(names=THREE + SPARES, **APPROVALS)
+    desks = {by: Desk(service, site.dir / by) for by in BOTH}
+    for by, desk in desks.items():
+        require(desk.run("accounts", "--follow", "lossless").ok, "no answer")
+        require(desk.pay(by) == "settled", "no payment")
+    # Replicas that are paused ask nobody what has become of the service before they go on.
+    require(service.opens(LONG), "the spares are not level")
+    service.signal(signal.SIGSTOP, *THREE)
+    recover_approved(service, "--accept-loss")
+    for by, desk in desks.items():
+        require(desk.pay(by) == "loss_accepted", "it did not halt")
+    service.kill(*SPARES)
+    service.signal(signal.SIGCONT, *THREE)
+    for desk in desks.values():
+        assert [desk.pay(by) for by in BOTH] == ["loss_accepted"] * 2
+
+
+def test_a_reader_at_a_mirror_does_not_hide_a_rollback_from_its_bank(site):
+    service = site.service(names=(*THREE, "mirror1"), snapshot_every=200)
+    service.pay(300)
+    service.stop(*THREE)
+    for name in THREE:
+        shutil.copytree(service.data(name), site.dir / "images" / name)
+    service.start(*THREE)
+    desk = Desk(service, site.dir / "desk", THREE)
+    require(within(LONG, lambda: service.call("mirror1", "/v1/accounts/B")[0] == 200), "no mirror")
+    with desk.client(urls=[f"https://127.0.0.1:{service.ports['mirror1']}"]) as reader:
+        require(desk.pay("command") == "settled", "no payment")
+        cursor = reader.page(1).cursor
+        roll_back(service, site.dir / "images")
+        service.pay(1000)
+
+        def has_caught_up():
+            return service.call("mirror1", "/v1/accounts/B")[1].get("balance") == 1300
+
+        require(within(LONG, has_caught_up), "the mirror did not catch up")
+        with pytest.raises(Halted, match="history_diverged"):
+            reader.page(cursor=cursor)
+    assert desk.pay("command") == "history_diverged"

@@ -1,0 +1,70 @@
+"""A reader learns of what it read and lost, and of nothing else."""
+
+import shutil
+
+import pytest
+from desk import APPROVALS, Desk, go_back_to, image_of
+from rig import LONG, kedge, require
+
+from kedge import HistoryLost
+from kedge.verifier import Anchor, verify_receipt
+
+
+def test_an_auditor_who_reads_on_by_seqno_is_told_of_a_loss(site):
+    service = site.service()
+    backup = image_of(service, site.dir / "backup")
+    kept = service.ask("/v1/accounts/B")[1]["as_of"]
+    service.pay(50)
+    start = service.seqno + 1
+    go_back_to(service, backup)
+
+    path = f"/v1/transactions?from={start}&wait=0.2"
+    page = service.ask(path, caller="operator", seconds=LONG)[1]
+    assert page.get("losses") == [{"after": kept, "epoch": 1}]
+    service.pay(100)
+    with Desk(service, site.dir / "desk", caller="operator").client() as auditor:
+        for read in auditor.page, auditor.transactions, auditor.feed:
+            with pytest.raises(HistoryLost) as lost:
+                next(read(start))
+            assert (lost.value.after, lost.value.epoch) == (kept, 1)
+        assert next(auditor.transactions(start, reconciled=1))["seqno"] == start
+        *_, last = read_again = list(auditor.transactions(kept + 1, kinds="payments"))
+        assert len(read_again) == 100
+        assert list(auditor.transactions(last["seqno"] + 1, kinds="payments")) == []
+
+
+def test_a_reader_that_has_followed_a_loss_goes_on_after_a_second_page(site, monkeypatch):
+    monkeypatch.setattr("kedge.client.PAGE", 10)
+    service, seqnos = site.service(**APPROVALS), [0]
+    service.pay(5)
+    with Desk(service, site.dir / "desk").client() as bank:
+        seqnos += (each["seqno"] for each in bank.transactions())
+        go_back_to(service, image_of(service, site.dir / "backup"))
+        for _ in range(3):
+            service.pay(25)
+            seqnos += (each["seqno"] for each in bank.transactions(seqnos[-1] + 1))
+    assert len(set(seqnos[1:])) == len(seqnos[1:]) == 80
+
+
+def test_receipts_outlast_a_loss(site):
+    service = site.service()
+    service.pay(1)
+    kept, backup = service.seqno, image_of(service, site.dir / "backup")
+    service.pay(10)
+    lost, desk = service.seqno, Desk(service, site.dir / "desk")
+
+    def save(seqno, name, *flags):
+        require(desk.run("receipt", seqno, "--out", desk.dir / name, *flags).ok, "no receipt")
+        return (desk.dir / name).read_bytes()
+
+    receipt, evidence = save(kept, "kept"), save(lost, "lost")
+    go_back_to(service, backup)
+    shutil.copy(service.identity, desk.identity)
+    service.pay(20)
+
+    assert save(lost, "lost") != evidence
+    assert evidence in [path.read_bytes() for path in desk.dir.iterdir()]
+    chain, anchor = save(kept, "chain", "--chain"), Anchor.from_pem(desk.identity.read_bytes())
+    assert verify_receipt(anchor, receipt, chain).seqno == kept
+    files = "--identity", desk.identity, "--chain", desk.dir / "chain", desk.dir / "kept"
+    assert kedge("verify", *files).ok
