@@ -11,6 +11,7 @@
 
 mod inquiry;
 mod pins;
+mod witness;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +31,7 @@ use tokio::time::sleep;
 pub use self::inquiry::unless_inquiry;
 use self::inquiry::{Inquiry, Unanswered};
 pub use self::pins::{read_parent, write_parent};
+pub use self::witness::{Testimony, testimony};
 
 /// How long a node has to answer before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(100);

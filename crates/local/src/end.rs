@@ -138,6 +138,9 @@ impl LocalLedger {
             if let Some((books, (rest, _))) = books.zip(rest) {
                 match offload(move || finish(books, &open, &rest)).await {
                     Ok(finished) => return Ok(finished),
+                    Err(error @ kedge_restore::Error::Diverged { .. }) => {
+                        (self.owner).alarm(format!("{error}; restoring from the files instead"));
+                    }
                     Err(error) => tracing::warn!("{error}; restoring from the files instead"),
                 }
             }

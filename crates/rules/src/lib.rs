@@ -15,6 +15,7 @@ pub mod histories;
 pub mod history;
 pub mod planned_stop;
 pub mod quorum;
+pub mod removal;
 pub mod rights;
 pub mod roll_call;
 pub mod safeguards;

@@ -47,7 +47,7 @@ pub struct Committed {
 
 impl Committed {
     /// Until the opening is applied, the directory is the parent identity's.
-    fn is_own(&self) -> bool {
+    pub fn is_own(&self) -> bool {
         self.entry.is_some_and(|entry| entry.index >= OPENING_BLOCK)
     }
 

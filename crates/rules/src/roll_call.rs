@@ -7,13 +7,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kedge_store::ReplicaId;
+use kedge_store::{EntryId, ReplicaId};
 use kedge_trust::{Seqno, Term};
 use serde::{Deserialize, Serialize};
 
 use super::clearance::Candidacy;
 use super::disks::{self, LogSummary};
 use super::quorum::Quorum;
+use super::safeguards::Safeguard;
 
 /// One replica's answer to the roll.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,6 +30,33 @@ pub struct Presence {
 impl Presence {
     pub fn is_cleared(&self) -> bool {
         self.log_summary.as_ref().is_some_and(|log| log.cleared)
+    }
+}
+
+/// The last change of the voters that a replica has taken. It is stored outside the data directory
+/// before the entry is acknowledged, so every change that is committed has a majority's marks.
+///
+/// A service grows from one replica to seven. The first is rolled back, is a roll call by itself,
+/// and takes payments beside the other six.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VotersMark {
+    pub entry: EntryId,
+    pub quorum: Quorum,
+}
+
+impl VotersMark {
+    /// The mark to store for a membership `entry`, unless `mark` is later or has the same voters. A
+    /// change that is under way may be a second try, of which only the later can be committed.
+    pub fn after(mark: Option<&Self>, entry: EntryId, quorum: Quorum) -> Option<Self> {
+        let is_changing = quorum != quorum.after_change();
+        let is_news = |mark: &Self| entry > mark.entry && (is_changing || quorum != mark.quorum);
+        mark.is_none_or(is_news).then_some(Self { entry, quorum })
+    }
+
+    /// Whether the replica may promise its vote to a log that ends in `last`. This is Raft's rule
+    /// for votes, applied to what the replica's log once held.
+    pub fn admits(&self, last: Option<EntryId>) -> bool {
+        last >= Some(self.entry) || !Safeguard::VotersAreMarked.is_kept()
     }
 }
 

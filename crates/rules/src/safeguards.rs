@@ -20,6 +20,12 @@ pub enum Safeguard {
     VotersLogIsPreferred,
     /// A removed replica that turns the operator's key away holds up no recovery.
     RemovedReplicasHaveNoVeto,
+    /// A replica helps no roll call whose log lacks a change of the voters that it once took.
+    VotersAreMarked,
+    /// A replica leaves only once those that stay have its history.
+    HistoryIsHandedOver,
+    /// A listed node's word of a successor ends an identity, even if that cannot be followed.
+    WitnessesAreHeeded,
 }
 
 #[cfg(feature = "faults")]

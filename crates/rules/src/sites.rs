@@ -78,7 +78,8 @@ impl Sites {
     }
 
     /// Whether a leader may vouch for `returning`, given who has said since its start that they are
-    /// not fenced. A node that is alone in its site has only its own disk's word.
+    /// not fenced. Only a lone node that no payment can ever do without is taken at its own word,
+    /// since it could have no witness.
     ///
     /// A recovery fences two sites of four. One spare there is rolled back, and forgets its fence.
     /// The old leader vouches for it, has three sites again, and pays what the recovery lacks.
@@ -88,9 +89,11 @@ impl Sites {
         is_unfenced: impl Fn(&ReplicaId) -> bool,
     ) -> bool {
         let is_witness = |id: &ReplicaId| *id != returning && is_unfenced(id);
-        let site = self.mates(returning);
-        self.suffice(is_witness)
-            || site.is_none_or(|ids| ids.len() == 1 || ids.iter().any(is_witness))
+        let has_word = |site: &BTreeSet<ReplicaId>| match site.len() {
+            1 => !self.suffice(|id| *id != returning),
+            _ => site.iter().any(is_witness),
+        };
+        self.suffice(is_witness) || self.mates(returning).is_none_or(has_word)
     }
 }
 

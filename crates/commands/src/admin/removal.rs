@@ -7,15 +7,14 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, bail};
-use kedge_node::host::{KeyFolder, Vault};
-use kedge_trust::{Code, Fingerprint};
+use kedge_node::host::{KeyFolder, NO_IDENTITY, Vault};
+use kedge_trust::Code;
 
 use crate::output::Refusal;
 
 /// What takes the place of the node's own key. It is written by the write that erases the key, or a
 /// crash between the two would leave a removed replica that looks like a broken one.
 const ERASED: &str = "This replica was removed from the service, and erased its keys.\n";
-const NO_IDENTITY: Fingerprint = Fingerprint([0; 32]);
 
 /// Erases the node's own key at `key`, and the service keys beside it.
 pub fn erase_keys(key: &Path) -> anyhow::Result<()> {

@@ -126,6 +126,30 @@ pub struct Holdings {
     pub(super) archive: Option<ArchiveHoldings>,
 }
 
+impl Holdings {
+    /// Of a replica that has not said.
+    pub fn unknown() -> Self {
+        Self {
+            is_verifying: true,
+            ..Self::default()
+        }
+    }
+
+    /// The most that its disk can have of the history up to `last`.
+    pub fn may_hold(&self, last: Seqno) -> Seqnos {
+        match self.is_verifying {
+            true => Seqnos::up_to(last),
+            false => Seqnos::up_to(last) & &self.on_disk,
+        }
+    }
+
+    /// What it has verified, on its disk or in the archive.
+    pub fn within_reach(&self) -> Seqnos {
+        let archived = |archive: &ArchiveHoldings| archive.archived.clone() - &archive.lost;
+        self.archive.as_ref().map(archived).unwrap_or_default() | &self.on_disk
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ArchiveHoldings {
     pub place: String,

@@ -142,6 +142,9 @@ impl Engine {
         candidacy: Candidacy,
         last: Option<EntryId>,
     ) -> Result<bool, Refusal> {
+        if !self.may_promise(last) {
+            return Ok(false);
+        }
         let vote = types::raft_vote(Vote {
             candidacy,
             won: false,
@@ -161,6 +164,12 @@ impl Engine {
             self.allow_elections(before == Clearance::Cleared);
         }
         Ok(granted)
+    }
+
+    /// Whether a log that ends in `last` has every change of the voters that this replica ever took.
+    pub fn may_promise(&self, last: Option<EntryId>) -> bool {
+        let mark = self.core.host.marks.voters(&self.core.identity);
+        mark.is_none_or(|mark| mark.admits(last))
     }
 
     /// Stands at once if this replica is the successor, and otherwise frees its vote for that one.

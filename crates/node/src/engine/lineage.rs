@@ -13,14 +13,19 @@ use kedge_rules::succession;
 use kedge_store::{Entry, Payload};
 use kedge_tasks::gather;
 use kedge_trust::{Anchor, LineageRecords, Roster, RosterEntry, Signature, Signed};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Engine;
+use super::leavers::Handover;
 
 /// A leader records at once what it has noted. The others give it this long.
 const INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const DISMISS_INTERVAL: Duration = Duration::from_millis(250);
+/// One that never answers is tried this rarely in the end.
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// Before it answers, it asks the others whether it is still out.
+const DISMISS_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The changes that take the records from `known` to `all`.
@@ -61,31 +66,54 @@ pub async fn run(engine: Arc<Engine>) {
     }
 }
 
-/// Tells each replica that has left, once. It may have heard nothing since the voters began to change.
+/// Tells each replica that has left, once the others have its history, and until it has answered.
+/// It may have heard nothing since the voters began to change.
 pub async fn dismiss(engine: Arc<Engine>) {
-    let mut told = BTreeSet::new();
+    let (mut told, mut handover) = (BTreeSet::new(), Handover::default());
+    let mut pause = DISMISS_INTERVAL;
+    let mut was_due = Vec::new();
+    let mut tried = Instant::now();
     loop {
         sleep(DISMISS_INTERVAL).await;
-        if engine.core.clearance() != Clearance::Cleared {
-            continue;
-        }
-        let is_news = engine
-            .dismissible()
-            .iter()
-            .any(|one| !told.contains(&one.key));
-        // This replica may be cut off, and not know that the other has been taken back.
-        if !is_news || engine.catch_up().await.is_err() {
-            continue;
-        }
-        let mut due = engine.dismissible();
-        due.retain(|member| told.insert(member.key));
-        let rosters = engine.core.directory.load().lineage().rosters().to_vec();
-        let call = &Dismiss(rosters).under(engine.core.identity);
-        let tell = async |member: Member| {
-            let connection = engine.core.host.connection(&member);
-            connection.ask(call, CALL_TIMEOUT).await
+        let untold = || {
+            let mut due = engine.dismissible();
+            due.retain(|member| !told.contains(&member.key));
+            due
         };
-        join_all(due.into_iter().map(tell)).await;
+        let due = untold();
+        if due != was_due {
+            (was_due, pause) = (due.clone(), Duration::ZERO);
+        }
+        if due.is_empty()
+            || tried.elapsed() < pause
+            || engine.core.clearance() != Clearance::Cleared
+        {
+            continue;
+        }
+        // This replica may be cut off, and not know that the other has been taken back.
+        if engine.catch_up().await.is_err() {
+            continue;
+        }
+        let directory = engine.core.directory.load_full();
+        let staying = Vec::from_iter(directory.replicas());
+        let call = &Dismiss(directory.lineage().rosters().to_vec()).under(engine.core.identity);
+        let due = untold();
+        let ready = (handover.done_by(&engine, &Vec::from_iter(&due), &staying)).await;
+        let tell = async |member: &Member| {
+            let connection = engine.core.host.connection(member);
+            let answer = connection.ask(call, DISMISS_TIMEOUT).await;
+            answer.ok().map(|()| member.key)
+        };
+        told.extend(
+            join_all(ready.into_iter().map(tell))
+                .await
+                .into_iter()
+                .flatten(),
+        );
+        (tried, pause) = (
+            Instant::now(),
+            (pause * 2).clamp(DISMISS_INTERVAL, LONGEST_PAUSE),
+        );
     }
 }
 
@@ -115,6 +143,13 @@ impl Engine {
         let directory = self.core.directory.load();
         let last = directory.lineage().last_roster()?;
         (last.identity == self.core.identity).then(|| last.clone())
+    }
+
+    /// Whether any of this identity's committed rosters names this node.
+    pub fn was_rostered(&self) -> bool {
+        let (directory, own) = (self.core.directory.load(), &self.core.host.setup.key);
+        let rosters = directory.lineage().rosters_of(&self.core.identity);
+        rosters.iter().any(|roster| roster.keys().contains(own))
     }
 
     /// The replicas that the committed roster and directory have dropped.

@@ -1,14 +1,15 @@
 //! The ledger's log, as the Raft library's log.
 
 use std::fmt::Debug;
-use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
+use std::{io, mem};
 
 use kedge_local::{OpenLedger, OwnSegment, Window, Write, Writer};
 use kedge_protocol::Vote;
 use kedge_rules::clearance::Candidacy;
-use kedge_store::{Entry, EntryId, Index, ReplicaId};
+use kedge_rules::quorum::Quorum;
+use kedge_store::{Entry, EntryId, Index, Membership, Payload, ReplicaId};
 use kedge_tasks::{offload, watch};
 use kedge_trust::{Fingerprint, Term};
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -79,6 +80,14 @@ impl RaftLog {
         }
     }
 
+    /// The write that marks the voters which `entry` sets, if that is due.
+    pub fn mark_voters(&self, (entry, members): (EntryId, &Membership)) -> Option<Write> {
+        let (host, identity) = (self.host.clone(), self.identity);
+        let mark = host.marks.due(&identity, entry, Quorum::of(members))?;
+        let note = move || host.marks.note_voters(identity, mark);
+        Some(Write::Note(Box::new(note)))
+    }
+
     /// Reads from `start` until `end` or `limit` bytes, or to the end of a sealed segment.
     async fn read(&mut self, start: u64, end: u64, limit: usize) -> io::Result<Vec<RaftEntry>> {
         let segment = {
@@ -102,6 +111,16 @@ impl RaftLog {
         }
         Ok(take(self.reread.iter().filter(wanted), limit))
     }
+}
+
+pub fn last_membership<'a>(
+    entries: impl IntoIterator<Item = &'a Entry>,
+) -> Option<(EntryId, &'a Membership)> {
+    let members = |entry: &'a Entry| match &entry.payload {
+        Payload::Members(members) => Some((entry.id, members)),
+        _ => None,
+    };
+    entries.into_iter().filter_map(members).last()
 }
 
 fn take<'a>(entries: impl Iterator<Item = &'a Entry>, limit: usize) -> Vec<RaftEntry> {
@@ -197,7 +216,12 @@ impl RaftLogStorage<Types> for RaftLog {
         let (log, last) = (self.clone(), window.last());
         drop(window);
         self.appended.send_replace(last);
-        self.writer.queue(Write::Append(entries), move || {
+        let mark = last_membership(&entries).and_then(|last| self.mark_voters(last));
+        let mut write = Write::Append(entries);
+        if let Some(mark) = mark {
+            self.writer.queue(mem::replace(&mut write, mark), || {})?;
+        }
+        self.writer.queue(write, move || {
             if let Some(EntryId { term, .. }) = last {
                 log.note_synced(term, log.host.id, last);
             }

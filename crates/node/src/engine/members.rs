@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use kedge_books::Member;
 use kedge_protocol::{CallRoll, Request as _};
 use kedge_rules::quorum::Quorum;
@@ -19,19 +20,21 @@ use tokio::time::sleep;
 
 use super::Engine;
 use super::edit::Edit;
+use super::leavers::Handover;
 use super::sequencer::Proposal;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const ROLL_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn run(engine: Arc<Engine>) {
+    let mut handover = Handover::default();
     loop {
         sleep(INTERVAL).await;
         if !engine.has_majority() {
             continue;
         }
         let from = engine.core.log.window.read().membership();
-        if let Some(change) = next_change(&engine, &from).await {
+        if let Some(change) = next_change(&engine, &from, &mut handover).await {
             let _ = engine
                 .proposals
                 .try_send(Proposal::Members(Edit { from, change }));
@@ -39,28 +42,37 @@ pub async fn run(engine: Arc<Engine>) {
     }
 }
 
-async fn next_change(engine: &Engine, now: &Membership) -> Option<ChangeMembers<u64, Member>> {
+async fn next_change(
+    engine: &Engine,
+    now: &Membership,
+    handover: &mut Handover,
+) -> Option<ChangeMembers<u64, Member>> {
     let raw = |ids: &BTreeSet<ReplicaId>| ids.iter().map(|id| id.0).collect();
     let voters = now.voters.last()?;
     if now.voters.len() > 1 {
         return Some(ChangeMembers::ReplaceAllVoters(raw(voters)));
     }
-    // Spares are taken in before anything is released, since that may need their site.
+    // Nodes are taken in before anything is released, since that may need their site.
     let term = engine.leads()?.term;
     let placement = engine.core.log.release.placement(term)?;
     let spares = by_id(placement.spares());
     let (own, listed) = engine.committed_replicas();
-    let wanted = by_id(listed.iter().filter(|_| own.may_set_members(term)));
-    // The two directories differ only while a change is on its way, and the later one prevails.
-    let is_listed = |member: &Member| placement.node(&member.name) == Some(member);
-    let added = (wanted.iter().chain(&spares))
-        .filter(|(id, member)| now.members.get(id) != Some(member) && is_listed(member));
-    let added = BTreeMap::from_iter(added.map(|(id, member)| (id.0, (*member).clone())));
+    let wanted = by_id(listed.iter());
+    let added = (by_id(placement.log_holders()).into_iter())
+        .filter(|(id, member)| now.members.get(id) != Some(member));
+    let added = BTreeMap::from_iter(added.map(|(id, member)| (id.0, member.clone())));
     if !added.is_empty() {
         return Some(ChangeMembers::SetNodes(added));
     }
     if !own.may_set_members(term) || !placement.replicas().eq(&listed) {
         return None;
+    }
+    // Whatever the voters wait for, a node that only listens is fed no longer than it is listed.
+    let mut unwanted = BTreeSet::from_iter(now.members.keys().copied());
+    unwanted
+        .retain(|id| !voters.contains(id) && !wanted.contains_key(id) && !spares.contains_key(id));
+    if !unwanted.is_empty() {
+        return Some(ChangeMembers::RemoveNodes(raw(&unwanted)));
     }
     let mut next: BTreeSet<_> = voters
         .iter()
@@ -72,23 +84,20 @@ async fn next_change(engine: &Engine, now: &Membership) -> Option<ChangeMembers<
             next.insert(*id);
         }
     }
-    if next.len() < wanted.len() && any_leaver_works(engine, now, &next).await {
+    // A replica that works leaves only with, or after, the one that is to take its place, and once
+    // its history is handed over. It erases its keys as it goes, and the newcomer may never join.
+    let leavers = working_leavers(engine, now, &next).await;
+    let staying = Vec::from_iter(next.iter().map(|id| wanted[id]));
+    if !leavers.is_empty() && next.len() < wanted.len()
+        || handover.done_by(engine, &leavers, &staying).await != leavers
+    {
         return None;
     }
     if next != *voters && !would_work(engine, &next, &wanted).await {
         return None;
     }
-    let has_roster = record_roster(engine, voters, next.iter().map(|id| wanted[id])).await;
-    if next != *voters {
-        return has_roster.then(|| ChangeMembers::ReplaceAllVoters(raw(&next)));
-    }
-    let unwanted: BTreeSet<_> = now
-        .members
-        .keys()
-        .copied()
-        .filter(|id| !wanted.contains_key(id) && !spares.contains_key(id))
-        .collect();
-    (!unwanted.is_empty()).then(|| ChangeMembers::RemoveNodes(raw(&unwanted)))
+    let has_roster = record_roster(engine, voters, staying.into_iter()).await;
+    (next != *voters && has_roster).then(|| ChangeMembers::ReplaceAllVoters(raw(&next)))
 }
 
 fn by_id<'a>(members: impl Iterator<Item = &'a Member>) -> BTreeMap<ReplicaId, &'a Member> {
@@ -115,12 +124,16 @@ async fn record_roster<'a>(
     next.replicas == current.replicas || engine.change_roster(&current, next).await || !are_in_step
 }
 
-/// A replica that works leaves only with, or after, the one that is to take its place. It erases its
-/// keys as it goes, and the newcomer may never manage to join.
-async fn any_leaver_works(engine: &Engine, now: &Membership, next: &BTreeSet<ReplicaId>) -> bool {
+async fn working_leavers<'a>(
+    engine: &Engine,
+    now: &'a Membership,
+    next: &BTreeSet<ReplicaId>,
+) -> Vec<&'a Member> {
     let leavers = now.voters.iter().flatten().filter(|id| !next.contains(id));
-    let work = leavers.map(|id| is_cleared(engine, &now.members[id]));
-    futures::future::join_all(work).await.contains(&true)
+    let leavers = Vec::from_iter(leavers.map(|id| &now.members[id]));
+    let work = join_all(leavers.iter().map(|leaver| is_cleared(engine, leaver))).await;
+    let working = leavers.into_iter().zip(work).filter(|(_, works)| *works);
+    working.map(|(leaver, _)| leaver).collect()
 }
 
 /// A change to voters of whom no majority is at work would stop the service, so it waits.
@@ -129,8 +142,7 @@ async fn would_work(
     voters: &BTreeSet<ReplicaId>,
     members: &BTreeMap<ReplicaId, &Member>,
 ) -> bool {
-    let cleared =
-        futures::future::join_all(voters.iter().map(|id| is_cleared(engine, members[id]))).await;
+    let cleared = join_all(voters.iter().map(|id| is_cleared(engine, members[id]))).await;
     let working: BTreeSet<_> = voters
         .iter()
         .zip(cleared)

@@ -14,6 +14,7 @@ mod edit;
 mod forward;
 mod gate;
 mod guard;
+mod leavers;
 mod lineage;
 mod listing;
 mod log;
@@ -43,6 +44,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use kedge_api::feed::Subscriber;
 use kedge_books::{Directory, Member, Signer, View};
+use kedge_history::Holdings;
 use kedge_local::{Applied, OpenLedger, SealProgress, Write, machine};
 use kedge_protocol::Refusal;
 use kedge_rules::clearance::{Candidacy, Clearance};
@@ -176,6 +178,8 @@ pub struct Engine {
     pub seal_progress: watch::Receiver<SealProgress>,
     /// The tokens of replicas that stopped while this one led.
     pub deposits: Mutex<BTreeMap<ReplicaId, Deposit>>,
+    /// What this replica would answer if it were asked for its holdings.
+    pub own_holdings: OnceLock<Box<dyn Fn() -> Option<Holdings> + Send + Sync>>,
     raft: Raft,
     guard: guard::Guard,
     may_stand: AtomicBool,

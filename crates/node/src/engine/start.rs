@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use futures::FutureExt;
 use kedge_local::OpenLedger;
 use kedge_protocol::Refusal;
+use kedge_store::Index;
 use kedge_tasks::{Batched, watch};
 use kedge_trust::{Code, ServiceKey};
 use openraft::async_runtime::watch::WatchReceiver;
@@ -12,7 +13,7 @@ use openraft::{Config, SnapshotPolicy};
 use tokio::sync::mpsc;
 
 use super::apply::Applier;
-use super::log::RaftLog;
+use super::log::{RaftLog, last_membership};
 use super::outbound::Outbound;
 use super::sealed::skip_unreadable;
 use super::stamps::Stamps;
@@ -68,6 +69,17 @@ impl Engine {
             host,
             ledger,
         });
+        // The log may be a peer's copy, or from a run that ended between the entry and its mark.
+        let mark = {
+            let (window, first) = (core.log.window.read(), &core.ledger.head.membership);
+            let first = first.as_ref().map(|(entry, members)| (*entry, members));
+            let entries = window.range(Index::after(window.base()).0..u64::MAX);
+            let last = last_membership(entries).or(first);
+            last.and_then(|last| core.log.mark_voters(last))
+        };
+        if let Some(mark) = mark {
+            core.log.writer.write(mark).await?;
+        }
         let config = Arc::new(
             config()
                 .validate()
@@ -112,6 +124,7 @@ impl Engine {
                 commit_points,
                 forwarded,
                 voting: Default::default(),
+                own_holdings: Default::default(),
                 tasks: Default::default(),
                 writing: Default::default(),
             }

@@ -3,6 +3,7 @@
 
 mod chosen;
 pub(crate) mod durable_state;
+mod marks;
 mod operators;
 mod owner;
 mod peers;
@@ -25,13 +26,15 @@ use kedge_trust::{Anchor, Fingerprint, Seqno};
 use parking_lot::Mutex;
 
 pub use chosen::ChosenNote;
+pub use marks::MarksNote;
 pub use operators::OperatorsNote;
 pub(crate) use peers::StoredPeers;
 pub use setup::{DrillFolder, DrillRole, Setup};
-pub use vault::{KeyFolder, Vault};
+pub use vault::{KeyFolder, NO_IDENTITY, Vault};
 
 use chosen::Chosen;
 pub use durable_state::DurableStateFile;
+use marks::Marks;
 use operators::Operators;
 use peers::Peers;
 
@@ -44,6 +47,7 @@ pub(crate) struct Host {
     pub durable_state: DurableStateFile,
     pub operators: Operators,
     pub chosen: Chosen,
+    pub marks: Marks,
     pub addresses: Arc<AddressBook>,
     pub connections: Connections,
     /// Forwarded requests travel apart, so that a brief call neither waits behind them nor, by
@@ -70,6 +74,7 @@ impl Host {
             durable_state: DurableStateFile::read(setup.disk.clone(), setup.key)?,
             operators: Operators::read(setup.vault.clone(), setup.operator)?,
             chosen: Chosen::read(setup.vault.clone())?,
+            marks: Marks::read(setup.vault.clone())?,
             addresses,
             connections: Connections::new(setup.network.clone()),
             forwarding: Connections::new(setup.network.clone()),
@@ -96,6 +101,11 @@ impl Host {
             .borrow()
             .filter(|(under, _)| is_sound && under == identity);
         known.map_or(Clearance::Suspect, |(_, clearance)| clearance)
+    }
+
+    /// Whether a recovery has ended `identity` here, whatever became of the disk since.
+    pub fn is_fenced(&self, identity: &Fingerprint) -> bool {
+        self.durable_state.get().is_fenced(identity) || self.marks.is_fenced(identity)
     }
 
     pub fn watch_clearance(&self) -> watch::Receiver<impl Send + Sync + use<>> {

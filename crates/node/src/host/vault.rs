@@ -11,7 +11,10 @@ use kedge_store::{LocalDisk, read_note, write_note};
 use kedge_trust::{Code, Fingerprint, ServiceKey};
 use kedge_wire::files::{self, DRAFT, Readers};
 
-use super::{ChosenNote, OperatorsNote};
+use super::{ChosenNote, MarksNote, OperatorsNote};
+
+/// To keep only this one's key is to keep none.
+pub const NO_IDENTITY: Fingerprint = Fingerprint([0; 32]);
 
 pub trait Vault: Send + Sync {
     /// A key that was never used before. It is not stored yet.
@@ -40,6 +43,12 @@ pub trait Vault: Send + Sync {
     /// Stores the note durably.
     fn put_chosen(&self, note: &ChosenNote) -> Result<(), Refusal>;
 
+    /// Empty if none was stored. A damaged one is an error.
+    fn marks(&self) -> Result<MarksNote, Refusal>;
+
+    /// Stores the note durably.
+    fn put_marks(&self, note: &MarksNote) -> Result<(), Refusal>;
+
     /// The run whose planned stop no fence has followed, unless that is not known.
     fn planned_stop(&self) -> Option<u64>;
 
@@ -57,6 +66,7 @@ pub struct KeyFolder(pub PathBuf);
 const PREFIX: &str = "service-";
 const OPERATORS: &str = "operators";
 const CHOSEN: &str = "chosen";
+const MARKS: &str = "marks";
 const CONTACTS: &str = "contacts";
 const PLANNED_STOP: &str = "planned-stop";
 
@@ -133,6 +143,22 @@ impl Vault for KeyFolder {
 
     fn put_chosen(&self, note: &ChosenNote) -> Result<(), Refusal> {
         Ok(write_note(&LocalDisk::new(&self.0), CHOSEN, note)?)
+    }
+
+    fn marks(&self) -> Result<MarksNote, Refusal> {
+        let note = read_note(&LocalDisk::new(&self.0), MARKS).map_err(|error| {
+            let message = format!(
+                "{error}. It keeps a data directory that was rolled back from reopening an old \
+                 service. While the other replicas are open, remove {}",
+                self.0.join(MARKS).display()
+            );
+            Refusal::new(Code::IoError, message)
+        });
+        Ok(note?.unwrap_or_default())
+    }
+
+    fn put_marks(&self, note: &MarksNote) -> Result<(), Refusal> {
+        Ok(write_note(&LocalDisk::new(&self.0), MARKS, note)?)
     }
 
     fn contacts(&self) -> Vec<Member> {

@@ -219,7 +219,15 @@ impl Clearing<'_> {
         }
         let own = self.replica.answer_roll(&self.identity);
         let answers = roll::presences(rolls, (host.id, own.presence.clone()));
+        let logs = answers.values().filter_map(|it| it.log_summary.as_ref());
+        let furthest = logs.filter_map(|log| log.last).max();
         let reason = match roll_call::decide(&answers) {
+            Verdict::Fenced => fenced(&self.identity),
+            _ if !self.engine.may_promise(furthest) => Refusal::catching_up(
+                "this disk was rolled back to before a change of the replicas, and no replica that \
+                 answers has that change. Start today's replicas, and check that this one can reach \
+                 them; if their disks are lost, run a recovery",
+            ),
             Verdict::Call {
                 candidacy,
                 all_present,
@@ -243,7 +251,6 @@ impl Clearing<'_> {
                 }
                 return is_due;
             }
-            Verdict::Fenced => fenced(&self.identity),
             _ if !has_heard_all => return false,
             Verdict::NotNeeded => self.waiting_for_leader(rolls, &own),
             Verdict::WaitFor(missing) => Refusal::recovering(format!(

@@ -1,7 +1,8 @@
 //! Following a recovery that this replica or spare missed, by replacing its own anchor file.
 //!
 //! Invariants:
-//! - Once it has verified a successor, it never serves the parent again, whether or not it follows.
+//! - Once it has verified a successor, or a listed node has told of one, it never serves the parent
+//!   again, whether or not it follows.
 //!   Three replicas sleep through a recovery, wake, hear of it, and find themselves left behind. A
 //!   fourth comes back from an old image, and the four acknowledge payments that the service lacks.
 //! - One that was left behind keeps its anchor, under which it serves its files and says where the
@@ -12,12 +13,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::{Change, Member};
-use kedge_follow::{AFTER_SLEEP, Proof, Search, Successor, members, read_parent, write_parent};
+use kedge_follow::{
+    AFTER_SLEEP, Proof, Search, Successor, members, read_parent, testimony, write_parent,
+};
 use kedge_protocol::Refusal;
 use kedge_rules::discard;
+use kedge_rules::safeguards::Safeguard;
 use kedge_store::{Entry, Tail};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, BlockHeader, Checkpoint, Link, Pins};
+use kedge_trust::{Anchor, BlockHeader, Checkpoint, Lineage, Link, Pins};
 use tokio::time::sleep;
 
 use super::operators::changes_in;
@@ -58,6 +62,10 @@ impl Replica {
             if found.is_none() {
                 found = search.canvass(&nodes, &pins).await;
             }
+            // Only a replica that commits is sure to know who is listed.
+            if found.is_none() && commits {
+                self.heed_witnesses(anchor).await;
+            }
             let mut trouble = None;
             if let Some(found) = found {
                 trouble = self.adopt(anchor, &search, &found).await.err();
@@ -83,24 +91,38 @@ impl Replica {
         unreachable!("the turns have no end")
     }
 
-    /// Whether the spares and mirrors know of a successor, in which case this replica is now fenced.
-    /// A roll call asks first, since the replicas that a recovery took for lost may all come back.
+    /// Whether another node knows of a successor, in which case this replica is now fenced. A roll
+    /// call's candidate asks first, since the replicas that a recovery took for lost may all come back.
     pub(super) async fn is_succeeded(&self) -> bool {
         let (anchor, nodes) = (self.anchor.load_full(), self.outsiders(0));
-        if nodes.is_empty() {
-            return false;
+        let proved = async {
+            let pins = self.pins(&anchor).await;
+            let search = self.search_for_successor(&anchor);
+            search.canvass(&nodes, &pins).await
+        };
+        match tokio::join!(proved, self.heed_witnesses(&anchor)) {
+            (Some(found), _) => {
+                let fenced = self.fence_for(&anchor, Some(found.lineage)).await;
+                fenced.unwrap_or_else(|cause| self.host.fail(cause));
+                true
+            }
+            (None, is_fenced) => is_fenced,
         }
-        let pins = self.pins(&anchor).await;
-        let Some(found) = self
-            .search_for_successor(&anchor)
-            .canvass(&nodes, &pins)
-            .await
-        else {
+    }
+
+    /// Fences this replica if a listed node runs under a successor. Says whether it did.
+    async fn heed_witnesses(&self, anchor: &Anchor) -> bool {
+        let word = testimony(&self.host.setup.network, anchor, &self.witnesses()).await;
+        let Some(word) = word.filter(|_| Safeguard::WitnessesAreHeeded.is_kept()) else {
             return false;
         };
-        if let Err(refusal) = self.fence_for(&anchor, &found).await {
-            self.host.fail(refusal);
-        }
+        tracing::warn!(
+            "{} says that the service has gone on as identity {}",
+            word.witness,
+            word.successor.fingerprint()
+        );
+        let fenced = self.fence_for(anchor, None).await;
+        fenced.unwrap_or_else(|cause| self.host.fail(cause));
         true
     }
 
@@ -161,6 +183,30 @@ impl Replica {
         spares
     }
 
+    /// The other replicas and spares, as of the end of this replica's log.
+    fn witnesses(&self) -> Vec<Member> {
+        let Some(running) = self.running() else {
+            return Vec::new();
+        };
+        let applied = running.engine.core.applied.borrow().entry;
+        let mut listed =
+            Vec::from_iter(running.engine.core.directory.load().log_holders().cloned());
+        for (_, change) in changes_in(&running.engine.entries_after(applied)) {
+            match change {
+                Change::AddReplica(node) | Change::AddSpare(node) => {
+                    listed.retain(|known| known.name != node.name);
+                    listed.push(node);
+                }
+                Change::RemoveReplica { name } | Change::RemoveSpare { name } => {
+                    listed.retain(|known| known.name != name);
+                }
+                _ => {}
+            }
+        }
+        listed.retain(|node| node.key != self.host.setup.key);
+        listed
+    }
+
     /// The replicas of the anchor's newest roster that this replica has noted.
     pub(super) fn rostered(&self) -> Vec<Member> {
         let durable_state = self.host.durable_state.get();
@@ -195,9 +241,9 @@ impl Replica {
 
     /// Stops this replica for good under `parent`. It calls off the supervisor's job, and so perhaps
     /// its own caller.
-    async fn fence_for(&self, parent: &Anchor, found: &Successor) -> Result<(), Refusal> {
+    async fn fence_for(&self, parent: &Anchor, lineage: Option<Lineage>) -> Result<(), Refusal> {
         let (host, parent) = (self.host.clone(), parent.fingerprint());
-        let (lineage, job) = (found.lineage.clone(), self.job.lock().clone());
+        let job = self.job.lock().clone();
         offload(move || {
             let was_fenced = host.durable_state.get().is_fenced(&parent);
             planned_stop::void(&host)?;
@@ -205,8 +251,11 @@ impl Replica {
                 if !was_fenced {
                     durable_state.fences.entry(parent).or_default();
                 }
-                durable_state.note_lineage(lineage);
+                lineage
+                    .into_iter()
+                    .for_each(|it| durable_state.note_lineage(it));
             })?;
+            host.marks.note_fence(parent)?;
             if !was_fenced && !job.is_step {
                 job.cancel();
             }
@@ -221,7 +270,7 @@ impl Replica {
         search: &Search,
         found: &Successor,
     ) -> Result<(), Refusal> {
-        self.fence_for(parent, found).await?;
+        self.fence_for(parent, Some(found.lineage.clone())).await?;
         let seen = self.checkpoint(parent).await;
         let (own, followed) = (self.host.setup.key, found.followed.clone());
         let identity = followed.anchor().fingerprint();

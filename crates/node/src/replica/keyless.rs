@@ -1,24 +1,27 @@
 //! Running without the service key: a spare for as long as it is one, a replica until it is sent it.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kedge_books::Principal;
 use kedge_protocol::{Certify, Refusal, Request as _};
+use kedge_tasks::offload;
 use kedge_trust::Fingerprint;
 use tokio::time::sleep;
 
 use super::job::SupervisorJob;
 use super::{Replica, Running, key};
 use crate::engine::Engine;
+use crate::host::NO_IDENTITY;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const RIGHT_INTERVAL: Duration = Duration::from_millis(250);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Replica {
     /// Has a replica issue this spare's certificate, and fetches the key once it is a replica itself.
-    pub(super) async fn await_key(&self, engine: &Engine, job: &SupervisorJob) -> Infallible {
+    /// Returns once it has given the key up, since only a new engine can do without it.
+    pub(super) async fn tend_key(&self, engine: &Engine, job: &SupervisorJob) {
         let (setup, identity) = (&self.host.setup, engine.core.identity);
         while engine.core.signer().is_none() {
             if !engine.is_spare(&setup.key) {
@@ -31,7 +34,27 @@ impl Replica {
             }
             sleep(POLL_INTERVAL).await;
         }
-        std::future::pending().await
+        while !self.has_no_right_to_key(engine).await {
+            sleep(RIGHT_INTERVAL).await;
+        }
+        tracing::info!("this node is not a replica, and erases the service key");
+        let vault = setup.vault.clone();
+        let erased = offload(move || vault.keep_only(&NO_IDENTITY)).await;
+        erased.unwrap_or_else(|cause| self.host.fail(cause.into()));
+        self.certify(None);
+    }
+
+    /// Whether this node has been listed as a spare, or removed before it came to vote. No roster
+    /// shows either, so nobody dismisses it. If it errs, it is only sent the key again.
+    async fn has_no_right_to_key(&self, engine: &Engine) -> bool {
+        let (own, identity) = (&self.host.setup.key, engine.core.identity);
+        if engine.log_summary().quorum.contains(&self.host.id) {
+            return false;
+        }
+        match engine.catch_up().await {
+            Ok(_) => engine.is_spare(own),
+            Err(_) => !engine.was_rostered() && self.is_still_out(identity).await,
+        }
     }
 
     /// Has a replica issue this node's certificate, if it has none and is a listed spare.
@@ -61,8 +84,8 @@ impl Replica {
     pub(super) fn serving(&self) -> Result<Arc<Running>, Refusal> {
         let running = self.open()?;
         match (running.engine.core.signer(), self.is_spare()) {
-            (Some(_), _) => Ok(running),
-            (None, true) => Err(Refusal::catching_up("this node is a spare; ask a replica")),
+            (Some(_), false) => Ok(running),
+            (_, true) => Err(Refusal::catching_up("this node is a spare; ask a replica")),
             (None, false) => Err(Refusal::catching_up(
                 "this replica is waiting for another to hand it the service key",
             )),

@@ -112,7 +112,14 @@ pub async fn check_site(
     engine: &Engine,
     returning: ReplicaId,
 ) -> Result<(), Refusal> {
+    // Until a released block of this identity lists the node, no recovery can have counted on it.
+    let is_it = |node: &Member| ReplicaId::of(&node.key) == returning;
+    let is_listed = engine.core.directory.load().log_holders().any(is_it);
+    let is_new = !is_listed || !engine.committed_replicas().0.is_own();
     let sites = engine.sites().await;
+    if is_new && sites.mates(returning).is_some_and(|site| site.len() == 1) {
+        return Ok(());
+    }
     let may_vouch = |rolls: &Rolls| {
         let is_unfenced =
             |id: &ReplicaId| rolls.get(id).is_some_and(|(_, roll)| !roll.presence.fenced);
@@ -124,7 +131,8 @@ pub async fn check_site(
         .ok_or_else(|| {
             Refusal::catching_up(
                 "too few sites are at work without this node, and no other node of its site says \
-                 that no recovery has fenced it",
+                 that no recovery has fenced it. Bring another site back, or lower the number with \
+                 `kedge policy --sites-needed`",
             )
         })
 }

@@ -200,7 +200,7 @@ impl Replica {
             start: self.host.start,
             presence: Presence {
                 term: engine.map_or(Term(0), Engine::term),
-                fenced: durable_state.is_fenced(identity),
+                fenced: self.host.is_fenced(identity),
                 restoring,
                 log_summary,
             },

@@ -59,8 +59,9 @@ pub fn change_fence(
     super::planned_stop::void(host)?;
     host.durable_state.update(|durable_state| {
         durable_state.check_current(&identity)?;
-        Ok(change(durable_state.fences.entry(identity).or_default())?)
-    })?
+        Ok::<_, Refusal>(change(durable_state.fences.entry(identity).or_default())?)
+    })??;
+    host.marks.note_fence(identity)
 }
 
 impl Replica {

@@ -185,9 +185,7 @@ impl Replica {
         } else if let Err(stale) = durable_state.check_current(identity) {
             Some(Refusal::recovering(stale.message))
         } else {
-            durable_state
-                .is_fenced(identity)
-                .then(|| clearing::fenced(identity))
+            (self.host.is_fenced(identity)).then(|| clearing::fenced(identity))
         }
     }
 
@@ -226,6 +224,8 @@ impl Replica {
             engine: engine.clone(),
             maintenance: MaintenanceHandle::start(self, &engine),
         });
+        let upkeep = running.maintenance.upkeep().clone();
+        (engine.own_holdings).get_or_init(|| Box::new(move || upkeep.holdings()));
         self.enter(Phase::of(running.clone()));
         self.lasting.lock().restoring = None;
         let ending = tokio::select! {
@@ -234,7 +234,7 @@ impl Replica {
             _ = self.failed() => None,
             ending = engine.ended() => Some(ending),
             () = clearing::run(self, &running, handover.first) => None,
-            never = self.await_key(&engine, job) => match never {},
+            () = self.tend_key(&engine, job) => None,
             () = loss::compare_ended(self, &running) => None,
             () = self.follow_operators(&engine) => None,
         };

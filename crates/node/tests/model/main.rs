@@ -21,6 +21,7 @@ mod safeguard;
 mod sites;
 mod succession;
 mod tokens;
+mod voters;
 mod waves;
 mod world;
 

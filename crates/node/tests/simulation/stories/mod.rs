@@ -11,6 +11,7 @@ mod forgetful_disks;
 mod late_attempts;
 mod latecomers;
 mod lost_payments;
+mod old_services;
 mod outsiders;
 mod pauses;
 mod planned_stops;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use kedge_books::Member;
-use kedge_node::host::{ChosenNote, OperatorsNote, Vault};
+use kedge_node::host::{ChosenNote, MarksNote, OperatorsNote, Vault};
 use kedge_protocol::AnchorFile;
 use kedge_protocol::Refusal;
 use kedge_trust::{Anchor, Code, Fingerprint, ServiceKey};
@@ -17,6 +17,7 @@ pub struct MemoryVault {
     keys: Mutex<BTreeMap<Fingerprint, String>>,
     operators: Mutex<Option<OperatorsNote>>,
     chosen: Mutex<ChosenNote>,
+    marks: Mutex<MarksNote>,
     planned_stop: Mutex<Option<u64>>,
     contacts: Mutex<Vec<Member>>,
 }
@@ -28,6 +29,7 @@ impl MemoryVault {
             keys: Mutex::default(),
             operators: Mutex::default(),
             chosen: Mutex::default(),
+            marks: Mutex::default(),
             planned_stop: Mutex::default(),
             contacts: Mutex::default(),
         }
@@ -39,6 +41,7 @@ impl MemoryVault {
             keys: self.keys.lock().clone().into(),
             operators: self.operators.lock().clone().into(),
             planned_stop: (*self.planned_stop.lock()).into(),
+            marks: self.marks.lock().clone().into(),
             ..Self::new(0)
         }
     }
@@ -79,6 +82,15 @@ impl Vault for MemoryVault {
 
     fn put_chosen(&self, note: &ChosenNote) -> Result<(), Refusal> {
         self.chosen.lock().clone_from(note);
+        Ok(())
+    }
+
+    fn marks(&self) -> Result<MarksNote, Refusal> {
+        Ok(self.marks.lock().clone())
+    }
+
+    fn put_marks(&self, note: &MarksNote) -> Result<(), Refusal> {
+        self.marks.lock().clone_from(note);
         Ok(())
     }
 

@@ -1,0 +1,105 @@
+//! Machines come back that still believe in voters, or in an identity, that the service has left.
+
+use kedge_api::service::Role;
+use kedge_books::Change;
+use kedge_rules::safeguards::Safeguard;
+
+use super::SEEDS;
+use crate::runner::for_seeds;
+use crate::world::{SECOND, Shape, World};
+
+impl World {
+    fn until_voters(&mut self, count: usize) {
+        self.expect("the voters have changed", |world| {
+            (world.leader()).is_some_and(|leader| world.status(leader).voters.len() == count)
+        });
+    }
+
+    fn comes_to_lead(&mut self, side: &[usize]) -> bool {
+        self.run_until(8 * SECOND, |world| {
+            (side.iter()).any(|place| world.status(*place).role == Role::Leader)
+        })
+    }
+}
+
+/// One founder or three grow to seven, and for some seeds the first is then removed while it is off.
+/// The founders' disks go back to the start, behind a cut. Says whether they elect a leader.
+fn roll_the_founders_back(seed: u64) -> (World, bool) {
+    let founders = Vec::from_iter(0..[1, 3][seed as usize % 2]);
+    let shape = Shape {
+        spares: 7 - founders.len(),
+        ..Shape::of(founders.len())
+    };
+    let mut world = World::new(seed, shape);
+    world.until_acknowledged(10);
+    let backups = Vec::from_iter(founders.iter().map(|it| world.machines[*it].disk.backup()));
+    for place in founders.len()..7 {
+        let newcomer = Change::AddReplica(world.machines[place].member.clone());
+        world.change(&founders, vec![newcomer]);
+        world.until_voters(place + 1);
+    }
+    if seed % 4 > 1 {
+        world.machines[0].kill();
+        let name = world.machines[0].member.name.clone();
+        world.change(&[4, 5, 6], vec![Change::RemoveReplica { name }]);
+        world.until_voters(6);
+    }
+    world.until_acknowledged(10);
+    world.come_to_rest();
+    world.banks.stop_reading();
+    for (place, backup) in founders.iter().zip(backups) {
+        world.machines[*place].swap_disk(backup);
+    }
+    world.isolate(&founders);
+    world.start(founders.clone());
+    let leads = world.comes_to_lead(&founders);
+    (world, leads)
+}
+
+#[test]
+fn disks_from_before_a_change_of_the_voters_elect_nobody() {
+    for_seeds(SEEDS, |seed| {
+        let (mut world, leads) = roll_the_founders_back(seed);
+        assert!(!leads);
+        world.finish();
+    });
+    let lead = for_seeds(0..4, |seed| {
+        Safeguard::VotersAreMarked.leave_out();
+        roll_the_founders_back(seed).1
+    });
+    assert!(!lead.contains(&false));
+}
+
+/// Says whether three replicas elect a leader when they return from a disaster that the service
+/// survived on its spares.
+fn return_after_a_recovery_on_the_spares(seed: u64) -> bool {
+    let shape = Shape {
+        spares: 3,
+        ..Shape::of(3)
+    };
+    let mut world = World::new(seed, shape);
+    let spares = Vec::from_iter(world.machines[3..].iter().map(|it| it.member.clone()));
+    let listing = spares.iter().cloned().map(Change::AddSpare).collect();
+    world.change(&[0, 1, 2], listing);
+    world.until_open(0..6);
+    world.until_acknowledged(10);
+    world.come_to_rest();
+    world.banks.stop_reading();
+    (0..3).for_each(|place| world.machines[place].lose_power());
+    let last = world.status(3).commit;
+    let recovered = world.recover(|plan| plan.attestation.accept_loss_after = Some(last));
+    recovered.unwrap();
+    world.until_open(3..6);
+    world.start(0..3);
+    world.comes_to_lead(&[0, 1, 2])
+}
+
+#[test]
+fn lost_replicas_that_return_take_their_spares_word_that_the_identity_has_ended() {
+    assert!(!for_seeds(0..4, return_after_a_recovery_on_the_spares).contains(&true));
+    let lead = for_seeds(0..4, |seed| {
+        Safeguard::WitnessesAreHeeded.leave_out();
+        return_after_a_recovery_on_the_spares(seed)
+    });
+    assert!(!lead.contains(&false));
+}

@@ -1,0 +1,105 @@
+"""A replica that leaves erases its keys, so nothing may still depend on it."""
+
+import signal
+import subprocess
+import time
+import tomllib
+
+from rig import LONG, THREE, expect, kedge, program, require, sealed_ends, within
+
+
+def service_keys(service, name):
+    return list(service.node(name).glob("service-*.key"))
+
+
+def test_the_only_replica_leaves_once_its_replacement_has_the_history(site):
+    service = site.service(names=THREE[:1], snapshot_every=250)
+    service.pay(2000)
+    # The newcomer cannot fetch this one for now, as if the link were slow.
+    first = min(service.data("replica1").glob("ledger/*-*-*.segment"))
+    require(within(LONG, lambda: service.status("replica1").get("history_complete")), "history")
+    hidden = first.rename(site.dir / "hidden")
+    service.prepare("replica2")
+    service.start("replica2")
+    words = ("replica", "replace", "replica1", "replica2", "--dir", service.office)
+    replacing = subprocess.Popen([program(), *words], stdout=subprocess.DEVNULL)
+    site.callback(lambda: (replacing.kill(), replacing.wait()))
+
+    require(within(LONG, lambda: "replica2" in service.status("replica2").get("voters", [])), "add")
+    has_left = within(3, lambda: not service.is_running("replica1"))
+    expect(not has_left, "replica1 to stay", "its exit")
+    hidden.rename(first)
+    assert replacing.wait(LONG) == 0
+    assert within(LONG, lambda: not service.is_running("replica1"))
+    assert sealed_ends(service.data("replica1")) <= sealed_ends(service.data("replica2"))
+    assert service.payments_from(1, LONG)[0] >= 2000
+
+
+def test_a_removal_that_leaves_too_few_disks_needs_force(site):
+    service = site.service(names=[f"replica{n}" for n in range(1, 6)])
+    service.kill("replica5")
+    service.pay(1)
+    removal = kedge("replica", "remove", "replica4", "--dir", service.office)
+    expect(not removal.ok, "a refusal", removal)
+    assert removal.names("replica5") and removal.names("--force")
+    service.operate("replica", "remove", "replica4", "--force")
+    service.pay(1)
+
+
+def test_one_request_replaces_the_only_replica_of_a_site_that_is_needed(site):
+    service = site.service(names=dict(zip(THREE, "abc", strict=True)), sites_needed=3)
+    service.sites["replica4"] = "c"
+    service.prepare("replica4")
+    service.start("replica4")
+    plan, operator = site.dir / "plan.json", service.office / "operator"
+    words = ("replica", "replace", "replica3", "replica4")
+    service.operate(*words, "--plan", plan)
+    approval = kedge("approve", plan, "--cert", f"{operator}.pem", "--key", f"{operator}.key")
+    require(approval.ok, f"approve: {approval}")
+    replaced = kedge(*words, "--approved", plan, "--dir", service.office)
+    expect(replaced.ok, "the replacement", replaced)
+    service.pay(1)
+
+
+def test_a_replica_that_is_removed_while_it_is_paused_erases_its_keys_when_it_wakes(site):
+    service = site.service()
+    paused = next(name for name in THREE if name != service.leader())
+    service.signal(signal.SIGSTOP, paused)
+    service.operate("replica", "remove", paused)
+    # Every word that was sent to it meanwhile is gone with these processes.
+    others = set(THREE) - {paused}
+    service.kill(*others)
+    service.start(*others)
+    time.sleep(6)
+    service.signal(signal.SIGCONT, paused)
+    has_left = within(LONG, lambda: not service.is_running(paused))
+    expect(has_left and not service_keys(service, paused), "no keys", service_keys(service, paused))
+
+
+def test_a_replica_that_comes_back_as_a_spare_gives_up_the_service_key(site):
+    service = site.service()
+    service.kill("replica3")
+    service.operate("replica", "remove", "replica3")
+    service.operate("spare", "add", "replica3")
+    service.start("replica3")
+    within(LONG, lambda: not service_keys(service, "replica3"))
+    expect(not service_keys(service, "replica3"), "no service key", "one")
+    service.pay(1)
+    assert within(LONG, lambda: service.is_current("replica3"))
+    assert service.call("replica3", "/v1/accounts/B")[0] == 503
+
+
+def test_a_spare_that_is_removed_is_fed_no_more_while_a_replacement_waits(site):
+    service = site.service(names=(*THREE, "spare1"))
+    service.prepare("replica4")
+    prepared = tomllib.loads((service.office / "operator.toml").read_text())["replicas"]
+    newcomer = next(node for node in prepared if node["name"] == "replica4")
+    changes = [{"add_replica": newcomer}, {"remove_replica": {"name": "replica3"}}]
+    require(service.ask("/v1/directory", {"changes": changes}, "operator")[0] == 200, "refused")
+    service.operate("spare", "remove", "spare1")
+
+    def misses_a_payment():
+        service.pay(1)
+        return not within(2, lambda: service.status("spare1").get("commit", 0) >= service.seqno)
+
+    expect(within(LONG, misses_a_payment), "the spare to fall behind", "every payment on it")
