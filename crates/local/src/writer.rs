@@ -21,6 +21,8 @@ pub enum Write {
     Note(Box<dyn FnOnce() -> Result<(), Refusal> + Send>),
     /// Nothing, but it is confirmed only after all that came before.
     Flush,
+    /// Fails if the log's file has gone, which otherwise only the next write would show.
+    Check,
     /// Notes exactly how far the log reaches, and ends the task.
     Close,
 }
@@ -102,6 +104,9 @@ struct Files {
 
 impl Files {
     fn write(&mut self, writes: Vec<Write>) -> Result<(), Refusal> {
+        if writes.iter().all(|write| matches!(write, Write::Check)) {
+            return Ok(self.log.check_in_place()?);
+        }
         for write in writes {
             match write {
                 Write::Append(entries) => self.log.append(&entries)?,
@@ -110,7 +115,7 @@ impl Files {
                     self.log.sync()?;
                     write()?;
                 }
-                Write::Flush => {}
+                Write::Flush | Write::Check => {}
                 Write::Close => {
                     self.log.sync()?;
                     let mark = HighWaterMark {

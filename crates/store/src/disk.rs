@@ -34,7 +34,7 @@ pub trait Disk: FileSource {
     /// Creates an empty file in place of any other of that name, and its folder if need be.
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;
 
-    /// Opens an existing file for appending.
+    /// Opens an existing file for appending. It must keep its name while it is written.
     fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;
 
     /// Writes a file's bytes over themselves, so that its next sync covers all of them, even those
@@ -73,6 +73,12 @@ pub trait DiskFile: Send {
 
     /// Makes the file's bytes and length durable.
     fn sync(&mut self) -> io::Result<()>;
+
+    /// Fails if a restart would not find what was written: the file was deleted, replaced or cut
+    /// by somebody else. So does [`Self::sync`].
+    fn check_in_place(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Durably replaces the file `name`. After a crash it holds the old bytes or the new, never a mix.

@@ -1,6 +1,6 @@
 //! Writes one identity's open segments: the Raft log.
 //!
-//! - An entry is durable once [`Log::sync`] has returned.
+//! - An entry is durable once [`Log::sync`] has returned, in a file that still has its name.
 //! - A file appears with its whole head or not at all, and only after the file before it is
 //!   durable to its closing block. So only the last file can end in an unfinished write.
 //! - After a failed write nothing more is written: a failed fsync cannot be retried, because the
@@ -149,6 +149,11 @@ impl Log {
     /// Makes everything appended durable.
     pub fn sync(&mut self) -> Result<()> {
         self.guarded(Self::sync_file)
+    }
+
+    /// Fails if the last file has been deleted, replaced or cut by somebody else.
+    pub fn check_in_place(&mut self) -> Result<()> {
+        self.guarded(|log| log.file.check_in_place().in_file(&log.current.name))
     }
 
     /// Durably removes the entries after `last`, or all of the epoch's for `None`.
@@ -361,7 +366,8 @@ fn set_aside(
     Ok(())
 }
 
-pub(crate) fn keep_copy(disk: &dyn Disk, name: &str) -> Result<()> {
+/// Copies a file to `set-aside/`, before it is cut.
+pub fn keep_copy(disk: &dyn Disk, name: &str) -> Result<()> {
     let bytes = disk.read(name, 0..u64::MAX).in_file(name)?;
     disk::write_atomic(disk, &name_aside(disk, name)?, &bytes)
 }

@@ -4,6 +4,7 @@
 //! for a replaced disk; it copies the whole ledger onto the system's disk, until that is full.
 
 use std::fs;
+use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -21,15 +22,22 @@ const NOTE: &str = "data-mount";
 /// Refuses if the disk that `data` last lay on is not mounted, and otherwise notes today's.
 pub fn check_mounted(data: &Path, key: &Path) -> anyhow::Result<()> {
     let note = key.with_file_name(NOTE);
-    let noted = fs::read(&note).ok();
+    let noted = if_present(fs::read(&note)).map_err(unreadable(&note))?;
     let noted = (noted.as_deref()).map(|bytes| Path::new(std::ffi::OsStr::from_bytes(bytes)));
     // The folder itself may lie below the mount point, and so be missing.
-    let Some(data) = data.ancestors().find_map(|path| path.canonicalize().ok()) else {
+    let found = (data.ancestors()).find_map(|path| if_present(path.canonicalize()).transpose());
+    let Some(data) = found.transpose().map_err(unreadable(data))? else {
         return Ok(());
     };
+    let mut mounts = Vec::new();
+    for path in data.ancestors() {
+        if is_mount_point(path).map_err(unreadable(path))? {
+            mounts.push(path);
+        }
+    }
     if let Some(noted) = noted
         && data.starts_with(noted)
-        && !is_mount_point(noted)
+        && !mounts.contains(&noted)
     {
         let message = format!(
             "the node's data was on a disk at {}, and none is mounted there. Mount that disk, or \
@@ -39,7 +47,7 @@ pub fn check_mounted(data: &Path, key: &Path) -> anyhow::Result<()> {
         );
         bail!(Refusal::new(Code::IoError, message));
     }
-    let mount = data.ancestors().find(|path| is_mount_point(path));
+    let mount = mounts.first().copied();
     // A node whose keys are on the same disk cannot start without it anyway.
     let keys = key.canonicalize().unwrap_or_else(|_| PathBuf::from(key));
     if let Some(mount) = mount.filter(|&mount| !keys.starts_with(mount) && noted != Some(mount))
@@ -50,7 +58,42 @@ pub fn check_mounted(data: &Path, key: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn is_mount_point(path: &Path) -> bool {
-    let device = |path: &Path| fs::metadata(path).map(|found| found.dev()).ok();
-    (path.parent()).is_some_and(|parent| device(parent) != device(path))
+/// A failure to look is no answer: taken for a mount, it would be noted, and refuse every later start.
+fn unreadable(path: &Path) -> impl Fn(io::Error) -> Refusal {
+    move |error| {
+        let message = format!(
+            "cannot tell whether the node's disk is mounted, since {} cannot be read: {error}",
+            path.display()
+        );
+        Refusal::new(Code::IoError, message)
+    }
+}
+
+fn if_present<T>(found: io::Result<T>) -> io::Result<Option<T>> {
+    match found {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        found => found.map(Some),
+    }
+}
+
+fn is_mount_point(path: &Path) -> io::Result<bool> {
+    let Some(parent) = path.parent() else {
+        return Ok(false);
+    };
+    Ok(fs::metadata(parent)?.dev() != fs::metadata(path)?.dev() || is_mount_root(path)?)
+}
+
+/// A bind mount can be on the same device as the folder above it.
+#[cfg(target_os = "linux")]
+fn is_mount_root(path: &Path) -> io::Result<bool> {
+    use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+    match statx(CWD, path, AtFlags::empty(), StatxFlags::empty()) {
+        Err(rustix::io::Errno::NOSYS) => Ok(false),
+        found => Ok(found?.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_mount_root(_: &Path) -> io::Result<bool> {
+    Ok(false)
 }

@@ -11,7 +11,7 @@ use kedge_history::{
     AccountIndex, Coverage, History, Maintenance, MaintenanceStatus, Pace, Settings, Shape, Worker,
     budget,
 };
-use kedge_local::SealProgress;
+use kedge_local::{SealProgress, Write};
 use kedge_protocol::Refusal;
 use kedge_restore::{Sources, own_log, write_sidecars};
 use kedge_rules::history::may_say_open;
@@ -273,7 +273,7 @@ impl MaintenanceTask {
         let mut workers = maintenance.workers(history);
         workers.push(maintenance.indexer(index, self.replica.host.setup.disk_budget));
         let working = join_all(workers.into_iter().map(|worker| self.work(worker)));
-        tokio::join!(biased; self.listen(peers), working, self.confirm_on_demand(), self.refresh_sidecars());
+        tokio::join!(biased; self.listen(peers), working, self.watch_the_log(), self.confirm_on_demand(), self.refresh_sidecars());
     }
 
     async fn work(&self, mut worker: Box<dyn Worker>) {
@@ -303,6 +303,13 @@ impl MaintenanceTask {
                 }
                 Pace::Yield | Pace::Hurry => sleep(Duration::from_millis(1)).await,
             }
+        }
+    }
+
+    /// A quiet ledger may not write for days, and a replica with no log must not count meanwhile.
+    async fn watch_the_log(&self) {
+        while (self.engine.core.ledger.writer.write(Write::Check).await).is_ok() {
+            sleep(IDLE).await;
         }
     }
 

@@ -1,5 +1,6 @@
 //! A data directory on this machine's file system.
 
+mod named_file;
 mod tail_note;
 
 use std::{
@@ -15,6 +16,7 @@ use std::{
 
 use bytes::Bytes;
 
+use self::named_file::NamedFile;
 use self::tail_note::{LastListing, TailNote};
 use super::{Disk, DiskFile};
 use crate::source::{self, FileSource, LEDGER};
@@ -209,9 +211,7 @@ impl Disk for LocalDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        Ok(Box::new(
-            File::options().append(true).open(self.path(name))?,
-        ))
+        Ok(Box::new(NamedFile::open(self.path(name))?))
     }
 
     fn rewrite(&self, name: &str) -> io::Result<()> {
