@@ -28,6 +28,7 @@ mod ranges;
 mod recognise;
 mod released;
 mod rivals;
+mod runs;
 mod scrub;
 mod snapshots;
 mod start;

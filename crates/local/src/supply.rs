@@ -37,6 +37,9 @@ impl Supply {
 
     /// Restores the state at the start of `tail`, and leaves on the disk what it takes to do so
     /// again. Blocks.
+    ///
+    /// The archive's copy is no excuse. Under a disk budget nothing else would bring these files:
+    /// every disk is replaced in turn, and the balances are then in the archive alone.
     pub fn restore(
         &self,
         owner: &dyn Owner,
@@ -44,8 +47,20 @@ impl Supply {
         tail: &Tail,
         options: &Options,
     ) -> Result<Restored, Refusal> {
+        let restored = self.read(owner, anchor, tail, options)?;
+        restored.keep(&*self.keep_on, &[])?;
+        Ok(restored)
+    }
+
+    fn read(
+        &self,
+        owner: &dyn Owner,
+        anchor: &Anchor,
+        tail: &Tail,
+        options: &Options,
+    ) -> Result<Restored, Refusal> {
         // A source is asked only when those before it fail, so those known to answer come first.
-        let (own, archive) = (self.own.iter(), &self.archive);
+        let own = self.own.iter();
         let (needed, others) =
             (self.peers).split_at(usize::from(self.needs_peer).min(self.peers.len()));
         let sources = own
@@ -60,6 +75,18 @@ impl Supply {
             None => restore(&Sources { sources }, anchor, tail, options)?,
         };
         owner.check_descent(&restored.chain)?;
+        Ok(restored)
+    }
+
+    /// [`Self::restore`] for a recovery, whose opening will put a snapshot on every disk.
+    fn restore_parent(
+        &self,
+        owner: &dyn Owner,
+        anchor: &Anchor,
+        tail: &Tail,
+        options: &Options,
+    ) -> Result<Restored, Refusal> {
+        let (restored, archive) = (self.read(owner, anchor, tail, options)?, &self.archive);
         restored.keep_segments(&*self.keep_on, archive.as_slice())?;
         // An imported folder stays where it is, and the opening's snapshot is written within seconds.
         // Until then the archive alone would do, by a full replay, so payments need not wait for a copy.
@@ -83,9 +110,9 @@ impl Supply {
         mut tail: Tail,
     ) -> Result<Finished, Refusal> {
         let (anchor, options, holder) = (&goal.anchor, &goal.options, &goal.holder);
-        let restored = match self.restore(owner, anchor, &tail, options) {
+        let restored = match self.restore_parent(owner, anchor, &tail, options) {
             Err(error) if error.is(Code::LedgerDamaged) && self.extend_back(&mut tail, anchor) => {
-                self.restore(owner, anchor, &tail, options)?
+                self.restore_parent(owner, anchor, &tail, options)?
             }
             restored => restored?,
         };

@@ -7,6 +7,7 @@ use kedge_store::{Disk, InFile, LEDGER, SegmentName, snapshot};
 use kedge_trust::Seqno;
 
 use super::backlog::{Backlog, Batch, Wanted};
+use super::census::Census;
 use super::check::{Found, examine_own};
 use super::recognise::GuardedArchive;
 use super::scrub::{self, Scrub};
@@ -45,7 +46,7 @@ pub(super) struct ArchiveWorker {
     backlogs: [Backlog; JOBS.len()],
     scrub: Scrub,
     snapshots: Snapshots,
-    next_census: Duration,
+    census: Census,
     /// The archive's last failure, while it rests or keeps failing.
     failure: Option<(String, Duration)>,
 }
@@ -73,11 +74,12 @@ impl Worker for ArchiveWorker {
             self.snapshots.tend(&self.archive, history, now);
         }
         self.failure = None;
-        if !is_drill && now >= self.next_census {
-            match (self.archive.upload_ranges(history)).and_then(|()| self.archive.count()) {
-                Ok(gap) => self.next_census = now + gap,
-                Err(error) => self.failure = Some((super::recognise::cause(&error), now)),
-            }
+        if !is_drill
+            && self.census.is_due(now)
+            && let Err(error) = (self.archive.upload_ranges(history))
+                .and_then(|()| self.census.count_archive(&self.archive, history, now))
+        {
+            self.failure = Some((super::recognise::cause(&error), now));
         }
         let mut jobs = JOBS
             .into_iter()
@@ -104,7 +106,7 @@ impl ArchiveWorker {
             backlogs: Default::default(),
             scrub: Scrub::new(),
             snapshots: Snapshots::default(),
-            next_census: Duration::ZERO,
+            census: Census::default(),
             failure: None,
         }
     }

@@ -3,69 +3,101 @@
 //! The scrub takes a day to come round. Without this, a replica says `history_complete` of files
 //! that were deleted while it was stopped, and nobody sees a bucket's rule expire old segments.
 
+use std::collections::HashMap;
 use std::io;
 use std::time::Duration;
 
+use kedge_ledger::Reader;
 use kedge_store::{FileSource, LEDGER, SegmentFile, SegmentName};
+use kedge_trust::Seqno;
 
 use super::Maintenance;
+use super::inventory::Arrival;
 use super::recognise::GuardedArchive;
 use super::state::seqnos_of;
 use crate::seqnos::Seqnos;
 use crate::{Error, History};
 
-/// The archive is listed again after this long for each of its segments, or the least.
+/// A place is listed again after this long for each of its segments, or the least.
 const GAP_A_SEGMENT: Duration = Duration::from_millis(10);
 const LEAST_GAP: Duration = Duration::from_secs(10);
 
-/// The seqnos that the segments' names on `source` claim, and how many names there are.
-fn listed(source: &dyn FileSource) -> io::Result<(Seqnos, u32)> {
-    let (names, mut seqnos) = (
-        source.list_after(LEDGER, "", usize::MAX)?,
-        Seqnos::default(),
-    );
-    for name in names.iter().filter_map(|name| SegmentName::parse(name)) {
-        seqnos.insert(seqnos_of(name));
-    }
-    Ok((seqnos, names.len().try_into().unwrap_or(u32::MAX)))
+/// The listings of one place.
+#[derive(Default)]
+pub(super) struct Census {
+    due_at: Duration,
+    /// Whether each name that another has contested is of this history.
+    is_own: HashMap<SegmentName, bool>,
 }
 
-impl Maintenance {
-    /// Runs once after a start, before anything is dropped.
-    pub(super) fn count_disk(&self, history: &History) -> io::Result<()> {
-        let disk = &**history.disk();
-        let (listed, _) = listed(disk)?;
-        let counted = self.state.lock().inventory.disk.verified.clone();
+impl Census {
+    pub fn is_due(&self, now: Duration) -> bool {
+        now >= self.due_at
+    }
+
+    /// Makes a disk that lacks any sealed segment owe its history.
+    ///
+    /// Without that: three replicas come back through a snapshot, and say `open` with a gap behind
+    /// it; the operator replaces the other four disks; and the gap is then on none.
+    pub fn count_disk(
+        &mut self,
+        maintenance: &Maintenance,
+        history: &History,
+        now: Duration,
+    ) -> io::Result<()> {
+        let disk = history.disk();
+        let names = sealed_names(&**disk)?;
+        let reader = history.reader().over(vec![disk.clone()]);
+        let (listed, unproved) = self.count(&names, &[], (history, &reader), now);
+        let counted = maintenance.state.lock().inventory.disk.verified.clone();
+        let listed = listed | &(unproved & &counted);
         let gone = counted.clone() - &listed;
-        let files = (!gone.is_empty()).then(|| SegmentFile::list(disk));
+        let files = (!gone.is_empty()).then(|| SegmentFile::list(&**disk));
         let files = files.transpose()?;
-        let mut state = self.state.lock();
+        let mut state = maintenance.state.lock();
         gone.runs().for_each(|run| state.remove_local(run, 0));
         if let Some(files) = files {
-            let kept = files
-                .iter()
-                .filter(|file| counted.meets(seqnos_of(file.name)));
+            let verified = &state.inventory.disk.verified;
+            let kept = (files.iter()).filter(|file| verified.meets(seqnos_of(file.name)));
             state.inventory.disk.bytes = kept.map(|file| file.length).sum();
         }
-        if state.may_lean() {
+        if !state.may_lean() {
+            state.disk.damaged |= &gone;
+        } else if state.disk.work.is_listed {
+            state.disk.absent |= &gone;
+        } else {
             // A drop is noted before it is made, and a crash may have come between.
             state.inventory.archive.leaned_on -= &listed;
             state.disk.absent = state.sealed() - &listed;
-        } else {
-            state.disk.damaged |= &gone;
         }
-        state.disk.work.is_listed = true;
+        let mut lacking = match state.disk.has_been_listed {
+            true => gone,
+            false => state.sealed() - &listed,
+        };
+        if state.may_lean() {
+            lacking -= &state.inventory.archive.leaned_on;
+        }
+        if !lacking.is_empty() {
+            state.inventory.arrival = state.inventory.arrival.max(Arrival::Behind);
+        }
+        (state.disk.work.is_listed, state.disk.has_been_listed) = (true, true);
         Ok(())
     }
-}
 
-impl GuardedArchive {
-    /// Puts the copies that count and are not there first in line. Gives the time until the next.
-    pub fn count(&self) -> Result<Duration, Error> {
-        let counted = self.state().inventory.archive.archived.clone();
-        let (listed, names) = listed(&*self.archive).map_err(|error| self.failed(LEDGER, error))?;
-        self.confirm()?;
-        let mut state = self.state();
+    /// Puts the copies that count and are not there first in line.
+    pub fn count_archive(
+        &mut self,
+        archive: &GuardedArchive,
+        history: &History,
+        now: Duration,
+    ) -> Result<(), Error> {
+        let counted = archive.state().inventory.archive.archived.clone();
+        let names = sealed_names(&*archive.archive).map_err(|it| archive.failed(LEDGER, it))?;
+        archive.confirm()?;
+        // The disk's own worker reports a disk that cannot be listed.
+        let on_disk = sealed_names(&**history.disk()).unwrap_or_default();
+        let (listed, _) = self.count(&names, &on_disk, (history, &history.reader()), now);
+        let mut state = archive.state();
         let archive = state.archive();
         archive.work.doubted |= &(counted - &listed);
         // One cold copy that can be read again leads to the others.
@@ -73,6 +105,59 @@ impl GuardedArchive {
             archive.work.doubted.insert(*cold.start()..=*cold.start());
         }
         archive.work.is_listed = true;
-        Ok(LEAST_GAP.max(GAP_A_SEGMENT * names))
+        Ok(())
     }
+
+    /// The seqnos that `names` claim, but for those of other branches: after a loss, a file of the
+    /// lost payments would hide that the one with the same seqnos has gone. A name is proved only if
+    /// another, among these or those `elsewhere`, claims some of its seqnos. Those for which that
+    /// fails come second.
+    fn count(
+        &mut self,
+        names: &[SegmentName],
+        elsewhere: &[SegmentName],
+        (history, reader): (&History, &Reader),
+        now: Duration,
+    ) -> (Seqnos, Seqnos) {
+        let (contested, top) = (contested(names, elsewhere), history.sealed_top());
+        let (mut listed, mut unproved) = (Seqnos::default(), Seqnos::default());
+        for name in names {
+            if contested.meets(seqnos_of(*name))
+                && !self.is_own.contains_key(name)
+                && name.first() <= top.seqno()
+                && let Ok(own) = reader.segment(&top, name.first())
+            {
+                self.is_own.insert(*name, own.name() == *name);
+            }
+            match self.is_own.get(name) {
+                Some(false) => {}
+                None if contested.meets(seqnos_of(*name)) => unproved.insert(seqnos_of(*name)),
+                Some(true) | None => listed.insert(seqnos_of(*name)),
+            }
+        }
+        let count = names.len().try_into().unwrap_or(u32::MAX);
+        self.due_at = now + LEAST_GAP.max(GAP_A_SEGMENT * count);
+        (listed, unproved)
+    }
+}
+
+fn sealed_names(source: &dyn FileSource) -> io::Result<Vec<SegmentName>> {
+    let names = source.list_after(LEDGER, "", usize::MAX)?;
+    let names = names.iter().filter_map(|name| SegmentName::parse(name));
+    Ok(names.filter(|name| !seqnos_of(*name).is_empty()).collect())
+}
+
+/// The seqnos that two different names claim.
+fn contested(names: &[SegmentName], others: &[SegmentName]) -> Seqnos {
+    let mut all = [names, others].concat();
+    all.sort_by_key(SegmentName::first);
+    all.dedup();
+    let (mut contested, mut reached) = (Seqnos::default(), Seqno(0));
+    for seqnos in all.into_iter().map(seqnos_of) {
+        if *seqnos.start() <= reached {
+            contested.insert(*seqnos.start()..=reached.min(*seqnos.end()));
+        }
+        reached = reached.max(*seqnos.end());
+    }
+    contested
 }

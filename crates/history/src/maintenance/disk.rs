@@ -10,6 +10,7 @@ use kedge_store::{Disk, FileSource, Sealed, SegmentName, ThrottledDisk, write_al
 use kedge_trust::Seqno;
 
 use super::backlog::{Backlog, Batch, Wanted};
+use super::census::Census;
 use super::check::{Found, examine_own, fetch};
 use super::inventory::Arrival;
 use super::scrub::{self, Scrub};
@@ -35,6 +36,7 @@ pub(super) struct DiskWorker {
     missing: Backlog,
     scrubbed: Backlog,
     scrub: Scrub,
+    census: Census,
     /// Whether the last batch of missing segments was on the disk, and needed only verifying.
     was_here: bool,
     /// The arrival that was last noted, and when.
@@ -60,11 +62,19 @@ impl Worker for DiskWorker {
             return Pace::Hurry;
         }
         self.read_back(history);
-        let is_listed = self.maintenance.state.lock().disk.work.is_listed;
-        if !is_listed && let Err(error) = self.maintenance.count_disk(history) {
+        let (is_listed, is_first) = {
+            let own = &self.maintenance.state.lock().disk;
+            (own.work.is_listed, !own.has_been_listed)
+        };
+        if (!is_listed || self.census.is_due(now))
+            && let Err(error) = self.census.count_disk(&self.maintenance, history, now)
+        {
             let problem = format!("this disk's segments cannot be listed: {error}");
             self.maintenance.state.lock().disk.work.problem = Some(problem);
             return Pace::Idle;
+        }
+        if is_first {
+            return Pace::Hurry;
         }
         self.maintenance.state.lock().take_doubts(history);
         let reader = self.reader(history, now);
@@ -85,9 +95,9 @@ impl Worker for DiskWorker {
         pace.unwrap_or(Pace::Idle)
     }
 
-    /// The replica cannot say that it is open until the note has been read.
+    /// The replica cannot say that it is open until the note has been read, and the disk listed.
     fn is_urgent(&self) -> bool {
-        !self.maintenance.state.lock().has_started
+        !self.maintenance.state.lock().disk.has_been_listed
     }
 }
 
@@ -99,6 +109,7 @@ impl DiskWorker {
             missing: Backlog::default(),
             scrubbed: Backlog::default(),
             scrub: Scrub::new(),
+            census: Census::default(),
             was_here: true,
             saved: None,
         }

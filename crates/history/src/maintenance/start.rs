@@ -47,7 +47,7 @@ fn recall(
     let (disk, top) = (history.disk(), history.sealed_top());
     let local = history.reader().over(vec![disk.clone()]);
     inventory.tree = (top.seqno(), top.frontier().root());
-    let (mut arrival, mut noted_to) = (Arrival::Whole, None);
+    let mut arrival = Arrival::Whole;
     if let Some(note) = note {
         let (size, root) = note.tree;
         let tree = (size <= top.seqno())
@@ -68,19 +68,8 @@ fn recall(
             }
         }
         if is_same && has_files && settings.counts {
-            (inventory.disk, noted_to) = (note.disk, Some(size));
+            inventory.disk = note.disk;
         }
-    }
-    // History is copied to a lagging disk from the newest snapshot on, so the segment after those
-    // that were noted is the first that it lacks. Under a budget, the ledger's first may well be gone.
-    let first_unnoted = match (noted_to, settings.disk_budget) {
-        (None, Some(_)) => None,
-        (noted_to, _) => {
-            Some(noted_to.unwrap_or_default().next()).filter(|first| *first <= top.seqno())
-        }
-    };
-    if first_unnoted.is_some_and(|first| local.segment(&top, first).is_err()) {
-        arrival = arrival.max(Arrival::Behind);
     }
     inventory.arrival = if settings.counts {
         arrival

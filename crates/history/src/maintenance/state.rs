@@ -55,6 +55,7 @@ pub(super) struct DiskState {
     pub damaged: Seqnos,
     /// Under a budget: what the disk lacks, and the archive may stand in for.
     pub absent: Seqnos,
+    pub has_been_listed: bool,
 }
 
 #[derive(Default)]

@@ -22,7 +22,7 @@ pub enum Coverage {
 /// How the history stands.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MaintenanceStatus {
-    /// `None` until the note has been read.
+    /// `None` until the note has been read, and the disk listed.
     pub arrival: Option<Arrival>,
     pub coverage: Coverage,
     /// The sealed transactions, and those of them that have no verified copy here.
@@ -55,7 +55,8 @@ impl State {
         }
         let (missing, archive) = (self.missing(), self.archive.as_ref());
         MaintenanceStatus {
-            arrival: Some(self.inventory.arrival),
+            arrival: Some(self.inventory.arrival)
+                .filter(|arrival| self.disk.has_been_listed || *arrival != Arrival::Whole),
             coverage: self.coverage(&missing),
             sealed: self.inventory.tree.0.0,
             copies: self.copies(),

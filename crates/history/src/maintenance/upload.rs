@@ -4,16 +4,18 @@
 //! recovery the archive gets the parent's end, then the opening. One replica does it all; each of
 //! the others steps in, in turn, once the archive has not moved for a while.
 
+use std::io;
 use std::iter::successors;
 use std::time::Duration;
 
 use kedge_ledger::{ProvenSegment, Reader, Tree};
-use kedge_store::{Index, Unsealed};
+use kedge_store::{Index, UNSEALED};
 
 use super::backlog::with_evidence;
 use super::inventory::{Known, Reach, Upload};
 use super::recognise::{GuardedArchive, cause};
 use super::rivals::Rivals;
+use super::runs::Runs;
 use super::state::{Recognition, State};
 use super::{Pace, Worker};
 use crate::{Error, History};
@@ -48,6 +50,7 @@ impl Worker for Uploader {
         if now >= self.next_look {
             let recognition = self.archive.look(history, now);
             if recognition == Recognition::Recognised {
+                self.watch_runs(history, now);
                 looked = self.rivals.look(&self.archive, history, now);
             }
             self.next_look = now
@@ -64,7 +67,7 @@ impl Worker for Uploader {
         let Some(with_entries) = self.due(history, now).filter(|_| now >= self.retry_at) else {
             return Pace::Idle;
         };
-        let failure = self.upload(history, with_entries).err();
+        let failure = self.upload(history, with_entries, now).err();
         if failure.is_some() {
             self.retry_at = now + RETRY_INTERVAL;
         }
@@ -118,13 +121,37 @@ impl Uploader {
         is_due.then_some(has_waited || reach.is_none())
     }
 
-    fn upload(&mut self, history: &History, with_entries: bool) -> Result<(), Error> {
+    /// Takes back this replica's word of how far the archive reaches, if a run has gone or rotted.
+    /// The entries are then due again.
+    fn watch_runs(&mut self, history: &History, now: Duration) {
+        let (own, open) = (self.archive.state().archive().reach, history.open());
+        if own.is_none_or(|own| own.sealed != open.head().start.seqno()) {
+            return;
+        }
+        match self.runs.are_whole(&self.archive, open, now) {
+            Ok(true) => {}
+            Ok(false) => {
+                tracing::warn!(
+                    "the archive has lost some of the newest entries; they go there again"
+                );
+                self.archive.state().archive().reach = None;
+            }
+            Err(error) => {
+                let archive = &mut self.archive.state();
+                archive.archive().recognition = Recognition::Failing(cause(&error));
+            }
+        }
+    }
+
+    fn upload(
+        &mut self,
+        history: &History,
+        with_entries: bool,
+        now: Duration,
+    ) -> Result<(), Error> {
         let newest = self.upload_segments(history)?;
         let (open, reach) = (history.open(), reach_of(history, with_entries));
-        let (own, start) = (
-            self.archive.state().archive().reach,
-            reach_of(history, false),
-        );
+        let own = self.archive.state().archive().reach;
         if own.is_none_or(|own| own.sealed != reach.sealed) {
             self.runs = Runs::default();
         }
@@ -132,20 +159,16 @@ impl Uploader {
         let theirs = (self.archive.state().reach()).filter(|theirs| {
             Some(*theirs) > own && (theirs.epoch, theirs.sealed) == (reach.epoch, reach.sealed)
         });
-        let first = (self.runs.next_start()).unwrap_or(theirs.unwrap_or(start).next);
-        let entries = open.entries_from(first).filter(|_| with_entries);
-        let run = Unsealed {
-            head: open.head().clone(),
-            entries: entries.cloned().collect(),
+        let theirs = theirs.map(|theirs| theirs.next);
+        let extended = (self.runs).extend(&self.archive, open, (theirs, reach.next), now)?;
+        let Some(run) = extended else {
+            self.archive.state().archive().reach = None;
+            let why = io::Error::other("it has lost runs that it was given");
+            return Err(self.archive.failed(UNSEALED, why));
         };
-        self.archive.put(&run.name(), run.encode())?;
-        self.archive.confirm()?;
-        if with_entries {
-            self.runs.push(reach.next);
-        }
         let upload = Upload {
             reach,
-            run: run.name(),
+            run,
             segment: newest.map(|segment| segment.name().to_string()),
         };
         note(&mut self.archive.state(), upload);
@@ -252,32 +275,5 @@ fn note(state: &mut State, upload: Upload) {
     if let Some(generation) = state.inventory.archive.generation() {
         let newest = Some(upload);
         state.learn(Known { generation, newest });
-    }
-}
-
-/// Chooses where runs start, as in a binary counter: run `n` starts where run `n - lowbit(n)` ended.
-/// After `n` runs about log₂ `n` of them cover the segment, and no entry was sent more often.
-#[derive(Default)]
-struct Runs {
-    count: u64,
-    /// Where the runs that cover the segment end, one for each bit of `count`.
-    ends: Vec<Index>,
-}
-
-impl Runs {
-    /// `None` for the segment's start.
-    fn next_start(&self) -> Option<Index> {
-        self.ends[..self.kept()].last().copied()
-    }
-
-    fn push(&mut self, end: Index) {
-        self.ends.truncate(self.kept());
-        self.ends.push(end);
-        self.count += 1;
-    }
-
-    /// How many runs the next one does not take in.
-    fn kept(&self) -> usize {
-        self.ends.len() - self.count.trailing_ones() as usize
     }
 }

@@ -1,0 +1,168 @@
+//! The runs that cover the open segment in the archive: where each starts, and whether all are there.
+//!
+//! A run is of no use without those before it. Without the watch: one is deleted; each later upload
+//! builds on it, and all is said to be archived; every disk is lost; and the archive ends at the hole.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kedge_store::{FileSource, InFile, Index, OpenPart, UNSEALED, Unsealed, UnsealedName};
+
+use super::recognise::GuardedArchive;
+use crate::Error;
+
+/// Every look sees that each run is there, at its length. Its bytes are read again at this rate.
+const REREAD_BYTES_A_SECOND: u64 = 32 << 10;
+/// Enough for every replica's run to one end, and for stray files.
+const NAMES_LISTED: usize = 16;
+
+/// Starts runs as in a binary counter: run `n` starts where run `n - lowbit(n)` ended. After `n`
+/// runs about log₂ `n` of them cover the segment, and no entry was sent more often.
+#[derive(Default)]
+pub(super) struct Runs {
+    count: u64,
+    /// The peers' runs, on which this replica's first builds.
+    base: Vec<Run>,
+    /// One for each bit of `count`.
+    own: Vec<Run>,
+}
+
+/// A run that was read from the archive, and found right.
+struct Run {
+    name: String,
+    indexes: Range<u64>,
+    length: u64,
+    read_at: Duration,
+}
+
+impl Runs {
+    /// Uploads the entries before `end`, on top of a peer's runs if those do reach `theirs`. Gives
+    /// the new run's name, unless one before it has gone meanwhile.
+    pub fn extend(
+        &mut self,
+        archive: &GuardedArchive,
+        open: &OpenPart,
+        (theirs, end): (Option<Index>, Index),
+        now: Duration,
+    ) -> Result<Option<String>, Error> {
+        let start = Index::after(open.head().previous).0;
+        // An empty run only shows how far the sealed segments reach, and nothing builds on it.
+        if end.0 == start || self.own.last().is_some_and(|run| run.indexes.is_empty()) {
+            *self = Self::default();
+        }
+        let kept = self.own.len() - self.count.trailing_ones() as usize;
+        let base = match theirs {
+            _ if kept > 0 => None,
+            Some(theirs) if theirs <= end => Some(cover(archive, open, start..theirs.0, now)?),
+            _ => Some(Vec::new()),
+        };
+        let before = base.as_deref().unwrap_or(&self.own[..kept]).last();
+        let (run, bytes) = Run::of(open, before.map_or(start, |it| it.indexes.end)..end.0, now);
+        archive.put(&run.name, bytes)?;
+        archive.confirm()?;
+        let name = run.name.clone();
+        self.own.truncate(kept);
+        self.own.push(run);
+        self.count += 1;
+        if let Some(base) = base {
+            self.base = base;
+        }
+        Ok(self.are_whole(archive, open, now)?.then_some(name))
+    }
+
+    /// Whether the archive still has every run.
+    pub fn are_whole(
+        &mut self,
+        archive: &GuardedArchive,
+        open: &OpenPart,
+        now: Duration,
+    ) -> Result<bool, Error> {
+        for run in self.base.iter_mut().chain(&mut self.own) {
+            let rest = Duration::from_secs(1 + run.length / REREAD_BYTES_A_SECOND);
+            if now < run.read_at + rest {
+                if !run.is_there(archive)? {
+                    return Ok(false);
+                }
+            } else if let Some(again) = Run::read(archive, open, run.indexes.clone(), now)? {
+                *run = again;
+            } else {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl Run {
+    /// The run of these entries, and its bytes.
+    fn of(open: &OpenPart, indexes: Range<u64>, now: Duration) -> (Self, Bytes) {
+        let entries = open.entries_from(Index(indexes.start));
+        let entries = entries.take_while(|entry| entry.id.index.0 < indexes.end);
+        let run = Unsealed {
+            head: open.head().clone(),
+            entries: entries.cloned().collect(),
+        };
+        let bytes = run.encode();
+        let run = Self {
+            name: run.name(),
+            indexes,
+            length: bytes.len() as u64,
+            read_at: now,
+        };
+        (run, bytes)
+    }
+
+    /// `None` unless the archive has just what this replica would upload.
+    fn read(
+        archive: &GuardedArchive,
+        open: &OpenPart,
+        indexes: Range<u64>,
+        now: Duration,
+    ) -> Result<Option<Self>, Error> {
+        let (run, bytes) = Self::of(open, indexes, now);
+        Ok((archive.read(&run.name, bytes.len())? == Some(bytes)).then_some(run))
+    }
+
+    fn is_there(&self, archive: &GuardedArchive) -> Result<bool, Error> {
+        match archive.archive.read_end(&self.name, 1).in_file(&self.name) {
+            Ok((_, length)) => Ok(length == self.length),
+            Err(error) if error.is_not_found() || error.is_cold() => Ok(false),
+            Err(error) => Err(Error::storage(&*archive.archive, error)),
+        }
+    }
+}
+
+/// Good runs in the archive that lead through `indexes`, in order. None at all if there is a hole.
+fn cover(
+    archive: &GuardedArchive,
+    open: &OpenPart,
+    mut indexes: Range<u64>,
+    now: Duration,
+) -> Result<Vec<Run>, Error> {
+    let (head, mut runs) = (open.head(), Vec::new());
+    while !indexes.is_empty() {
+        let ending = |indexes| UnsealedName {
+            epoch: head.epoch,
+            identity: (&head.key.fingerprint()).into(),
+            first: head.first(),
+            indexes,
+        };
+        // Names count down, and of those with one end the longest run is first.
+        let after = ending(u64::MAX..indexes.end + 1).to_string();
+        let names = archive.archive.list_after(UNSEALED, &after, NAMES_LISTED);
+        let names = names.map_err(|error| archive.failed(UNSEALED, error))?;
+        let fits = |name: &UnsealedName| {
+            indexes.contains(&name.indexes.start)
+                && *name == ending(name.indexes.start..indexes.end)
+        };
+        let mut names = names.iter().filter_map(|name| UnsealedName::parse(name));
+        let run = (names.find(fits)).map(|name| Run::read(archive, open, name.indexes, now));
+        let Some(run) = run.transpose()?.flatten() else {
+            return Ok(Vec::new());
+        };
+        indexes.end = run.indexes.start;
+        runs.insert(0, run);
+    }
+    Ok(runs)
+}

@@ -1,0 +1,69 @@
+"""What the replicas call archived can be had from the archive alone."""
+
+import shutil
+
+import pytest
+from rig import LONG, empty, expect, require, sealed_ends, within
+
+
+def archived_service(site, **settings):
+    archive = site.dir / "archive"
+    archive.mkdir()
+    return site.service(archive=archive, **settings), archive
+
+
+def pay_into_archive(service, count):
+    service.pay(count)
+    require(within(LONG, lambda: service.opens(0) and service.is_archived()), "not archived")
+
+
+def runs(archive):
+    """The newest is first."""
+    return sorted(archive.glob("unsealed/*.entries"))
+
+
+def restorable(service, archive):
+    drill = service.offline("rehearse", archive)
+    return drill.json.get("seqno", 0) if drill.ok else 0
+
+
+def flip_a_bit(path):
+    data = bytearray(path.read_bytes())
+    data[-20] ^= 1
+    path.write_bytes(data)
+
+
+@pytest.mark.parametrize("mishap", [lambda run: run.unlink(), flip_a_bit], ids=["gone", "rotten"])
+def test_a_hole_among_the_runs_is_mended(site, mishap):
+    service, archive = archived_service(site, names=["replica1"])
+    pay_into_archive(service, 10)
+    while int(runs(archive)[0].stem[-16:], 16) == 0:
+        pay_into_archive(service, 10)
+    for run in runs(archive)[1:]:
+        mishap(run)
+    is_mended = within(LONG, lambda: restorable(service, archive) >= service.seqno)
+    expect(is_mended, "the newest payments in the archive", service.status("replica1"))
+
+
+def test_a_lost_branchs_file_does_not_hide_a_missing_segment(site):
+    service, archive = archived_service(site, snapshot_every=250)
+    pay_into_archive(service, 2000)
+    segment = sorted(archive.glob("ledger/*.segment"))[3]
+    rival = segment.with_name(segment.name.rsplit("-", 1)[0] + "-0123456789abcdef.segment")
+    shutil.move(segment, rival)
+    expect(within(LONG, segment.exists), "another upload", service.status("replica1"))
+
+
+def test_under_a_budget_a_replaced_disk_holds_the_state(site):
+    service, archive = archived_service(site, snapshot_every=250, disk_budget="200GB")
+    pay_into_archive(service, 2000)
+    newest = archive / f"snapshots/{max(sealed_ends(archive)):020}.snapshot"
+    require(within(LONG, newest.exists), "the archive lacks the newest snapshot")
+    service.stop("replica3")
+    empty(service.data("replica3"))
+    service.start("replica3")
+    require(service.opens(LONG), "it did not open")
+    service.stop("replica3")
+    archive.rename(site.dir / "away")
+    restored = restorable(service, service.data("replica3"))
+    expect(restored >= service.seqno, "the state from that disk alone", restored)
