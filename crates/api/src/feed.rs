@@ -8,7 +8,7 @@ use kedge_books::{Directory, Principal, Signer, State};
 use kedge_peer::Stream;
 use kedge_protocol::Refusal;
 use kedge_store::{Entry, Head};
-use kedge_trust::{Fingerprint, Receipt, Seqno};
+use kedge_trust::{Checkpoint, Fingerprint, Receipt, Seqno};
 
 use crate::query::{Answer, Query};
 
@@ -61,7 +61,7 @@ pub trait Source: Send + Sync {
     fn archived(&self) -> Option<RangeInclusive<Seqno>>;
 
     /// A commit point that covers every transaction acknowledged before this call.
-    async fn confirm(&self) -> Result<Seqno, Refusal>;
+    async fn confirm(&self) -> Result<Checkpoint, Refusal>;
 
     /// Answers a read that a mirror forwards on a caller's behalf.
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal>;

@@ -289,7 +289,11 @@ impl LeafWriter {
     }
 
     /// The block, not yet signed.
-    pub fn finish(self) -> Block {
+    pub fn finish(mut self) -> Block {
+        // A repeated request adds no leaf, and the room for it would be held as long as the block.
+        if self.bytes.capacity() > 2 * self.bytes.len() {
+            self.bytes = self.bytes.as_slice().into();
+        }
         Block {
             signature: Bytes::new(),
             first: self.first,

@@ -6,15 +6,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kedge_store::bounds::{SWELLING, TOO_LONG, usual_length};
 use kedge_store::{FileSource, InFile, Sealed, SegmentName};
 use kedge_trust::Seqno;
 
 use crate::Error;
-
-/// More than a transaction takes, with a block of its own and its part of the index and the delta.
-const BYTES_A_TRANSACTION: u64 = 2 << 10;
-/// More than what a segment holds apart from those: elections, the directory, a slice of the state.
-const OTHER_BYTES: u64 = 256 << 20;
 
 /// A name on a source. The file may be absent, and nothing in it is trusted.
 #[derive(Clone)]
@@ -28,7 +24,12 @@ impl SegmentCopy {
     pub fn open(&self) -> Result<Sealed, Error> {
         let sealed = Sealed::open_end(&*self.source, &self.name.to_string());
         let sealed = sealed.map_err(|error| self.failed(error))?;
-        self.check_length(sealed.length()).map(|()| sealed)
+        let (body, usual) = (sealed.body(), self.usual_length());
+        let derived = sealed.length() - (body.end - body.start);
+        if derived > usual || sealed.length() > usual.saturating_add(SWELLING) {
+            return Err(self.damaged(self.name.first(), TOO_LONG));
+        }
+        Ok(sealed)
     }
 
     /// Exactly the bytes of `range`.
@@ -50,20 +51,23 @@ impl SegmentCopy {
 
     /// The bytes of `range`, cut short where the file ends.
     pub(crate) fn read_up_to(&self, range: Range<u64>) -> Result<Bytes, Error> {
-        self.check_length(range.end)?;
+        if range.end.saturating_sub(range.start) > self.usual_length() {
+            self.check_swelling()?;
+        }
         let name = self.name.to_string();
         let bytes = self.source.read(&name, range).in_file(&name);
         bytes.map_err(|error| self.failed(error))
     }
 
-    /// Bounds every read by what the transactions in the name can take.
-    fn check_length(&self, length: u64) -> Result<(), Error> {
-        let first = self.name.first();
-        let count = last_of(self.name).0.saturating_sub(first.0);
-        if length.saturating_sub(OTHER_BYTES) / BYTES_A_TRANSACTION > count {
-            return Err(self.damaged(first, "it is longer than its transactions can make it"));
-        }
-        Ok(())
+    /// What the transactions in the name can take.
+    pub(crate) fn usual_length(&self) -> u64 {
+        usual_length(last_of(self.name).0.saturating_sub(self.name.first().0))
+    }
+
+    /// Only a file that empty blocks have swollen may be read at more than its usual length.
+    fn check_swelling(&self) -> Result<(), Error> {
+        let entries = self.open()?.entries(&*self.source);
+        entries.map(drop).map_err(|error| self.failed(error))
     }
 
     /// Blames this copy for a failure to read it.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use kedge_books::{Block, parties};
+use kedge_store::bounds::{Allowance, TOO_LONG};
 use kedge_store::{Entry, FrameError, Head, Index, SegmentIndex, SegmentName, Stripe, TILE};
 use kedge_trust::merkle::CompactRange;
 use kedge_trust::{Hash, Seqno};
@@ -32,9 +33,11 @@ impl Rebuilt {
         let mut offsets = vec![head.encode().len() as u64];
         let (mut entries, mut leaf_hashes) = (Vec::new(), Vec::new());
         let (mut unread, mut next) = (Bytes::new(), head.first());
+        let mut allowance = Allowance::new(copy.usual_length());
         loop {
             let (offset, before) = (offsets[entries.len()], unread.len());
             match Entry::take(&mut unread) {
+                Ok(entry) if !allowance.admits(&entry) => return Err(copy.damaged(next, TOO_LONG)),
                 Ok(entry) => {
                     if let Some(block) = entry.block() {
                         if block.first != next {

@@ -144,6 +144,13 @@ impl Machine {
         entry
     }
 
+    /// Undoes what [`Self::lead`] has just made, and gives its replies.
+    pub fn take_back(&mut self) -> Vec<(Responder, Reply)> {
+        let last = self.executed.pop_back().expect("an entry was just made");
+        self.executor.rollback();
+        last.replies
+    }
+
     /// Refuses the requests of the leader's own last entry, which Raft never took.
     pub fn withdraw(&mut self, entry: &Entry) {
         let last = self.executed.back_mut();

@@ -6,6 +6,7 @@ use std::ops::Range;
 use kedge_protocol::Checkpoint;
 use kedge_rules::discard;
 use kedge_rules::quorum::Quorum;
+use kedge_store::bounds::Fill;
 use kedge_store::{Entry, EntryId, Head, Index, Membership, Payload};
 use kedge_trust::{BlockHeader, Fingerprint, Hash, Seqno};
 
@@ -20,6 +21,8 @@ pub struct Window {
     /// Contiguous, and never without the log's last entry once there is one after `base`.
     entries: VecDeque<Entry>,
     bytes: usize,
+    /// Of the segment in which the log ends.
+    fill: Fill,
     /// Every membership since `base`, oldest first.
     memberships: Vec<(EntryId, Membership)>,
     /// The first entry of each term since `base`.
@@ -41,6 +44,7 @@ impl Window {
             base: head.previous,
             entries: VecDeque::new(),
             bytes: 0,
+            fill: Fill::default(),
             memberships: head.membership.iter().cloned().collect(),
             terms: Vec::new(),
             sealed: Vec::new(),
@@ -118,6 +122,10 @@ impl Window {
         self.sealed_end
     }
 
+    pub fn fill(&self) -> Fill {
+        self.fill
+    }
+
     pub fn membership(&self) -> Membership {
         self.memberships
             .last()
@@ -172,6 +180,7 @@ impl Window {
             self.terms.push(entry.id);
         }
         self.bytes += entry.encoded_len();
+        self.fill.add(&entry);
         self.entries.push_back(entry);
         // One by one, so that the next entries reuse their memory. Freed a segment at a time, it
         // would go back to the kernel, and every block would wait for new pages.
@@ -192,6 +201,9 @@ impl Window {
         {
             self.bytes -= entry.encoded_len();
         }
+        self.fill = Fill::default();
+        let open = self.entries.iter().rev().take_while(|it| !it.closes());
+        open.for_each(|entry| self.fill.add(entry));
         self.terms.retain(|first| Some(first.index) <= last);
         self.memberships.retain(|(id, _)| Some(id.index) <= last);
     }

@@ -21,6 +21,7 @@ use super::Mirror;
 use super::known::{NOTED_STEPS, is_whole};
 use super::pieces::{HeldSnapshot, Stock, proven_evidence};
 use super::relay::{Logged, Preface, RUN_BYTES, Run, Span};
+use super::roots::Roots;
 use super::rounds::Setback;
 
 /// Cuts kept until their evidence comes. It comes within the next segment, if at all.
@@ -119,6 +120,8 @@ impl Mirror {
         let mut relay = self.follower.relay.subscribe();
         let mut cuts: VecDeque<State> = VecDeque::new();
         let mut own = None;
+        *self.roots.lock() = Roots::default();
+        self.note_root(&executor.read());
         loop {
             let seqno = self.show(&executor, epoch, own);
             let (runs, end, published) = {
@@ -176,6 +179,10 @@ impl Mirror {
             // Replicas divide the ledger into different runs, so those of a new parent can overlap.
             let tip = executor.read().tip();
             let (old, new) = blocks.split_at(blocks.partition_point(|block| block.first <= tip));
+            if old.last().is_some_and(|block| block.last() > tip) {
+                let why = format!("no block of the service's ends at seqno {tip}");
+                return Err(Setback::diverged(why));
+            }
             let preface = run.preface().map_err(Setback::diverged)?;
             self.mirror_status.lock().checkpoint = preface.as_ref().map(|it| it.checkpoint.clone());
             match preface {
@@ -191,12 +198,11 @@ impl Mirror {
                 }
                 None => home.log.interrupt(),
             }
-            replay(
-                executor,
-                new,
-                is_live.then_some(&self.swarm.stock),
-                &mut executed.cuts,
-            )?;
+            let stock = is_live.then_some(&self.swarm.stock);
+            for block in new {
+                replay(executor, block, stock, &mut executed.cuts)?;
+                self.note_root(&executor.read());
+            }
             if executed.own.is_none() {
                 executed.own = new
                     .last()
@@ -204,6 +210,11 @@ impl Mirror {
             }
         }
         Ok(executed)
+    }
+
+    fn note_root(&self, executor: &Executor) {
+        let end = Checkpoint::of(executor.committed().frontier());
+        self.roots.lock().note(end);
     }
 
     /// Lets readers and peers see what has been executed, and returns its last seqno.
@@ -288,28 +299,26 @@ impl Mirror {
     }
 }
 
-/// Executes `blocks`. If there is a `stock` to put them in, adds the states at their last cuts.
+/// Executes `block`. If there is a `stock` to put them in, adds the states at its cuts.
 fn replay(
     executor: &RwLock<Executor>,
-    blocks: &[Block],
+    block: &Block,
     stock: Option<&Stock>,
     cuts: &mut Vec<State>,
 ) -> Result<(), Setback> {
-    for block in blocks {
-        if opens_epoch(block) {
-            executor.write().begin_epoch();
-            cuts.extend(stock.map(|stock| cut(executor, stock)));
-        }
-        {
-            let mut executor = executor.write();
-            executor.replay(block).map_err(Setback::diverged)?;
-            executor.commit();
-        }
-        if block.closes.is_some() {
-            cuts.extend(stock.map(|stock| cut(executor, stock)));
-        }
-        cuts.drain(..cuts.len().saturating_sub(PENDING_CUTS));
+    if opens_epoch(block) {
+        executor.write().begin_epoch();
+        cuts.extend(stock.map(|stock| cut(executor, stock)));
     }
+    {
+        let mut executor = executor.write();
+        executor.replay(block).map_err(Setback::diverged)?;
+        executor.commit();
+    }
+    if block.closes.is_some() {
+        cuts.extend(stock.map(|stock| cut(executor, stock)));
+    }
+    cuts.drain(..cuts.len().saturating_sub(PENDING_CUTS));
     Ok(())
 }
 

@@ -28,6 +28,7 @@ mod position;
 mod reads;
 mod rejoin;
 mod relay;
+mod roots;
 mod rounds;
 mod seeder;
 mod seen;
@@ -47,7 +48,7 @@ use kedge_peer::{AddressBook, Network};
 use kedge_protocol::Refusal;
 use kedge_store::Disk;
 use kedge_tasks::{Batched, watch};
-use kedge_trust::{Anchor, Checkpoint, Fingerprint, Seqno};
+use kedge_trust::{Anchor, Checkpoint, Fingerprint};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -61,6 +62,7 @@ use self::home::Home;
 use self::host::Fleet;
 use self::pieces::{Cache, Stock, Swarm};
 use self::relay::{Follower, Relay};
+use self::roots::{Point, Roots};
 use self::rounds::Rejoining;
 use self::slots::StreamSlots;
 use self::uplink::Uplink;
@@ -91,7 +93,8 @@ struct Mirror {
     rejoining: Option<Rejoining>,
     uplink: Uplink,
     /// Confirms a commit point, once for all the reads that are waiting.
-    confirmation: Batched<Seqno>,
+    confirmation: Batched<Point>,
+    roots: Mutex<Roots>,
     /// Asks for an early check that the mirror is current.
     doubt: Notify,
     feed_slots: StreamSlots,
@@ -184,6 +187,7 @@ impl Mirror {
                 rejoining,
                 home,
                 confirmation,
+                roots: Mutex::default(),
                 doubt: Notify::new(),
                 feed_slots: StreamSlots::default(),
                 piece_slots: StreamSlots::default(),

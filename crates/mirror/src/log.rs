@@ -9,13 +9,14 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::error::Error;
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_local::lost;
 use kedge_store::{
     COMMIT, Disk, DiskFile, Entry, EntryId, Head, Index, LEDGER, LostBranch, OpenSegment,
-    SET_ASIDE, SegmentName, Tail, move_aside, remove_log,
+    SET_ASIDE, SegmentName, Tail, keep_copy, move_aside, remove_log,
 };
 use kedge_trust::{Fingerprint, Link};
 use parking_lot::Mutex;
@@ -68,14 +69,16 @@ struct Open {
 #[derive(Default)]
 struct Alarms {
     failure: Option<String>,
+    /// Stays until a sync succeeds, which an append says nothing of.
+    sync_failure: Option<String>,
     set_aside: BTreeSet<String>,
 }
 
 impl Log {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
         let alarms = Mutex::new(Alarms {
-            failure: None,
             set_aside: lost::alarms(&*disk).into_iter().collect(),
+            ..Alarms::default()
         });
         let writing = Mutex::default();
         Self {
@@ -91,7 +94,7 @@ impl Log {
         alarms
             .set_aside
             .iter()
-            .chain(&alarms.failure)
+            .chain(alarms.failure.as_ref().or(alarms.sync_failure.as_ref()))
             .cloned()
             .collect()
     }
@@ -105,7 +108,7 @@ impl Log {
         let written = blocks.iter().try_for_each(|logged| {
             if let Some(head) = &logged.place.head {
                 writing.flush(&mut bytes)?;
-                writing.open = Some(self.begin(head)?);
+                writing.open = Some(self.begin(head, writing.open.as_ref())?);
             }
             logged
                 .entries()
@@ -130,17 +133,25 @@ impl Log {
         (writing.open, writing.end) = (None, None);
     }
 
-    fn begin(&self, head: &Head) -> Outcome<Open> {
+    /// `before` is the file that has just ended.
+    fn begin(&self, head: &Head, before: Option<&Open>) -> Outcome<Open> {
         let (name, start) = (head.open_name().to_string(), head.encode());
         let (file, ahead) = match self.read(&name) {
             Some(held) if held.head == *head => {
                 let entries = held.entries.iter().map(Entry::encoded_len);
+                let sound = (start.len() + entries.sum::<usize>()) as u64;
+                if self.disk.length(&name)? > sound {
+                    keep_copy(&*self.disk, &name)?;
+                }
                 let mut file = self.disk.open(&name)?;
-                file.truncate((start.len() + entries.sum::<usize>()) as u64)?;
+                file.truncate(sound)?;
                 (file, held.entries.into())
             }
             other => {
-                other.map(|_| self.set_aside(&name)).transpose()?;
+                match other {
+                    Some(_) => self.set_aside(&name)?,
+                    None => self.keep_unreadable(&name)?,
+                }
                 let mut file = self.disk.create(&name)?;
                 file.append(&start)?;
                 (file, VecDeque::new())
@@ -151,7 +162,9 @@ impl Log {
         let is_later = |(other, _): &(SegmentName, u64)| {
             other.is_open_under(&identity) && other.first() > head.first()
         };
-        let is_last = !self.files()?.iter().any(is_later);
+        // With short segments, a listing for each would be most of a mirror's work.
+        let follows_last = before.is_some_and(|it| it.is_last && it.identity == identity);
+        let is_last = follows_last || !self.files()?.iter().any(is_later);
         Ok(Open {
             identity,
             is_last,
@@ -198,6 +211,7 @@ impl Log {
             )
         };
         let Some(archived) = archived else { return };
+        let has_failed = self.alarms.lock().sync_failure.is_some();
         let sync = || {
             let kept = if may_trim {
                 self.trim(&archived)?
@@ -205,6 +219,10 @@ impl Log {
                 unsynced.clone()
             };
             for name in unsynced.iter().filter(|name| kept.contains(name)) {
+                // A failed sync may have left the bytes in memory only, and marked as written.
+                if has_failed {
+                    self.disk.rewrite(name)?;
+                }
                 self.disk.open(name)?.sync()?;
                 self.disk.uncache(name);
             }
@@ -215,7 +233,16 @@ impl Log {
             }
             Ok(())
         };
-        self.report(sync());
+        let synced = sync();
+        if synced.is_ok() {
+            self.alarms.lock().sync_failure = None;
+        } else {
+            let writing = &mut *self.writing.lock();
+            writing.unsynced.retain(|name| !unsynced.contains(name));
+            writing.unsynced.extend(unsynced);
+            writing.archived.get_or_insert(archived);
+        }
+        self.raise(|alarms| &mut alarms.sync_failure, synced);
     }
 
     /// Brings the file [`COMMIT`] up to the log's end. It proves itself, so it is not synced.
@@ -392,11 +419,31 @@ impl Log {
         Ok(move_aside(&*self.disk, name)?)
     }
 
+    /// A file whose head is damaged may still hold the only copy of some payments.
+    fn keep_unreadable(&self, name: &str) -> Outcome {
+        match self.disk.length(name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            Err(error) => Err(error.into()),
+            Ok(0) => Ok(()),
+            Ok(_) => {
+                tracing::warn!("setting {name} aside, since it cannot be read");
+                Ok(move_aside(&*self.disk, name)?)
+            }
+        }
+    }
+
     fn report(&self, outcome: Outcome) {
+        self.raise(|alarms| &mut alarms.failure, outcome);
+    }
+
+    fn raise(&self, kind: fn(&mut Alarms) -> &mut Option<String>, outcome: Outcome) {
         if let Err(error) = outcome {
             let alarm =
                 format!("this mirror cannot keep its log, so a recovery could not use it: {error}");
-            if self.alarms.lock().failure.replace(alarm.clone()).is_none() {
+            if kind(&mut self.alarms.lock())
+                .replace(alarm.clone())
+                .is_none()
+            {
                 tracing::error!("{alarm}");
             }
         }

@@ -19,6 +19,7 @@ use super::Mirror;
 use super::backoff::{Backoff, jittered};
 use super::books::Applied;
 use super::known::is_whole;
+use super::roots::Point;
 
 /// How long a read waits for a commit point, and for the feed to bring it.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,11 +36,12 @@ const CONFIRMATION_GAP: Duration = Duration::from_micros(20);
 const AFTER_REFUSAL: Duration = Duration::from_millis(250);
 
 /// One confirmation, for every read that was waiting when it began.
-pub(super) async fn confirm(mirror: Option<Arc<Mirror>>) -> Result<Seqno, Refusal> {
+pub(super) async fn confirm(mirror: Option<Arc<Mirror>>) -> Result<Point, Refusal> {
     let mirror = mirror.ok_or_else(not_ready)?;
     let applied = mirror.books.applied().ok_or_else(not_ready)?;
     let replicas = applied.replicas().ok_or_else(not_ready)?;
     let gap = CONFIRMATION_GAP * applied.directory.mirrors().len() as u32;
+    let executed = applied.seqno;
     drop(applied);
     let due = mirror.mirror_status.lock().next_confirmation;
     if let Some(due) = due.filter(|due| *due > Instant::now()) {
@@ -53,7 +55,11 @@ pub(super) async fn confirm(mirror: Option<Arc<Mirror>>) -> Result<Seqno, Refusa
         AFTER_REFUSAL
     };
     mirror.mirror_status.lock().next_confirmation = Some(asked + pause);
-    confirmed
+    // A mirror is fed only what has committed, so no commit point is behind what it had.
+    confirmed.and_then(|point| match point.seqno < executed {
+        true => Err(mirror.has_lost_history()),
+        false => Ok(point),
+    })
 }
 
 fn not_ready() -> Refusal {
@@ -92,20 +98,47 @@ impl Mirror {
                 .applied()
                 .filter(|applied| applied.replicas().is_none());
             let point = match &unsure {
-                Some(applied) => applied.seqno.next(),
+                Some(applied) => Point {
+                    seqno: applied.seqno.next(),
+                    root: None,
+                },
                 None => self.confirmation.call().await?,
             };
             let began = Instant::now();
-            let reached = timeout(PARENT_TIMEOUT, self.books.reached(point)).await;
-            if reached.is_err() && self.follower.end() < point {
+            let reached = timeout(PARENT_TIMEOUT, self.books_at(point)).await;
+            if reached.is_err() && self.follower.end() < point.seqno {
                 self.forget_introduction();
                 self.follower.starved.notify_waiters();
             }
-            let applied = reached.ok().flatten().ok_or_else(not_ready)?;
+            let applied = reached.map_err(|_| not_ready())??;
             if unsure.is_none() && began.elapsed() <= CURRENT {
                 return self.settle_in(&applied).await;
             }
         }
+    }
+
+    /// The books, once they have reached `point` by the service's own history.
+    async fn books_at(&self, point: Point) -> Result<Applied, Refusal> {
+        let applied = self.books.reached(point.seqno).await;
+        let holds = self.roots.lock().hold(point);
+        match applied.zip(holds).ok_or_else(not_ready)? {
+            (applied, true) => Ok(applied),
+            (_, false) => Err(self.has_lost_history()),
+        }
+    }
+
+    /// Raises the alarm. The log stays as it is, since a recovery may need it.
+    fn has_lost_history(&self) -> Refusal {
+        let alarm = "the service lacks committed transactions that this mirror executed, so its \
+                     disks were rolled back. The mirror answers no read from them. Keep its data \
+                     directory, and have every bank reconcile";
+        let mut status = self.mirror_status.lock();
+        if !status.alarms.iter().any(|raised| raised == alarm) {
+            tracing::error!("alarm: {alarm}");
+            status.alarms.push(alarm.into());
+        }
+        status.current = false;
+        Refusal::catching_up(alarm)
     }
 
     fn forget_introduction(&self) {
@@ -142,12 +175,14 @@ impl Mirror {
 
     async fn reach(
         &self,
-        point: impl Future<Output = Result<Seqno, Refusal>>,
+        point: impl Future<Output = Result<Point, Refusal>>,
     ) -> Result<Applied, Refusal> {
         let reached = async {
             let point = point.await?;
-            self.follower.awaited.fetch_max(point.0, Ordering::Relaxed);
-            self.books.reached(point).await.ok_or_else(not_ready)
+            self.follower
+                .awaited
+                .fetch_max(point.seqno.0, Ordering::Relaxed);
+            self.books_at(point).await
         };
         let reached = timeout(READ_TIMEOUT, reached).await;
         let reached = reached.unwrap_or_else(|_| Err(not_ready()));
@@ -251,7 +286,8 @@ impl Mirror {
             let answer = self.uplink.query(&replicas, caller, query).await?;
             // The reply carries this mirror's signed checkpoint, which must cover the replica's.
             if let Some(shown) = answer.checkpoint() {
-                self.reach(ready(Ok(shown.seqno))).await?;
+                let (seqno, root) = (shown.seqno, None);
+                self.reach(ready(Ok(Point { seqno, root }))).await?;
             }
             return Ok(answer);
         };

@@ -13,10 +13,11 @@ use kedge_api::query::{Answer, Query};
 use kedge_books::{Member, Principal};
 use kedge_peer::{CallError, Dialer, Network, Race, Stream};
 use kedge_protocol::Refusal;
-use kedge_trust::{Code, Fingerprint, Seqno};
+use kedge_trust::{Code, Fingerprint};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use super::roots::Point;
 use super::wire::{self, Call, Introduction, Replied, Reply, StreamPurpose};
 
 /// How long a node has to accept a connection before the next is tried as well.
@@ -141,12 +142,15 @@ impl Uplink {
     }
 
     /// A commit point that covers everything acknowledged before the call.
-    pub async fn confirm(&self, replicas: &[Member]) -> Result<Seqno, Refusal> {
+    pub async fn confirm(&self, replicas: &[Member]) -> Result<Point, Refusal> {
         match self
             .call(replicas, ATTEMPTS, &Call::Confirm, CONFIRM_WITHIN)
             .await?
         {
-            (_, Reply::Confirmed(seqno)) => Ok(seqno),
+            (_, Reply::Confirmed(seqno, root)) => Ok(Point {
+                seqno,
+                root: root.0,
+            }),
             _ => Err(unexpected()),
         }
     }

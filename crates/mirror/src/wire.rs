@@ -13,8 +13,8 @@ use bytes::{BufMut, Bytes};
 use kedge_api::query::{Answer, Query};
 use kedge_books::{Member, Principal};
 use kedge_peer::{Limits, Network, Stream};
-use kedge_protocol::Refusal;
-use kedge_trust::{Fingerprint, Seqno};
+use kedge_protocol::{Refusal, Trailing};
+use kedge_trust::{Fingerprint, Hash, Seqno};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
@@ -83,7 +83,8 @@ pub enum Call {
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
     Introduction(Box<Introduction>),
-    Confirmed(Seqno),
+    /// With the root there.
+    Confirmed(Seqno, Trailing<Hash>),
     Answer(Answer),
     Certificate(Vec<u8>),
 }

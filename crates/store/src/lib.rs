@@ -47,7 +47,7 @@ pub use error::{Error, InFile, Result};
 pub use frame::FrameError;
 pub use hole::Hole;
 pub use image::{Extent, Fetched, Image};
-pub use log::Log;
+pub use log::{Log, keep_copy};
 pub use note::{
     HighWaterMark, LONGEST_NOTE, check_note, encode_note, read_doubled_note, read_note,
     write_doubled_note, write_note,
@@ -56,7 +56,7 @@ pub use ranges::{RANGES, Ranges};
 pub use sealer::Sealer;
 pub use segment::{
     EvidenceLeaf, Head, Manifest, Offsets, OpenPart, Parts, Prefix, Sealed, SegmentBuilder,
-    SegmentFile, SegmentIndex, SegmentName, Stripe, Stripes, Summary, TILE,
+    SegmentFile, SegmentIndex, SegmentName, Stripe, Stripes, Summary, TILE, bounds,
 };
 pub use set_aside::{LostBranch, LostLogs, move_aside, remove_log};
 pub use snapshot::{Packing, Retention, Staged};

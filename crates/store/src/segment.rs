@@ -4,6 +4,7 @@
 //! from them, each in a frame of its own, and gives the file a name that states its range. Where
 //! segments begin and end follows from the log alone, so every replica seals the same bytes.
 
+pub mod bounds;
 mod builder;
 mod head;
 mod index;

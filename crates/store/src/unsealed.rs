@@ -12,13 +12,16 @@ use kedge_trust::{Epoch, Seqno};
 use crate::{
     entry::{Entry, Index},
     error::{Error, InFile, Result},
-    segment::{Head, Prefix},
+    segment::{
+        Head, Prefix,
+        bounds::{Allowance, SWELLING},
+    },
     source::FileSource,
 };
 
 /// The archive's folder of runs.
 pub const UNSEALED: &str = "unsealed";
-/// No run is longer, so no more of a damaged one is read.
+/// No segment is left open until it is this long, so no more of a run is read at once.
 pub const LONGEST_RUN: u64 = 1 << 30;
 
 /// One run. With no entries, it only says that the ledger has reached `head`.
@@ -65,10 +68,16 @@ impl Unsealed {
     pub fn read(source: &dyn FileSource, name: &UnsealedName) -> Result<Self> {
         let name = name.to_string();
         let mut bytes = source.read(&name, 0..LONGEST_RUN).in_file(&name)?;
-        let run = Self {
-            head: Head::take(&mut bytes).in_file(&name)?,
-            entries: Entry::decode_all(bytes).in_file(&name)?,
+        let length = bytes.len() as u64;
+        let head = Head::take(&mut bytes).in_file(&name)?;
+        let entries = if length < LONGEST_RUN {
+            Entry::decode_all(bytes).in_file(&name)?
+        } else {
+            let start = length - bytes.len() as u64;
+            drop(bytes);
+            Allowance::new(LONGEST_RUN + SWELLING).read(source, &name, start..u64::MAX)?
         };
+        let run = Self { head, entries };
         if run.name() != name {
             return Err(Error::damaged(&name, "it does not hold what its name says"));
         }

@@ -44,7 +44,8 @@ impl Span for Logged {
     }
 
     fn bytes(&self) -> usize {
-        self.block.signature.len() + self.block.records.len()
+        let before: usize = self.place.before.iter().map(Entry::encoded_len).sum();
+        before + self.block.signature.len() + self.block.records.len()
     }
 }
 

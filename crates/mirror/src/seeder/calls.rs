@@ -7,7 +7,7 @@ use kedge_api::feed::ReplicaStatus;
 use kedge_books::Member;
 use kedge_peer::tls::host_and_port;
 use kedge_peer::{self as peer, Stream};
-use kedge_protocol::Refusal;
+use kedge_protocol::{Refusal, Trailing};
 use kedge_tasks::pool::Pool;
 use kedge_trust::{Code, Fingerprint};
 
@@ -45,7 +45,10 @@ impl Visit {
                 Reply::Introduction(Box::new(self.introduce(replica.clone(), spki).await?))
             }
             Call::Certify { spki } => Reply::Certificate(certify(&self.mirror, &replica, &spki)?),
-            Call::Confirm => Reply::Confirmed(self.source.confirm().await?),
+            Call::Confirm => {
+                let point = self.source.confirm().await?;
+                Reply::Confirmed(point.seqno, Trailing(Some(point.root)))
+            }
             Call::Query(caller, query) => {
                 let _room = self
                     .seeder

@@ -13,7 +13,8 @@ use kedge_protocol::Refusal;
 use kedge_store::{Entry, EntryId, Head, Index, Membership, OpenSegment, Payload};
 use kedge_trust::merkle::Nodes;
 use kedge_trust::{
-    Anchor, Code, Epoch, Evidence, Fingerprint, Format, Hash, LedgerId, Seqno, ServiceKey, Term,
+    Anchor, Checkpoint, Code, Epoch, Evidence, Fingerprint, Format, Hash, LedgerId, Seqno,
+    ServiceKey, Term,
 };
 use parking_lot::Mutex;
 
@@ -36,6 +37,7 @@ struct LedgerState {
     signer: Signer,
     sequence: u64,
     last_cut: Seqno,
+    at_last_cut: Option<Checkpoint>,
     is_stale: bool,
     newest: Option<Snapshot>,
     /// The log since the newest snapshot.
@@ -85,6 +87,7 @@ impl Ledger {
             signer,
             sequence: 0,
             last_cut: Seqno(0),
+            at_last_cut: None,
             is_stale: false,
             newest: None,
             digests: Vec::new(),
@@ -244,6 +247,7 @@ impl LedgerState {
     fn publish(&mut self) {
         let (seqno, digest) = (self.executor.tip(), self.executor.digest());
         let state = self.executor.state().clone();
+        self.at_last_cut = Some(Checkpoint::of(state.frontier()));
         let after = std::mem::replace(&mut self.last_cut, seqno);
         let block = self.commit(&[Request::Evidence(Evidence {
             manifest: None,
@@ -301,10 +305,12 @@ impl Source for Ledger {
         Some(Seqno(1)..=*self.archived.lock())
     }
 
-    async fn confirm(&self) -> Result<Seqno, Refusal> {
-        self.has_leader
-            .load(Ordering::Relaxed)
-            .then(|| self.seqno())
+    async fn confirm(&self) -> Result<Checkpoint, Refusal> {
+        let books = self.books.lock();
+        let end = Checkpoint::of(books.executor.state().frontier());
+        let point = books.at_last_cut.filter(|_| books.is_stale).unwrap_or(end);
+        (self.has_leader.load(Ordering::Relaxed))
+            .then_some(point)
             .ok_or_else(Refusal::no_leader)
     }
 

@@ -6,6 +6,9 @@
 //! term only a membership entry could do that, so this same task makes those, with nothing in
 //! flight.
 
+mod closing;
+mod unchanged;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +25,7 @@ use openraft::raft::WriteOption;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use self::closing::Closing;
 use super::edit::Edit;
 use super::types::{self, RaftBlock};
 use super::{Core, Ending, Engine};
@@ -182,6 +186,14 @@ impl Tip {
     }
 }
 
+/// What executing a batch came to.
+enum Made {
+    /// With the new tip, the commit point that it signs, and the last entry to answer a change.
+    Block(Entry, Tip, Seqno, Index),
+    /// No transaction, and nothing else calls for an entry.
+    Replies(Vec<(Responder, Reply)>),
+}
+
 pub async fn run(engine: Arc<Engine>, mut proposals: mpsc::Receiver<Proposal>) {
     loop {
         if let Some(tip) = settle(&engine).await {
@@ -256,7 +268,7 @@ fn execute_to(core: &Core, machine: &mut Machine, last: EntryId) -> Option<Tip> 
 
 /// Proposes blocks after `tip` until Raft refuses one, or the membership is to be edited.
 async fn lead(
-    engine: &Engine,
+    engine: &Arc<Engine>,
     mut tip: Tip,
     proposals: &mut mpsc::Receiver<Proposal>,
 ) -> Option<Edit> {
@@ -266,12 +278,19 @@ async fn lead(
     let mut signed_commit = Seqno(0);
     let mut last_made = Instant::now();
     let mut answered = tip.entry.index;
+    let mut closing = Closing::default();
     loop {
         let applied = engine.core.applied.borrow().seqno;
         let is_unsigned = in_flight.is_empty() && applied > signed_commit;
-        let upgrade = engine.core.due_upgrade(tip.format);
+        let own = match engine.core.due_upgrade(tip.format) {
+            Some(format) => {
+                tracing::info!("the ledger goes on in format {format}");
+                Some(Request::Upgrade(format, engine.core.chain.links().to_vec()))
+            }
+            None => closing.due(engine.core.log.window.read().fill(), &tip.directory),
+        };
         // Nothing is released before the term's first block, so that one waits for no request.
-        let is_due = upgrade.is_some() || !release.has_signed_in(tip.entry.term);
+        let is_due = own.is_some() || !release.has_signed_in(tip.entry.term);
         // Blocks that wait for a site must not keep out the one that lets them do without it.
         let has_room = in_flight.len() < PIPELINE || release.shortfall().is_some();
         let first = tokio::select! {
@@ -289,11 +308,9 @@ async fn lead(
             },
         };
         let mut batch = Batch::default();
-        if let Some(format) = upgrade {
-            // An upgrade has a block to itself.
-            let links = engine.core.chain.links().to_vec();
-            batch.requests.push(Request::Upgrade(format, links));
-            tracing::info!("the ledger goes on in format {format}");
+        if let Some(request) = own {
+            // The leader's own request has a block to itself.
+            batch.requests.push(request);
         } else {
             let (is_asked, shortfall) = (first.is_some(), engine.shortfall());
             let bulk_proposed = engine.bulk_proposed.notified();
@@ -318,6 +335,7 @@ async fn lead(
         last_made = Instant::now();
         let (edit, batch_bytes) = (batch.edit.take(), batch.bytes);
         let barriers = std::mem::take(&mut batch.barriers);
+        let needs_entry = is_due || is_unsigned || edit.is_some() || !barriers.is_empty();
         let (core, previous) = (engine.core.clone(), tip.entry);
         let id = EntryId {
             term: previous.term,
@@ -337,16 +355,21 @@ async fn lead(
             let answered = if is_change { id.index } else { answered };
             let stamp = core.stamp(machine.executor.state().time());
             let entry = machine.lead(id, &batch.requests, batch.responders, signer, stamp);
-            Some((
-                entry,
-                Tip::of(machine)?,
-                machine.committed_seqno(),
-                answered,
-            ))
+            if !(needs_entry || is_change) && entry.block().is_some_and(|it| it.count == 0) {
+                return Some(Made::Replies(machine.take_back()));
+            }
+            let commit = machine.committed_seqno();
+            Some(Made::Block(entry, Tip::of(machine)?, commit, answered))
         };
         let entry;
         (entry, tip, signed_commit, answered) =
-            machine::with(&engine.core.machine, |_| batch_bytes, execute).await?;
+            match machine::with(&engine.core.machine, |_| batch_bytes, execute).await? {
+                Made::Block(entry, tip, commit, answered) => (entry, tip, commit, answered),
+                Made::Replies(replies) => {
+                    unchanged::answer(engine.clone(), previous, replies);
+                    continue;
+                }
+            };
         release.note_block(id, &tip.directory);
         let Some(outcome) = append(engine, previous, &entry).await else {
             release.withdraw(id);

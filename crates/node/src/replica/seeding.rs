@@ -10,7 +10,7 @@ use kedge_protocol::Refusal;
 use kedge_rules::clearance::Clearance;
 use kedge_store::snapshot::{self, SnapshotFile};
 use kedge_store::{Entry, Head};
-use kedge_trust::{Seqno, leaf};
+use kedge_trust::{Checkpoint, Seqno, leaf};
 
 use super::Running;
 
@@ -74,8 +74,10 @@ impl Source for Running {
         Some(archived.runs().last().unwrap_or(Seqno(1)..=Seqno(0)))
     }
 
-    async fn confirm(&self) -> Result<Seqno, Refusal> {
-        Ok(self.engine.catch_up().await?.seqno)
+    async fn confirm(&self) -> Result<Checkpoint, Refusal> {
+        self.engine.catch_up().await?;
+        let machine = self.engine.core.ledger.machine.read().await;
+        Ok(Checkpoint::of(machine.executor.committed().frontier()))
     }
 
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {

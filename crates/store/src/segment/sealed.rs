@@ -8,6 +8,7 @@ use bytes::Bytes;
 use kedge_books::Slice;
 use kedge_trust::{Format, Hash, Seqno, merkle::Frontier};
 
+use super::bounds::{Allowance, usual_length};
 use super::{Head, Manifest, SegmentIndex, SegmentName, Summary, summary::Trailer};
 use crate::{
     entry::Entry,
@@ -188,6 +189,10 @@ impl Sealed {
         let body = self.body();
         if ![body.start, bytes.start, bytes.end, body.end].is_sorted() {
             return Err(Error::damaged(&self.name, "its index points outside it"));
+        }
+        let usual = usual_length(self.last().0 - self.head().start.size());
+        if bytes.end - bytes.start > usual {
+            return Allowance::new(usual).read(source, &self.name, bytes);
         }
         Entry::decode_all(read_exact(source, &self.name, bytes)?).in_file(&self.name)
     }

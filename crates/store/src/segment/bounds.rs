@@ -1,0 +1,135 @@
+//! How long a segment may be: what its writer keeps to, beside what its readers take.
+//!
+//! No source is trusted, so a reader refuses a file that would fill its memory. Without the same
+//! bounds on the writer: a gateway repeats one request all night, and each repeat adds an empty
+//! block; every replica seals the same long file; and every reader calls it damaged.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::{
+    entry::Entry,
+    error::{Error, InFile, Result},
+    frame::FrameError,
+    source::FileSource,
+};
+
+/// More than a payment takes, with a block of its own and its part of the index and the delta.
+const BYTES_A_TRANSACTION: u64 = 2 << 10;
+/// More than what a segment holds apart from those: elections, the directory, a slice of the state.
+const OTHER_BYTES: u64 = 256 << 20;
+/// What is taken beyond a bound, entry by entry, because releases up to 0.3.0 kept to none.
+pub const SWELLING: u64 = 4 << 30;
+/// An empty block counts as no shorter than this, which is about what it takes in memory.
+const EMPTY_BLOCK_BYTES: u64 = 200;
+/// Entries of unknown worth are read this much at a time.
+const STEP: u64 = 8 << 20;
+
+/// The writer's share of [`BYTES_A_TRANSACTION`] and [`OTHER_BYTES`]. Sealing adds the rest.
+const WRITTEN_A_TRANSACTION: u64 = 1792;
+const WRITTEN_OTHERWISE: u64 = 32 << 20;
+/// Half of the longest run, and more than the default number of the longest payments take.
+const MOST_WRITTEN: u64 = 512 << 20;
+/// A transaction may bring two entries: its block, and the empty one that signs its commit.
+const MOST_OTHER_ENTRIES: u64 = 1 << 16;
+
+pub const TOO_LONG: &str = "it is longer than its transactions can make it";
+
+/// What an open segment holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Fill {
+    pub bytes: u64,
+    pub entries: u64,
+    pub transactions: u64,
+}
+
+impl Fill {
+    /// Counts the log's next entry. After one that closes its segment, the count begins again.
+    pub fn add(&mut self, entry: &Entry) {
+        self.bytes += entry.encoded_len() as u64;
+        self.entries += 1;
+        self.transactions += entry.block().map_or(0, |block| u64::from(block.count));
+        if entry.closes() {
+            *self = Self::default();
+        }
+    }
+
+    /// Whether the segment must close now, however few transactions it has.
+    pub fn is_full(&self) -> bool {
+        let earned = WRITTEN_OTHERWISE + WRITTEN_A_TRANSACTION * self.transactions;
+        self.bytes >= earned.min(MOST_WRITTEN)
+            || self.entries >= MOST_OTHER_ENTRIES + 2 * self.transactions
+    }
+}
+
+/// The most that is read of a segment of so many transactions before any of it has been looked at.
+pub fn usual_length(transactions: u64) -> u64 {
+    (BYTES_A_TRANSACTION.saturating_mul(transactions)).saturating_add(OTHER_BYTES)
+}
+
+/// How much more a reader takes of one file's entries.
+pub struct Allowance {
+    bytes: u64,
+    /// For empty blocks alone.
+    swelling: u64,
+}
+
+impl Allowance {
+    pub fn new(bytes: u64) -> Self {
+        Self {
+            bytes,
+            swelling: SWELLING,
+        }
+    }
+
+    /// Counts `entry`, and says whether there was room for it.
+    pub fn admits(&mut self, entry: &Entry) -> bool {
+        let length = entry.encoded_len() as u64;
+        let (left, length) = match entry.block().is_some_and(|block| block.count == 0) {
+            true => (&mut self.swelling, length.max(EMPTY_BLOCK_BYTES)),
+            false => (&mut self.bytes, length),
+        };
+        left.checked_sub(length).map(|rest| *left = rest).is_some()
+    }
+
+    /// The entries in `range` of a file, or up to its end. Memory grows only with entries that are
+    /// whole and consecutive, so a file that merely claims to be long costs one step.
+    pub(crate) fn read(
+        mut self,
+        source: &dyn FileSource,
+        name: &str,
+        range: Range<u64>,
+    ) -> Result<Vec<Entry>> {
+        let (mut entries, mut unread, mut offset) =
+            (Vec::<Entry>::new(), Bytes::new(), range.start);
+        loop {
+            let before = unread.len() as u64;
+            match Entry::take(&mut unread) {
+                Ok(entry) => {
+                    let due = entries.last().map(|last| last.id.index.0.wrapping_add(1));
+                    if due.is_some_and(|due| due != entry.id.index.0) {
+                        return Err(Error::damaged(name, "its log entries are out of order"));
+                    }
+                    if !self.admits(&entry) {
+                        return Err(Error::damaged(name, TOO_LONG));
+                    }
+                    offset += before - unread.len() as u64;
+                    entries.push(entry);
+                }
+                Err(FrameError::CutShort) if before < OTHER_BYTES => {
+                    let end = range.end.min(offset + STEP.max(2 * before));
+                    if offset + before < end {
+                        unread = source.read(name, offset..end).in_file(name)?;
+                    }
+                    match unread.len() as u64 {
+                        0 => return Ok(entries),
+                        now if now <= before => return Err(FrameError::CutShort).in_file(name),
+                        _ => {}
+                    }
+                }
+                Err(error) => return Err(error).in_file(name),
+            }
+        }
+    }
+}

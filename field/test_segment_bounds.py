@@ -1,0 +1,67 @@
+"""Nothing that callers do makes a segment longer than its readers take."""
+
+import http.client
+import json
+import ssl
+from contextlib import closing
+
+from rig import LONG, expect, open_segment, require, sealed_ends, within
+
+PAYMENT = {"from": "A", "to": "B", "amount": 1, "currency": "EUR"}
+
+
+def send_often(service, name, request, count):
+    """Gives the set of final answers."""
+    context = ssl.create_default_context(cafile=service.identity)
+    context.load_cert_chain(service.office / "banks/bank.pem", service.office / "banks/bank.key")
+    node = http.client.HTTPSConnection("127.0.0.1", service.ports[name], context=context)
+    answers, body = [], json.dumps(request)
+    with closing(node):
+        while len(answers) < count:
+            node.request("POST", "/v1/payments", body)
+            reply = node.getresponse()
+            results = json.loads(reply.read()).get("results", [{}])
+            if reply.status < 500:
+                answers.append((reply.status, results[0].get("seqno")))
+    return set(answers)
+
+
+def test_repeats_and_conflicts_leave_the_log_as_it_is(site):
+    service = site.service()
+    request = {"channel": "gateway", "sequence": 1, "payments": [PAYMENT]}
+    seqno = service.ask("/v1/payments", request, seconds=LONG)[1]["results"][0]["seqno"]
+    log = open_segment(service.data("replica1"))
+    before = log.stat().st_size
+    for name in service.names:
+        assert send_often(service, name, request, 200) == {(200, seqno)}
+        assert send_often(service, name, request | {"sequence": 7}, 200) == {(409, None)}
+    # A block for each takes 250 kB. An election, as on a busy machine, takes 300 bytes.
+    grown = log.stat().st_size - before
+    expect(grown < 50_000, "no block for each", f"{grown} more bytes")
+
+
+def test_a_leader_that_is_cut_off_answers_no_conflict(isolated_site):
+    """Its successor may have taken the request before."""
+    service = isolated_site.service()
+    old = service.leader()
+    others = [name for name in service.names if name != old]
+    isolated_site.network.cut(service.ports_of(old), service.ports_of(*others))
+    request = {"channel": "gateway", "sequence": 2, "payments": [PAYMENT]}
+    status = service.call(old, "/v1/payments", request)[0]
+    expect(status == 0 or status >= 500, "no final answer", status)
+
+
+def test_a_segment_closes_by_its_bytes_whatever_the_setting(site):
+    service = site.service(names=["replica1"], snapshot_every=2**62)
+    data = service.data("replica1")
+    for _ in range(66):
+        request = {"channel": "bulk", "sequence": service.requests + 1}
+        request["payments"] = [PAYMENT | {"reference": "x" * 1000}] * 8000
+        require(service.ask("/v1/payments", request, seconds=LONG)[0] == 200, "a payment failed")
+        service.requests += 1
+    expect(within(LONG, lambda: sealed_ends(data)), "a sealed segment", "none")
+    assert max(path.stat().st_size for path in data.glob("ledger/*.segment")) < 600 << 20
+    assert service.ask("/v1/transactions/100", seconds=LONG)[0] == 200
+    service.stop()
+    for path in data.glob("ledger/*.segment"):
+        path.unlink()
