@@ -58,15 +58,17 @@ impl Closing {
 mod tests {
     use super::*;
 
-    fn settings(fill: Fill, every: u64) -> Vec<Request> {
+    /// What the leader sets `snapshot_every` to, in turn.
+    fn settings(fill: Fill, every: u64) -> Vec<u64> {
         let (mut closing, mut directory) = (Closing::default(), Directory::default());
         directory.apply(&Change::SnapshotEvery(every)).unwrap();
-        std::iter::from_fn(|| closing.due(fill, &directory)).collect()
-    }
-
-    fn changes(values: &[u64]) -> Vec<Request> {
-        let change = |every: &u64| Request::Changes(vec![Change::SnapshotEvery(*every)]);
-        values.iter().map(change).collect()
+        let next = || match closing.due(fill, &directory)? {
+            Request::Changes(changes) if let [Change::SnapshotEvery(every)] = changes[..] => {
+                Some(every)
+            }
+            _ => panic!("it changes nothing else"),
+        };
+        std::iter::from_fn(next).collect()
     }
 
     fn fill(bytes: u64, entries: u64, transactions: u64) -> Fill {
@@ -81,20 +83,20 @@ mod tests {
     fn the_longest_payments_in_blocks_of_their_own_never_move_the_default() {
         assert_eq!(
             settings(fill(199_999 * 1800, 399_998, 199_999), 200_000),
-            []
+            [0; 0]
         );
     }
 
     #[test]
     fn empty_blocks_close_a_segment_and_leave_the_setting() {
         let swollen = fill(15 << 20, 70_000, 12);
-        assert_eq!(settings(swollen, 1000), changes(&[13, 1000]));
-        assert_eq!(settings(swollen, 13), changes(&[12, 13]));
+        assert_eq!(settings(swollen, 1000), [13, 1000]);
+        assert_eq!(settings(swollen, 13), [12, 13]);
     }
 
     #[test]
     fn a_setting_that_is_too_high_stays_lowered() {
         let large = fill(512 << 20, 100, 500_000);
-        assert_eq!(settings(large, u64::MAX), changes(&[500_001]));
+        assert_eq!(settings(large, u64::MAX), [500_001]);
     }
 }
