@@ -59,7 +59,6 @@ impl Worker for DiskWorker {
             if self.maintenance.state.lock().inventory.arrival != Arrival::Whole {
                 self.save(now);
             }
-            return Pace::Hurry;
         }
         self.read_back(history);
         let (is_listed, is_first) = {

@@ -128,7 +128,7 @@ impl Allowance {
                         _ => {}
                     }
                 }
-                Err(error) => return Err(error).in_file(name),
+                Err(error) => return Err(Error::damaged(name, format!("{TOO_LONG}: {error}"))),
             }
         }
     }

@@ -8,3 +8,4 @@ mod log;
 mod sealing;
 mod slices;
 mod snapshots;
+mod swollen;
