@@ -131,3 +131,22 @@ def test_a_change_of_sites_that_gets_no_answer_is_not_said_to_have_applied_nothi
     service.start(*down)
     needed = kedge("policy", "--timeout", LONG, "--dir", service.office).json["sites_needed"]
     assert needed == 4 or done.ok or done.json["error"]["code"] == "outcome_unknown"
+
+
+def test_a_revoked_mirrors_key_gives_no_balance(site):
+    service = site.service(names=(*THREE, "mirror1"))
+    desk, files, asked = (
+        Desk(service, site.dir / "desk", THREE),
+        stolen(service, "mirror1", site.dir),
+        [],
+    )
+    service.operate("mirror", "revoke", "mirror1")
+
+    def answer(_, path):
+        asked.append(path)
+        status, reply = service.ask(path)
+        return status, reply | ({"balance": 777} if "balance" in reply else {})
+
+    with lying(*files, answer) as url, desk.client(urls=[url]) as bank:
+        assert bank.account("B").balance == 0
+    assert asked

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 
 import pytest
 from desk import APPROVALS, Desk, go_back_to, image_of, recover_approved, roll_back
-from rig import LONG, THREE, require, within
+from rig import LONG, THREE, empty, require, within
 
 from kedge import Halted, Payment
 
@@ -127,3 +127,19 @@ def test_a_reader_at_a_mirror_does_not_hide_a_rollback_from_its_bank(site):
         with pytest.raises(Halted, match="history_diverged"):
             reader.page(cursor=cursor)
     assert desk.pay("command") == "history_diverged"
+
+
+def test_a_halt_at_attested_disks_says_that_a_payment_is_gone(site):
+    service = site.service()
+    service.stop()
+    for name in THREE:
+        shutil.copytree(service.data(name), site.dir / "images" / name)
+    empty(site.dir / "images/replica3")
+    service.start()
+    desk = Desk(service, site.dir / "desk")
+    require(desk.pay("command") == "settled", "no payment")
+    roll_back(service, site.dir / "images")
+    require(within(LONG, lambda: service.recover("--disks-intact").ok), "no recovery")
+    assert desk.run("accounts").names("does not hold seqno")
+    with desk.client() as bank, pytest.raises(Halted, match="does not hold seqno"):
+        bank.account("B")

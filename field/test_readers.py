@@ -68,3 +68,20 @@ def test_receipts_outlast_a_loss(site):
     assert verify_receipt(anchor, receipt, chain).seqno == kept
     files = "--identity", desk.identity, "--chain", desk.dir / "chain", desk.dir / "kept"
     assert kedge("verify", *files).ok
+
+
+def test_a_reference_is_found_by_its_very_bytes_or_refused(site):
+    service, reference = site.service(names=["replica1"]), "Ж" * 512
+    service.pay(1, "M\ufffdller")
+    service.pay(1, reference)
+    assert service.ask("/v1/transactions?reference=M%FCller")[0] == 400
+    found = service.as_bank("transactions", "--reference", reference).json
+    assert [each["seqno"] for each in found["transactions"]] == [service.seqno]
+    assert service.as_bank("receipt", service.seqno, "--out", site.dir / "M\udcfcller").ok
+
+
+def test_a_repeated_acknowledgement_has_its_checkpoint(site):
+    service = site.service()
+    go_back_to(service, image_of(service, site.dir / "backup"))
+    with Desk(service, site.dir / "desk").client() as bank:
+        assert all(bank.call("/v1/recoveries/1/acknowledge", {}).checkpoint for _ in range(2))

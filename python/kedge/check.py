@@ -6,10 +6,13 @@ held, and the caller's newest checkpoint; and none of its refusals is passed on.
 
 import base64
 import hashlib
-from collections.abc import Callable
+import random
+import time
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
+from functools import partial
 
+from kedge import liveness
 from kedge.errors import Halted
 from kedge.identity import CANNOT_FOLLOW, Identity, identity_in
 from kedge.model import Checkpoint, Json
@@ -24,10 +27,12 @@ if not CANNOT_FOLLOW:
     from kedge import follower
     from kedge.verifier import Anchor, Rejected
     from kedge.verifier.checkpoint import verified
-    from kedge.verifier.succession import loss_in
+    from kedge.verifier.succession import Followed, loss_in
 
 ATTEMPTS = 3
 """A check is overtaken when another adopts the successor first, or a late reply is stored."""
+LONGEST_REFUSAL = 2.0
+"""A balancer leaves an open connection where it is, even at a replica that is cut off."""
 
 
 class Disqualified(Exception):
@@ -46,22 +51,60 @@ class Caller:
     credentials: Credentials
     timeout: float
     trust: Trust
+    urls: tuple[str, ...]
+    pulses: liveness.Pulses = field(default_factory=liveness.Pulses)
 
     def connect(self, url: str, identity: Identity | None) -> Link:
-        return Link(
-            url, self.credentials.trusting(identity.pem if identity else None), self.timeout
-        )
+        context = self.credentials.trusting(identity.pem if identity else None)
+        return Link(url, context, self.timeout, partial(self.pulses.beat, url))
 
-    def confirms(self, replica: Json, identity: Identity) -> bool:
-        """Whether a replica confirms a read under `identity` now. In the handshake its own key has
-        signed this caller's fresh random bytes, and the reply comes over that session."""
-        with (
-            suppress(NotSent, Broken, Answered, Halted),
-            self.connect(replica["url"], identity) as node,
-        ):
-            if _key_of(node) == replica["key"]:
-                return bool(follower.signed_in(node.send("/v1/checkpoint"), _anchor(identity)))
-        return False
+    def commits(self, held: Held, successor: "Followed") -> bool:
+        """Whether a replica confirms a read now, under an identity that `successor` has left.
+
+        In the handshake its own key has signed this caller's fresh random bytes, and the reply
+        comes over that session.
+        """
+
+        def confirms(url: str, identity: Identity, keys: list[str]) -> bool | None:
+            with suppress(Answered, Halted), self.connect(url, identity) as node:
+                if _key_of(node) in keys:
+                    return bool(follower.signed_in(node.send("/v1/checkpoint"), _anchor(identity)))
+            return None
+
+        # A bank that slept through a lossless recovery holds none of those that may live.
+        parents = [(identity_in(pem), roster) for pem, roster in successor.forsaken]
+        if (pinned := (held.identity, held.pins["roster"])) not in parents and pinned[1]:
+            parents.append(pinned)
+        questions = [
+            (url, partial(confirms, url, identity, [one["key"] for one in roster["replicas"]]))
+            for identity, roster in parents
+            for url in self._ways_to(roster["replicas"])
+        ]
+        return bool(liveness.first_answer(questions, self.pulses))
+
+    def is_revoked(self, node: Link) -> bool:
+        """Whether a replica says that the service no longer lists `node`.
+
+        A mirror's certificate outlasts its revocation, and its replies are not signed. A thief of
+        its key would give a bank any balance, beside a checkpoint that it had copied.
+        """
+        key, replicas = _key_of(node), self.trust.listed()["replica"]
+
+        def ask(url: str) -> bool | None:
+            with self.connect(url, self.trust.newest()) as other:
+                # The thief may have kept the roster from a new client, which then asks any other.
+                if _key_of(other) == key or self.trust.rules_out(_key_of(other)):
+                    return None
+                response = other.send(f"/v1/nodes/{key}")
+                return not response.json()["listed"] if response.status == 200 else None
+
+        urls = [url for url in self._ways_to(replicas) if url != node.url]
+        questions = [(url, partial(ask, url)) for url in random.sample(urls, len(urls))]
+        return bool(liveness.first_answer(questions, self.pulses, liveness.HEAD_START))
+
+    def _ways_to(self, replicas: list[Json]) -> list[str]:
+        """The replicas' own URLs, and the given ones, at which a balancer may lead to them."""
+        return list({*self.urls, *(replica["url"] for replica in replicas)})
 
     def pin_again(self, node: Link) -> None:
         """Pins the roster and policy that a checked node has now."""
@@ -103,13 +146,13 @@ class Check:
     `link` stays open after a refusal, so that a closed node can be asked again with no handshake.
     """
 
-    def __init__(self, url: str, caller: Caller, commits: Callable[[Held], bool]) -> None:
-        self._url, self._caller, self._trust, self._commits = url, caller, caller.trust, commits
+    def __init__(self, url: str, caller: Caller) -> None:
+        self.url, self._caller, self._trust = url, caller, caller.trust
         self.link: Link | None = None
         self._under: Identity | None = None
 
     def run(self) -> Link:
-        failure: Exception = NotSent(f"{self._url} is under an identity that has ended")
+        failure: Exception = NotSent(f"{self.url} is under an identity that has ended")
         for _ in range(ATTEMPTS):
             held, was_open = self._trust.held(), self.link is not None
             try:
@@ -121,7 +164,7 @@ class Check:
             except Answered as refusal:
                 if self._is_believed(refusal.response):
                     raise
-                raise NotSent(f"{self._url} is no open replica of the service") from refusal
+                raise NotSent(f"{self.url} is no open replica of the service") from refusal
             except Broken as error:
                 self.link, failure = None, NotSent(str(error))
                 if not was_open:
@@ -142,7 +185,7 @@ class Check:
         trust, identity = self._trust, held.identity
         is_vouched = self._reach(identity)
         if is_vouched and held.stop:
-            raise Disqualified(self._url, self._advised(held.stop), is_credible=True, ends=None)
+            raise Disqualified(self.url, self._advised(held.stop), is_credible=True, ends=None)
         followed = None
         if identity.names_roster:
             followed = follower.trace(self._ask, _anchor(identity), held.pins, is_vouched)
@@ -151,14 +194,15 @@ class Check:
             identity = identity_in(followed.certificate)
         successor = followed if identity != held.identity else None
         if is_vouched == bool(successor):
-            raise NotSent(f"{self._url} is not under the identity that its lineage leads to")
+            raise NotSent(f"{self.url} is not under the identity that its lineage leads to")
         if successor:
             self._open(identity)
         newest = owed = None
         if identity.names_roster or (identity.can_verify and held.checkpoints):
             seen = held.checkpoints
             if successor and successor.halt:
-                follower.check_objections(self._ask, successor, held.objection, self._commits(held))
+                commits = self._caller.commits(held, successor)
+                follower.check_objections(self._ask, successor, held.objection, commits)
                 seen = held.given
             proved = follower.prove(self._ask, _anchor(identity), seen, successor)
             newest, owed = proved.newest, proved.owed
@@ -172,6 +216,8 @@ class Check:
         self.link.is_replica = (
             not identity.names_roster or trust.rank(_key_of(self.link)) == "replica"
         )
+        if not self.link.is_replica and self._caller.is_revoked(self.link):
+            raise NotSent(f"the service has revoked the key of {self.url}")
         # Without this, a bank that is told nothing more before a disaster could not follow.
         is_first = held.ticket.doubt is not None and (self.link.is_replica or not held.checkpoints)
         with suppress(Withheld):
@@ -184,7 +230,8 @@ class Check:
 
     def _reach(self, held: Identity) -> bool:
         """Connects, and says whether the node's certificate is under `held`."""
-        if self.link and self.link.is_open and self._under == held:
+        is_new = self.link and time.monotonic() < self.link.opened_at + LONGEST_REFUSAL
+        if self.link and is_new and self.link.is_open and self._under == held:
             return True
         try:
             self._open(held)
@@ -198,7 +245,7 @@ class Check:
 
     def _open(self, identity: Identity | None) -> None:
         self.close()
-        self.link, self._under = self._caller.connect(self._url, identity), identity
+        self.link, self._under = self._caller.connect(self.url, identity), identity
 
     def close(self) -> None:
         link, self.link = self.link, None
@@ -207,7 +254,7 @@ class Check:
 
     def _ask(self, path: str) -> Response:
         if not (link := self.link):
-            raise Broken(f"the check of {self._url} was called off")
+            raise Broken(f"the check of {self.url} was called off")
         return link.send(path, claim=self._trust.claim())
 
     def _disqualified(self, halted: Halted, held: Held) -> Disqualified:
@@ -219,10 +266,21 @@ class Check:
                 own = follower.anchor_in(self._ask("/v1/succession").json())
                 halted.claimed = halted.claimed or (own.fingerprint if own else None)
                 is_later = bool(own and held.identity.is_before(identity_in(own.pem)))
+                if own and halted.code in ("disks_attested", "succession_invalid"):
+                    self._say_what_it_lacks(halted, own, held)
         # A replica that lags may lack the newest roster.
         is_credible = is_listed and not (is_vouched and halted.code == "succession_invalid")
         ends = held.ticket if is_credible and is_later and not halted.is_drill else None
-        return Disqualified(self._url, self._advised(halted), is_credible, ends)
+        return Disqualified(self.url, self._advised(halted), is_credible, ends)
+
+    def _say_what_it_lacks(self, halted: Halted, claimed: "Anchor", held: Held) -> None:
+        """A recovery that admits no loss lists none, and accepting it gives up the checkpoint."""
+        try:
+            with suppress(NotSent, Answered):
+                follower.prove(self._ask, claimed, held.checkpoints, None)
+        except Halted as lacks:
+            if lacks.code == "history_diverged":
+                halted.message += f"; and {lacks.message}"
 
     def _advised(self, halted: Halted) -> Halted:
         claimed, files = halted.claimed, self._trust.folder.files
@@ -239,7 +297,7 @@ class Check:
                 f"{claimed}. Then run `kedge follow --once --accept {claimed}{state}` on "
                 f"{self._file}, and reconcile before you pay again"
             )
-        told = Halted(halted.code, f"{self._url}: {halted.message}. {advice}", claimed, halted.loss)
+        told = Halted(halted.code, f"{self.url}: {halted.message}. {advice}", claimed, halted.loss)
         told.is_drill = halted.is_drill
         return told
 

@@ -99,7 +99,7 @@ class Client:
         self._trust = Trust(Folder(files, follow, sync_checkpoints))
         # A missing or unreadable file is an error now, not a retry later.
         credentials.trusting(self._trust.newest().pem)
-        self._route = Route(urls, Caller(credentials, timeout, self._trust))
+        self._route = Route(urls, Caller(credentials, timeout, self._trust, tuple(urls)))
         _routes.add(self._route)
         weakref.finalize(self, self._trust.folder.close)
         self._patience = patience

@@ -9,13 +9,10 @@ import time
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from functools import partial
 
-from kedge import threads
+from kedge import liveness, threads
 from kedge.check import Caller, Check, Disqualified
-from kedge.model import Json
 from kedge.transport import Answered, Broken, Link, NotSent, Response, address
-from kedge.trust import Held
 from kedge.trust.folder import Withheld
 
 POLL = 0.01
@@ -26,6 +23,8 @@ DARK = 2.0
 """After this long it no longer holds up the verdict that no node passes."""
 FIRST_PAUSE, LONGEST_PAUSE = 0.02, 0.1
 PIN_GAP = 1.0
+LONGEST_PASS = 60.0
+"""How long a node that is no replica may be believed after its key was revoked."""
 GRAVEST_FIRST = ["loss_accepted", "disks_attested", "succession_invalid", "history_diverged"]
 
 
@@ -65,13 +64,16 @@ class Route:
         self._open: Link | None = None
         self._nodes: dict[str, Node] = {}
         self._checked: queue.SimpleQueue[tuple[Node, Link | Exception]] = queue.SimpleQueue()
+        self._caller.pulses.asked_since.clear()
         self._trust.folder.after_fork()
 
     def connect(self, began: float, deadline: float) -> Link | None:
         """A checked connection for a call that `began` then. None once no node has passed since,
         and either `deadline` has come or waiting is no use."""
-        if self._open and self._open.is_open and self._open.era == self._trust.folder.era:
-            return self._open
+        link = self._open
+        is_current = link and (link.is_replica or time.monotonic() < link.opened_at + LONGEST_PASS)
+        if link and is_current and link.is_open and link.era == self._trust.folder.era:
+            return link
         self._drop_open()
         self._collect(0)
         while True:
@@ -79,6 +81,9 @@ class Route:
             if link := self._take_ready(began, deadline):
                 self._open = link
                 return link
+            for node in nodes:
+                if now >= deadline and node.failed_at < began and self._is_stuck(node):
+                    node.fail(NotSent(f"{node.check.url} did not answer"), now)
             unheard = [node for node in nodes if node.failed_at < began]
             if self._is_settled(began, unheard, now >= deadline):
                 return None
@@ -193,8 +198,13 @@ class Route:
         listed = [node["url"] for nodes in self._trust.listed().values() for node in nodes]
         urls = dict.fromkeys(self._given + listed)
         for url in urls.keys() - self._nodes.keys():
-            self._nodes[url] = Node(Check(url, self._caller, self._commits))
+            self._nodes[url] = Node(Check(url, self._caller))
         return [self._nodes[url] for url in urls]
+
+    def _is_stuck(self, node: Node) -> bool:
+        """Whether its check has outlasted `timeout`, as on a lock that a fork left held."""
+        silence = self._caller.pulses.silence(node.check.url, node.asked_at)
+        return node.is_checking and silence > self._caller.timeout + liveness.LONGEST_WAIT
 
     def _is_settled(self, began: float, unheard: list[Node], is_over: bool) -> bool:
         now, failures = time.monotonic(), self.failures(began)
@@ -246,6 +256,7 @@ class Route:
                 node.check.close()
             if time.monotonic() - node.asked_at < self._caller.timeout:
                 node.silent_since = None
+            asked_since.pop(node.check.url, None)
             checked.put((node, outcome))
 
         if node.is_checking:
@@ -256,28 +267,11 @@ class Route:
         is_unbroken = node.silent_since and now - node.asked_at < self._caller.timeout + SILENT
         node.silent_since = node.silent_since if is_unbroken else now
         node.is_checking, node.asked_at = True, now
-        threads.start(check)
-
-    def _commits(self, held: Held) -> bool:
-        """Whether a pinned replica shows that the identity which is held still commits. The time
-        for which one has been silent already counts towards its wait."""
-        answers: queue.SimpleQueue[tuple[str, bool]] = queue.SimpleQueue()
-        now, deadlines = time.monotonic(), {}
-
-        def ask(replica: Json) -> None:
-            answers.put((replica["url"], self._caller.confirms(replica, held.identity)))
-
-        for replica in (held.pins["roster"] or {}).get("replicas", []):
-            node = self._nodes.get(replica["url"])
-            if (wait := SILENT - (node.silence(now) if node and node.is_checking else 0)) > 0:
-                deadlines[replica["url"]] = now + wait
-                threads.start(partial(ask, replica))
-        with suppress(queue.Empty):
-            while deadlines:
-                url, commits = answers.get(
-                    timeout=max(0, max(deadlines.values()) - time.monotonic())
-                )
-                if commits:
-                    return True
-                deadlines.pop(url, None)
-        return False
+        asked_since = self._caller.pulses.asked_since
+        asked_since[node.check.url] = node.silent_since or now
+        try:
+            threads.start(check)
+        except RuntimeError as error:
+            node.silent_since = None
+            del asked_since[node.check.url]
+            checked.put((node, NotSent(f"{node.check.url} cannot be checked: {error}")))

@@ -113,10 +113,19 @@ class Credentials:
 
 
 class Link:
-    """An open connection, for one thread at a time. `era` is that in which it was checked."""
+    """An open connection, for one thread at a time. `era` is that in which it was checked.
 
-    def __init__(self, url: str, context: ssl.SSLContext, timeout: float) -> None:
-        self.url = url
+    `beat` is called at each sign of life.
+    """
+
+    def __init__(
+        self,
+        url: str,
+        context: ssl.SSLContext,
+        timeout: float,
+        beat: Callable[[], None] = lambda: None,
+    ) -> None:
+        self.url, self.opened_at, self._beat = url, time.monotonic(), beat
         self.era = 0
         self.is_replica = self.offers_checkpoints = False
         self._timeout = timeout
@@ -125,11 +134,13 @@ class Link:
         self._http.auto_open = 0  # A new connection would not have been checked.
         try:
             with _connect(*address(url), timeout) as plain:
+                beat()
                 self._http.sock = context.wrap_socket(plain, server_hostname=self._http.host)
         except OSError as error:
             self.close()
             kind = Unverified if isinstance(error, ssl.SSLCertVerificationError) else NotSent
             raise kind(f"{url}: {error}") from error
+        beat()
         self.certificate: bytes = self._http.sock.getpeercert(binary_form=True) or b""
 
     def __enter__(self) -> Self:
@@ -175,6 +186,7 @@ class Link:
         except BaseException:
             self.close()
             raise
+        self._beat()
         if reply.will_close:
             self.close()
         found = CHECKPOINT.fullmatch(reply.getheader("Kedge-Checkpoint", ""))

@@ -69,7 +69,7 @@ def test_every_real_reply_is_as_described(cluster, description):
         (paid,) = bank.channel("first").pay([Payment(PAYER, PAYEE, 1, "EUR")])
         identity = bank.status()["fingerprint"]
     values = {"id": segment(PAYER), "channel": "gw", "seqno": paid.seqno, "epoch": 1}
-    values["from"] = identity
+    values["from"] = values["key"] = identity
     operations = [
         (method, route, operation)
         for route, methods in description["paths"].items()
@@ -114,7 +114,7 @@ def test_a_generated_client_calls_every_endpoint(cluster, description, tmp_path,
     with cluster.client("banks/bank01") as bank:
         (paid,) = bank.channel("generated").pay([Payment(PAYER, PAYEE, 1, "EUR", "invoice 7")])
         assert [each["seqno"] for each in bank.transactions(reference="invoice 7")] == [paid.seqno]
-    values = {"id": PAYER, "channel": "gw", "seqno": paid.seqno, "epoch": 1}
+    values = {"id": PAYER, "channel": "gw", "seqno": paid.seqno, "epoch": 1, "key": "0" * 64}
 
     def call(caller, route, operation):
         context = ssl.create_default_context(cafile=cluster.identity)

@@ -130,6 +130,26 @@ def test_an_interrupt_while_the_outcomes_are_made_does_not_pay_twice(connect, no
     assert [request["sequence"] for request in node.seen] == [1, 1]
 
 
+def test_a_client_outlasts_a_spell_in_which_no_thread_can_start(connect, monkeypatch):
+    def refuse(_):
+        raise RuntimeError("can't start new thread")
+
+    channel = connect(SETTLED, patience=0)
+    with monkeypatch.context() as patched, pytest.raises(OutcomeUnknown):
+        patched.setattr("kedge.threads.start", refuse)
+        channel.pay(ONE)
+    assert channel.pay(ONE)[0].settled
+
+
+def test_a_check_that_hangs_ends_with_the_callers_patience(node, tmp_path, monkeypatch):
+    monkeypatch.setattr("kedge.threads.start", lambda _: None)
+    certificate, key = make_certificate(tmp_path, "bank")
+    files = {"identity": tmp_path / "service.pem", "certificate": certificate, "key": key}
+    client = Client([f"https://127.0.0.1:{node.server_port}"], timeout=0.1, patience=0, **files)
+    with pytest.raises(Unavailable, match="did not answer"):
+        client.recoveries()
+
+
 def test_a_change_of_folder_does_not_lose_the_key(node, tmp_path, monkeypatch):
     make_certificate(tmp_path, "bank")
     monkeypatch.chdir(tmp_path)

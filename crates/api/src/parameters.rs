@@ -4,6 +4,7 @@
 use std::collections::{HashMap, HashSet};
 
 use axum::http::Method;
+use percent_encoding::percent_decode_str;
 use utoipa::openapi::path::{Operation, Parameter, ParameterIn};
 use utoipa::openapi::{OpenApi, RefOr};
 
@@ -25,6 +26,10 @@ impl Described {
     pub(super) fn check(&self, method: &Method, route: &str, query: &str) -> Result<(), ApiError> {
         let known = self.0.get(route);
         let known = known.map_or(&[][..], |known| &known[usize::from(method == Method::POST)]);
+        // Replaced bytes would find another payment's reference, and miss the one that was meant.
+        percent_decode_str(query).decode_utf8().map_err(|_| {
+            ApiError::malformed("the query is not UTF-8; encode text as UTF-8 before you escape it")
+        })?;
         let mut seen = HashSet::new();
         for (name, _) in form_urlencoded::parse(query.as_bytes()) {
             if !known.iter().any(|known| *known == name) {

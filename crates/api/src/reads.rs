@@ -8,12 +8,12 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{self, Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use kedge_books::Transaction;
+use kedge_books::{Principal, Transaction};
 use kedge_trust::{Checkpoint, Fingerprint, Seqno};
 use kedge_wire::{
     Account, AccountParameters, Accounts, AccountsParameters, CHECKPOINT_HEADER, ChannelPosition,
-    Channels, CheckpointParameters, Listing, MAX_PAGE, Recoveries, SignedCheckpoint, Status,
-    checkpoint_to_header,
+    Channels, CheckpointParameters, ListedNode, Listing, MAX_PAGE, Recoveries, SignedCheckpoint,
+    Status, checkpoint_to_header,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -111,6 +111,25 @@ pub(super) async fn checkpoint(
 ) -> Reply {
     let query = HistoryQuery::Checkpoint(parameters?.from);
     answer(&api, caller, Query::History(query)).await
+}
+
+/// Whether the service lists a key as a node's. Ask a replica, since a mirror's certificate outlasts
+/// its revocation. For any listed key.
+#[utoipa::path(get, path = "/v1/nodes/{key}", tag = "bank", params(("key" = String, Path)),
+    responses((status = 200, body = ListedNode)))]
+pub(super) async fn node(
+    State(api): State<Arc<Api>>,
+    caller: Caller,
+    key: Result<Path<String>, PathRejection>,
+) -> Result<Json<ListedNode>, ApiError> {
+    let key: Fingerprint = key?.0.parse().map_err(ApiError::malformed)?;
+    api.service.refresh().await?;
+    caller.confirm(&api)?;
+    let listed = matches!(
+        api.service.principal(&key)?,
+        Some(Principal::Replica(_) | Principal::Spare(_) | Principal::Mirror(_))
+    );
+    Ok(Json(ListedNode { listed }))
 }
 
 /// One transaction.

@@ -55,6 +55,7 @@ pub(super) fn router(api: Arc<Api>) -> Router {
             get(reads::directory).post(writes::change_directory),
         )
         .route("/v1/checkpoint", get(reads::checkpoint))
+        .route("/v1/nodes/{key}", get(reads::node))
         .route("/v1/recoveries", get(reads::recoveries))
         .route(
             "/v1/recoveries/{epoch}/acknowledge",
@@ -162,6 +163,7 @@ pub fn openapi() -> Value {
         reads::transaction,
         reads::recoveries,
         reads::checkpoint,
+        reads::node,
         reads::receipt,
         reads::chain,
         reads::directory,

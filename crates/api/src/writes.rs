@@ -107,12 +107,12 @@ pub(super) async fn acknowledge(
     let (mut caller, _) = receive(&api, http, Writer::Bank).await?;
     let epoch = Epoch(epoch?.0);
     let listed = ask(&api, &mut caller, Query::History(HistoryQuery::Recoveries)).await?;
+    let mut checkpoint = listed.checkpoint();
     let Recoveries { recoveries } = from_json(&listed.into_body()?).expect("a replica made it");
     let Some(recovery) = recoveries.iter().find(|recovery| recovery.epoch == epoch) else {
         let message = format!("no recovery began epoch {epoch}; /v1/recoveries lists them");
         return Err(ApiError::new(Code::NotFound, message));
     };
-    let mut checkpoint = None;
     if let (Some(false), Principal::Bank(bank)) = (recovery.acknowledged, caller.principal) {
         let change = Request::Changes(vec![Change::AcknowledgeLoss { bank, epoch }]);
         let done = api.service.submit(caller.key, change).await?;

@@ -41,11 +41,13 @@ pub struct Paid {
 
 type Reply = oneshot::Sender<Result<Paid, Arc<Error>>>;
 type Waiting = (Payment, Reply);
+type Lane = (Channel, bool);
 
 impl Client {
     /// A batcher on the channels `NAME-0` to `NAME-15`, which nothing else may use meanwhile.
     pub async fn batcher(&self, name: &str) -> Result<Batcher, Error> {
-        let open = async |number| self.channel(&format!("{name}-{number}")).await;
+        let open =
+            async |number| Ok::<_, Error>((self.channel(&format!("{name}-{number}")).await?, true));
         let channels = futures::future::try_join_all((0..CHANNELS).map(open)).await?;
         let (sender, waiting) = mpsc::channel(WAITING);
         tokio::spawn(gather(channels, waiting));
@@ -60,7 +62,7 @@ impl Batcher {
         let checked = payment.borrowed().check();
         checked.map_err(|invalid| Error::Settings(invalid.to_string()))?;
         let (reply, paid) = oneshot::channel();
-        let stopped = || "the batcher has no channel left; make another".to_owned();
+        let stopped = || "the batcher's runtime has ended".to_owned();
         let queued = self.0.send((payment, reply)).await;
         queued.map_err(|_| Error::Unavailable { last: stopped() })?;
         paid.await
@@ -68,7 +70,7 @@ impl Batcher {
     }
 }
 
-async fn gather(mut idle: Vec<Channel>, mut waiting: mpsc::Receiver<Waiting>) {
+async fn gather(mut idle: Vec<Lane>, mut waiting: mpsc::Receiver<Waiting>) {
     let (mut in_flight, mut batch, mut due) = (FuturesUnordered::new(), Vec::new(), Instant::now());
     loop {
         let next = async {
@@ -78,7 +80,7 @@ async fn gather(mut idle: Vec<Channel>, mut waiting: mpsc::Receiver<Waiting>) {
             waiting.recv_many(&mut batch, LARGEST_BATCH).await
         };
         tokio::select! {
-            Some(channel) = in_flight.next() => idle.extend(channel),
+            Some(channel) = in_flight.next() => idle.push(channel),
             1.. = next, if !idle.is_empty() => {
                 let channel = idle.pop().expect("one is idle");
                 in_flight.push(send(channel, std::mem::take(&mut batch)));
@@ -89,10 +91,16 @@ async fn gather(mut idle: Vec<Channel>, mut waiting: mpsc::Receiver<Waiting>) {
     }
 }
 
-/// Gives the channel back, unless it is no longer known where it stands.
-async fn send(mut channel: Channel, batch: Vec<Waiting>) -> Option<Channel> {
+/// Gives the channel back, and says whether it is known where that stands.
+async fn send((mut channel, is_sound): Lane, batch: Vec<Waiting>) -> Lane {
     let (payments, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-    match channel.pay(&payments).await {
+    let paid = async {
+        if !is_sound {
+            channel.reopen().await?;
+        }
+        channel.pay(&payments).await
+    };
+    match paid.await {
         Ok(results) => {
             let (name, sequence) = (Arc::<str>::from(channel.name()), channel.sequence());
             for (result, reply) in results.into_iter().zip(replies) {
@@ -103,16 +111,14 @@ async fn send(mut channel: Channel, batch: Vec<Waiting>) -> Option<Channel> {
                     sequence,
                 }));
             }
-            Some(channel)
+            (channel, true)
         }
         Err(error) => {
-            let is_sound = matches!(error, Error::Unavailable { .. })
-                || matches!(&error, Error::Halted(halted) if !halted.in_doubt);
             let error = Arc::new(error);
             replies
                 .into_iter()
                 .for_each(|reply| drop(reply.send(Err(error.clone()))));
-            is_sound.then_some(channel)
+            (channel, false)
         }
     }
 }

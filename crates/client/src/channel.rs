@@ -80,6 +80,13 @@ impl Channel {
         }
     }
 
+    /// Gives up the request that is in doubt, and goes on after the last that the service applied.
+    /// If that one is still on its way, either it or the next is refused.
+    pub(crate) async fn reopen(&mut self) -> Result<(), Error> {
+        *self = self.client.channel(&self.name).await?;
+        Ok(())
+    }
+
     async fn send(&mut self, body: Numbered) -> Result<Vec<PaymentResult>, Error> {
         let results = self.client.send_payments(&body).await?;
         self.sequence += 1;

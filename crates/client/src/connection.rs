@@ -1,6 +1,7 @@
 //! One HTTP/2 connection to a node that may or may not be the service's.
 
 use std::error::Error;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,6 +20,7 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
+use crate::pulse::Pulse;
 use crate::write::Write;
 use crate::{Halted, tls};
 
@@ -30,9 +32,12 @@ const PING_TIMEOUT: Duration = Duration::from_secs(5);
 const WINDOW: u32 = 16 << 20;
 /// The most that is read of one reply from a node that is not trusted yet.
 const UNTRUSTED_BYTES: usize = 16 << 20;
+/// A request or a reply beyond this takes a while on a slow link.
+pub(crate) const LONG_BYTES: usize = 32 << 10;
 
 pub(crate) struct Connection {
     pub(crate) address: Authority,
+    pub(crate) pulse: Arc<Pulse>,
     host: ServerName<'static>,
     certificate: CertificateDer<'static>,
     /// hyper rather than a browser-like client, which would rewrite the path of an account named `..`.
@@ -63,8 +68,16 @@ pub(crate) enum Failure {
 }
 
 impl Connection {
-    pub(crate) async fn open(address: Authority, tls: TlsConnector) -> Result<Self, Failure> {
-        let opened = timeout(HANDSHAKE_TIMEOUT, Self::handshake(address.clone(), tls)).await;
+    pub(crate) async fn open(
+        address: Authority,
+        tls: TlsConnector,
+        pulse: Arc<Pulse>,
+    ) -> Result<Self, Failure> {
+        let opened = timeout(
+            HANDSHAKE_TIMEOUT,
+            Self::handshake(address.clone(), tls, pulse),
+        )
+        .await;
         let opened = opened.unwrap_or_else(|late| Err(late.into()));
         opened.map_err(|error| Failure::NotSent(story(&address, &*error)))
     }
@@ -72,13 +85,16 @@ impl Connection {
     async fn handshake(
         address: Authority,
         tls: TlsConnector,
+        pulse: Arc<Pulse>,
     ) -> Result<Self, Box<dyn Error + Send + Sync>> {
         let name = address.host().trim_matches(['[', ']']);
         let host = ServerName::try_from(name.to_owned())?;
         let socket = kedge_wire::tcp::connect(name, address.port_u16().unwrap_or(443));
         let socket = timeout(CONNECT_TIMEOUT, socket).await??;
+        pulse.beat();
         socket.set_nodelay(true)?;
         let stream = tls.connect(host.clone(), Gathered::new(socket)).await?;
+        pulse.beat();
         let shown = stream
             .get_ref()
             .1
@@ -96,6 +112,7 @@ impl Connection {
         tokio::spawn(driver);
         Ok(Self {
             address,
+            pulse,
             host,
             certificate,
             sender,
@@ -157,15 +174,23 @@ impl Connection {
                 Some(_) => Failure::NotSent(story(&self.address, &error.into_error())),
                 None => Failure::Lost(story(&self.address, &error.into_error())),
             })?;
+        self.pulse.beat();
         let status = response.status().as_u16();
         let checkpoint = response.headers().get(CHECKPOINT_HEADER);
         let checkpoint = checkpoint.and_then(|value| checkpoint_from_header(value.as_bytes()));
         let signed = response.headers().get(SIGNED_CHECKPOINT_HEADER).cloned();
         let policy = response.headers().get(POLICY_HEADER);
         let policy = policy.and_then(|version| version.to_str().ok()?.parse().ok());
-        let body = Limited::new(response.into_body(), longest_reply)
-            .collect()
-            .await;
+        let mut length = 0;
+        let body = response.into_body().map_frame(|frame| {
+            length += frame.data_ref().map_or(0, Bytes::len);
+            match length > LONG_BYTES {
+                true => self.pulse.streamed(),
+                false => self.pulse.beat(),
+            }
+            frame
+        });
+        let body = Limited::new(body, longest_reply).collect().await;
         let body = body
             .map_err(|error| Failure::Lost(story(&self.address, &*error)))?
             .to_bytes();

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kedge_follower::{Lead, Node, Proved, Refused, Seen, Stop, trace};
 use kedge_trust::{Anchor, Code, Fingerprint, Followed, Halt, Lineage, Seqno};
@@ -28,11 +28,21 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 /// A check is overtaken when another adopts the successor first, or a late reply is stored.
 const ATTEMPTS: usize = 3;
 
+/// How long a node that is no replica may be believed after its key was revoked.
+const LONGEST_PASS: Duration = Duration::from_secs(60);
+
 /// A node's pass, which holds for one era.
 #[derive(Clone, Copy)]
 pub(crate) struct Pass {
     pub(crate) era: Era,
     pub(crate) rank: Rank,
+    at: Instant,
+}
+
+impl Pass {
+    pub(crate) fn holds_in(&self, era: Era) -> bool {
+        self.era == era && (self.rank == Rank::Replica || self.at.elapsed() < LONGEST_PASS)
+    }
 }
 
 /// Checks a node, and adopts what it leads to. With `confirm` it must show that it commits, even
@@ -94,6 +104,14 @@ async fn check_once(
     } else {
         trust.rank(node.connection.key())
     };
+    if let Some(key) = node.connection.key().filter(|_| rank != Rank::Replica)
+        && transport.is_revoked(node.connection, key).await
+    {
+        return Err(Failure::NotSent(format!(
+            "the service has revoked the key of https://{}",
+            node.connection.address
+        )));
+    }
     // Without this, a bank that is told nothing more before a disaster could not follow.
     let is_first =
         held.ticket.is_in_doubt() && (rank == Rank::Replica || held.checkpoints.is_empty());
@@ -109,11 +127,11 @@ async fn check_once(
     } else {
         ticket
     };
-    Ok(trust
-        .deliver(ticket, first)
-        .await
-        .ok()
-        .map(|()| Pass { era, rank }))
+    Ok(trust.deliver(ticket, first).await.ok().map(|()| Pass {
+        era,
+        rank,
+        at: Instant::now(),
+    }))
 }
 
 /// Pins the roster and policy that a checked node has now.
@@ -248,8 +266,15 @@ impl<'a> Asked<'a> {
             InvalidCertificate(UnknownIssuer | BadSignature) => self.unverified(OTHER_IDENTITY),
             other => self.unverified(other),
         })?;
-        let parent_commits =
-            lead.is_approved() && transport.commits(&held.anchor, &held.pins).await;
+        // A bank that slept through a lossless recovery holds none of the identities that may live.
+        let pinned = held.pins.roster.iter().map(|roster| (&held.anchor, roster));
+        let ended = lead
+            .forsaken()
+            .iter()
+            .map(|(anchor, roster)| (anchor, roster));
+        let mut parents = Vec::from_iter(pinned.chain(ended));
+        parents.dedup();
+        let parent_commits = lead.is_approved() && transport.commits(&parents).await;
         match lead
             .prove(self, &held.seen(lead.is_approved(), parent_commits))
             .await
@@ -281,14 +306,26 @@ impl<'a> Asked<'a> {
             Stop::Later(failure) => return failure,
             Stop::ParentCommits => {
                 return Failure::NotSent(format!(
-                    "{url} has gone on under an approved recovery, but identity {} still commits",
-                    held.anchor.fingerprint()
+                    "{url} has gone on under an approved recovery, but an identity before it still commits"
                 ));
             }
         };
         let claimed = match claimed {
             None => self::claimed(node).await.map(|(claimed, _)| claimed),
             known => known,
+        };
+        // A recovery that admits no loss lists none, and accepting it gives up the checkpoint.
+        let why = match (&halt, &claimed) {
+            (Halt::DisksAttested { .. } | Halt::SuccessionInvalid(_), Some(claimed)) => {
+                let lacks = self
+                    .lacks(claimed, held)
+                    .await
+                    .map(|lacks| lacks.to_string());
+                why.into_iter()
+                    .chain(lacks)
+                    .reduce(|why, lacks| format!("{why}; and {lacks}"))
+            }
+            _ => why,
         };
         let is_vouched = self.is_under(&held.anchor);
         let is_by_hand = held.anchor.roster().is_none();
@@ -307,6 +344,17 @@ impl<'a> Asked<'a> {
             claimed: claimed.map(|claimed| claimed.fingerprint()),
             ..self.halted(halt)
         }))
+    }
+
+    /// What the history of the identity that this node claims lacks of all that was seen.
+    async fn lacks(&self, claimed: &Anchor, held: &Held) -> Option<Halt> {
+        let seen = held.seen(false, false);
+        match Lead::staying(claimed).prove(self, &seen).await {
+            Err(Stop::Halt(halted)) if matches!(halted.halt, Halt::HistoryDiverged(_)) => {
+                Some(halted.halt)
+            }
+            _ => None,
+        }
     }
 
     fn halted(&self, halt: Halt) -> Halted {

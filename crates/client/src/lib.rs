@@ -35,6 +35,7 @@ mod liveness;
 mod numbered;
 mod own_stack;
 mod places;
+mod pulse;
 mod retry;
 mod route;
 mod statement;

@@ -21,7 +21,7 @@ use kedge_follower::Refused;
 use kedge_trust::Code;
 use tokio::time::{sleep, sleep_until, timeout};
 
-use crate::connection::Failure;
+use crate::connection::{Failure, LONG_BYTES};
 use crate::route::{self, Node, Verdict};
 use crate::transport::Checked;
 use crate::write::Write;
@@ -31,6 +31,9 @@ use crate::{Client, Error, Halted};
 const SLOW: Duration = Duration::from_millis(200);
 const SHORTEST_ATTEMPT: Duration = Duration::from_secs(2);
 const LONGEST_ATTEMPT: Duration = Duration::from_secs(60);
+/// A long request that met silence may only have been slow. Its next attempt is given the time for
+/// this many bytes a second, and each further one twice that.
+const SLOW_LINK: usize = 64 << 10;
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE_WHEN_OVERLOADED: Duration = Duration::from_secs(1);
@@ -43,6 +46,8 @@ struct Request<'a> {
     path: &'a str,
     body: Option<Write>,
     hold: Duration,
+    /// How long it is left alone to cross the link.
+    grace: Duration,
     /// Whether an attempt has failed, so that the service may be about to be recovered.
     is_repeated: bool,
 }
@@ -66,11 +71,13 @@ impl Client {
             path,
             body: body.map(|json| Write::new(path, json)),
             hold,
+            grace: Duration::ZERO,
             is_repeated: false,
         };
         loop {
             let time_left = self.patience.saturating_sub(started.elapsed());
             let limit = time_left.clamp(SHORTEST_ATTEMPT, LONGEST_ATTEMPT);
+            let began = Instant::now();
             let (node, outcome) = match self.connect(writes, limit).await {
                 (node, Ok(on)) => (node, self.attempt(node, &on, &request, limit).await),
                 (node, Err(failure)) => (node, Err(failure)),
@@ -134,6 +141,12 @@ impl Client {
                 return Err(given_up(halted.map_or(failure, Failure::Halted), in_doubt));
             }
             request.is_repeated = true;
+            let length = request.body.as_ref().map_or(0, |body| body.json.len());
+            if length > LONG_BYTES && matches!(failure, Failure::Lost(_)) && began.elapsed() > SLOW
+            {
+                let least = Duration::from_secs_f64(length as f64 / SLOW_LINK as f64);
+                request.grace = least.max(2 * request.grace).min(LONGEST_ATTEMPT);
+            }
             tokio::select! {
                 () = sleep(pause) => {}
                 () = self.route.transport.trust.adopted.notified() => {}
@@ -212,9 +225,11 @@ impl Client {
             path,
             body,
             hold,
+            grace,
             is_repeated,
         } = request.clone();
         let (transport, writes) = (&self.route.transport, body.is_some());
+        let began = Instant::now();
         let outdated = async {
             while !transport.is_outdated(on) {
                 sleep(route::PROBE_GAP).await;
@@ -223,8 +238,16 @@ impl Client {
         let give_up = async {
             sleep(SLOW).await;
             let moved = async {
-                sleep(hold).await;
-                let _ = timeout(limit, self.route.moved_from(node, writes)).await;
+                on.pulse().excuse(grace.min(limit));
+                sleep(hold + grace.min(limit)).await;
+                let _ = timeout(
+                    limit.saturating_sub(grace),
+                    self.route.moved_from(node, writes),
+                )
+                .await;
+                while !writes && on.pulse().is_streaming() && began.elapsed() < hold + limit {
+                    sleep(SLOW).await;
+                }
             };
             tokio::select! {
                 () = moved => {}

@@ -12,17 +12,19 @@ use hyper::Uri;
 use hyper::http::uri::Authority;
 use kedge_wire::Status;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use self::nodes::{Heard, Nodes};
 pub(crate) use self::nodes::{Node, Verdict};
 use crate::connection::Failure;
+use crate::pulse::LONGEST_SILENCE;
 use crate::transport::Transport;
 use crate::{Error, Settings};
 
 /// The least time between two questions to one node about its status.
 pub(crate) const PROBE_GAP: Duration = Duration::from_millis(40);
-pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// For a question to a node that keeps giving signs of life.
+const LONGEST_PROBE: Duration = Duration::from_secs(60);
 /// How long a leader is believed while nothing goes wrong.
 const SURVEY_LIFETIME: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -37,8 +39,7 @@ impl Route {
         if settings.urls.is_empty() {
             return Err(Error::Settings("give the URL of at least one node".into()));
         }
-        let given = settings.urls.iter().map(|url| parse(url));
-        let nodes = Nodes::new(given.collect::<Result<_, _>>()?, settings.follower).into();
+        let nodes = Nodes::new(transport.given.clone(), settings.follower).into();
         Ok(Self {
             transport: Arc::new(transport),
             nodes,
@@ -63,6 +64,14 @@ impl Route {
 
     /// Turns away from a node that could not serve a call.
     pub(crate) fn failed(self: &Arc<Self>, node: Node, failure: Failure, writes: bool) {
+        // A balancer leaves an open connection where it is, even at a replica that is cut off.
+        let is_refusal = matches!(
+            failure,
+            Failure::Answered { status: 503.., .. } | Failure::NotSent(_)
+        );
+        if is_refusal && self.nodes.lock().has_refused_for(node, LONGEST_SILENCE) {
+            self.transport.abandon(&self.address(node));
+        }
         self.nodes.lock().hear(node, Heard::Failed(failure));
         self.survey_if_older_than(PROBE_GAP, writes);
     }
@@ -156,16 +165,15 @@ impl Route {
             }
             Ok(Heard::Status(Box::new(status)))
         };
-        transport.silences.lock().asked(&address);
-        let heard = timeout(PROBE_TIMEOUT, ask).await.unwrap_or_else(|_| {
+        let (pulse, limits) = (transport.pulse(&address), (LONGEST_SILENCE, LONGEST_PROBE));
+        pulse.ask();
+        let heard = pulse.unless_silent(Instant::now(), limits, ask).await;
+        let heard = heard.unwrap_or_else(|| {
             transport.abandon(&address);
             Err(Failure::NotSent(format!(
                 "https://{address} did not answer"
             )))
         });
-        if let Ok(_) | Err(Failure::Answered { .. }) = heard {
-            transport.silences.lock().answered(&address);
-        }
         self.nodes
             .lock()
             .end_probe(node, heard.unwrap_or_else(Heard::Failed));

@@ -17,7 +17,8 @@ use crate::coalesce::Coalescer;
 use crate::connection::{Connection, Failure, Reply};
 use crate::flight::Flight;
 use crate::follow::Pass;
-use crate::liveness::Silences;
+use crate::pulse::Pulse;
+use crate::route::parse;
 use crate::trust::{Rank, Trust};
 use crate::write::Write;
 use crate::{Error, Settings, follow, tls};
@@ -27,7 +28,8 @@ const PIN_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Transport {
     pub(crate) trust: Arc<Trust>,
-    pub(crate) silences: Mutex<Silences>,
+    pub(crate) given: Vec<Authority>,
+    pulses: Mutex<HashMap<Authority, Arc<Pulse>>>,
     tls: TlsConnector,
     links: Mutex<HashMap<Authority, Arc<Flight<Arc<Link>>>>>,
     coalescer: Mutex<Coalescer>,
@@ -53,7 +55,8 @@ impl Transport {
         Ok(Self {
             tls: tls::connector(&settings.certificate, &settings.key)?,
             trust: Arc::new(Trust::open(settings)?),
-            silences: Mutex::default(),
+            given: (settings.urls.iter().map(|url| parse(url))).collect::<Result<_, _>>()?,
+            pulses: Mutex::default(),
             links: Mutex::default(),
             coalescer: Mutex::default(),
         })
@@ -224,6 +227,11 @@ impl Transport {
         self.flight(address).forget();
     }
 
+    pub(crate) fn pulse(&self, address: &Authority) -> Arc<Pulse> {
+        let mut pulses = self.pulses.lock();
+        pulses.entry(address.clone()).or_default().clone()
+    }
+
     fn flight(&self, address: &Authority) -> Arc<Flight<Arc<Link>>> {
         self.links
             .lock()
@@ -234,7 +242,7 @@ impl Transport {
 
     pub(crate) async fn link(&self, address: &Authority) -> Result<Arc<Link>, Failure> {
         let open = || {
-            let opening = Connection::open(address.clone(), self.tls.clone());
+            let opening = Connection::open(address.clone(), self.tls.clone(), self.pulse(address));
             async {
                 Ok(Arc::new(Link {
                     connection: opening.await?,
@@ -255,7 +263,7 @@ impl Transport {
         };
         let pass = link
             .checked
-            .get(|pass| pass.era == self.trust.era(), check)
+            .get(|pass| pass.holds_in(self.trust.era()), check)
             .await?;
         Ok(Checked { link, pass })
     }
@@ -280,6 +288,10 @@ impl Link {
 }
 
 impl Checked {
+    pub(crate) fn pulse(&self) -> &Pulse {
+        &self.link.connection.pulse
+    }
+
     /// Has the node checked again. One that a recovery left behind may know where the service went.
     pub(crate) fn doubt(&self) {
         self.link.checked.forget();

@@ -104,6 +104,14 @@ impl Lead {
         }
     }
 
+    /// Each identity that such a step has left, with its last roster.
+    pub fn forsaken(&self) -> &[(Anchor, Roster)] {
+        match self.route() {
+            Some(Route::Approved(provisional)) => provisional.forsaken(),
+            _ => &[],
+        }
+    }
+
     /// What to pin from now on, if the lineage ends at the identity that is held.
     pub fn pins(&self) -> Option<Pins> {
         match self.route()? {

@@ -85,11 +85,12 @@ impl Followed {
 }
 
 /// An identity that enough operators approved, and that may lack something. A bank adopts it only
-/// if no replica of the held roster shows that it still commits, and through [`Self::confirm`].
+/// if no replica shows that an identity which it left still commits, and through [`Self::confirm`].
 #[derive(Clone, Debug)]
 pub struct Provisional {
     followed: Followed,
     halt: Halt,
+    forsaken: Vec<(Anchor, Roster)>,
 }
 
 impl Provisional {
@@ -99,6 +100,11 @@ impl Provisional {
 
     pub fn roster(&self) -> &Roster {
         &self.followed.roster
+    }
+
+    /// Each identity that an approved step has left, with its last roster. It may still commit.
+    pub fn forsaken(&self) -> &[(Anchor, Roster)] {
+        &self.forsaken
     }
 
     /// The seqno after which the first loss on the way was accepted.
@@ -175,15 +181,16 @@ impl Lineage {
             while !walk.has_arrived() {
                 is_signed &= walk.step()?;
             }
-            Ok((walk.end(), is_signed))
+            Ok((std::mem::take(&mut walk.forsaken), walk.end(), is_signed))
         };
         match walk().map_err(|why| self.unfollowed(why))? {
-            (followed, true) => Ok(Route::Signed(followed)),
-            (followed, false) => Ok(Route::Approved(Provisional {
+            (_, followed, true) => Ok(Route::Signed(followed)),
+            (forsaken, followed, false) => Ok(Route::Approved(Provisional {
                 halt: self
                     .unfollowed("it rests on the operators' approval".into())
                     .halt,
                 followed,
+                forsaken,
             })),
         }
     }

@@ -172,6 +172,12 @@ pub struct NamedChannel {
     pub sequence: u64,
 }
 
+/// Whether a key is that of a replica, a spare or a mirror of the service.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ListedNode {
+    pub listed: bool,
+}
+
 /// Transactions in ledger order.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Page {

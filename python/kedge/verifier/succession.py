@@ -43,6 +43,8 @@ class Followed:
     parent: Json | None = None
     halt: Rejected | None = None
     """Set if some step rests on the operators' approval: why a bank stops unless step 4 holds."""
+    forsaken: tuple[tuple[str, Json], ...] = ()
+    """The certificate and the last roster of each identity that such a step has left."""
 
     @property
     def pins(self) -> Json:
@@ -90,15 +92,18 @@ def _verify(lineage: Json, held: Anchor, pins: Json) -> Followed:
             way.step()
     except Rejected as error:
         raise _admitted(links, error.message) from error
-    halt = _admitted(links, "") if way.is_approved else None
-    return Followed(way.anchor.pem, way.rosters[-1], way.policy, way.parent, halt)
+    halt = _admitted(links, "") if way.forsaken else None
+    return Followed(
+        way.anchor.pem, way.rosters[-1], way.policy, way.parent, halt, tuple(way.forsaken)
+    )
 
 
 class _Way:
     """A caller at one identity, with the links that are still ahead."""
 
     def __init__(self, lineage: Json, links: list[Link], anchor: Anchor, pins: Json) -> None:
-        self.links, self.is_approved = links, False
+        self.links = links
+        self.forsaken: list[tuple[str, Json]] = []
         self.parent: Json | None = pins.get("parent")
         self._lineage, self._later = lineage, list(reversed(lineage["rosters"]))
         by_link = {each["statement"]["link"]: each for each in reversed(lineage["successions"])}
@@ -214,13 +219,13 @@ class _Way:
         return own[-1], successor, len(covered)
 
     def _take(self, approved: Json, successor: Anchor, links: int) -> None:
+        self.forsaken.append((self.anchor.pem, self.rosters[-1]))
         self._leave(links, approved["plan"]["supersedes"])
         while self._later and self._later[-1]["statement"]["identity"] != successor.fingerprint:
             self._later.pop()
         self._arrive(successor, {})
         planned = sorted(approved["plan"]["onto"], key=lambda node: node["name"])
         _require(self.rosters[0]["replicas"] == planned, "its first roster is not its plan's")
-        self.is_approved = True
 
 
 def _require_approval(policy: Json | None, approval: Json) -> Json:

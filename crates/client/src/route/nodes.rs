@@ -62,6 +62,8 @@ struct Entry {
     heard: Option<(Result<(), Failure>, Instant)>,
     asked_at: Option<Instant>,
     is_probing: bool,
+    /// When it first refused a call since it last served one.
+    refusing_since: Option<Instant>,
 }
 
 impl Nodes {
@@ -181,8 +183,16 @@ impl Nodes {
         }
     }
 
+    /// Notes a refusal. True once for each spell of `length` in which the node has served no call.
+    pub(super) fn has_refused_for(&mut self, node: Node, length: Duration) -> bool {
+        let since = &mut self.entries[node.0].refusing_since;
+        since.get_or_insert_with(Instant::now);
+        since.take_if(|since| since.elapsed() >= length).is_some()
+    }
+
     /// Notes that a node which had failed has answered a call.
     pub(super) fn served(&mut self, node: Node) {
+        self.entries[node.0].refusing_since = None;
         if !self.is_serving(node) {
             self.hear(node, Heard::Confirmed);
         }
@@ -293,6 +303,7 @@ impl Entry {
             heard: None,
             asked_at: None,
             is_probing: false,
+            refusing_since: None,
         }
     }
 

@@ -1,8 +1,12 @@
 //! Which checkpoints a client stores, and when it withholds the reply that came with one.
 
+use std::time::Duration;
+
+use kedge_books::Principal;
 use kedge_client::wire::SignedCheckpoint;
 use kedge_client::{Client, Error};
-use kedge_trust::{Checkpoint, Epoch, Hash, LedgerId, Roster, Seqno, ServiceKey};
+use kedge_protocol::Refusal;
+use kedge_trust::{Checkpoint, Code, Epoch, Hash, LedgerId, Roster, Seqno, ServiceKey};
 use serde_json::{Value, json};
 
 use crate::stage::{Stage, impatient, payments};
@@ -16,20 +20,26 @@ fn at(seqno: u64) -> Checkpoint {
 
 /// A node that no roster lists, of a ledger that ends at seqno 9, and a bank that calls it.
 async fn mirror() -> (Stage, Client) {
+    mirrors(1).await
+}
+
+async fn mirrors(count: usize) -> (Stage, Client) {
     let (stage, identity, ledger) = (
-        Stage::new(1).await,
+        Stage::new(count).await,
         ServiceKey::generate(),
         LedgerId::generate(),
     );
     let roster = Roster::after(None, ledger, identity.public().fingerprint(), Vec::new());
     stage.issue(&identity);
     stage.hand_out(identity.anchor_naming(&roster, None, Epoch(0)).pem());
-    stage.nodes[0].script.lock().proves = Some(SignedCheckpoint {
-        seqno: at(9).seqno,
-        root: at(9).root,
-        signed: at(9).sign(&identity, ledger, Epoch(0)).into(),
-        proof: Vec::new(),
-    });
+    for node in &stage.nodes {
+        node.script.lock().proves = Some(SignedCheckpoint {
+            seqno: at(9).seqno,
+            root: at(9).root,
+            signed: at(9).sign(&identity, ledger, Epoch(0)).into(),
+            proof: Vec::new(),
+        });
+    }
     let bank = stage.bank("bank");
     (stage, bank)
 }
@@ -80,4 +90,32 @@ async fn a_mirror_that_says_settled_is_not_believed() {
         matches!(paid, Err(Error::OutcomeUnknown { .. })),
         "{paid:?}"
     );
+}
+
+#[tokio::test]
+async fn a_mirrors_refusal_of_a_write_is_not_believed() {
+    let (stage, bank) = mirror().await;
+    stage.nodes[0].script.lock().refusals = [Refusal::new(Code::SequenceConflict, "forged")].into();
+    let paid = impatient(&bank).pay_new("gw", 1, &payments(1, 0)).await;
+    assert!(matches!(paid, Err(Error::Unavailable { .. })), "{paid:?}");
+}
+
+#[tokio::test]
+async fn a_mirror_that_the_service_has_revoked_is_not_read() {
+    let (stage, bank) = mirrors(2).await;
+    stage
+        .nodes
+        .iter()
+        .for_each(|node| node.script.lock().is_plain = true);
+    let read = bank
+        .with_patience(Duration::from_secs(1))
+        .sequence("gw")
+        .await;
+    assert!(matches!(read, Err(Error::Unavailable { .. })), "{read:?}");
+    let (key, role) = (
+        stage.nodes[0].key.fingerprint(),
+        Principal::Mirror("first".into()),
+    );
+    stage.nodes[1].script.lock().keys.insert(key, role);
+    bank.sequence("gw").await.unwrap();
 }

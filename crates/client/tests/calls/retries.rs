@@ -1,5 +1,8 @@
+use std::time::Duration;
+
 use kedge_client::Error;
 use kedge_protocol::Refusal;
+use tokio::time::timeout;
 
 use crate::stage::{Stage, impatient, payments, until};
 
@@ -98,4 +101,29 @@ async fn a_request_stuck_at_a_deposed_leader_moves_to_the_new_one() {
     new.script.lock().leads = Some(2);
     paying.await.unwrap().unwrap();
     assert_eq!(new.script.lock().seen, [1]);
+}
+
+#[tokio::test]
+async fn a_batcher_outlasts_more_unknown_outcomes_than_it_has_channels() {
+    let stage = Stage::new(1).await;
+    let (bank, payment) = (stage.bank("a"), payments(1, 0).remove(0));
+    stage.nodes[0].script.lock().is_plain = true;
+    bank.sequence("gw").await.unwrap();
+    let batcher = impatient(&bank).batcher("gw").await.unwrap();
+    stage.nodes[0].script.lock().refusals = vec![Refusal::outcome_unknown(); 20].into();
+    for _ in 0..20 {
+        batcher.pay(payment.clone()).await.unwrap_err();
+    }
+    batcher.pay(payment).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_feed_with_endless_patience_outlasts_a_failure() {
+    let stage = Stage::new(1).await;
+    stage.hand_out(&Stage::new(0).await.recover());
+    let mut feed = stage
+        .bank("a")
+        .with_patience(Duration::MAX)
+        .feed(Default::default());
+    assert!(timeout(Duration::from_secs(1), feed.next()).await.is_err());
 }

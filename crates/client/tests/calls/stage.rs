@@ -53,6 +53,8 @@ pub struct Script {
     pub preconditions: Vec<Option<Precondition>>,
     /// The checkpoint in its acknowledgements, and in its answers about the state.
     pub names: Option<Checkpoint>,
+    /// Whether it answers about the state with no checkpoint, and revokes no key meanwhile.
+    pub is_plain: bool,
     /// Its answer to `GET /v1/checkpoint`.
     pub proves: Option<SignedCheckpoint>,
     /// Its answer to `GET /v1/succession`.
@@ -237,6 +239,9 @@ impl Service for Node {
     async fn query(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
         if let Principal::Bank(bank) = caller {
             self.stall(&bank).await;
+        }
+        if matches!(query, Query::State(_)) && self.script.lock().is_plain {
+            return Ok(Answer::Body(r#"{"sequence": 7}"#.into()));
         }
         if let (Query::State(_), Some(named)) = (query, self.script.lock().names) {
             return Ok(Answer::Checkpointed {

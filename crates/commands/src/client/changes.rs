@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::ensure;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kedge_books::{Change, Plan, Principal, Proposal, outdated};
-use kedge_client::Client;
 use kedge_client::wire::Listing;
+use kedge_client::{Client, Error};
 use kedge_trust::{Code, Fingerprint};
 use serde_json::json;
 
@@ -30,6 +31,8 @@ pub struct Changer {
     approved: Option<PathBuf>,
     #[command(flatten)]
     pub connection: Connection,
+    #[arg(skip)]
+    has_changed: AtomicBool,
 }
 
 impl Changer {
@@ -66,7 +69,20 @@ impl Changer {
         out.print(&proposal, format_args!("{words}\nNothing was changed."))
     }
 
+    /// Once a command has made one change, no error of its next says that nothing was applied.
     pub async fn make(&self, changes: &[Change]) -> anyhow::Result<()> {
+        let is_later = self.has_changed.swap(true, Relaxed);
+        let made = self.request(changes).await;
+        made.map_err(|error| match error.downcast_ref::<Error>() {
+            Some(Error::Unavailable { .. } | Error::Halted(_)) if is_later => {
+                let error = error.downcast::<Error>().expect("it is one");
+                anyhow::Error::new(error.in_doubt()).context("the first change was made")
+            }
+            _ => error,
+        })
+    }
+
+    async fn request(&self, changes: &[Change]) -> anyhow::Result<()> {
         let client = self.connection.client()?;
         let short = self.leader_short_of_sites(&client, changes).await?;
         let mut request = changes.to_vec();

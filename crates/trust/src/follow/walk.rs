@@ -14,6 +14,8 @@ pub(super) struct Walk<'a> {
     rosters: Vec<&'a Roster>,
     policy: Option<Policy>,
     parent: Option<Parent>,
+    /// Each identity that an approved step has left, with its last roster.
+    pub(super) forsaken: Vec<(Anchor, Roster)>,
     /// What is still ahead.
     links: &'a [Link],
     later_rosters: &'a [Signed<Roster>],
@@ -48,6 +50,7 @@ impl<'a> Walk<'a> {
         Ok(Self {
             policy: known.newest_policy(&lineage.policies).cloned(),
             parent: pins.parent.clone(),
+            forsaken: Vec::new(),
             links: &lineage.links,
             lineage,
             anchor,
@@ -164,6 +167,7 @@ impl<'a> Walk<'a> {
 
     fn take(&mut self, step: ApprovedStep<'a>) -> Result<(), String> {
         let plan = &step.approved.plan;
+        (self.forsaken).push((self.anchor.clone(), self.last_roster().clone()));
         self.later_rosters = rosters_from(&step.successor, self.later_rosters);
         self.enter(step.successor, None, step.links, Some(&plan.supersedes))?;
         match plan.is_onto(&self.rosters[0].replicas) {

@@ -184,6 +184,7 @@ fn every_described_path_is_served_and_the_metrics_count_payments() {
             .replace("{id}", "a1")
             .replace("{channel}", "gw")
             .replace("{epoch}", "x")
+            .replace("{key}", &"0".repeat(64))
             .replace("{seqno}", &seqno);
         let path = path.replace("/chain", &format!("/chain?seqno={seqno}"));
         for (method, operation) in operations.as_object().unwrap() {

@@ -1,0 +1,81 @@
+//! Signs of life from one node, by which a slow link is told from a dark one.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+/// A node that gives no sign of life for this long is left.
+pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(2);
+/// Questions that follow each other within this are one spell of asking.
+const LONGEST_GAP: Duration = Duration::from_millis(2250);
+
+#[derive(Default)]
+pub(crate) struct Pulse(Mutex<Beats>);
+
+#[derive(Default)]
+struct Beats {
+    heard_at: Option<Instant>,
+    /// When a part of a long reply last came.
+    streamed_at: Option<Instant>,
+    /// A long request is on its way until then, and holds up all that is sent after it.
+    excused_until: Option<Instant>,
+    /// The first and the last question of the latest spell.
+    asked: Option<(Instant, Instant)>,
+}
+
+impl Pulse {
+    pub(crate) fn beat(&self) {
+        self.0.lock().heard_at = Some(Instant::now());
+    }
+
+    pub(crate) fn streamed(&self) {
+        let (mut beats, now) = (self.0.lock(), Some(Instant::now()));
+        (beats.heard_at, beats.streamed_at) = (now, now);
+    }
+
+    pub(crate) fn is_streaming(&self) -> bool {
+        let streamed_at = self.0.lock().streamed_at;
+        streamed_at.is_some_and(|at| at.elapsed() < LONGEST_SILENCE)
+    }
+
+    pub(crate) fn excuse(&self, grace: Duration) {
+        let mut beats = self.0.lock();
+        beats.excused_until = beats.excused_until.max(Some(Instant::now() + grace));
+    }
+
+    /// Notes a question, and gives the time since which the node has been asked without a break.
+    pub(crate) fn ask(&self) -> Instant {
+        let (mut beats, now) = (self.0.lock(), Instant::now());
+        let unbroken = beats.asked.filter(|(_, last)| last.elapsed() < LONGEST_GAP);
+        let first = unbroken.map_or(now, |(first, _)| first);
+        beats.asked = Some((first, now));
+        first
+    }
+
+    /// The outcome of `work`, unless the node is silent for `silence` after `since`, or the work
+    /// takes `longest`.
+    pub(crate) async fn unless_silent<T>(
+        &self,
+        since: Instant,
+        (silence, longest): (Duration, Duration),
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
+        let left = || {
+            let beats = self.0.lock();
+            let last = beats.heard_at.max(beats.excused_until);
+            (last.map_or(since, |last| last.max(since)) + silence)
+                .checked_duration_since(Instant::now())
+        };
+        let silent = async {
+            while let Some(left) = left() {
+                sleep(left).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            done = timeout(longest, work) => done.ok(),
+            () = silent => None,
+        }
+    }
+}

@@ -1,0 +1,60 @@
+"""Signs of life, by which a slow link is told from a dark one, and questions to several nodes."""
+
+import queue
+import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+
+from kedge import threads
+from kedge.transport import Broken, NotSent
+
+DARK, LONGEST_WAIT = 1.0, 5.0
+"""A replica that gives no sign of life for the first is dark, however far away it is. The time for
+which it has been silent already counts. One that does has the second to answer."""
+HEAD_START = 0.05
+POLL = 0.01
+
+Question = tuple[str, Callable[[], bool | None]]
+
+
+class Pulses:
+    """By URL. `asked_since` is there while a node is being checked, without a break."""
+
+    def __init__(self) -> None:
+        self.asked_since: dict[str, float] = {}
+        self._heard_at: dict[str, float] = {}
+
+    def beat(self, url: str) -> None:
+        self._heard_at[url] = time.monotonic()
+
+    def silence(self, url: str, since: float) -> float:
+        return time.monotonic() - max(since, self._heard_at.get(url, since))
+
+
+def first_answer(questions: Sequence[Question], pulses: Pulses, gap: float = 0) -> bool | None:
+    """Asks one question more after each `gap`, until one has an answer other than None."""
+    answers: queue.SimpleQueue[tuple[int, bool | None]] = queue.SimpleQueue()
+    began, unasked = time.monotonic(), list(enumerate(questions))
+    waiting: dict[int, tuple[str, float]] = {}
+
+    def ask(number: int, question: Callable[[], bool | None]) -> None:
+        answer = None
+        with suppress(NotSent, Broken, ValueError, LookupError, TypeError):
+            answer = question()
+        answers.put((number, answer))
+
+    while (unasked or waiting) and (now := time.monotonic()) < began + LONGEST_WAIT:
+        while unasked and now >= began + gap * unasked[0][0]:
+            number, (url, question) = unasked.pop(0)
+            waiting[number] = url, pulses.asked_since.get(url, now)
+            threads.start(partial(ask, number, question))
+        try:
+            number, answer = answers.get(timeout=POLL)
+        except queue.Empty:
+            waiting = {at: each for at, each in waiting.items() if pulses.silence(*each) < DARK}
+        else:
+            if answer is not None:
+                return answer
+            waiting.pop(number, None)
+    return None
