@@ -1,9 +1,10 @@
-"""A service of release 0.2.0 is upgraded one node at a time, while that release's banks pay."""
+"""An earlier release's service is upgraded one node at a time, while its own banks pay."""
 
 import os
 import shutil
 import subprocess
 import sys
+from contextlib import nullcontext
 from itertools import pairwise
 
 import pytest
@@ -33,7 +34,7 @@ with kedge.Client(urls, identity=home / "service.pem", **keys) as bank:
 class ReleasedBank:
     """It holds its own copy of the certificate, which no operator replaces."""
 
-    def __init__(self, site, service):
+    def __init__(self, site, service, version):
         self.home = shutil.copytree(service.office / "banks", site.dir / "gateway")
         shutil.copy(service.identity, self.home)
         self.urls = [f"https://127.0.0.1:{service.ports[name]}" for name in REPLICAS]
@@ -41,7 +42,7 @@ class ReleasedBank:
         with self.journal.open("w") as journal:
             self.process = subprocess.Popen(
                 [sys.executable, "-P", "-c", RELEASED_BANK, self.home, *self.urls],
-                env=os.environ | {"PYTHONPATH": str(released("0.2.0") / "python")},
+                env=os.environ | {"PYTHONPATH": str(released(version) / "python")},
                 stdin=subprocess.PIPE,
                 stdout=journal,
             )
@@ -66,14 +67,24 @@ def state(command, data, identity, *flags):
     return [done.json.get(part) for part in STATE]
 
 
-def test_a_released_service_is_upgraded_one_node_at_a_time_under_load(site):
+def change_limit_through_each_replica(service, version):
+    """Either release's command, at a node of either release, under a leader of either."""
+    for number, name in enumerate(REPLICAS):
+        url = f"https://127.0.0.1:{service.ports[name]}"
+        with release(version) if number % 2 else nullcontext():
+            service.operate("change-accounts", "B", "--credit-limit", number, "--url", url)
+        assert service.ask("/v1/accounts/B")[1]["credit_limit"] == number
+
+
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])
+def test_a_released_service_is_upgraded_one_node_at_a_time_under_load(site, version):
     archive = site.dir / "store"
     archive.mkdir()
-    with release("0.2.0"):
+    with release(version):
         service = site.service(names=REPLICAS + MIRRORS, archive=archive)
         service.pay(1500)
         require(service.recover().json.get("followed") and service.opens(), "no recovery")
-        bank = ReleasedBank(site, service)
+        bank = ReleasedBank(site, service, version)
         bank.pays_on()
 
     for name in MIRRORS + REPLICAS:
@@ -81,6 +92,7 @@ def test_a_released_service_is_upgraded_one_node_at_a_time_under_load(site):
         service.start(name)
         assert within(60, lambda name=name: service.is_current(name)), service.status(name)
         bank.pays_on()
+        change_limit_through_each_replica(service, version)
     assert within(60, lambda: service.status("replica1").get("storage_format") == 3)
     bank.pays_on()
     longest_gap = max(later - earlier for earlier, later in pairwise(bank.times()))
@@ -90,7 +102,7 @@ def test_a_released_service_is_upgraded_one_node_at_a_time_under_load(site):
 
     recovery = service.recover()
     assert recovery.json.get("followed"), recovery
-    with release("0.2.0"):
+    with release(version):
         # The bank is running, so its drafts come and go. Its own files are replaced whole.
         drafts = shutil.ignore_patterns("*.new")
         commands = shutil.copytree(bank.home, site.dir / "commands", ignore=drafts)
@@ -115,7 +127,7 @@ def test_a_released_service_is_upgraded_one_node_at_a_time_under_load(site):
     assert state("rehearse", *disk) == state("rehearse --full-replay", *disk)
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
 def test_a_released_backup_opens_whole(site, version):
     with release(version):
         service = site.service()
