@@ -80,13 +80,14 @@ pub fn run<const SAMPLE: usize>(input: &[u8]) {
         )
         .unwrap();
     }
-    mends_and_sets_aside(sample, &disk.backup());
+    mends_and_sets_aside(sample, Arc::new(disk.backup()));
     restores_only_the_true_state(sample, &disk);
     serves_only_the_true_history(sample, disk);
 }
 
 /// These only have to end, since a restore verifies whatever they leave.
-fn mends_and_sets_aside(sample: &Sample, disk: &MemoryDisk) {
+fn mends_and_sets_aside(sample: &Sample, shared: Arc<MemoryDisk>) {
+    let disk = &*shared;
     if let Ok(Some(own)) = Tail::read(disk, &sample.anchor.fingerprint())
         && let Some(hole) = own
             .damage
@@ -97,10 +98,9 @@ fn mends_and_sets_aside(sample: &Sample, disk: &MemoryDisk) {
     }
     drop(lost::note_beyond(disk, sample.chain.links()));
     let began = sample.chain.links().last().map(|link| link.claims().last);
-    if let Ok(Some(branch)) = lost::beyond(disk, began.unwrap_or_default().next()) {
-        drop(lost::read(disk, &branch, |_| {
-            Ok::<_, kedge_store::Error>(())
-        }));
+    let listing = lost::Listing::beyond(shared, began.unwrap_or_default().next(), &[]);
+    for log in listing.unwrap_or_default().logs {
+        drop(log.read(|_, _| Ok::<_, kedge_store::Error>(())));
     }
 }
 

@@ -2,22 +2,27 @@
 //!
 //! This is the only way in which such a log leaves a disk. [`kedge_rules::ended`] says why.
 
+mod listing;
+
 use std::collections::BTreeMap;
 
-use kedge_books::Block;
 use kedge_rules::discard;
 use kedge_rules::ended::{self, Fate};
 use kedge_store::{
-    COMMIT, Disk, Entry, Error, FileSource, Head, LostBranch, Result, Sealed, SegmentFile,
-    SegmentName, Tail, remove_log,
+    Ancestry, COMMIT, Disk, Error, FileSource, Head, LostBranch, Result, SegmentName, Tail,
+    block_ends, remove_log,
 };
-use kedge_trust::{BlockHeader, Checkpoint, Epoch, Fingerprint, Link, Seqno};
+use kedge_trust::{Checkpoint, Epoch, Fingerprint, Link, Seqno};
+
+pub use self::listing::{Listing, Log};
 
 /// An ended identity's log on this disk, as it compares with the ledger.
 pub(crate) struct EndedLog {
     pub branch: LostBranch,
     fate: Fate,
     is_damaged: bool,
+    /// Whether a recovery since has accepted a loss.
+    is_behind_loss: bool,
 }
 
 /// Compares every ended log on `disk` with the ledger that `links` led to, which `holds` a checkpoint
@@ -36,7 +41,7 @@ pub(crate) fn compare(
                 logs.push(compare_one(disk, &log, (end, since), holds)?);
             }
             Err(Error::Damaged { .. }) if is_ancestor => {
-                logs.push(EndedLog::unreadable(identity, &since[0]));
+                logs.push(EndedLog::unreadable(identity, since));
             }
             Ok(_) | Err(Error::Damaged { .. }) => {}
             Err(error) => return Err(error),
@@ -94,11 +99,11 @@ fn compare_one(
     let (mut head_now, mut sealed) = (head.clone(), None);
     let mut shared = ended::last_shared(&block_ends(head, log.entries()), &mut is_held);
     while shared.is_none() {
-        let files = match &sealed {
-            Some(files) => files,
-            None => sealed.insert(SegmentFile::list(disk)?),
+        let ancestry = match &sealed {
+            Some(ancestry) => ancestry,
+            None => sealed.insert(Ancestry::list(disk)?),
         };
-        let Some(segment) = sealed_before(disk, files, &head_now) else {
+        let Some(segment) = ancestry.before(&head_now) else {
             break;
         };
         head_now = segment.head().clone();
@@ -124,6 +129,7 @@ fn compare_one(
             is_exact,
         },
         is_damaged: log.damage.is_some(),
+        is_behind_loss: accepted.is_some(),
         fate,
     })
 }
@@ -137,32 +143,9 @@ fn committed(disk: &dyn FileSource, log: &Tail) -> Seqno {
     }
 }
 
-/// Where a segment starts, and where each of its blocks ends.
-fn block_ends<'a>(head: &Head, entries: impl Iterator<Item = &'a Entry>) -> Vec<Checkpoint> {
-    let blocks = (entries.filter_map(Entry::block)).filter(|block| block.count > 0);
-    let headers = blocks.filter_map(|block| BlockHeader::peek(&block.signature).ok());
-    let ends = headers.map(|header| Checkpoint {
-        seqno: header.size,
-        root: header.root,
-    });
-    [Checkpoint::of(&head.start)]
-        .into_iter()
-        .chain(ends)
-        .collect()
-}
-
-/// The sealed segment among `files` that ends where `head` starts.
-fn sealed_before(disk: &dyn FileSource, files: &[SegmentFile], head: &Head) -> Option<Sealed> {
-    let end = (head.start.seqno(), (&head.start.root()).into());
-    let ends_there = |file: &&SegmentFile| matches!(file.name, SegmentName::Sealed { last, root, .. } if (last, root) == end);
-    let open = |file: &SegmentFile| Sealed::open(disk, &file.name.to_string(), file.length).ok();
-    let mut segments = files.iter().filter(ends_there).filter_map(open);
-    segments.find(|segment| segment.first() < head.first())
-}
-
 impl EndedLog {
-    fn unreadable(identity: Fingerprint, end: &Link) -> Self {
-        let (last, epoch) = (end.claims().last, end.claims().epoch);
+    fn unreadable(identity: Fingerprint, since: &[Link]) -> Self {
+        let (last, epoch) = (since[0].claims().last, since[0].claims().epoch);
         let branch = LostBranch {
             identity,
             epoch: Epoch(epoch.0.saturating_sub(1)),
@@ -176,6 +159,7 @@ impl EndedLog {
             branch,
             fate: Fate::Held,
             is_damaged: true,
+            is_behind_loss: since.iter().any(|it| it.claims().lost_after().is_some()),
         }
     }
 
@@ -198,7 +182,17 @@ impl EndedLog {
         } else if let Some(noted) = noted.filter(|_| branch.is_exact) {
             noted.withdraw(disk)?;
         }
-        Ok((self.is_lost() && branch.committed > branch.after).then(|| alarm(branch)))
+        Ok(match self.is_lost() && branch.committed > branch.after {
+            true => Some(alarm(branch)),
+            false => (self.is_damaged && self.is_behind_loss).then(|| {
+                format!(
+                    "this node's log of identity {} is damaged, and may hold transactions whose loss \
+                     the operators accepted. Its files are kept, and `kedge lost --data DIR` names \
+                     them. A restart of the node ends this alarm",
+                    branch.identity
+                )
+            }),
+        })
     }
 
     /// Clears the log away, once it has been [set aside](Self::set_aside) and no recovery can ask
@@ -248,56 +242,4 @@ fn alarm(branch: &LostBranch) -> String {
             branch.file()
         ),
     }
-}
-
-/// What the newest log on `disk` holds `after` a seqno, on the operator's word that the ledger went
-/// on from there. Blocks.
-pub fn beyond(disk: &dyn FileSource, after: Seqno) -> Result<Option<LostBranch>> {
-    let mut heads = Vec::new();
-    for name in SegmentName::list_open(disk)? {
-        heads.push(Head::read(disk, &name.to_string())?);
-    }
-    // A later epoch that begins at that seqno or after it is the one that went on.
-    let epoch_start = |head: &Head| head.link.as_ref().map(|link| link.claims().last);
-    heads.retain(|head| epoch_start(head) < Some(after));
-    let Some(head) = heads.iter().max_by_key(|head| head.epoch) else {
-        return Ok(None);
-    };
-    let identity = head.key.fingerprint();
-    let log = Tail::read(disk, &identity)?.filter(|log| log.last_seqno() > after);
-    Ok(log.map(|log| LostBranch {
-        identity,
-        epoch: head.epoch,
-        after,
-        committed: committed(disk, &log),
-        last: log.last_seqno(),
-        is_accepted: true,
-        is_exact: false,
-    }))
-}
-
-/// Gives `each` the blocks of `branch`, in order, from `logs`, which hold its open segments. Blocks.
-pub fn read<E: From<Error>>(
-    logs: &dyn FileSource,
-    branch: &LostBranch,
-    mut each: impl FnMut(&Block) -> std::result::Result<(), E>,
-) -> std::result::Result<(), E> {
-    let Some(log) = Tail::read(logs, &branch.identity)? else {
-        return Ok(());
-    };
-    let (files, mut sealed) = (SegmentFile::list(logs)?, Vec::<Sealed>::new());
-    while let head = sealed.last().map_or(log.head(), Sealed::head)
-        && head.start.seqno() > branch.after
-        && let Some(before) = sealed_before(logs, &files, head)
-    {
-        sealed.push(before);
-    }
-    let mut give = |entry: &Entry| {
-        let lost = (entry.block()).filter(|block| block.count > 0 && block.last() > branch.after);
-        lost.map_or(Ok(()), &mut each)
-    };
-    for segment in sealed.iter().rev() {
-        segment.entries(logs)?.iter().try_for_each(&mut give)?;
-    }
-    log.entries().try_for_each(give)
 }

@@ -3,8 +3,10 @@
 //! The log is read at one moment, after the snapshots were listed and before the sealed segments
 //! are listed for the last time. So the copy holds everything below its log, and no snapshot beyond
 //! it. Files appear whole, and in this order: sealed segments, pieces, open segments, the `reach`
-//! note, snapshots. Only then is anything removed, and never a sealed segment.
+//! note, snapshots. Only then is anything removed, and never a sealed segment. [`guard`] says what
+//! else is never destroyed.
 
+mod guard;
 mod opening;
 mod snapshots;
 
@@ -18,6 +20,7 @@ use kedge_store::{
 use kedge_trust::{Code, Epoch, Fingerprint, Seqno};
 use serde::Serialize;
 
+use self::guard::Held;
 pub use self::opening::keep_opening;
 use crate::identities::{names_on, tips};
 use crate::own_log::check_whole;
@@ -47,8 +50,8 @@ pub struct Backup {
 /// Makes or refreshes the backup `to`. It refuses to put another ledger, or less of the same one,
 /// in the place of what `to` holds.
 pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Result<Backup, Error> {
-    let held = newest_log(to).ok().flatten().map(|(tail, _)| tail);
-    let read_log = || sound_log(from).and_then(|tail| check_ahead(from, tail, to, held.as_ref()));
+    let held = Held::read(to)?;
+    let read_log = || sound_log(from).and_then(|tail| held.check(from, &tail).map(|()| tail));
     read_log()?;
     remove_partial_files(to).map_err(|error| Error::storage(to, error))?;
     let mut copy = Copier {
@@ -58,6 +61,7 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
         bytes: 0,
         damaged: BTreeMap::new(),
         warnings: Vec::new(),
+        set_aside: Vec::new(),
     };
     copy.sealed_segments(Seqno(u64::MAX), progress)?;
     let mut attempts = 0;
@@ -108,14 +112,13 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
         snapshots: snapshots.len() as u64,
         files_copied: copy.files,
         bytes_copied: copy.bytes,
-        warnings: copy.warnings,
+        warnings: [copy.set_aside, copy.warnings].concat(),
     })
 }
 
 /// The log that a directory's node ran last or, with no note of that, the newest that has opened.
-fn newest_log(source: &dyn FileSource) -> Result<Option<(Tail, Option<HighWaterMark>)>, Error> {
+fn newest_log(source: &dyn FileSource, mark: Option<HighWaterMark>) -> Result<Option<Tail>, Error> {
     let failed = |error| Error::reading(source, Seqno(0), error);
-    let mark = HighWaterMark::read(source).map_err(failed)?;
     let identity = match mark {
         Some(mark) => Some(mark.identity),
         None => (tips(source, &names_on(source)?).iter())
@@ -123,11 +126,12 @@ fn newest_log(source: &dyn FileSource) -> Result<Option<(Tail, Option<HighWaterM
             .map(|tip| tip.fingerprint()),
     };
     let tail = identity.map(|identity| Tail::read(source, &identity).map_err(failed));
-    Ok(tail.transpose()?.flatten().map(|tail| (tail, mark)))
+    Ok(tail.transpose()?.flatten())
 }
 
 fn sound_log(from: &dyn FileSource) -> Result<Tail, Error> {
-    let (tail, mark) = newest_log(from)?.ok_or_else(|| {
+    let mark = HighWaterMark::read(from).map_err(|error| Error::reading(from, Seqno(0), error))?;
+    let tail = newest_log(from, mark)?.ok_or_else(|| {
         Error::BackupRefused(format!(
             "{} holds no log; give --data the data directory of a replica that has been open",
             from.label()
@@ -142,35 +146,6 @@ fn sound_log(from: &dyn FileSource) -> Result<Tail, Error> {
                 block.problem,
             )
         })?;
-    }
-    Ok(tail)
-}
-
-fn check_ahead(
-    from: &dyn FileSource,
-    tail: Tail,
-    to: &dyn Disk,
-    held: Option<&Tail>,
-) -> Result<Tail, Error> {
-    let Some(held) = held else {
-        return Ok(tail);
-    };
-    let (from, to, own, other) = (from.label(), to.label(), tail.head(), held.head());
-    if other.ledger != own.ledger {
-        return Err(Error::BackupRefused(format!(
-            "{to} holds ledger {}, and {from} holds ledger {}; choose another folder",
-            other.ledger, own.ledger
-        )));
-    }
-    if (other.epoch, held.last_id()) > (own.epoch, tail.last_id()) {
-        return Err(Error::BackupRefused(format!(
-            "{to} reaches seqno {} in epoch {}, which is further than {from} does, at seqno {} in \
-             epoch {}; back up a replica that is current, or choose another folder",
-            held.last_seqno(),
-            other.epoch,
-            tail.last_seqno(),
-            own.epoch
-        )));
     }
     Ok(tail)
 }
@@ -195,6 +170,7 @@ struct Copier<'a> {
     /// The sealed segments that failed their checksums, by name. None of them was copied.
     damaged: BTreeMap<String, Error>,
     warnings: Vec<Warning>,
+    set_aside: Vec<Warning>,
 }
 
 impl Copier<'_> {
@@ -240,7 +216,10 @@ impl Copier<'_> {
             if matches!(name, SegmentName::Open { .. }) && !name.is_open_under(&own) {
                 let file = name.to_string();
                 match self.from.read(&file, 0..length).in_file(&file) {
-                    Ok(bytes) => self.write(&file, &bytes)?,
+                    Ok(bytes) => {
+                        self.give_up(name, &bytes, tail)?;
+                        self.write(&file, &bytes)?;
+                    }
                     Err(error) if error.is_not_found() => {}
                     Err(error) => return Err(Error::storage(self.from, error)),
                 }
@@ -248,14 +227,15 @@ impl Copier<'_> {
         }
         tail.segments.iter().try_for_each(|segment| {
             let (head, entries) = (segment.head.clone(), segment.entries.clone());
-            let name = head.open_name().to_string();
-            self.write_if_new(&name, &Unsealed { head, entries }.encode())
+            let (name, bytes) = (head.open_name(), Unsealed { head, entries }.encode());
+            self.give_up(name, &bytes, tail)?;
+            self.write_if_new(&name.to_string(), &bytes)
         })
     }
 
     /// Removes the open segments that the log has left behind, and those of earlier identities that
     /// are now sealed and that the replica does not hold.
-    fn remove_outdated(&self, tail: &Tail) -> Result<(), Error> {
+    fn remove_outdated(&mut self, tail: &Tail) -> Result<(), Error> {
         let (own, held) = (tail.head().key.fingerprint(), names_on(self.to)?);
         let current = names_on(self.from)?;
         let is_open = |name: &&SegmentName| matches!(name, SegmentName::Open { .. });
@@ -266,8 +246,9 @@ impl Copier<'_> {
             let seals = |other: &SegmentName| !is_open(&other) && other.first() == name.first();
             !current.contains(name) && held.iter().any(seals)
         };
-        let outdated = held.iter().filter(is_open).filter(is_outdated);
-        self.remove(LEDGER, outdated.map(ToString::to_string))
+        let outdated = Vec::from_iter(held.iter().filter(is_open).filter(is_outdated));
+        (outdated.iter()).try_for_each(|name| self.give_up(**name, &[], tail))?;
+        self.remove(LEDGER, outdated.iter().map(ToString::to_string))
     }
 
     /// The replica's segments that the backup has no file of the same name and length for.

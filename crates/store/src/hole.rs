@@ -11,7 +11,7 @@ use crate::{
     disk::{Disk, write_atomic},
     entry::Entry,
     error::Result,
-    log::keep_copy,
+    set_aside::keep_copy,
     source::FileSource,
     tail::{Damage, SECTOR, Tail},
 };

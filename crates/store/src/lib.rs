@@ -12,6 +12,7 @@
 //! All calls block. Files are written through [`Disk`], in program order on the calling thread, and
 //! read through [`FileSource`]. The formats are in `docs/formats/`.
 
+mod ancestry;
 mod archive;
 mod cut;
 mod disk;
@@ -33,6 +34,7 @@ mod source;
 mod tail;
 mod unsealed;
 
+pub use ancestry::{Ancestry, block_ends};
 pub use archive::{Archive, Credentials, Marker, S3Settings};
 pub use cut::Cut;
 #[cfg(feature = "faults")]
@@ -47,7 +49,7 @@ pub use error::{Error, InFile, Result};
 pub use frame::FrameError;
 pub use hole::Hole;
 pub use image::{Extent, Fetched, Image};
-pub use log::{Log, keep_copy};
+pub use log::Log;
 pub use note::{
     HighWaterMark, LONGEST_NOTE, check_note, encode_note, read_doubled_note, read_note,
     write_doubled_note, write_note,
@@ -58,7 +60,7 @@ pub use segment::{
     EvidenceLeaf, Head, Manifest, Offsets, OpenPart, Parts, Prefix, Sealed, SegmentBuilder,
     SegmentFile, SegmentIndex, SegmentName, Stripe, Stripes, Summary, TILE, bounds,
 };
-pub use set_aside::{LostBranch, LostLogs, move_aside, remove_log};
+pub use set_aside::{LostBranch, LostLogs, MovedLog, keep_copy, move_aside, remove_log};
 pub use snapshot::{Packing, Retention, Staged};
 pub use source::{COMMIT, FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS};
 pub use tail::{Damage, OpenSegment, Tail};

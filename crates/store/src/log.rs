@@ -17,7 +17,7 @@ use crate::{
     entry::{Entry, EntryId, Index, Membership, Payload},
     error::{Error, InFile, Result},
     segment::{Head, Position, SegmentName},
-    set_aside::{move_aside, name_aside},
+    set_aside::{keep_copy, move_aside},
     source::LEDGER,
     tail::{self, OpenSegment, REPLACEMENT, Tail},
 };
@@ -364,10 +364,4 @@ fn set_aside(
         }
     }
     Ok(())
-}
-
-/// Copies a file to `set-aside/`, before it is cut.
-pub fn keep_copy(disk: &dyn Disk, name: &str) -> Result<()> {
-    let bytes = disk.read(name, 0..u64::MAX).in_file(name)?;
-    disk::write_atomic(disk, &name_aside(disk, name)?, &bytes)
 }

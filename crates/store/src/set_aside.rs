@@ -104,6 +104,56 @@ impl FileSource for LostLogs {
     }
 }
 
+/// A data directory with one open segment that was moved or copied aside in place of its own.
+pub struct MovedLog {
+    directory: Arc<dyn FileSource>,
+    name: SegmentName,
+    file: String,
+}
+
+impl MovedLog {
+    pub fn list(directory: &Arc<dyn FileSource>) -> Result<Vec<Self>> {
+        let moved = |(file, _): (String, u64)| {
+            let (name, copy) = file.rsplit_once('.')?;
+            let name = SegmentName::parse(name).filter(|_| copy.parse::<u64>().is_ok())?;
+            let directory = directory.clone();
+            matches!(name, SegmentName::Open { .. }).then_some(Self {
+                directory,
+                name,
+                file,
+            })
+        };
+        let files = directory.list(SET_ASIDE).in_file(SET_ASIDE)?;
+        Ok(files.into_iter().filter_map(moved).collect())
+    }
+}
+
+impl FileSource for MovedLog {
+    fn label(&self) -> String {
+        format!("{}/{SET_ASIDE}", self.directory.label())
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        let mut files = self.directory.list(folder)?;
+        if folder == LEDGER {
+            files.retain(|(name, _)| !source::is_unsealed(name));
+            let own = self.directory.list(SET_ASIDE)?.into_iter();
+            let own = own.filter(|(file, _)| *file == self.file);
+            files.extend(own.map(|(_, length)| (self.name.to_string(), length)));
+            files.sort();
+        }
+        Ok(files)
+    }
+
+    fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        match SegmentName::parse(name) {
+            Some(SegmentName::Sealed { .. }) => self.directory.read(name, range),
+            Some(open) if open == self.name => self.directory.read(&self.file, range),
+            _ => Err(io::ErrorKind::NotFound.into()),
+        }
+    }
+}
+
 /// Durably removes the open segments of `identity`, or moves them to `set-aside/` to `keep` them.
 /// The newest goes last, so that a crash leaves the log's end.
 pub fn remove_log(disk: &dyn Disk, identity: &Fingerprint, keep: bool) -> Result<()> {
@@ -125,8 +175,15 @@ pub fn move_aside(disk: &dyn Disk, name: &str) -> Result<()> {
     disk::sync_folder(disk, LEDGER)
 }
 
+/// Durably copies a file of `ledger/` to `set-aside/`, and gives the copy's name.
+pub fn keep_copy(disk: &dyn Disk, name: &str) -> Result<String> {
+    let bytes = disk.read(name, 0..u64::MAX).in_file(name)?;
+    let aside = name_aside(disk, name)?;
+    disk::write_atomic(disk, &aside, &bytes).map(|()| aside)
+}
+
 /// A name in `set-aside/` that replaces nothing there.
-pub(crate) fn name_aside(disk: &dyn Disk, name: &str) -> Result<String> {
+fn name_aside(disk: &dyn Disk, name: &str) -> Result<String> {
     let mut copy = 0;
     loop {
         copy += 1;

@@ -1,14 +1,16 @@
 //! `kedge lost`: what a node held beyond the point from which a recovery went on.
 
+use std::collections::HashMap;
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use bytes::Bytes;
 use kedge_books::{Transaction, changes_bank, parties};
-use kedge_local::lost;
-use kedge_store::{FileSource, LEDGER, LocalDisk, LostBranch, LostLogs, SET_ASIDE};
-use kedge_trust::{Fingerprint, Seqno};
+use kedge_local::lost::{Listing, Log};
+use kedge_store::{LEDGER, LocalDisk, LostBranch, SET_ASIDE};
+use kedge_trust::{Code, Fingerprint, Seqno};
 use serde::Serialize;
 use serde_json::json;
 
@@ -16,7 +18,7 @@ use super::check_data_directory;
 use crate::admin::folder;
 use crate::client::rows::{csv_writer, make_inert};
 use crate::client::table::{layout, word};
-use crate::output::Output;
+use crate::output::{Output, Refusal};
 
 const COLUMNS: [&str; 15] = [
     "seqno",
@@ -47,6 +49,9 @@ pub struct Arguments {
     /// For a node that has not run since the recovery: the seqno from which the service went on
     #[arg(long, value_name = "SEQNO")]
     after: Option<u64>,
+    /// With --after: an identity that began at that same loss, and was given up in its turn
+    #[arg(long, value_name = "FINGERPRINT", requires = "after")]
+    abandoned: Vec<Fingerprint>,
     /// Save them in this file
     #[arg(long, value_name = "FILE")]
     csv: Option<PathBuf>,
@@ -73,15 +78,24 @@ impl Arguments {
             self.data.display()
         );
         let disk = Arc::new(LocalDisk::new(&self.data));
-        let (mut transactions, mut branches, mut text) = (Vec::new(), Vec::new(), String::new());
-        let (noted, logs): (_, Arc<dyn FileSource>) = match self.after {
-            Some(after) => (Vec::from_iter(lost::beyond(&*disk, Seqno(after))?), disk),
-            None => (LostBranch::list(&*disk)?, Arc::new(LostLogs(disk))),
+        let (mut found, mut branches, mut text) = (Found::default(), Vec::new(), String::new());
+        let Listing {
+            logs,
+            unread: mut doubts,
+        } = match self.after {
+            Some(after) => Listing::beyond(disk, Seqno(after), &self.abandoned)?,
+            None => Listing::noted(disk)?,
         };
-        for branch in noted {
-            let held = self.read(&*logs, &branch, &mut transactions)?;
+        for log in &logs {
+            let (branch, held) = (&log.branch, self.read(log, &mut found)?);
             let unread = (branch.last.0.saturating_sub(branch.after.0)).saturating_sub(held);
-            writeln!(text, "{}", describe(&branch, unread))?;
+            if unread > 0 {
+                doubts.push(format!(
+                    "{unread} transactions of identity {} cannot be read",
+                    branch.identity
+                ));
+            }
+            writeln!(text, "{}", describe(branch))?;
             branches.push(json!({
                 "identity": branch.identity,
                 "epoch": branch.epoch,
@@ -93,6 +107,7 @@ impl Arguments {
                 "unread": unread,
             }));
         }
+        let transactions = found.wanted;
         let rows = transactions.iter().map(|lost| {
             let fields = json!(lost);
             COLUMNS.map(|name| word(&fields[name]))
@@ -104,6 +119,7 @@ impl Arguments {
                 write!(text, "Saved {count} transactions as {}.", file.display())?;
             }
             None if count > 0 => text += &layout(COLUMNS, rows),
+            None if !doubts.is_empty() => {}
             None if branches.is_empty() && self.after.is_some() => {
                 text += "This node's log holds nothing after that seqno."
             }
@@ -114,27 +130,38 @@ impl Arguments {
             None => text += "None of it concerns that bank.",
         }
         let report = json!({"branches": branches, "count": count, "transactions": transactions});
-        out.print(&report, text)
+        if doubts.is_empty() {
+            return out.print(&report, text);
+        }
+        let message = format!(
+            "this list may not be all: {}. Keep this disk, and ask the other nodes",
+            doubts.join("; ")
+        );
+        let text = format!("{}\nINCOMPLETE: {message}.", text.trim_end());
+        out.print_failing(
+            &report,
+            text.trim_start(),
+            Refusal::new(Code::LedgerDamaged, message),
+        )
     }
 
     /// Adds the wanted transactions of `branch`, and counts all of it that the disk has.
-    fn read(
-        &self,
-        logs: &dyn FileSource,
-        branch: &LostBranch,
-        wanted: &mut Vec<Lost>,
-    ) -> anyhow::Result<u64> {
-        let mut held = 0;
-        lost::read(logs, branch, |block| {
+    fn read(&self, log: &Log, found: &mut Found) -> anyhow::Result<u64> {
+        let (branch, mut held) = (&log.branch, 0);
+        log.read(|identity, block| {
             for leaf in block.leaves_from(block.first.max(branch.after.next())) {
                 let transaction = Transaction::decode(&leaf)?;
                 held += 1;
                 if self.bank.as_ref().is_none_or(|bank| concerns(&leaf, bank)) {
-                    wanted.push(Lost {
-                        committed: transaction.seqno <= branch.committed,
-                        identity: branch.identity,
-                        transaction,
-                    });
+                    let committed = transaction.seqno <= branch.committed;
+                    found.add(
+                        leaf,
+                        Lost {
+                            transaction,
+                            committed,
+                            identity,
+                        },
+                    );
                 }
             }
             anyhow::Ok(())
@@ -143,11 +170,28 @@ impl Arguments {
     }
 }
 
+/// Each transaction once, though several logs may hold it.
+#[derive(Default)]
+struct Found {
+    wanted: Vec<Lost>,
+    places: HashMap<(Fingerprint, Bytes), usize>,
+}
+
+impl Found {
+    fn add(&mut self, leaf: Bytes, lost: Lost) {
+        let place = *(self.places.entry((lost.identity, leaf))).or_insert(self.wanted.len());
+        match self.wanted.get_mut(place) {
+            Some(known) => known.committed |= lost.committed,
+            None => self.wanted.push(lost),
+        }
+    }
+}
+
 fn concerns(leaf: &[u8], bank: &str) -> bool {
     parties(leaf).is_some_and(|parties| parties.include(bank)) || changes_bank(leaf, bank)
 }
 
-fn describe(branch: &LostBranch, unread: u64) -> String {
+fn describe(branch: &LostBranch) -> String {
     let (first, last, identity): (Seqno, _, _) =
         (branch.after.next(), branch.last, branch.identity);
     let how = match branch.is_accepted {
@@ -157,9 +201,6 @@ fn describe(branch: &LostBranch, unread: u64) -> String {
     let mut text = format!("Seqnos {first} to {last} of identity {identity} are lost. {how}");
     if !branch.is_exact {
         text += " This node has not read the new ledger, so the two may part elsewhere.";
-    }
-    if unread > 0 {
-        text += &format!(" {unread} of them are no longer on this disk: ask another node.");
     }
     text
 }

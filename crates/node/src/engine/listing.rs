@@ -6,12 +6,26 @@ use std::time::Duration;
 use kedge_books::Member;
 use kedge_rules::clearance::Clearance;
 use kedge_rules::rights::Committed;
+use kedge_store::{read_note, write_note};
 use kedge_tasks::offload;
 
 use super::Engine;
-use crate::host::StoredPeers;
+use crate::host::{Host, StoredPeers};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The note of where some mirrors were.
+const MIRRORS: &str = "mirrors";
+const MIRRORS_NOTED: usize = 32;
+
+impl Host {
+    /// For a replica that was handed a later certificate, and so has no directory. If the service went
+    /// on on new machines, only a mirror can tell it what was lost. They are hints, so damage reads as
+    /// none. Blocks.
+    pub fn noted_mirrors(&self) -> Vec<Member> {
+        let noted = read_note(&*self.setup.disk, MIRRORS);
+        noted.ok().flatten().unwrap_or_default()
+    }
+}
 
 impl Engine {
     pub fn committed_replicas(&self) -> (Committed, Vec<Member>) {
@@ -47,8 +61,20 @@ pub async fn run(engine: Arc<Engine>) {
     let vault = engine.core.host.setup.vault.clone();
     let reading = vault.clone();
     let mut noted = offload(move || reading.contacts()).await;
+    let mut mirrors = Vec::new();
     loop {
-        let contacts = Vec::from_iter(engine.core.directory.load().log_holders().cloned());
+        let directory = engine.core.directory.load_full();
+        if !directory.mirrors().take(MIRRORS_NOTED).eq(&mirrors) {
+            mirrors = Vec::from_iter(directory.mirrors().take(MIRRORS_NOTED).cloned());
+            let (host, mirrors) = (engine.core.host.clone(), mirrors.clone());
+            let storing = offload(move || {
+                if let Err(why) = write_note(&*host.setup.disk, MIRRORS, &mirrors) {
+                    host.alarm(format!("cannot note where the mirrors are: {why}"));
+                }
+            });
+            let _ = engine.writing.spawn(storing).await;
+        }
+        let contacts = Vec::from_iter(directory.log_holders().cloned());
         if contacts != noted && engine.core.clearance() == Clearance::Cleared {
             noted.clone_from(&contacts);
             let vault = vault.clone();

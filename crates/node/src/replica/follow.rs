@@ -79,7 +79,9 @@ impl Replica {
                 .filter(|opened| *opened != anchor.fingerprint() && self.running().is_none());
             if let Some(earlier) = earlier.filter(|_| !has_compared)
                 && self.host.setup.vault.get(&anchor.fingerprint()).is_none()
-                && let Some(links) = search.links_since(&nodes, earlier).await
+                && let Some(links) = search
+                    .links_since(&self.with_noted_mirrors(nodes).await, earlier)
+                    .await
             {
                 has_compared = true;
                 self.set_aside_beyond(links).await;
@@ -124,6 +126,11 @@ impl Replica {
         let fenced = self.fence_for(anchor, None).await;
         fenced.unwrap_or_else(|cause| self.host.fail(cause));
         true
+    }
+
+    async fn with_noted_mirrors(&self, nodes: Vec<Member>) -> Vec<Member> {
+        let host = self.host.clone();
+        [nodes, offload(move || host.noted_mirrors()).await].concat()
     }
 
     /// A replica that does not follow never loads the new ledger, which would do this.

@@ -18,6 +18,20 @@ pub(super) struct Ready {
 }
 
 impl Ready {
+    fn read(
+        name: &str,
+        on: &dyn FileSource,
+        pieces: &[&dyn FileSource],
+    ) -> kedge_store::Result<Self> {
+        let file = SnapshotFile::read(on, name)?;
+        let outline = file.packing.read_outline(pieces)?;
+        Ok(Self {
+            name: name.to_owned(),
+            pieces: file.packing.files(&outline).collect(),
+            file,
+        })
+    }
+
     pub fn cut(&self) -> Seqno {
         self.file.packing.end.seqno()
     }
@@ -52,15 +66,7 @@ impl Copier<'_> {
         name: &str,
         held: &mut HashMap<String, u64>,
     ) -> Result<kedge_store::Result<Ready>, Error> {
-        let sources = [self.from, self.to];
-        let read = SnapshotFile::read(self.from, name).and_then(|file| {
-            let outline = file.packing.read_outline(&sources)?;
-            Ok(Ready {
-                name: name.to_owned(),
-                pieces: file.packing.files(&outline).collect(),
-                file,
-            })
-        });
+        let read = Ready::read(name, self.from, &[self.from, self.to]);
         for piece in read.iter().flat_map(|ready| &ready.pieces) {
             if held.get(&piece.name()) != Some(&piece.size()) {
                 match piece.read(self.from) {
@@ -74,7 +80,8 @@ impl Copier<'_> {
     }
 
     /// Writes the snapshots and their sidecars, and removes the others unless none would be left.
-    /// One that the operator has pinned in the backup, by giving it a name, stays.
+    /// One that the operator has pinned in the backup, by giving it a name, stays. So does one that
+    /// the replica has not thinned, since its own copy may have rotted.
     pub(super) fn snapshots(&mut self, ready: &[Ready]) -> Result<(), Error> {
         let mut kept = HashSet::new();
         for Ready { name, file, .. } in ready {
@@ -97,14 +104,18 @@ impl Copier<'_> {
             .collect();
         let mut unwanted = HashSet::new();
         let held = snapshot::list(self.to).map_err(|error| Error::storage(self.to, error))?;
+        let unthinned = listing(self.from, SNAPSHOTS)?;
         for other in held.iter().filter(|other| !kept.contains(&other.name)) {
-            if other.name == snapshot::name(other.seqno) {
+            let is_thinned = !unthinned.iter().any(|(name, _)| *name == other.name);
+            if is_thinned && other.name == snapshot::name(other.seqno) {
                 unwanted.extend([snapshot::sidecar_name(&other.name), other.name.clone()]);
-            } else if let Ok(SnapshotFile { packing, .. }) =
-                SnapshotFile::read(self.to, &other.name)
-                && let Ok(outline) = packing.read_outline(&[self.to])
-            {
-                needed.extend(packing.files(&outline).map(|piece| piece.hash));
+                continue;
+            }
+            match Ready::read(&other.name, self.to, &[self.to]) {
+                Ok(stays) => needed.extend(stays.pieces.iter().map(|piece| piece.hash)),
+                Err(error) if error.is_not_found() => {}
+                Err(kedge_store::Error::Damaged { .. }) => {}
+                Err(error) => return Err(Error::storage(self.to, error)),
             }
         }
         let names =

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use kedge_api::service::{Readiness, Service};
 use kedge_books::{Change, Request};
 use kedge_local::lost;
-use kedge_store::{LostBranch, LostLogs};
 use kedge_trust::{Code, Seqno};
 
 use super::busy;
@@ -140,8 +139,10 @@ fn good_disks_that_return_after_a_recovery_raise_an_alarm_and_keep_what_it_lost(
         for &place in &everyone {
             let disk = Arc::new(world.machines[place].disk.backup());
             let mut seqnos = Vec::new();
-            for branch in LostBranch::list(&*disk).unwrap() {
-                let read = lost::read(&LostLogs(disk.clone()), &branch, |block| {
+            let listing = lost::Listing::noted(disk).unwrap();
+            assert!(listing.unread.is_empty(), "{:?}", listing.unread);
+            for log in listing.logs {
+                let read = log.read(|_, block| {
                     seqnos.extend(block.first.0..=block.last().0);
                     Ok::<_, kedge_store::Error>(())
                 });

@@ -1,0 +1,149 @@
+"""Refreshing a backup destroys nothing that it alone may hold."""
+
+import random
+import shutil
+
+import pytest
+from rig import LONG, empty, expect, kedge, require, sealed_ends, within
+
+
+def refresh(service, backup):
+    require(service.opens(LONG), "a replica lags")
+    return kedge("backup", "--data", service.data("replica1"), "--to", backup)
+
+
+def files(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def copies(folder, reference):
+    return sum(content.count(reference.encode()) for content in files(folder).values())
+
+
+def flip(file, place):
+    content = bytearray(file.read_bytes())
+    content[place] ^= 1
+    file.write_bytes(content)
+
+
+def take_images(service, folder):
+    require(service.opens(LONG), "a replica lags")
+    service.stop()
+    shutil.rmtree(folder, ignore_errors=True)
+    for name in service.names:
+        shutil.copytree(service.data(name), folder / name)
+    service.start()
+    return folder
+
+
+def go_back(service, images, how):
+    """Loses all since the `images`: by a `rollback` of every disk, or an accepted `loss`."""
+    service.kill()
+    for name in service.names:
+        empty(service.data(name))
+        if how == "rollback" or name == "replica1":
+            shutil.copytree(images / name, service.data(name), dirs_exist_ok=True)
+    service.seqno = 0
+    service.start()
+    if how == "loss":
+        require((done := service.recover_as_advised()).ok, done)
+    for _ in range(2 * (how == "rollback")):  # Each start begins a later term.
+        require(service.opens(LONG), "the service did not reopen")
+        service.stop()
+        service.start()
+
+
+@pytest.mark.parametrize("paid_since", [1, 2500])
+@pytest.mark.parametrize("how", ["loss", "rollback"])
+def test_the_only_copy_of_lost_payments_is_kept(site, how, paid_since):
+    service, backup = site.service(), site.dir / "backup"
+    service.pay(5)
+    images, after = take_images(service, site.dir / "images"), service.seqno
+    service.pay(40, "only-here")
+    require(refresh(service, backup).ok, "no backup")
+
+    go_back(service, images, how)
+    service.pay(paid_since)
+    done = refresh(service, backup)
+    expect(not done.ok or done.json["warnings"], "a refusal or a warning", done)
+    lost = kedge("lost", "--data", backup, "--after", after).json["transactions"]
+    listed = sum(each.get("reference") == "only-here" for each in lost)
+    expect(listed == 40, "the 40 payments to be listed from the backup", listed)
+    assert refresh(service, site.dir / "new").ok
+
+
+@pytest.mark.parametrize("what", ["archive", "backup with a damaged note"])
+def test_another_ledgers_folder_is_refused(site, what):
+    archive, backup = site.dir / "archive", site.dir / "backup"
+    archive.mkdir()
+    theirs, ours = site.service("theirs", 250, archive=archive), site.service(snapshot_every=400)
+    theirs.pay(1000)
+    ours.pay(1000)
+    require(within(LONG, lambda: list(archive.glob("snapshots/*.snapshot"))), "none is archived")
+    require(refresh(theirs, backup).ok, "no backup")
+    theirs.stop()
+    flip(backup / "reach", -1)
+    folder = archive if what == "archive" else backup
+    before = files(folder)
+    done = refresh(ours, folder)
+    expect(not done.ok and files(folder) == before, "a refusal that changes nothing", done)
+
+
+def test_a_good_snapshot_outlasts_the_replicas_rotten_one(site):
+    service, backup = site.service(), site.dir / "backup"
+    service.pay(2500)
+    data = service.data("replica1")
+    require(within(LONG, lambda: len(list(data.glob("snapshots/*.snapshot"))) > 1), "too few")
+    require(refresh(service, backup).ok, "no backup")
+    service.stop()
+    newest = max(backup.glob("snapshots/*.snapshot"))
+    flip(data / "snapshots" / newest.name, 40)
+    assert kedge("backup", "--data", data, "--to", backup).ok
+    expect(newest.exists(), "the backup's own copy to stay", "it removed")
+    drill = kedge(
+        "rehearse", "--data", backup, "--identity", service.identity, "--snapshot", newest
+    )
+    assert drill.json["path"] == "snapshot"
+
+
+@pytest.mark.parametrize("fate", ["rotted", "dropped"])
+def test_an_open_segment_stays_if_its_sealed_form_cannot_be_copied(site, fate):
+    service, backup = site.service(), site.dir / "backup"
+    service.pay(700, "backed-up")
+    require(refresh(service, backup).ok, "no backup")
+    service.pay(3000)
+    data = service.data("replica1")
+    require(within(LONG, lambda: max(sealed_ends(data), default=0) > 3000), "nothing was sealed")
+    require(within(LONG, lambda: list(data.glob("snapshots/*.snapshot"))), "no snapshot")
+    service.stop()
+    first = min(data.glob("ledger/*.segment"))
+    first.unlink() if fate == "dropped" else flip(first, 5000)
+    kedge("backup", "--data", data, "--to", backup)
+    expect(copies(backup, "backed-up") >= 700, "700 payments", copies(backup, "backed-up"))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_whatever_a_backup_has_held_it_holds_for_ever(site, seed):
+    choose, service = random.Random(seed), site.service(snapshot_every=300)
+    images = take_images(service, site.dir / "images")
+    backups, held = [site.dir / "backup0"], {}
+    for step in range(12):
+        event = choose.choice(["images", "recovery", "loss", "rollback", "nothing"])
+        if event in ("loss", "rollback"):
+            go_back(service, images, event)
+        elif event == "recovery":
+            require((done := service.recover()).ok, done)
+        if event in ("images", "recovery", "loss"):
+            take_images(service, images)
+        count, reference = choose.choice([3, 200, 700]), f"step-{step:02}"
+        service.pay(count, reference)
+
+        if not (done := refresh(service, backups[-1])).ok:
+            assert done.json["error"]["code"] == "backup_refused", done
+            backups.append(site.dir / f"backup{len(backups)}")
+            assert refresh(service, backups[-1]).ok
+        held[reference] = backups[-1], count
+        for reference, (backup, count) in held.items():
+            expect(copies(backup, reference) >= count, f"{reference} in {backup.name}", event)
+        drill = service.offline("rehearse", backups[-1])
+        expect(drill.ok and drill.json["seqno"] >= service.seqno, "a whole backup", drill)
