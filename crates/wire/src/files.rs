@@ -73,9 +73,22 @@ fn write(
         .suffix(DRAFT)
         .tempfile_in(&folder)?;
     draft.write_all(contents)?;
-    let file = draft.as_file();
-    file.set_permissions(Permissions::from_mode(readers as u32))?;
-    file.sync_all()?;
+    (draft.as_file()).set_permissions(Permissions::from_mode(readers as u32))?;
+    finish(draft, name_it)
+}
+
+/// [`replace`] for contents that are too long to hold, and were written to a draft beside `path`.
+pub fn publish(draft: NamedTempFile, path: &Path) -> io::Result<()> {
+    finish(draft, |draft| draft.persist(path))
+}
+
+fn finish(
+    draft: NamedTempFile,
+    name_it: impl FnOnce(NamedTempFile) -> Result<File, PersistError>,
+) -> io::Result<()> {
+    let mut folder = std::path::absolute(draft.path())?;
+    folder.pop();
+    draft.as_file().sync_all()?;
     name_it(draft)?;
     File::open(folder)?.sync_all()
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use kedge_client::Movement;
-use kedge_client::wire::parse_time;
+use kedge_client::wire::{files, parse_time};
 use kedge_trust::Time;
 use serde_json::json;
 use tempfile::NamedTempFile;
@@ -88,9 +88,9 @@ impl Statement {
         file.write_record(last)?;
         let draft = file.into_inner().map_err(|error| error.into_error());
         draft
-            .and_then(|draft| Ok(draft.persist(path)?))
+            .and_then(|draft| files::publish(draft, path))
             .with_context(unwritable)?;
-        (report["file"], report["count"]) = (json!(path), count.into());
+        (report["file"], report["count"]) = (json!(path.to_string_lossy()), count.into());
         let totals = format!("{count} movements from {opening} to {}", closing.balance);
         out.print(
             &report,
