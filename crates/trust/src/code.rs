@@ -113,6 +113,7 @@ pub enum Code {
     CannotCommit,
     AlreadySent,
     PaymentRejected,
+    AccountRejected,
     BadReply,
     Failed,
 }

@@ -8,13 +8,13 @@ use kedge_client::wire::{
     MAX_PAGE, Results, parse_time,
 };
 use kedge_client::{AccountChange, Error, NewAccount};
-use kedge_trust::{Seqno, Time};
+use kedge_trust::{Code, Seqno, Time};
 use serde::Serialize;
 
 use super::connection::Connection;
 use super::rows::{self, Row, minor_units};
 use super::table::{layout, word};
-use crate::output::Output;
+use crate::output::{Output, Refusal};
 
 #[derive(clap::Args)]
 pub struct OpenAccounts {
@@ -51,9 +51,9 @@ impl OpenAccounts {
         let client = self.connection.client()?;
         let results = in_requests(&accounts, async |part| client.open_accounts(part).await).await?;
         let words = |result: &AccountResult| match result {
-            AccountResult::Opened => "opened".into(),
-            AccountResult::Exists => "exists".into(),
-            AccountResult::Rejected { reason } => format!("rejected: {}", word(reason)),
+            AccountResult::Opened => Ok("opened"),
+            AccountResult::Exists => Ok("exists"),
+            AccountResult::Rejected { reason } => Err(word(reason)),
         };
         print_results(
             accounts.into_iter().map(|account| account.id),
@@ -101,9 +101,9 @@ impl ChangeAccounts {
         let results =
             in_requests(&changes, async |part| client.change_accounts(part).await).await?;
         let words = |result: &AccountChangeResult| match result {
-            AccountChangeResult::Changed => "changed".into(),
-            AccountChangeResult::Unchanged => "unchanged".into(),
-            AccountChangeResult::Rejected { reason } => format!("rejected: {}", word(reason)),
+            AccountChangeResult::Changed => Ok("changed"),
+            AccountChangeResult::Unchanged => Ok("unchanged"),
+            AccountChangeResult::Rejected { reason } => Err(word(reason)),
         };
         print_results(
             changes.into_iter().map(|change| change.id),
@@ -130,15 +130,26 @@ async fn in_requests<T: Row, R>(
     Ok(results)
 }
 
+/// Fails if `words` gives the reason for any rejection: a script would take a freeze with a typo in
+/// its id for done.
 fn print_results<R: Serialize>(
     ids: impl Iterator<Item = String>,
     results: Vec<R>,
-    words: impl Fn(&R) -> String,
+    words: impl Fn(&R) -> Result<&'static str, String>,
     out: Output,
 ) -> anyhow::Result<()> {
-    let rows = ids.zip(&results).map(|(id, result)| [id, words(result)]);
+    let cell = |result| words(result).map_or_else(|why| format!("rejected: {why}"), String::from);
+    let rows = ids.zip(&results).map(|(id, result)| [id, cell(result)]);
     let text = layout(["account", "result"], rows);
-    out.print(&Results { results }, text)
+    let rejected = results.iter().filter(|result| words(result).is_err());
+    let (rejected, of) = (rejected.count(), results.len());
+    if rejected == 0 {
+        return out.print(&Results { results }, text);
+    }
+    let message = format!("{rejected} of {of} accounts were rejected; any others are done");
+    let error = Refusal::new(Code::AccountRejected, message);
+    let text = format!("{text}\nerror ({}): {error}", error.code);
+    out.print_failing(&Results { results }, text, error)
 }
 
 #[derive(clap::Args)]
