@@ -1,115 +1,158 @@
-"""A bank's programs, and the recoveries that they must notice."""
+"""A bank's machine that runs `kedge pay`, and a path on which its requests come to harm."""
 
-import ctypes
 import json
-import os
+import re
 import shutil
+import socket
 import subprocess
-import sys
+from contextlib import suppress
+from itertools import count
 
-from rig import CAP_DAC_OVERRIDE, LONG, PR_CAPBSET_DROP, empty, kedge, require, within
+from link import spawn
+from rig import LONG, Outcome, program, require, within
 
-from kedge import Client
-
-APPROVALS = {"operators": 3, "operators_needed": 2, "banks_follow": "approved"}
-PAY = "pay", "--from", "A", "--to", "B", "--amount", 1, "--currency", "EUR"
-GATEWAY = """
-import json, sys
-if sys.argv[2] == "bare":
-    sys.modules["cryptography"] = None
-from kedge import Client, KedgeError, Payment
-try:
-    with Client(**json.loads(sys.argv[1])) as bank:
-        print(bank.channel("gateway").pay([Payment("A", "B", 1, "EUR")])[0].status)
-except KedgeError as error:
-    print(getattr(error, "code", repr(error)))
-"""
+HEADER = "from,to,amount,currency,reference"
+# The payments in one request of a long file.
+REQUEST = 8192
+ONE = ("--from", "A", "--to", "B", "--amount", 1, "--currency", "EUR")
 
 
-def give_up_override():
-    ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, CAP_DAC_OVERRIDE, 0, 0, 0)
+def payment_file(path, references, line_end="\n"):
+    """Each row moves 1 from A to B. One whose reference ends in `typo` is rejected."""
+    rows = (f'A,{"X" if it.endswith("typo") else "B"},1,EUR,"{it}"' for it in references)
+    path.write_bytes("\n".join([HEADER, *rows, ""]).replace("\n", line_end).encode())
+    return path
+
+
+def invoices(number, name="invoice"):
+    return [f"{name} {each}" for each in range(number)]
+
+
+def code(outcome):
+    return outcome.json.get("error", {}).get("code")
+
+
+def advice(text):
+    """The flag that a run printed last for finishing it. 0.3.0 printed only the number."""
+    numbers = re.findall(r"--sequence (\d+)", text) or re.findall(r"Sending request (\d+)", text)
+    return ("--sequence", numbers[-1]) if numbers else ()
+
+
+def ledger(service, start=1):
+    """The payments from that seqno on, as the operator reads them."""
+    found = []
+    while start:
+        path = f"/v1/transactions?from={start}&limit=10000&kinds=payments"
+        status, page = service.ask(path, caller="operator", seconds=LONG)
+        require(status == 200, page)
+        found, start = found + page["transactions"], page["next"]
+    return found
+
+
+class Run:
+    """A command under way."""
+
+    def __init__(self, words, stem):
+        self.out, self.err = stem.with_suffix(".out"), stem.with_suffix(".err")
+        with self.out.open("w") as out, self.err.open("w") as err:
+            command = [program(), "--json", *map(str, words)]
+            self.process = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=out, stderr=err
+            )
+
+    def has_ended(self):
+        return self.process.poll() is not None
+
+    def kill(self):
+        self.process.kill()
+        return self.outcome()
+
+    def outcome(self):
+        status, out, report = self.process.wait(2 * LONG), self.out.read_text(), {}
+        with suppress(ValueError):
+            report = json.loads(out)
+        return Outcome(status == 0, report, self.err.read_text() + out)
+
+
+class Trap:
+    """A proxy for one run. From its request number `at` on, no reply comes back, and unless the
+    request `arrives` it is held until `release`. A run announces a request before it sends it."""
+
+    def __init__(self, port, at, arrives):
+        self.port, self.at, self.arrives = port, at, arrives
+        self.run, self.is_sprung, self.held, self.ends = None, False, [], []
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.url = f"https://127.0.0.1:{self.listener.getsockname()[1]}"
+
+    def watch(self, run):
+        self.run = run
+        spawn(self._accept)
+
+    def release(self):
+        while self.held:
+            node, chunk = self.held.pop(0)
+            with suppress(OSError):
+                node.sendall(chunk)
+
+    def close(self):
+        for end in (self.listener, *self.ends):
+            with suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)
+            end.close()
+
+    def _accept(self):
+        with suppress(OSError):
+            while caller := self.listener.accept()[0]:
+                self.ends.append(caller)
+                node = socket.create_connection(("127.0.0.1", self.port))
+                self.ends.append(node)
+                spawn(self._carry, caller, node, True)
+                spawn(self._carry, node, caller, False)
+
+    def _carry(self, source, sink, is_request):
+        with suppress(OSError):
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while chunk := source.recv(1 << 16):
+                is_due = self.run.err.read_text().count("Sending request") >= self.at
+                if not is_due or (is_request and self.arrives):
+                    sink.sendall(chunk)
+                elif is_request:
+                    self.held.append((sink, chunk))
+                self.is_sprung |= is_due and is_request
 
 
 class Desk:
-    """A folder with a `service.pem` of its own, and the URLs that its programs call."""
+    """A folder with its own copies of the service's certificate and the bank's key."""
 
-    def __init__(self, service, folder, names=None, caller="banks/bank"):
-        folder.mkdir()
-        self.dir, self.identity = folder, folder / "service.pem"
-        shutil.copy(service.identity, self.identity)
-        self.urls = [f"https://127.0.0.1:{service.ports[name]}" for name in names or service.names]
-        self.certificate, self.key = (service.office / f"{caller}.{end}" for end in ("pem", "key"))
+    def __init__(self, site, service, name="desk"):
+        self.site, self.service, self.dir, self.runs = site, service, site.dir / name, count()
+        self.dir.mkdir()
+        for file in ("service.pem", "banks/bank.pem", "banks/bank.key"):
+            shutil.copy(service.office / file, self.dir)
 
-    def settings(self, **more):
-        files = {"identity": self.identity, "certificate": self.certificate, "key": self.key}
-        return {"urls": self.urls, "patience": LONG} | files | more
+    def start(self, *words, url=None):
+        urls = url or ",".join(f"https://127.0.0.1:{it}" for it in self.service.ports.values())
+        flags = ["--url", urls, "--identity", self.dir / "service.pem"]
+        flags += ["--cert", self.dir / "bank.pem", "--key", self.dir / "bank.key"]
+        flags += [] if "--timeout" in words else ["--timeout", LONG]
+        run = Run([*words, *flags], self.dir / f"run{next(self.runs)}")
+        self.site.callback(run.kill)
+        return run
 
-    def client(self, **more):
-        return Client(**self.settings(**more))
+    def pay(self, *words):
+        return self.start("pay", *words).outcome()
 
-    def run(self, *words, timeout=LONG, **options):
-        flags = "--url", ",".join(self.urls), "--identity", self.identity, "--timeout", timeout
-        return kedge(*words, *flags, "--cert", self.certificate, "--key", self.key, **options)
+    def trapped(self, *words, at=1, arrives=False):
+        """Returns once that request is in the trap, or the run has ended without sending it."""
+        trap = Trap(self.service.ports[self.service.leader()], at, arrives)
+        self.site.callback(trap.close)
+        trap.watch(self.start("pay", *words, url=trap.url))
+        require(within(LONG, lambda: trap.is_sprung or trap.run.has_ended()), "the run hangs")
+        return trap
 
-    def pay(self, by, state=None):
-        """`settled`, or the error's code, from a process that file modes bind.
-
-        It is made `by` the `command`, by `python`, or by that when `bare` of its dependencies.
-        """
-        if by == "command":
-            done = self.run(*PAY, *(["--state", state] if state else []), obey_modes=True)
-            return "settled" if done.ok else done.json["error"]["code"]
-        settings = json.dumps(self.settings(state=state), default=str)
-        return subprocess.check_output(
-            [sys.executable, "-c", GATEWAY, settings, by],
-            text=True,
-            preexec_fn=give_up_override if os.geteuid() == 0 else None,
-        ).strip()
-
-    def accept(self, service, *flags):
-        identity = service.ask("/v1/status", seconds=LONG)[1]["fingerprint"]
-        done = self.run("follow", "--once", "--accept", identity, *flags)
-        require(done.ok, done)
-
-
-def recover_approved(service, *flags):
-    plan = service.office / "plan.json"
-    plan.unlink(missing_ok=True)
-    require(
-        within(LONG, lambda: service.recover("--dry-run", *flags, "--plan", plan).ok), "no plan"
-    )
-    for key in (service.office / f"operators/operator{number}" for number in (1, 2)):
-        require(kedge("approve", plan, "--cert", f"{key}.pem", "--key", f"{key}.key").ok, "approve")
-    done = service.recover("--approved", plan)
-    require(done.ok, done)
-
-
-def image_of(service, folder):
-    """Copies the first replica's disk, once it has all that was acknowledged."""
-    name, service.seqno = service.names[0], service.ask("/v1/accounts/B", seconds=LONG)[1]["as_of"]
-    require(service.opens(LONG), "the replicas are not level")
-    service.stop(name)
-    shutil.copytree(service.data(name), folder)
-    service.start(name)
-    return folder
-
-
-def go_back_to(service, backup):
-    """Loses every disk, and with them what was paid since the backup."""
-    service.restore(backup)
-    if service.settings.get("operators_needed"):
-        recover_approved(service, "--accept-loss")
-    else:
-        done = service.recover_as_advised()
-        require(done.ok, done)
-    service.seqno = 0
-
-
-def roll_back(service, images):
-    """Puts back each replica's disk from its folder in `images`."""
-    names = [image.name for image in images.iterdir()]
-    service.stop(*names)
-    for name in names:
-        empty(service.data(name))
-        shutil.copytree(images / name, service.data(name), dirs_exist_ok=True)
-    service.start(*names)
+    def cut_short(self, *words, at=1, paid=None):
+        """Kills a run at that request, which arrives if B is to have `paid`. Gives the advice."""
+        trap = self.trapped(*words, at=at, arrives=paid is not None)
+        require(trap.is_sprung, f"the run sent too little: {trap.run.err.read_text()}")
+        require(paid is None or within(LONG, lambda: self.service.balance() == paid), "not paid")
+        return advice(trap.run.kill().text)

@@ -1,5 +1,7 @@
 # Payment files that come twice
 
+[Files that paid twice](files-paid-twice.md) replaced the sampling and the channel for each file.
+
 A file went on a channel named by the hash of its rows. Sorted, or with one row corrected, it had
 another hash and paid everything again. On a named channel it was known only until the next request.
 
@@ -36,3 +38,11 @@ so that is the test.
 
 The `csv` crate's line numbers skip empty lines and are one short after a CRLF. Lines are now counted
 from its byte offsets.
+
+A model, testing the clients, cut a file off inside `"1250"`, and it paid 12: the crate never fails on a quote, and only
+cells with a line break were checked. Counting quotes misses `"1"0`. Each quoted cell is now compared with the text that it
+came from. The test is `test_a_file_that_ends_inside_a_quote`, and a unit test cuts a file at every character.
+
+The same model found that `--rejected` wrote CSV which `pay` refused or trimmed. The file is now read back before it is saved,
+and is JSON if it differs. Keeping the spaces inside quotes was rejected: exports pad their cells. The test is
+`test_rejected_rows_are_paid_as_they_were_saved`.

@@ -100,7 +100,8 @@ pub struct Numbered<T> {
     pub row: T,
 }
 
-/// Reads a JSON array if the file's name ends in `.json`, and otherwise CSV with a header.
+/// Reads a JSON array if the file's name ends in `.json` or its text begins with `[`, and otherwise
+/// CSV with a header.
 pub fn read<T: Row>(path: &Path) -> anyhow::Result<Vec<T>> {
     let rows = read_numbered(path)?;
     Ok(rows.into_iter().map(|each| each.row).collect())
@@ -114,14 +115,42 @@ pub fn read_numbered<T: Row>(path: &Path) -> anyhow::Result<Vec<Numbered<T>>> {
         "{file} is larger than {} MiB; split it into smaller files",
         LARGEST_FILE >> 20
     );
-    let rows = if is_json(path) { json_rows } else { csv_rows };
-    let rows = decode(&bytes).and_then(|text| rows(&text));
-    let rows = rows.with_context(|| format!("cannot use {file}"))?;
+    let rows = parse(path, &bytes).with_context(|| format!("cannot use {file}"))?;
     ensure!(!rows.is_empty(), "{file} has no rows");
     Ok(rows)
 }
 
-pub fn is_json(path: &Path) -> bool {
+fn parse<T: Row>(path: &Path, bytes: &[u8]) -> anyhow::Result<Vec<Numbered<T>>> {
+    let text = decode(bytes)?;
+    match is_json(path) || text.starts_with('[') {
+        true => json_rows(&text),
+        false => csv_rows(&text),
+    }
+}
+
+/// A file from which [`read`] gives exactly these payments. CSV cannot always be that, since it
+/// drops the spaces around a cell and refuses one that looks like rows.
+pub fn payments_file(path: &Path, payments: &[Payment]) -> anyhow::Result<Vec<u8>> {
+    let mut file = csv_writer(Vec::new())?;
+    file.write_record(Payment::COLUMNS.iter().map(|(name, _)| name))?;
+    for each in payments {
+        let amount = each.amount.to_string();
+        file.write_record([
+            &each.from,
+            &each.to,
+            &amount,
+            &each.currency,
+            &each.reference,
+        ])?;
+    }
+    let bytes = file.into_inner()?;
+    match parse::<Payment>(path, &bytes) {
+        Ok(rows) if rows.iter().map(|each| &each.row).eq(payments) => Ok(bytes),
+        _ => Ok(serde_json::to_vec_pretty(payments)?),
+    }
+}
+
+fn is_json(path: &Path) -> bool {
     let ending = path.extension().unwrap_or_default();
     ending.eq_ignore_ascii_case("json")
 }
@@ -195,12 +224,16 @@ fn csv_rows<T: Row>(text: &str) -> anyhow::Result<Vec<Numbered<T>>> {
         (start, end) = (next, reader.position().byte() as usize);
         let raw = &text[start..end];
         let is_hint = columns.is_none() && raw.trim_start_matches('"').starts_with("sep=");
-        if is_hint || record.iter().all(|cell| cell.trim().is_empty()) {
+        if is_hint {
+            continue;
+        }
+        check_quotes(&record, raw, separator.into()).with_context(|| format!("line {line}"))?;
+        if record.iter().all(|cell| cell.trim().is_empty()) {
             continue;
         }
         let read = match &columns {
             None => header::<T>(&record).map(|found| columns = Some(found)),
-            Some(columns) => check_quotes(&record, raw, separator.into(), columns.len())
+            Some(columns) => check_holds_no_rows(&record, separator.into(), columns.len())
                 .and_then(|()| row(columns, &record))
                 .map(|row| rows.push(Numbered { line, row })),
         };
@@ -209,21 +242,47 @@ fn csv_rows<T: Row>(text: &str) -> anyhow::Result<Vec<Numbered<T>>> {
     Ok(rows)
 }
 
-/// The reader takes all that follows a stray quote, further rows included, for one cell.
-///
+/// The reader never fails on a quote. A file that was cut off inside `"1250"` would pay 12, and
+/// `"1"0` would pay 10. So a quoted cell must stand in the text just as it would be written.
+fn check_quotes(record: &StringRecord, raw: &str, separator: char) -> anyhow::Result<()> {
+    let mut rest = raw;
+    for cell in record {
+        let Some(inside) = rest.strip_prefix('"') else {
+            rest = rest.split_once(separator).map_or("", |(_, next)| next);
+            continue;
+        };
+        // The reader adds what follows the closing quote to the cell, and spaces are harmless.
+        let unquoted = cell.replace('"', "\"\"");
+        let same = inside.bytes().zip(unquoted.bytes());
+        let length = same.take_while(|(written, read)| written == read).count();
+        let (padding, after) = (unquoted.get(length..), inside.get(length..));
+        ensure!(
+            after != Some(""),
+            "a quote is never closed, so the file may have been cut short: {}",
+            quoted(cell)
+        );
+        let padding = padding.filter(|padding| padding.trim().is_empty());
+        let after = after.and_then(|after| after.strip_prefix('"')?.strip_prefix(padding?));
+        let after = after.with_context(|| {
+            format!(
+                "text follows a closing quote in {}. Remove the stray quotes, or quote the whole \
+                 cell and double those inside it",
+                quoted(cell)
+            )
+        })?;
+        rest = after.strip_prefix(separator).unwrap_or(after);
+    }
+    Ok(())
+}
+
 /// Two rows have a ditto mark for their reference. The first opens a cell and the second closes it,
 /// so the file is well formed. The second row is never paid, and nothing says so.
-fn check_quotes(
+fn check_holds_no_rows(
     record: &StringRecord,
-    raw: &str,
     separator: char,
     columns: usize,
 ) -> anyhow::Result<()> {
     for cell in record.iter().filter(|cell| cell.contains(['\n', '\r'])) {
-        ensure!(
-            raw.matches('"').count().is_multiple_of(2),
-            "a quote is never closed"
-        );
         ensure!(
             cell.matches(separator).count() + 2 < columns,
             "a quote opens a cell that runs on for {} more lines, and seems to hold other rows: {}. \
@@ -340,6 +399,10 @@ mod tests {
             ("A,B,eur,1,", "currency"),
             ("A, \"B\",EUR,1,", "space before"),
             ("A,B,EUR,1,\"open\nA,B,EUR,2,", "never closed"),
+            ("A,B,EUR,1,\"", "never closed"),
+            ("A,B,EUR,\"1\"0,", "follows a closing quote"),
+            ("A,B,EUR,1,\"ACME\" invoice", "follows a closing quote"),
+            ("A,B,EUR,1,\"a\" \"b\"", "follows a closing quote"),
             ("A,B,EUR,1,\"\nA,B,EUR,2,\"", "stray quotes"),
             ("A,B,EUR,1,\"big\nA,B,EUR,2,pipe of 12\"", "stray quotes"),
         ] {
@@ -352,6 +415,34 @@ mod tests {
                 .unwrap_err()
                 .contains("two columns")
         );
+    }
+
+    #[test]
+    fn a_quoted_file_that_is_cut_short_never_gives_another_row() {
+        let file = "from,to,reference,currency,amount\n\"A\" ,B,\"é \"\"x\"\"\",\"EUR\",\"1250\"\n";
+        let whole = payments(file).unwrap();
+        assert_eq!((whole[0].amount, &*whole[0].reference), (1250, "é \"x\""));
+        for (end, _) in file.char_indices() {
+            let read = payments(&file[..end]).unwrap_or_default();
+            assert!(read.is_empty() || read == whole, "{:?}", &file[..end]);
+        }
+    }
+
+    #[test]
+    fn saved_payments_are_read_back_unchanged() {
+        for reference in [
+            "",
+            "a, \"b\"\r\nc",
+            " 007 ",
+            "Acme, Inc.\n1, High St, Leeds",
+        ] {
+            let mut rows = payments("from,to,amount,currency\nA,B,1,EUR").unwrap();
+            rows[0].reference = reference.into();
+            for path in ["rejected.csv", "rejected.json"].map(Path::new) {
+                let read = parse::<Payment>(path, &payments_file(path, &rows).unwrap()).unwrap();
+                assert_eq!(read[0].row, rows[0]);
+            }
+        }
     }
 
     #[test]

@@ -1,29 +1,33 @@
-//! What became of each row, and the file of those that were rejected.
+//! What became of each row, what to do next, and the file of the rows that were rejected.
 
+use std::io;
 use std::path::Path;
 
-use anyhow::{Context, ensure};
-use kedge_client::Payment;
+use anyhow::{Context, bail, ensure};
 use kedge_client::wire::files::{self, Readers};
 use kedge_client::wire::{PaymentResult, PaymentStatus};
+use kedge_client::{Error, Payment};
 use kedge_trust::Code;
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::client::rows::{Row, csv_writer, is_json};
+use crate::client::rows::payments_file;
 use crate::client::table::{layout, word};
 use crate::output::{Output, Refusal};
 
+#[derive(Default)]
 pub(super) struct Results<'a> {
-    pub(super) channel: &'a str,
-    /// The number of the first request.
-    pub(super) first: u64,
     pub(super) payments: &'a [Payment],
     /// Each payment's line, if they came from a file.
     pub(super) lines: Option<&'a [usize]>,
-    /// How many an earlier run sent. The answers are for those after them.
-    pub(super) sent_before: usize,
+    /// The channel, and the number for `--sequence`.
+    pub(super) request: Option<(String, u64)>,
+    /// For the first payments, whichever run sent them.
     pub(super) answers: Vec<PaymentResult>,
+    /// How many of those an earlier run sent, if it left any to this one.
+    pub(super) sent_before: usize,
+    /// Whether this run or an earlier one may have applied more than those.
+    pub(super) in_doubt: bool,
 }
 
 #[derive(Serialize)]
@@ -55,80 +59,123 @@ impl Results<'_> {
         save_in: Option<&Path>,
         out: Output,
     ) -> anyhow::Result<()> {
-        let answered = || (self.sent_before..).zip(&self.answers);
-        let rejected = answered().filter(|(_, answer)| answer.status == PaymentStatus::Rejected);
-        let rejected = Vec::from_iter(rejected.map(|(index, _)| &self.payments[index]));
-        let saved = match save_in.filter(|_| !self.answers.is_empty()) {
+        let rejections = self.save_rejected(save_in);
+        let mut fields = json!({});
+        let refusal = match (sent, rejections) {
+            (Ok(()), rejections) => rejections.map(|it| Refusal::new(Code::PaymentRejected, it)),
+            (Err(error), rejections) => {
+                let mut refusal = self.explain(error, &mut fields)?;
+                let rejections = rejections.map(|it| format!(". So far {it}"));
+                refusal.message.extend(rejections);
+                Some(refusal)
+            }
+        };
+        let listed = Vec::from_iter(self.answers.iter().enumerate().map(|(at, answer)| Listed {
+            answer,
+            line: self.lines.map(|lines| lines[at]),
+            reference: &self.payments[at].reference,
+        }));
+        let cells = listed.iter().map(|each| {
+            [
+                word(each.answer.seqno),
+                word(each.answer.status),
+                word(each.answer.reason),
+                word(each.line),
+                word(each.reference),
+            ]
+        });
+        let text = layout(["seqno", "status", "reason", "line", "reference"], cells);
+        let mut report = json!({});
+        if let Some((channel, number)) = &self.request {
+            report = json!({"channel": channel, "sequence": number, "results": listed});
+        }
+        if self.sent_before > 0 {
+            report["sent_before"] = self.sent_before.into();
+        }
+        let printed = match refusal {
+            None => out.print(&report, text),
+            Some(refusal) if listed.is_empty() && !out.is_json() => bail!(refusal),
+            Some(Refusal { code, message }) => {
+                let text = format!("{text}\nerror ({code}): {message}");
+                (fields["code"], fields["message"]) = (json!(code), json!(message));
+                out.print_failing(&report, text, fields)
+            }
+        };
+        // The command fails, and whoever takes that for "not paid" pays again.
+        if let (Err(error), Some((_, number))) = (&printed, &self.request)
+            && error.is::<io::Error>()
+        {
+            out.say(format_args!(
+                "Money may have moved, but the results cannot be printed. To see them, run the \
+                 same command with --sequence {number}, which cannot pay twice."
+            ));
+        }
+        printed
+    }
+
+    /// Says what a failure means for these payments, which the client cannot know. Its own words are
+    /// for one call: "nothing was applied" after 8,192 rows have settled, or "send it again" to a
+    /// clerk who then pays under a new number.
+    fn explain(&self, error: anyhow::Error, fields: &mut Value) -> anyhow::Result<Refusal> {
+        let error = match error.downcast::<Error>() {
+            Ok(error) => error,
+            Err(other) => return other.downcast(),
+        };
+        let is_untouched = !self.in_doubt && self.answers.is_empty();
+        let (code, cause) = match (error.code(), error) {
+            (_, Error::Unavailable { last } | Error::OutcomeUnknown { last }) => match is_untouched
+            {
+                true => (Code::Unavailable, last),
+                false => (Code::OutcomeUnknown, last),
+            },
+            (code, Error::Halted(mut halted)) => {
+                halted.in_doubt = false;
+                (code, halted.to_string())
+            }
+            (code, Error::Refused { problem, .. }) => {
+                *fields = json!(problem);
+                (code, problem.message)
+            }
+            (code, other) => (code, other.to_string()),
+        };
+        fields["in_doubt"] = self.in_doubt.into();
+        let advice = match (&self.request, self.answers.len()) {
+            _ if is_untouched => "Nothing was paid".into(),
+            (None, _) => "This run paid nothing, and could not learn whether an earlier one did. \
+                Run the same command later"
+                .into(),
+            (Some((_, number)), known) => format!(
+                "The outcome is unknown{}. To finish, run the same command with --sequence \
+                 {number}, which cannot pay twice",
+                match known {
+                    0 => String::new(),
+                    _ => format!(" after the first {known} payments"),
+                }
+            ),
+        };
+        Ok(Refusal::new(code, format!("{cause}. {advice}")))
+    }
+
+    /// Saves even an empty list, so that the rows of an earlier file are not paid by mistake. Says
+    /// what was rejected, if anything was.
+    fn save_rejected(&self, path: Option<&Path>) -> Option<String> {
+        let rows = self.payments.iter().zip(&self.answers);
+        let rejected = rows.filter(|(_, answer)| answer.status == PaymentStatus::Rejected);
+        let rejected = Vec::from_iter(rejected.map(|(row, _)| row.clone()));
+        let save = |path| {
+            let bytes = payments_file(path, &rejected)?;
+            anyhow::Ok(files::replace(path, &bytes, Readers::Owner)?)
+        };
+        let saved = match path.filter(|_| !self.answers.is_empty()) {
             None => "--rejected FILE saves them".into(),
             // The payments are made, so their results are shown whatever becomes of the file.
-            Some(path) => match save(path, &rejected) {
+            Some(path) => match save(path) {
                 Ok(()) => format!("they are in {}, to correct and pay", path.display()),
                 Err(why) => format!("they could not be saved in {}: {why}", path.display()),
             },
         };
         let (count, of) = (rejected.len(), self.answers.len());
-        let summary =
-            format!("{count} of {of} payments were rejected, and moved no money; {saved}");
-        if sent.is_err() && count > 0 {
-            out.say(format_args!("So far {summary}."));
-        }
-        sent?;
-        let listed = Vec::from_iter(answered().map(|(index, answer)| Listed {
-            answer,
-            line: self.lines.map(|lines| lines[index]),
-            reference: &self.payments[index].reference,
-        }));
-        let cells = listed.iter().map(
-            |Listed {
-                 answer,
-                 line,
-                 reference,
-             }| {
-                [
-                    word(answer.seqno),
-                    word(answer.status),
-                    word(answer.reason),
-                    word(line),
-                    word(reference),
-                ]
-            },
-        );
-        let text = layout(["seqno", "status", "reason", "line", "reference"], cells);
-        let mut report =
-            json!({"channel": self.channel, "sequence": self.first, "results": listed});
-        if self.sent_before > 0 {
-            report["sent_before"] = self.sent_before.into();
-        }
-        if count == 0 {
-            return out.print(&report, text);
-        }
-        let error = Refusal::new(Code::PaymentRejected, summary);
-        out.print_failing(
-            &report,
-            format!("{text}\nerror ({}): {error}", error.code),
-            error,
-        )
+        (count > 0)
+            .then(|| format!("{count} of {of} payments were rejected, and moved no money; {saved}"))
     }
-}
-
-/// Writes even an empty list, so that the rows of an earlier run are not paid by mistake.
-fn save(path: &Path, payments: &[&Payment]) -> anyhow::Result<()> {
-    let bytes = if is_json(path) {
-        serde_json::to_vec_pretty(payments)?
-    } else {
-        let mut file = csv_writer(Vec::new())?;
-        file.write_record(Payment::COLUMNS.iter().map(|(name, _)| name))?;
-        for each in payments {
-            let amount = each.amount.to_string();
-            file.write_record([
-                &each.from,
-                &each.to,
-                &amount,
-                &each.currency,
-                &each.reference,
-            ])?;
-        }
-        file.into_inner()?
-    };
-    Ok(files::replace(path, &bytes, Readers::Owner)?)
 }

@@ -30,13 +30,14 @@ fn a_new_bank_joins_pays_and_proves_it_from_the_command_line() {
 
     let pay = || service.command("pay --as Été --from .. --to 007 --amount 20 --currency EUR");
     let paid = pay().ok();
-    assert_eq!(pay().words("--sequence 1").ok(), paid);
-    assert_eq!(pay().ok()["sequence"], 2);
+    let number = paid["sequence"].as_u64().unwrap();
+    let repeat = |number| pay().words(&format!("--sequence {number}"));
+    assert_eq!(repeat(number).ok(), paid);
+    assert_eq!(pay().ok()["sequence"], number + 1);
     assert_eq!(pay().refused().code, "payment_rejected");
-    assert_eq!(
-        pay().words("--sequence 1").refused().code,
-        "sequence_conflict"
-    );
+    assert_eq!(repeat(number).ok(), paid);
+    assert_eq!(repeat(number + 4).refused().code, "sequence_conflict");
+    assert_eq!(repeat(1).refused().code, "already_sent");
     assert_eq!(service.command("balance --as Été ..").ok()["balance"], -40);
     assert_eq!(
         service.command("balance --as bank01 007").refused().code,

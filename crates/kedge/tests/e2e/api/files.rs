@@ -105,8 +105,9 @@ fn the_same_file_pays_twice_only_when_asked_to() {
             &format!("\u{feff}TO;FROM;AMOUNT;CURRENCY;Reference\r\nb;a1;1;EUR;{round}\r\n");
         let repeat = || pay(&service, "copy.csv", saved_again).words(flags);
         assert_eq!(repeat().refused().code, "already_sent");
-        assert_eq!(repeat().words("--sequence 1").ok(), paid);
-        assert_eq!(repeat().words("--again").ok()["sequence"], 2);
+        let number = format!("--sequence {}", paid["sequence"]);
+        assert_eq!(repeat().words(&number).ok(), paid);
+        assert_eq!(repeat().words("--again").ok()["sequence"], 3 + 2 * round);
         assert_eq!(repeat().refused().code, "already_sent");
         let balance = service.command("balance b").ok()["balance"].take();
         assert_eq!(balance, 2 * (round + 1));
@@ -132,7 +133,8 @@ fn a_long_file_is_paid_once_even_if_its_first_run_was_cut_short() {
         ok(service.post(&bank, "/v1/payments", &part));
     }
     let rest = pay(&service, "long.csv", &rows).words("--again").ok();
-    assert_eq!(rest["sent_before"], 8192);
+    assert_eq!(rest["sent_before"], 2 * 8192);
+    assert_eq!(rest["results"].as_array().unwrap().len(), ROWS);
     assert_eq!(
         pay(&service, "long.csv", &rows).refused().code,
         "already_sent"

@@ -55,7 +55,6 @@ fn assert_paid_once(service: &Service, rows: &[String]) {
     assert_eq!(refusal.code, "already_sent");
 }
 
-/// The command reads 500,000 of a payer's payments before it takes that payer for busy.
 #[test]
 fn no_row_is_paid_twice_because_its_payer_is_busy() {
     let service = Service::up("");

@@ -1,0 +1,210 @@
+//! Which numbers are this command's alone.
+//!
+//! The service takes two equal requests with one channel and number for one. Two clerks each pay 100
+//! to one account, and both read 7 for the last number. Both hear "settled", and 100 moves.
+//!
+//! So a single payment goes on a *lane*: a channel whose next number no other command can hold. It
+//! is one that this command named at random, or won by a request that nobody else could send, or was
+//! left by the command that had the answer to its last request. A killed command leaves nothing.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use kedge_books::limits::MAX_CHANNELS;
+use kedge_client::wire::files::{self, Readers};
+use kedge_client::{Client, Error, Payment, Settings};
+use kedge_trust::{Code, Hash};
+use rand::seq::IndexedRandom;
+use serde_json::json;
+
+const LANE_PREFIX: &str = "command-line-";
+/// With these two, a ticket is below 2^53, which every JSON parser reads exactly.
+const LANES: Range<u64> = 100_000_000..900_000_000;
+const LANE_LENGTH: u64 = 10_000_000;
+/// A channel is taken for good, so a bank with this many lanes uses them again.
+const MOST_LANES: usize = 256;
+/// So does one with this many channels, since its gateways may need the rest.
+const MOST_CHANNELS: usize = MAX_CHANNELS * 3 / 4;
+
+/// A lane and a number on it, as one number for `--sequence`. It is good on any machine.
+#[derive(Clone, Copy)]
+pub struct Ticket(pub u64);
+
+impl Ticket {
+    pub fn parse(number: u64) -> Option<Self> {
+        (LANES.contains(&(number / LANE_LENGTH))).then_some(Self(number))
+    }
+
+    /// That of a request, if its channel is a lane.
+    pub fn of(channel: &str, sequence: u64) -> Option<Self> {
+        let lane: u64 = channel.strip_prefix(LANE_PREFIX)?.parse().ok()?;
+        let is_valid = LANES.contains(&lane) && sequence < LANE_LENGTH;
+        is_valid.then(|| Self(lane * LANE_LENGTH + sequence))
+    }
+
+    pub fn channel(self) -> String {
+        format!("{LANE_PREFIX}{}", self.0 / LANE_LENGTH)
+    }
+
+    pub fn sequence(self) -> u64 {
+        self.0 % LANE_LENGTH
+    }
+}
+
+/// What the commands of one machine leave for each other.
+pub struct Desk {
+    /// Beside the client's state if that can be written. Losing it costs only a lane.
+    folder: Option<PathBuf>,
+    /// Begins the name of each free lane's file. No copy of the folder or the machine has the same.
+    mark: Option<String>,
+    patience: Duration,
+}
+
+impl Desk {
+    pub fn new(settings: &Settings) -> Self {
+        let beside = settings.state.as_ref().unwrap_or(&settings.anchor);
+        let mut beside = beside.clone().into_os_string();
+        beside.push(".pay");
+        let user = rustix::process::geteuid().as_raw();
+        let places = [
+            beside.into(),
+            std::env::temp_dir().join(format!("kedge-pay-{user}")),
+        ];
+        let folder = places.into_iter().find(|folder: &PathBuf| {
+            let _ = DirBuilder::new().mode(0o700).create(folder);
+            fs::symlink_metadata(folder).is_ok_and(|it| it.is_dir() && it.uid() == user)
+                && files::check_writable(&folder.join("lane")).is_ok()
+        });
+        let mark = folder.as_ref().and_then(|folder| {
+            let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+            let (place, caller) = (
+                folder.metadata().ok()?,
+                fs::read(&settings.certificate).ok()?,
+            );
+            Some(short_hash(json!([boot, place.dev(), place.ino(), caller])))
+        });
+        Self {
+            folder,
+            mark,
+            patience: settings.patience,
+        }
+    }
+
+    /// A number that no other command has, or will have.
+    pub async fn ticket(&self, client: &Client) -> Result<Ticket, Error> {
+        while let Some(free) = self.take_free() {
+            if client.sequence(&free.channel()).await? + 1 == free.sequence() {
+                return Ok(free);
+            }
+        }
+        loop {
+            let channels = client.channels().await?;
+            let lanes = channels.iter().filter_map(|it| {
+                Ticket::of(&it.channel, it.sequence + 2).map(|next| (&it.channel, next))
+            });
+            let lanes = Vec::from_iter(lanes);
+            let is_full = lanes.len() >= MOST_LANES || channels.len() >= MOST_CHANNELS;
+            let Some((channel, next)) = lanes.choose(&mut rand::rng()).filter(|_| is_full) else {
+                let new = Ticket(rand::random_range(LANES) * LANE_LENGTH + 1);
+                match lanes.iter().any(|(channel, _)| **channel == new.channel()) {
+                    true => continue,
+                    false => return Ok(new),
+                }
+            };
+            if void(client, channel, next.sequence() - 1).await? {
+                return Ok(*next);
+            }
+        }
+    }
+
+    /// Only one command can remove a file.
+    fn take_free(&self) -> Option<Ticket> {
+        let (folder, mark) = self.folder.as_ref().zip(self.mark.as_ref())?;
+        fs::read_dir(folder).ok()?.flatten().find_map(|file| {
+            let name = file.file_name();
+            let number = name.to_str()?.strip_prefix(mark)?.strip_prefix('-')?;
+            fs::remove_file(file.path()).ok()?;
+            Ticket::parse(number.parse().ok()?)
+        })
+    }
+
+    /// Leaves the lane to the next command, once the ticket's request is answered.
+    pub fn leave(&self, used: Ticket) {
+        if let Some((folder, mark)) = self.folder.as_ref().zip(self.mark.as_ref()) {
+            let _ = File::create(folder.join(format!("{mark}-{}", used.0 + 1)));
+        }
+    }
+
+    /// Waits until no other command on this machine, of any user or key, has the turn for `name`.
+    /// It lasts until the result is dropped, or the process ends.
+    pub async fn turn(&self, client: &Client, name: &str) -> anyhow::Result<UnixDatagram> {
+        // After a call, every command has the same identity for the service.
+        client.sequence(name).await?;
+        let key = short_hash(json!([client.anchor().fingerprint(), name]));
+        let address = SocketAddr::from_abstract_name(format!("kedge-pay-{key}"))?;
+        let started = Instant::now();
+        loop {
+            match UnixDatagram::bind_addr(&address) {
+                Err(error) if error.kind() == ErrorKind::AddrInUse => {}
+                bound => return bound.context("cannot take turns with other `kedge pay` commands"),
+            }
+            if started.elapsed() > self.patience {
+                let last = "another `kedge pay` on this machine has not finished".into();
+                bail!(Error::Unavailable { last });
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    /// Notes that this very request is about to be sent. False if an earlier command has noted it.
+    pub fn begin(&self, channel: &str, sequence: u64, payment: &Payment) -> anyhow::Result<bool> {
+        let note = self.note(channel, sequence, payment);
+        let note = note.context("there is no folder in which to note the payment; give --state")?;
+        match files::create(&note, &[], Readers::Owner) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+            made => made
+                .map(|()| true)
+                .with_context(|| format!("cannot write {}", note.display())),
+        }
+    }
+
+    /// Forgets a request whose number has been taken.
+    pub fn end(&self, channel: &str, sequence: u64, payment: &Payment) {
+        let _ = self.note(channel, sequence, payment).map(fs::remove_file);
+    }
+
+    fn note(&self, channel: &str, sequence: u64, payment: &Payment) -> Option<PathBuf> {
+        let name = short_hash(json!([channel, sequence, payment]));
+        Some(self.folder.as_ref()?.join(format!("sent-{name}")))
+    }
+}
+
+/// Uses up a number with a request that equals no other and is always rejected, so that none which
+/// is still on its way can be applied. False if another request had the number first.
+pub async fn void(client: &Client, channel: &str, sequence: u64) -> Result<bool, Error> {
+    let payment = Payment {
+        from: "kedge pay".into(),
+        to: "kedge pay".into(),
+        amount: 1,
+        currency: "XXX".into(),
+        reference: format!(
+            "not a payment: uses up a number ({:x})",
+            rand::random::<u128>()
+        ),
+    };
+    match client.pay(channel, sequence, &[payment]).await {
+        Err(error) if error.code() == Code::SequenceConflict => Ok(false),
+        answer => answer.map(|_| true),
+    }
+}
+
+fn short_hash(fields: serde_json::Value) -> String {
+    hex::encode(&Hash::sha256(fields.to_string().as_bytes()).0[..16])
+}

@@ -1,0 +1,211 @@
+//! One payment, typed on the command line. An equal one is another payment, unless `--sequence`
+//! says that it is the same.
+
+use std::slice;
+
+use anyhow::bail;
+use kedge_books::RecordedPayment;
+use kedge_client::wire::PaymentResult;
+use kedge_client::{Client, Error, Payment};
+use kedge_trust::{Code, Time};
+use parking_lot::Mutex;
+
+use super::desk::{self, Desk, Ticket};
+use super::results::Results;
+use super::search;
+use crate::output::{Output, Refusal};
+
+/// The channel of a number that is no ticket, such as those that 0.3.0 printed.
+const DEFAULT_CHANNEL: &str = "command-line";
+
+pub struct Single<'a> {
+    pub client: &'a Client,
+    pub desk: &'a Desk,
+    pub payment: &'a Payment,
+    pub out: Output,
+}
+
+/// A request's place in the ledger, and the number by which `--sequence` knows it.
+struct Place {
+    channel: String,
+    sequence: u64,
+    number: u64,
+}
+
+impl Place {
+    fn on(channel: &str, sequence: u64) -> Self {
+        Self {
+            channel: channel.into(),
+            sequence,
+            number: sequence,
+        }
+    }
+}
+
+impl From<Ticket> for Place {
+    fn from(ticket: Ticket) -> Self {
+        Self {
+            channel: ticket.channel(),
+            sequence: ticket.sequence(),
+            number: ticket.0,
+        }
+    }
+}
+
+impl Single<'_> {
+    pub async fn pay(&self, named: Option<&str>, results: &mut Results<'_>) -> anyhow::Result<()> {
+        let Some(channel) = named else {
+            loop {
+                let ticket = self.desk.ticket(self.client).await?;
+                if self.send(&ticket.into(), true, results).await? {
+                    self.desk.leave(ticket);
+                    return Ok(());
+                }
+            }
+        };
+        let _turn = self.desk.turn(self.client, channel).await?;
+        while results.answers.is_empty() {
+            let next = self.client.sequence(channel).await? + 1;
+            if self.desk.begin(channel, next, self.payment)? {
+                self.send(&Place::on(channel, next), true, results).await?;
+            } else {
+                // A killed command has this number, and its rerun would take this payment for its own.
+                desk::void(self.client, channel, next).await?;
+            }
+            self.desk.end(channel, next, self.payment);
+        }
+        Ok(())
+    }
+
+    /// Learns what became of an earlier run's request, and sends it if its number is still free.
+    pub async fn repeat(
+        &self,
+        named: Option<&str>,
+        number: u64,
+        results: &mut Results<'_>,
+    ) -> anyhow::Result<()> {
+        let place = match Ticket::parse(number) {
+            Some(ticket) => ticket.into(),
+            None => Place::on(named.unwrap_or(DEFAULT_CHANNEL), number),
+        };
+        results.request = Some((place.channel.clone(), number));
+        if named.is_none() && place.sequence == number {
+            self.check_is_not_a_lanes(number).await?;
+        }
+        if !self.send(&place, false, results).await? {
+            let message = format!(
+                "the ledger has no such payment as request {number}, and that number cannot be \
+                 taken now. If it is the last that was printed for this payment, nothing was paid: \
+                 run the same command without --sequence"
+            );
+            bail!(Refusal::new(Code::SequenceConflict, message));
+        }
+        self.desk.end(&place.channel, place.sequence, self.payment);
+        Ok(())
+    }
+
+    /// `kedge transactions` lists a payment under its number on its lane, which is not its ticket.
+    async fn check_is_not_a_lanes(&self, sequence: u64) -> anyhow::Result<()> {
+        let channels = self.client.channels().await?;
+        let mut reached = channels.iter().filter(|it| it.sequence >= sequence);
+        if reached.clone().any(|it| it.channel == DEFAULT_CHANNEL)
+            || reached.all(|it| Ticket::of(&it.channel, sequence).is_none())
+        {
+            return Ok(());
+        }
+        let ticket = |sent: &RecordedPayment| Ticket::of(&sent.channel, sent.sequence);
+        let is_it = |sent: &RecordedPayment| sent.sequence == sequence && ticket(sent).is_some();
+        let lately = search::end(self.client).await?.lately;
+        let Some((sent, result)) = self.find(lately, is_it).await? else {
+            return Ok(());
+        };
+        let message = format!(
+            "an equal payment is request {sequence} on the channel {}, as seqno {}, so nothing was \
+             paid now. If you mean that one, give --sequence {}. If kedge 0.3.0 printed the number, \
+             add --channel {DEFAULT_CHANNEL}",
+            sent.channel,
+            result.seqno,
+            ticket(&sent).map_or(0, |ticket| ticket.0),
+        );
+        bail!(Refusal::new(Code::AlreadySent, message))
+    }
+
+    /// False if the payment is not at that place, and cannot come to be.
+    async fn send(
+        &self,
+        place: &Place,
+        is_new: bool,
+        results: &mut Results<'_>,
+    ) -> anyhow::Result<bool> {
+        let Place {
+            channel, number, ..
+        } = place;
+        self.out.say(format_args!(
+            "Sending request {number} on the channel {channel}. If this is cut short, run the same \
+             command with --sequence {number}."
+        ));
+        (results.request, results.in_doubt) = (Some((channel.clone(), *number)), true);
+        let payments = slice::from_ref(self.payment);
+        let answer = match is_new {
+            true => self.client.pay_new(channel, place.sequence, payments).await,
+            false => self.client.pay(channel, place.sequence, payments).await,
+        };
+        results.answers = match answer {
+            Err(Error::Refused { problem, .. })
+                if problem.code == Code::SequenceConflict.name() =>
+            {
+                // Only a channel's last request can be repeated. The ledger has the others.
+                match problem
+                    .expected
+                    .is_none_or(|next| next > place.sequence + 1)
+                {
+                    true => Vec::from_iter(self.look_up(place, is_new).await?),
+                    false => Vec::new(),
+                }
+            }
+            Err(error) => {
+                results.in_doubt = !is_new || may_be_applied(&error);
+                return Err(error.into());
+            }
+            Ok(answers) => answers,
+        };
+        results.in_doubt = false;
+        Ok(!results.answers.is_empty())
+    }
+
+    async fn look_up(&self, place: &Place, is_new: bool) -> anyhow::Result<Option<PaymentResult>> {
+        let is_it = |sent: &RecordedPayment| {
+            sent.channel == place.channel && sent.sequence == place.sequence
+        };
+        let lately = search::end(self.client).await?.lately;
+        let mut found = self.find(lately, is_it).await?;
+        if found.is_none() && !is_new {
+            found = self.find(Time::UNSET, is_it).await?;
+        }
+        Ok(found.map(|(_, result)| result))
+    }
+
+    /// An equal payment since then that `is_it`.
+    async fn find(
+        &self,
+        since: Time,
+        is_it: impl Fn(&RecordedPayment) -> bool + Sync,
+    ) -> Result<Option<(RecordedPayment, PaymentResult)>, Error> {
+        let found = Mutex::new(None);
+        let note = |sent: &RecordedPayment, result| {
+            if is_it(sent) && sent.payment() == *self.payment {
+                *found.lock() = Some((sent.clone(), result));
+            }
+        };
+        search::find_one(self.client, self.payment, &search::since(since), &note).await?;
+        Ok(found.into_inner())
+    }
+}
+
+fn may_be_applied(error: &Error) -> bool {
+    match error {
+        Error::Refused { .. } | Error::Unavailable { .. } => false,
+        Error::Halted(halted) => halted.in_doubt,
+        _ => true,
+    }
+}
