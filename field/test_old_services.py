@@ -111,3 +111,28 @@ def test_a_lone_site_that_is_rolled_back_does_not_forget_its_fence(site, whole_m
     service.start(lone)
     paid = service.try_to_pay(seconds=2 * WATCH)
     expect(not paid, "no payment under the ended identity", f"seqno {service.seqno}")
+
+
+def test_two_rollbacks_beside_a_replica_that_kept_running_lose_nothing(isolated_site):
+    names = [f"replica{n}" for n in range(1, 8)]
+    service, network = isolated_site.service(names=names), isolated_site.network
+    names.sort(key=service.leader().__ne__)
+    near, rolled, crashed, far = names[:2], names[2:4], names[4:6], names[6:]
+    put_back = [image(service, name, service.data(name)) for name in rolled]
+    network.cut(service.ports_of(*near, *rolled), service.ports_of(*crashed, *far))
+    service.pay(100)
+    time.sleep(WATCH)
+
+    service.kill(*crashed)
+    for one in put_back:
+        one()
+    service.signal(signal.SIGSTOP, *near, *far)
+    network.heal()
+    network.cut(service.ports_of(*near), service.ports_of(*rolled, *crashed, *far))
+    service.signal(signal.SIGCONT, *near, *far)
+    service.start(*rolled, *crashed)
+    stale = any_answers(service, rolled + crashed + far)
+    expect(not stale, "no answer without the payments", stale)
+    network.heal()
+    assert service.opens(LONG)
+    assert service.balance() == 100

@@ -35,6 +35,15 @@ def test_the_only_replica_leaves_once_its_replacement_has_the_history(site):
     assert service.payments_from(1, LONG)[0] >= 2000
 
 
+def test_the_last_replica_cannot_be_removed(site):
+    service = site.service()
+    changes = [{"remove_replica": {"name": name}} for name in THREE]
+    status, reply = service.ask("/v1/directory", {"changes": changes}, "operator", LONG)
+    expect(status == 400, "a refusal", status)
+    assert reply["error"]["code"] == "change_refused"
+    service.pay(1)
+
+
 def test_a_removal_that_leaves_too_few_disks_needs_force(site):
     service = site.service(names=[f"replica{n}" for n in range(1, 6)])
     service.kill("replica5")
@@ -103,3 +112,18 @@ def test_a_spare_that_is_removed_is_fed_no_more_while_a_replacement_waits(site):
         return not within(2, lambda: service.status("spare1").get("commit", 0) >= service.seqno)
 
     expect(within(LONG, misses_a_payment), "the spare to fall behind", "every payment on it")
+
+
+def test_a_revoked_mirror_is_admitted_again_only_by_its_name(site):
+    service = site.service(names=(*THREE, "mirror1", "mirror2"))
+
+    def listed():
+        mirrors = service.ask("/v1/directory", caller="operator", seconds=LONG)[1]["mirrors"]
+        return [mirror["name"] for mirror in mirrors]
+
+    service.operate("mirror", "revoke", "mirror2")
+    service.prepare("mirror3")
+    service.operate("mirror", "admit", "--all")
+    expect(listed() == ["mirror1", "mirror3"], "mirror2 to stay out", listed())
+    service.operate("mirror", "admit", "mirror2")
+    assert listed() == ["mirror1", "mirror2", "mirror3"]

@@ -11,6 +11,7 @@
 | A removed spare was fed for as long as a replacement waited. | Listeners were dropped last. | They are dropped first. |
 | A replica that was removed while paused kept its keys. | It was told once, whether or not it heard. | It is told until it answers. |
 | A replica that came back as a spare, and a newcomer that was removed before it voted, kept the service key. | Only those who had left a roster were told. | A node without a vote erases the service key when it finds that it is a spare, or is turned away. |
+| `kedge mirror admit --all` let revoked mirrors in again. | They stayed in `operator.toml`. | Revoking moves them to `[[removed]]`, from which only their name brings them back. |
 
 A thief who answers for a removed replica cannot keep its vote by claiming history, unless a majority of the others really lack
 some. A recovery ends that too.

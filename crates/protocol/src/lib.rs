@@ -211,6 +211,8 @@ pub struct Roll {
     pub sealed: Option<(EntryId, Seqno)>,
     /// Where it would look for the replicas that it knows of.
     pub members: Vec<Member>,
+    /// An entry that it has known to be committed, whatever its disk holds now.
+    pub reached: Trailing<EntryId>,
 }
 
 impl Roll {

@@ -6,6 +6,7 @@ pub mod admission;
 pub mod approvals;
 pub mod choice;
 pub mod clearance;
+pub mod clocks;
 pub mod consent;
 pub mod discard;
 pub mod disks;

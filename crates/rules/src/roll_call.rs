@@ -136,6 +136,23 @@ pub fn decide(answers: &BTreeMap<ReplicaId, Presence>) -> Verdict {
     }
 }
 
+/// Whether the best log among `answers` lacks an entry that one of them has `reached`, while some
+/// replica has kept running. The extra disk makes up for one rollback, and is for total restarts.
+///
+/// Three replicas are cut off, and two of them crash. Two of the four that went on are rolled back,
+/// and come up on their side. Those five have a roll call, and none of the last payments.
+pub fn lacks_a_commit(answers: &BTreeMap<ReplicaId, Presence>, reached: Option<EntryId>) -> bool {
+    answers.values().any(Presence::is_cleared)
+        && furthest(answers) < reached
+        && Safeguard::ProgressIsMarked.is_kept()
+}
+
+/// The end of the best log among `answers`, whether or not its disk counts.
+pub fn furthest(answers: &BTreeMap<ReplicaId, Presence>) -> Option<EntryId> {
+    let logs = answers.values().filter_map(|it| it.log_summary.as_ref());
+    logs.filter_map(|log| log.last).max()
+}
+
 /// Whether nobody has stood in this epoch yet. Its logs are then all the same, so any may be the
 /// candidate's.
 pub fn is_new_epoch(answers: &BTreeMap<ReplicaId, Presence>) -> bool {

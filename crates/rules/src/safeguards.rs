@@ -26,6 +26,8 @@ pub enum Safeguard {
     HistoryIsHandedOver,
     /// A listed node's word of a successor ends an identity, even if that cannot be followed.
     WitnessesAreHeeded,
+    /// Beside a replica that has kept running, no roll call goes ahead without a marked commit.
+    ProgressIsMarked,
 }
 
 #[cfg(feature = "faults")]

@@ -18,6 +18,7 @@ use crate::cluster::Listing;
 pub enum List {
     Replicas,
     Spares,
+    Mirrors,
     Removed,
 }
 
@@ -36,13 +37,14 @@ pub fn refile<'a>(
     let before = OperatorConfig::load(config)?;
     let (mut operator, mut moved) = (before.clone(), Vec::new());
     for (name, to) in moves {
-        let mut known = before.may_vote().chain(&before.removed);
+        let mut known = before.nodes().chain(&before.removed);
         let Some(node) = known.find(|node| node.name == name) else {
             continue;
         };
         for (list, nodes) in [
             (List::Replicas, &mut operator.replicas),
             (List::Spares, &mut operator.spares),
+            (List::Mirrors, &mut operator.mirrors),
             (List::Removed, &mut operator.removed),
         ] {
             match list == to {
@@ -138,8 +140,12 @@ fn move_tables(
     operator: &OperatorConfig,
     moved: &[(&Member, List)],
 ) -> bool {
-    let mut lists = [(List::Replicas, "replicas"), (List::Spares, "spares")]
-        .map(|(list, key)| (list, key, tables_of(document, key), false));
+    let mut lists = [
+        (List::Replicas, "replicas"),
+        (List::Spares, "spares"),
+        (List::Mirrors, "mirrors"),
+    ]
+    .map(|(list, key)| (list, key, tables_of(document, key), false));
     for &(node, to) in moved {
         let mut taken = None;
         for (_, _, tables, is_changed) in lists.iter_mut().filter(|(list, ..)| *list != to) {

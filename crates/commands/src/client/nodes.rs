@@ -184,7 +184,8 @@ async fn wait_for_voters(
     wanted: impl Fn(&[String]) -> bool,
 ) -> anyhow::Result<Vec<String>> {
     loop {
-        let replicas = client.directory().await?.replicas;
+        let listing = client.directory().await;
+        let replicas = listing.map_err(kedge_client::Error::in_doubt)?.replicas;
         let statuses = join_all(replicas.iter().map(|replica| client.status(&replica.url))).await;
         let leader = (statuses.into_iter().flatten())
             .filter(|status| status.role == Role::Leader && status.serves())
@@ -209,7 +210,11 @@ impl Mirror {
                 let mirrors = match file {
                     Some(file) => rows::read(&file)?,
                     None => {
-                        let chosen = choose(connection.prepared()?.mirrors, &names, all)?;
+                        let prepared = connection.prepared()?;
+                        // One that was revoked comes back only by its name.
+                        let revoked = prepared.removed.into_iter().filter(|_| !all);
+                        let known = prepared.mirrors.into_iter().chain(revoked);
+                        let chosen = choose(known.collect(), &names, all)?;
                         (chosen.iter()).try_for_each(|mirror| connection.check_prepared(mirror))?;
                         chosen
                     }
@@ -222,9 +227,12 @@ impl Mirror {
                     [Change::AddMirror(mirror)].into_iter().chain(site)
                 };
                 let changes = Vec::from_iter(mirrors.into_iter().flat_map(admit));
-                changer
-                    .apply(&changes, &format!("Mirrors admitted: {count}."), out)
-                    .await
+                let done = format!("Mirrors admitted: {count}.");
+                changer.apply(&changes, &done, out).await?;
+                if !changer.only_plans() && !names.is_empty() {
+                    connection.refile(&names, List::Mirrors, out);
+                }
+                Ok(())
             }
             Self::Revoke {
                 names,
@@ -233,15 +241,15 @@ impl Mirror {
             } => {
                 let connection = &changer.connection;
                 let mirrors = choose(connection.client()?.directory().await?.mirrors, &names, all)?;
-                let revoke = |mirror: Member| Change::RemoveMirror { name: mirror.name };
-                let changes: Vec<_> = mirrors.into_iter().map(revoke).collect();
-                changer
-                    .apply(
-                        &changes,
-                        &format!("Mirrors revoked: {}.", changes.len()),
-                        out,
-                    )
-                    .await
+                let names = Vec::from_iter(mirrors.into_iter().map(|mirror| mirror.name));
+                let revoke = |name: &String| Change::RemoveMirror { name: name.clone() };
+                let changes = Vec::from_iter(names.iter().map(revoke));
+                let done = format!("Mirrors revoked: {}.", changes.len());
+                changer.apply(&changes, &done, out).await?;
+                if !changer.only_plans() {
+                    connection.refile(&names, List::Removed, out);
+                }
+                Ok(())
             }
         }
     }

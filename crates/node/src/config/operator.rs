@@ -26,7 +26,7 @@ pub struct OperatorConfig {
     pub spares: Vec<Member>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mirrors: Vec<Member>,
-    /// Replicas and spares that were removed or lost. No command calls them, but one may be added again.
+    /// Nodes that were removed, revoked or lost. No command calls them, but one may be added again.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub removed: Vec<Member>,
     /// The site of each node that has one, by its name.

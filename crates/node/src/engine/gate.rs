@@ -118,6 +118,11 @@ impl Engine {
         if !self.core.clearance().may_vote(asked.vote.candidacy) {
             return Err(suspect());
         }
+        let voters = self.core.log.window.read().quorum().voters();
+        let rank = voters.range(..asked.vote.candidacy.replica).count() as u32;
+        if !binding && self.core.log.is_electing(rank) {
+            return Err(Refusal::catching_up("an election is still under way"));
+        }
         let mut request =
             VoteRequest::new(types::raft_vote(asked.vote), asked.last.map(types::log_id));
         request.leadership_transfer_from = asked.succeeds.map(types::raft_vote);

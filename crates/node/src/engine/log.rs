@@ -3,6 +3,7 @@
 use std::fmt::Debug;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{io, mem};
 
 use kedge_local::{OpenLedger, OwnSegment, Window, Write, Writer};
@@ -15,6 +16,7 @@ use kedge_trust::{Fingerprint, Term};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 use parking_lot::{Mutex, RwLock};
+use tokio::time::Instant;
 
 use super::release::Release;
 use super::types::{self, LogId, RaftEntry, RaftVote, Types};
@@ -22,6 +24,11 @@ use crate::host::Host;
 
 /// The entries in one message to a follower stop at this size, after the first.
 const MESSAGE_BYTES: usize = 4 << 20;
+/// A candidate waits no longer for a vote, so a slower one says nothing of how long elections take.
+const SLOWEST_VOTE: Duration = Duration::from_secs(2);
+
+/// When a vote was cast, and how long it took to store, once it has been.
+type Cast = (Instant, Option<Duration>);
 
 #[derive(Clone)]
 pub struct RaftLog {
@@ -31,6 +38,7 @@ pub struct RaftLog {
     pub appended: watch::Sender<Option<EntryId>>,
     pub release: Arc<Release>,
     vote: Arc<Mutex<Vote>>,
+    last_vote: Arc<Mutex<Option<Cast>>>,
     /// A sealed segment that a follower needs and that cannot be read, until Raft has given it up.
     pub unreadable: watch::Sender<Option<OwnSegment>>,
     host: Arc<Host>,
@@ -58,6 +66,7 @@ impl RaftLog {
             appended: watch::Sender::new(None),
             release: Arc::new(Release::new(host.id)),
             vote: Arc::new(Mutex::new(vote)),
+            last_vote: Arc::default(),
             unreadable: watch::Sender::new(None),
             host,
             identity,
@@ -68,6 +77,17 @@ impl RaftLog {
     /// The replica's vote, as far as it is durable.
     pub fn vote(&self) -> Vote {
         *self.vote.lock()
+    }
+
+    /// Whether the election in which this replica last voted may still be won, and so must not be
+    /// overtaken by a candidate that has `rank` voters before it.
+    ///
+    /// A vote takes half a second to store, first on the candidate and then on the voters. Raft's
+    /// timer is shorter, so every election is overtaken by the next, and nobody ever leads.
+    pub fn is_electing(&self, rank: u32) -> bool {
+        self.last_vote.lock().is_some_and(|(began, took)| {
+            took.is_none_or(|took| began.elapsed() < took.min(SLOWEST_VOTE) * (3 + 2 * rank))
+        })
     }
 
     /// Notes how far `node` has synced this log, if this replica is still the one to lead `term`.
@@ -200,7 +220,10 @@ impl RaftLogStorage<Types> for RaftLog {
         if vote.candidacy != self.vote().candidacy {
             let (host, cast) = (self.host.clone(), Some((self.identity, vote.candidacy)));
             let note = move || host.durable_state.update(|state| state.vote = cast);
+            let began = Instant::now();
+            *self.last_vote.lock() = Some((began, None));
             self.writer.write(Write::Note(Box::new(note))).await?;
+            *self.last_vote.lock() = Some((began, Some(began.elapsed())));
         }
         *self.vote.lock() = vote;
         Ok(())

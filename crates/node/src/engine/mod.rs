@@ -184,6 +184,8 @@ pub struct Engine {
     guard: guard::Guard,
     may_stand: AtomicBool,
     promised_at: Mutex<Option<Instant>>,
+    /// When another node last asked this one for a commit point.
+    last_asked: Mutex<Option<Instant>>,
     proposals: mpsc::Sender<sequencer::Proposal>,
     /// Tells the sequencer that a request is waiting which is worth a block by itself.
     bulk_proposed: Notify,
@@ -376,6 +378,12 @@ impl Engine {
             .shortfall()
             .filter(|_| self.is_leading())?;
         Some(Refusal::new(Code::NoLeader, why))
+    }
+
+    /// The directory at the end of the log, while this replica leads and can release nothing.
+    pub fn unreleased_directory(&self) -> Option<Arc<Directory>> {
+        self.shortfall()
+            .and(self.core.log.release.newest_directory())
     }
 
     /// The sites as the last block that this replica has executed left them.

@@ -1,6 +1,7 @@
-//! Moves the lead to the site from which a payment commits fastest.
+//! Moves the lead away from a replica that cannot serve, and to the site from which a payment
+//! commits fastest.
 //!
-//! Each voter times how long a majority and enough sites take to answer it. Only speed depends on
+//! Each voter times how long a majority and enough sites take to answer it. No answer depends on
 //! this, and a hand-over costs a pause, so the gain must be large and must last.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,32 +22,50 @@ use tokio::time::{Instant, sleep};
 use super::Engine;
 
 const INTERVAL: Duration = Duration::from_secs(1);
-/// Another site must be faster in this many surveys in a row.
+/// Another voter must be better in this many surveys in a row.
 const SURVEYS: usize = 3;
 /// A voter reports the fastest of this many tries, since load only ever adds to one.
 const TRIES: usize = 3;
 const LEAST_GAIN: Duration = Duration::from_millis(2);
+/// A leader that has been neither given work nor asked for a commit point for this long cannot be called.
+const UNCALLED: Duration = Duration::from_secs(5);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn run(engine: Arc<Engine>) {
-    let mut streak = 0;
+    let (mut streak, mut seen, mut last_use) = (0, None, Instant::now());
     loop {
         sleep(INTERVAL).await;
-        let faster = faster_voter(&engine).await;
-        streak = faster.map_or(0, |_| streak + 1);
-        if let Some(successor) = faster.filter(|_| streak >= SURVEYS) {
-            tracing::info!("payments commit faster from another site, so this replica hands over");
+        let applied = engine.core.applied.borrow().entry;
+        if std::mem::replace(&mut seen, applied) != applied || !engine.has_majority() {
+            last_use = Instant::now();
+        }
+        last_use = last_use.max(engine.last_asked.lock().unwrap_or(last_use));
+        let better = better_voter(&engine, last_use.elapsed() > UNCALLED).await;
+        streak = better.map_or(0, |_| streak + 1);
+        if let Some((successor, why)) = better.filter(|_| streak >= SURVEYS) {
+            tracing::info!("{why}, so this replica hands over");
             let _ = engine.raft.trigger().transfer_leader(successor.0).await;
             streak = 0;
         }
     }
 }
 
-/// A current voter in a site that commits much faster than the leader's.
-async fn faster_voter(engine: &Engine) -> Option<ReplicaId> {
+/// A current voter that could serve where the leader cannot, or whose site commits much faster.
+///
+/// A leader keeps one follower that the others need for a majority. Its heartbeats hold that one's
+/// vote back, and it can commit nothing itself. A leader that only waits for a replica to come back
+/// reaches as many as any other, and stays: the tokens of planned stops would end with its term.
+async fn better_voter(engine: &Engine, is_uncalled: bool) -> Option<(ReplicaId, &'static str)> {
     let (core, directory) = (&engine.core, engine.core.directory.load_full());
-    let own_site = directory.named_site(&core.host.setup.name)?;
-    if !engine.has_majority() || directory.sites().len() < 2 {
+    if !engine.is_leading() {
+        return None;
+    }
+    let serves = engine.has_majority() && engine.shortfall().is_none();
+    let trouble = (core.log.release.is_stuck().then_some("its disk hangs"))
+        .or(is_uncalled.then_some("no other node seems able to call it"));
+    let own_site = directory.named_site(&core.host.setup.name);
+    let has_choice = own_site.is_some() && directory.sites().len() > 1;
+    if serves && trouble.is_none() && !has_choice || core.clearance() != Clearance::Cleared {
         return None;
     }
     let applied = core.applied.borrow().entry;
@@ -58,14 +77,22 @@ async fn faster_voter(engine: &Engine) -> Option<ReplicaId> {
             true => engine.commit_time().await,
             false => core.host.connection(voter).ask(&call, CALL_TIMEOUT).await,
         };
-        let is_here = directory.site_of(&voter.name) == own_site;
-        Some((is_here, time.ok().filter(|_| voters.contains(&id))?, id))
+        let is_here = Some(directory.site_of(&voter.name)) == own_site;
+        Some((time.ok().filter(|_| voters.contains(&id))?, id, is_here))
     };
     let times = join_all(directory.replicas().map(ask)).await;
-    let best = |here| times.iter().flatten().filter(|one| one.0 == here).min();
-    let ((_, here, _), (_, there, successor)) = (best(true)?, best(false)?);
-    let is_current = core.log.release.synced(*successor) >= applied;
-    (is_current && *there + LEAST_GAIN <= *here && *there * 4 <= *here * 3).then_some(*successor)
+    let times = || times.iter().flatten();
+    let is_current = |id: ReplicaId| id != core.host.id && core.log.release.synced(id) >= applied;
+    let is_cut_off = !serves && !times().any(|(_, id, _)| *id == core.host.id);
+    if let Some(why) = trouble.or(is_cut_off.then_some("it reaches too few replicas or sites")) {
+        let (_, successor, _) = times().filter(|(_, id, _)| is_current(*id)).min()?;
+        return Some((*successor, why));
+    }
+    let best = |here| times().filter(|one| one.2 == here).min();
+    let ((here, ..), (there, successor, _)) = (best(true)?, best(false)?);
+    let is_faster = *there + LEAST_GAIN <= *here && *there * 4 <= *here * 3;
+    let why = "payments commit faster from another site";
+    (serves && is_faster && is_current(*successor)).then_some((*successor, why))
 }
 
 impl Engine {

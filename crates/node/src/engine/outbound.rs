@@ -207,6 +207,7 @@ impl Peer {
             Err(unreachable(Refusal::catching_up("this replica is suspect")))?;
         }
         self.for_heartbeats.warm();
+        self.core.stamps.forget();
         let given = self
             .shared
             .ask(&kind(asked).under(self.core.identity), BRIEF)

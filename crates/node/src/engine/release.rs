@@ -21,6 +21,9 @@ use tokio::time::Instant;
 /// A leader that too few sites have answered for this long stops taking payments.
 const SITE_SILENCE: Duration = Duration::from_secs(1);
 
+/// A node that answers, but has synced nothing of what it owes for this long, has a disk that hangs.
+const LONGEST_SYNC: Duration = Duration::from_secs(5);
+
 /// A moment in the order of this leader's messages. No clock can tell that order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Turn(u64);
@@ -42,6 +45,9 @@ struct Led {
     turns: u64,
     /// Each follower's newest answer: to the message of which turn, and when it came.
     answers: BTreeMap<ReplicaId, (Turn, Instant)>,
+    last_block: Option<EntryId>,
+    /// Since when each node has been seen to lack that block without coming any closer.
+    owing: BTreeMap<ReplicaId, Instant>,
 }
 
 impl Led {
@@ -52,6 +58,8 @@ impl Led {
             began: Instant::now(),
             turns,
             answers: BTreeMap::new(),
+            last_block: None,
+            owing: BTreeMap::new(),
         }
     }
 
@@ -65,6 +73,18 @@ impl Led {
 
     fn is_answering(&self, id: &ReplicaId) -> bool {
         (self.answers.get(id)).is_some_and(|(_, when)| when.elapsed() < SITE_SILENCE)
+            && !self.is_stuck(id)
+    }
+
+    fn is_stuck(&self, id: &ReplicaId) -> bool {
+        (self.owing.get(id)).is_some_and(|since| since.elapsed() > LONGEST_SYNC)
+    }
+
+    fn note_owing(&mut self, id: ReplicaId) {
+        match self.copies.synced(&id) < self.last_block {
+            true => _ = self.owing.entry(id).or_insert_with(Instant::now),
+            false => _ = self.owing.remove(&id),
+        }
     }
 
     fn lacks_sites(&self, own: ReplicaId) -> bool {
@@ -97,6 +117,7 @@ impl Release {
             let read = || (directory.clone(), Sites::of(directory));
             let (_, sites) = led.directory.get_or_insert_with(read);
             led.copies.note_block(block, sites);
+            led.last_block = Some(block);
         }
     }
 
@@ -104,7 +125,7 @@ impl Release {
     pub fn withdraw(&self, block: EntryId) {
         let led = &mut *self.led.lock();
         led.copies.withdraw(block);
-        led.directory = None;
+        (led.directory, led.last_block) = (None, None);
     }
 
     /// Notes how far `node` has synced the log that this replica leads in `term`.
@@ -113,6 +134,7 @@ impl Release {
         if !led.enter(term) || !led.copies.note_synced(node, last) {
             return;
         }
+        led.owing.remove(&node);
         let (committed, released) = (led.copies.committed(quorum), led.copies.released(quorum));
         drop(led);
         self.note_released(released);
@@ -128,6 +150,7 @@ impl Release {
                 .get(&node)
                 .map_or(turn, |(known, _)| turn.max(*known));
             led.answers.insert(node, (newest, Instant::now()));
+            led.note_owing(node);
         }
         drop(led);
         self.answered.notify_waiters();
@@ -201,6 +224,18 @@ impl Release {
         let (since, _) = led.copies.sites().filter(|_| led.copies.term() == term)?;
         let (directory, _) = led.directory.as_ref()?;
         (committed >= Some(*since)).then(|| directory.clone())
+    }
+
+    /// Whether this leader's own disk hangs. Only repeated calls can tell.
+    pub fn is_stuck(&self) -> bool {
+        let mut led = self.led.lock();
+        led.note_owing(self.own);
+        led.is_stuck(&self.own)
+    }
+
+    /// The directory as this leader's last block left it, released or not.
+    pub fn newest_directory(&self) -> Option<Arc<Directory>> {
+        Some(self.led.lock().directory.as_ref()?.0.clone())
     }
 
     /// Whether too few sites have answered lately, however new this leader is.

@@ -17,6 +17,7 @@ use futures::stream::FuturesUnordered;
 use kedge_books::{Change, Directory, Precondition, Reply, Request, Signer};
 use kedge_local::machine::{self, Machine, Responder, next_index};
 use kedge_protocol::{Acknowledgement, Refusal};
+use kedge_rules::removal;
 use kedge_store::{Entry, EntryId, Index};
 use kedge_trust::{Code, Fingerprint, Format, Seqno};
 use openraft::errors::{ClientWriteError, ForwardReason};
@@ -149,6 +150,18 @@ impl Batch {
             && let Some((_, responder)) = self.requests.pop().zip(self.responders.pop())
         {
             let (reply, checkpoint) = (Reply::TurnedBack(why), None);
+            let _ = responder.send(Ok((Acknowledgement { reply, checkpoint }, tip)));
+        }
+    }
+
+    /// Refuses to remove the last replica. The executor cannot, since earlier releases would disagree.
+    fn check_replicas_left(&mut self, machine: &Machine, tip: EntryId) {
+        if let Some(Request::ChangesBy(_, changes)) = self.requests.last()
+            && removal::leaves_no_replica(machine.executor.state().directory(), changes)
+            && let Some((_, responder)) = self.requests.pop().zip(self.responders.pop())
+        {
+            let why = "that would leave the service with no replica; add another first";
+            let (reply, checkpoint) = (Reply::Changes(Err(why.into())), None);
             let _ = responder.send(Ok((Acknowledgement { reply, checkpoint }, tip)));
         }
     }
@@ -352,6 +365,7 @@ async fn lead(
                 return None;
             };
             batch.check_precondition(machine, signer, previous, answered);
+            batch.check_replicas_left(machine, previous);
             let is_change = batch
                 .requests
                 .last()

@@ -3,7 +3,7 @@
 //! Every answer to an append carries the follower's [`Reading`], so none of this costs a round
 //! trip: a leader makes no block until a majority has answered its first entry.
 //!
-//! Invariant: no one clock decides the time. Recorded times never decrease, so a single reading
+//! Invariant: no minority of clocks decides the time. Recorded times never decrease, so a single reading
 //! that was ten years ahead would be repeated for ten years.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use kedge_books::Stamp;
 use kedge_protocol::Reading;
+use kedge_rules::clocks::Clocks;
 use kedge_store::ReplicaId;
 use kedge_trust::{Format, Time};
 use parking_lot::Mutex;
@@ -23,10 +24,6 @@ use crate::host::Setup;
 
 /// A replica that has been silent this long has no say in the time.
 const READING_LIFE: Duration = Duration::from_secs(3600);
-/// Clocks that differ by no more than this many milliseconds agree.
-const AGREEMENT: u64 = 2000;
-/// The most milliseconds by which the later of two clocks that disagree may move the time on.
-const LONGEST_LEAP: u64 = 24 * 3600 * 1000;
 /// How long a new leader waits for a further clock, when those that it has heard disagree.
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a new leader waits to hear that it may upgrade, before it writes the older format.
@@ -47,6 +44,11 @@ impl Stamps {
         }
     }
 
+    /// Clocks that were wrong in different terms must not add up to a majority.
+    pub fn forget(&self) {
+        self.readings.lock().clear();
+    }
+
     pub fn note(&self, follower: ReplicaId, reading: Reading) {
         self.readings
             .lock()
@@ -65,7 +67,7 @@ impl Core {
     /// The stamp for a block that follows one whose time is `last`.
     pub(super) fn stamp(&self, last: Time) -> Stamp {
         Stamp {
-            time: self.medians().map_or(last, |medians| choose(medians, last)),
+            time: self.clocks().map_or(last, |clocks| clocks.choose(last)),
             secret: self.stamps.secrets.lock().random(),
         }
     }
@@ -88,10 +90,7 @@ impl Core {
     /// first block depends on them.
     pub(super) async fn hear_voters(&self, format: Format) {
         let began = Instant::now();
-        let clocks_agree = || {
-            self.medians()
-                .is_some_and(|(lower, upper)| upper.millis() - lower.millis() <= AGREEMENT)
-        };
+        let clocks_agree = || self.clocks().is_some_and(|clocks| clocks.agree());
         while self
             .voters()
             .into_iter()
@@ -103,15 +102,11 @@ impl Core {
         }
     }
 
-    /// The lower and the upper median of the voters' clocks, if a majority's are known.
-    fn medians(&self) -> Option<(Time, Time)> {
+    /// The clocks of the voters that have been heard.
+    fn clocks(&self) -> Option<Clocks> {
         let voters = self.voters();
         let readings = voters.iter().filter_map(|id| self.reading_of(*id));
-        let mut times: Vec<_> = readings.map(|reading| reading.time).collect();
-        times.sort_unstable();
-        let middle = times.len() / 2;
-        (times.len() >= kedge_trust::majority(voters.len()))
-            .then(|| (times[(times.len() - 1) / 2], times[middle]))
+        Clocks::of(voters.len(), readings.map(|reading| reading.time))
     }
 
     /// What a replica would read now: what it last read, and the time that has passed here since.
@@ -129,19 +124,5 @@ impl Core {
 
     fn voters(&self) -> BTreeSet<ReplicaId> {
         self.log.window.read().quorum().voters()
-    }
-}
-
-/// The lower median, unless the ledger's own time shows it to be the wrong one of the two.
-///
-/// With two of three replicas up and one of their clocks years behind, the lower median would stop
-/// the ledger's time. The leap is bounded in case the other clock is wrong too.
-fn choose((lower, upper): (Time, Time), last: Time) -> Time {
-    let behind = last.millis().saturating_sub(lower.millis());
-    let ahead = upper.millis().saturating_sub(last.millis());
-    if behind > ahead.max(AGREEMENT) && ahead <= LONGEST_LEAP {
-        upper
-    } else {
-        lower
     }
 }

@@ -116,6 +116,7 @@ impl Engine {
                 guard: Default::default(),
                 may_stand: false.into(),
                 promised_at: None.into(),
+                last_asked: None.into(),
                 proposals,
                 bulk_proposed: Default::default(),
                 lineage_noted: Default::default(),

@@ -1,5 +1,6 @@
 //! What a node must not forget when its data directory is rolled back or emptied: the last change of
-//! the voters that it took, and the identities that have ended. So the note lies beside its key.
+//! the voters that it took, the identities that have ended, and about how far the ledger had come.
+//! So the note lies beside its key.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use super::Vault;
 pub struct MarksNote {
     voters: Option<(Fingerprint, VotersMark)>,
     fenced: BTreeSet<Fingerprint>,
+    reached: Option<(Fingerprint, EntryId)>,
 }
 
 pub struct Marks {
@@ -55,6 +57,16 @@ impl Marks {
     /// The log must be synced that far first. Blocks.
     pub fn note_voters(&self, identity: Fingerprint, mark: VotersMark) -> Result<(), Refusal> {
         self.update(|note| note.voters = Some((identity, mark)))
+    }
+
+    pub fn reached(&self, identity: &Fingerprint) -> Option<EntryId> {
+        let (under, entry) = self.note.load().reached?;
+        (under == *identity).then_some(entry)
+    }
+
+    /// Blocks.
+    pub fn note_reached(&self, identity: Fingerprint, committed: EntryId) -> Result<(), Refusal> {
+        self.update(|note| note.reached = Some((identity, committed)))
     }
 
     pub fn is_fenced(&self, identity: &Fingerprint) -> bool {

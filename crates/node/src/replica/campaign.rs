@@ -9,12 +9,35 @@ use kedge_rules::roll_call;
 use kedge_store::ReplicaId;
 use kedge_tasks::gather;
 use kedge_trust::Term;
+use tokio::time::Instant;
 
 use super::roll::{Rolls, SYNC_TIMEOUT};
 use crate::engine::Engine;
 
 /// Those that are a little slower than the rest get this long, to save them asking for a barrier.
 const GRACE: Duration = Duration::from_millis(25);
+
+/// A candidate that has begun no roll call for this long is passed over.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// A wait that was not looked at for this long is over.
+const FORGOTTEN: Duration = Duration::from_secs(2);
+
+/// The candidates that this replica has been waiting for, each from when to when.
+///
+/// The best log's replica answers the roll, but cannot call out. All others wait for it for ever.
+/// To pass it over is as safe as if it had not answered.
+#[derive(Default)]
+pub struct Deferred(BTreeMap<ReplicaId, (Instant, Instant)>);
+
+impl Deferred {
+    pub fn is_in_vain(&mut self, candidate: ReplicaId, is_under_way: bool) -> bool {
+        let now = Instant::now();
+        (self.0).retain(|_, (_, last)| !is_under_way && last.elapsed() < FORGOTTEN);
+        let (since, last) = self.0.entry(candidate).or_insert((now, now));
+        *last = now;
+        since.elapsed() > PATIENCE
+    }
+}
 
 pub async fn run(engine: &Engine, candidacy: Candidacy, rolls: &Rolls) {
     let (host, identity) = (&engine.core.host, engine.core.identity);

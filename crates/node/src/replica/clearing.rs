@@ -16,6 +16,7 @@ use kedge_tasks::offload;
 use kedge_trust::Fingerprint;
 use tokio::time::{Instant, sleep};
 
+use super::campaign::Deferred;
 use super::roll::{self, ROLL_TIMEOUT, RollWatch, Rolls, SYNC_TIMEOUT};
 use super::{Phase, Replica, Running, campaign, loss, planned_stop};
 use crate::engine::{Ending, Engine};
@@ -29,6 +30,10 @@ const START_SPREAD: Duration = Duration::from_millis(500);
 /// No roll call begins this soon after a promise to another, which is probably still under way.
 const ROLL_CALL_TIME: Duration = Duration::from_millis(500);
 
+/// How often the commit point is marked, while it moves.
+const MARK_INTERVAL: Duration = Duration::from_secs(1);
+
+const CATCHING_UP: &str = "this replica is catching up with the leader";
 const WAY_ON: &str = "Start them; if their disks are lost, run a recovery";
 
 pub fn fenced(identity: &Fingerprint) -> Refusal {
@@ -51,6 +56,7 @@ pub async fn run(replica: &Replica, running: &Running, first: bool) {
         biased;
         () = clearing.seek(first) => {}
         () = clearing.clear() => {}
+        () = clearing.mark_progress() => {}
         () = loss::settle_doubts(replica, running) => {}
     }
 }
@@ -104,6 +110,24 @@ impl Clearing<'_> {
         }
     }
 
+    /// Keeps a recent commit point beside the key. It only ever holds a roll call back, so payments
+    /// never wait for it.
+    async fn mark_progress(&self) {
+        let identity = self.identity;
+        loop {
+            sleep(MARK_INTERVAL).await;
+            let (host, applied) = (
+                self.replica.host.clone(),
+                self.engine.core.applied.borrow().entry,
+            );
+            if let Some(entry) = applied.filter(|_| applied > host.marks.reached(&identity))
+                && let Err(why) = offload(move || host.marks.note_reached(identity, entry)).await
+            {
+                tracing::warn!("cannot mark the commit point: {why}");
+            }
+        }
+    }
+
     /// Notes durably that the disk counts and the identity has opened, and destroys older keys.
     async fn note_open(&self) -> Result<(), Refusal> {
         self.engine.flush().await?;
@@ -128,6 +152,7 @@ impl Clearing<'_> {
     async fn seek(&self, mut first: bool) {
         let (mut seen, mut since) = (self.clearance(), Instant::now());
         let (mut watch, mut leader_checked) = (None, Instant::now());
+        let mut deferred = Deferred::default();
         while self
             .replica
             .host
@@ -150,6 +175,9 @@ impl Clearing<'_> {
                         .await);
             if !is_abandoned && !matches!(clearance, Clearance::Suspect | Clearance::Promised) {
                 (watch, first) = (None, first && clearance != Clearance::Cleared);
+                if clearance != Clearance::Cleared && since.elapsed() > SILENCE {
+                    self.replica.wait_because(self.waiting_for_release());
+                }
                 sleep(POLL_INTERVAL).await;
                 continue;
             }
@@ -166,7 +194,10 @@ impl Clearing<'_> {
             let looking = watch.get_or_insert_with(|| RollWatch::new(self.replica, self.identity));
             looking.next().await;
             let has_heard_all = looking.has_heard_all();
-            if self.act_on(&looking.rolls, has_heard_all, first).await {
+            if self
+                .act_on(&looking.rolls, (has_heard_all, first), &mut deferred)
+                .await
+            {
                 watch = None;
                 if self.clearance() == clearance {
                     sleep(POLL_INTERVAL).await;
@@ -202,7 +233,12 @@ impl Clearing<'_> {
     }
 
     /// Returns whether it called on anyone, which leaves the answers out of date.
-    async fn act_on(&self, rolls: &Rolls, has_heard_all: bool, first: bool) -> bool {
+    async fn act_on(
+        &self,
+        rolls: &Rolls,
+        (has_heard_all, first): (bool, bool),
+        deferred: &mut Deferred,
+    ) -> bool {
         let host = &self.replica.host;
         if let Some(known) = rolls.values().find_map(|(_, roll)| roll.loss.clone()) {
             host.note_loss(self.identity, known).await;
@@ -218,29 +254,45 @@ impl Clearing<'_> {
             return true;
         }
         let own = self.replica.answer_roll(&self.identity);
-        let answers = roll::presences(rolls, (host.id, own.presence.clone()));
-        let logs = answers.values().filter_map(|it| it.log_summary.as_ref());
-        let furthest = logs.filter_map(|log| log.last).max();
-        let reason = match roll_call::decide(&answers) {
+        let mut answers = roll::presences(rolls, (host.id, own.presence.clone()));
+        let everyone = || rolls.values().map(|(_, roll)| roll).chain([&own]);
+        let reached = everyone().filter_map(|roll| roll.reached.0).max();
+        let is_short = roll_call::lacks_a_commit(&answers, reached);
+        let is_behind_mark = !self.engine.may_promise(roll_call::furthest(&answers));
+        let is_under_way =
+            everyone().any(|roll| roll.promised_ago.is_some_and(|ago| ago < ROLL_CALL_TIME));
+        let mut verdict = roll_call::decide(&answers);
+        while let Verdict::Call { candidacy, .. } = verdict
+            && candidacy.replica != host.id
+            && deferred.is_in_vain(candidacy.replica, is_under_way)
+        {
+            answers.remove(&candidacy.replica);
+            match roll_call::decide(&answers) {
+                call @ Verdict::Call { .. } => verdict = call,
+                _ => break,
+            }
+        }
+        let reason = match verdict {
             Verdict::Fenced => fenced(&self.identity),
-            _ if !self.engine.may_promise(furthest) => Refusal::catching_up(
+            _ if is_behind_mark => Refusal::catching_up(
                 "this disk was rolled back to before a change of the replicas, and no replica that \
                  answers has that change. Start today's replicas, and check that this one can reach \
                  them; if their disks are lost, run a recovery",
             ),
+            Verdict::Call { .. } if is_short => Refusal::catching_up(format!(
+                "disks were rolled back, and no replica that answers has all that was committed. \
+                 This one waits for the others. {WAY_ON}"
+            )),
             Verdict::Call {
                 candidacy,
                 all_present,
             } => {
                 let is_new = roll_call::is_new_epoch(&answers);
                 let first = first && is_new;
-                let everyone = || rolls.values().map(|(_, roll)| roll).chain([&own]);
                 // A recovery has told one replica to call this roll, and a rival would void its votes.
                 let is_anothers = is_new && self.engine.core.ledger.head.epoch.0 > 0;
                 let may_come = (!all_present || is_anothers)
                     && everyone().any(|roll| roll.serving_for < START_SPREAD);
-                let is_under_way = everyone()
-                    .any(|roll| roll.promised_ago.is_some_and(|ago| ago < ROLL_CALL_TIME));
                 let is_due = first || (candidacy.replica == host.id && !may_come && !is_under_way);
                 if is_due && (is_new || !self.replica.is_succeeded().await) {
                     let own = Candidacy {
@@ -261,6 +313,18 @@ impl Clearing<'_> {
         };
         self.replica.wait_because(reason);
         false
+    }
+
+    /// A leader is at work, and the entry that will clear this replica has yet to be applied.
+    fn waiting_for_release(&self) -> Refusal {
+        Refusal::catching_up(match self.engine.shortfall() {
+            Some(_) => {
+                "this replica leads, but too few sites answer it for anything to be applied. \
+                 After a restart that also keeps the number from being lowered. Bring another site \
+                 back, or run a recovery with --sites-needed"
+            }
+            None => CATCHING_UP,
+        })
     }
 
     /// Silent replicas are presumed to be electing a leader, but in the worst disasters they are gone.
@@ -346,8 +410,6 @@ impl Clearing<'_> {
 
     fn take_word(&self, barrier: EntryId) {
         self.change(|clearance| clearance.vouch(barrier));
-        self.replica.wait_because(Refusal::catching_up(
-            "this replica is catching up with the leader",
-        ));
+        self.replica.wait_because(Refusal::catching_up(CATCHING_UP));
     }
 }

@@ -66,7 +66,10 @@ impl Running {
         status.set_format(engine.core.applied.borrow().format);
         status.site = Some(engine.core.directory.load().site_of(&status.name).into());
         status.too_few_sites = engine.shortfall().is_some();
-        status.directory_version = engine.core.directory.load().threshold().version;
+        // A change that waits for sites has moved the version on, and the next must be planned for that.
+        let waiting = engine.unreleased_directory();
+        let directory = waiting.unwrap_or_else(|| engine.core.directory.load_full());
+        status.directory_version = directory.threshold().version;
         status.term = engine.term().0;
         status.leader = engine.leader().map(|leader| leader.name);
         status.snapshot_bytes_served += served.snapshot_bytes;

@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kedge_books::Member;
 use kedge_protocol::Refusal;
-use kedge_protocol::{CallRoll, Request, Roll};
+use kedge_protocol::{CallRoll, Request, Roll, Trailing};
 use kedge_rules::disks::LogSummary;
 use kedge_rules::roll_call::Presence;
 use kedge_store::ReplicaId;
@@ -212,6 +212,7 @@ impl Replica {
             loss: durable_state.loss(identity).cloned(),
             grant,
             members,
+            reached: Trailing(self.host.marks.reached(identity)),
         }
     }
 }

@@ -105,3 +105,22 @@ fn two_replicas_of_three_keep_the_time_though_one_of_their_clocks_is_wrong() {
         world.finish();
     });
 }
+
+/// The three wrong clocks are the leader's nearest, and so are most of the first majority that it hears.
+#[test]
+fn three_wrong_clocks_of_seven_move_no_time_when_the_lead_changes() {
+    for_seeds(0..4, |seed| {
+        let mut world = World::new(seed, Shape::of(7));
+        world.until_acknowledged(5);
+        let ranks = world.by_rank();
+        let (near, far) = (world.keys(&ranks[..5]), world.keys(&ranks[5..]));
+        world.net.set_apart(&near, &far, SECOND / 20);
+        for wrong in &ranks[1..4] {
+            world.machines[*wrong].set_clock_error(TEN_YEARS);
+        }
+        world.run_for(SECOND);
+        world.machines[ranks[0]].lose_power();
+        world.pay_and_check_times(ranks[4]);
+        world.finish();
+    });
+}

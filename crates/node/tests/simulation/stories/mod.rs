@@ -13,6 +13,7 @@ mod latecomers;
 mod lost_payments;
 mod old_services;
 mod outsiders;
+mod partial_cuts;
 mod pauses;
 mod planned_stops;
 mod power;

@@ -103,3 +103,39 @@ fn lost_replicas_that_return_take_their_spares_word_that_the_identity_has_ended(
     });
     assert!(!lead.contains(&false));
 }
+
+/// Three replicas are cut off, and two of them crash. Two of the other four are rolled back, and come
+/// up on their side. Says whether those five elect a leader.
+fn roll_two_back_beside_one_that_kept_running(seed: u64) -> (World, bool) {
+    let mut world = super::busy(seed, 7);
+    let ranks = world.by_rank();
+    let backups = [2, 3].map(|rank| (ranks[rank], world.machines[ranks[rank]].disk.backup()));
+    world.isolate(&ranks[4..]);
+    world.run_for(SECOND / 10);
+    world.until_acknowledged(10);
+    world.run_for(2 * SECOND);
+    world.banks.stop_reading();
+    for (place, backup) in backups {
+        world.machines[place].swap_disk(backup);
+    }
+    (ranks[4..6].iter()).for_each(|place| world.machines[*place].kill());
+    world.net.heal();
+    world.isolate(&ranks[2..]);
+    world.start(ranks[2..6].to_vec());
+    let leads = world.comes_to_lead(&ranks[2..]);
+    (world, leads)
+}
+
+#[test]
+fn two_rollbacks_lose_nothing_without_a_total_restart() {
+    for_seeds(0..4, |seed| {
+        let (mut world, leads) = roll_two_back_beside_one_that_kept_running(seed);
+        assert!(!leads);
+        world.finish();
+    });
+    let lead = for_seeds(0..2, |seed| {
+        Safeguard::ProgressIsMarked.leave_out();
+        roll_two_back_beside_one_that_kept_running(seed).1
+    });
+    assert!(!lead.contains(&false));
+}

@@ -56,6 +56,7 @@ fn boast(own: &Member, retired: &ServiceKey) -> Roll {
         grant: Some(Grant::sign(Seqno(u64::MAX), &[own.key].into(), retired)),
         sealed: None,
         members: vec![own.clone()],
+        reached: kedge_protocol::Trailing(None),
     }
 }
 

@@ -1,0 +1,44 @@
+//! Faults that stay in place, and leave a majority that could serve.
+
+use super::busy;
+use super::sites::four_sites;
+use crate::runner::for_seeds;
+use crate::world::{SECOND, World};
+
+impl World {
+    fn cut(&self, side: &[usize], other: &[usize]) {
+        let (side, other) = (self.keys(side), self.keys(other));
+        self.block(&side, &other);
+        self.block(&other, &side);
+    }
+}
+
+#[test]
+fn a_leader_without_a_majority_frees_the_follower_that_the_others_need() {
+    for_seeds(0..4, |seed| {
+        let mut world = busy(seed, 7);
+        let ranks = world.by_rank();
+        world.machines[ranks[2]].lose_power();
+        world.cut(&ranks[..2], &ranks[4..]);
+        world.run_for(SECOND);
+        world.until_acknowledged(10);
+        world.finish();
+    });
+}
+
+#[test]
+fn a_leader_that_reaches_too_few_sites_hands_over_to_one_that_reaches_enough() {
+    for_seeds(0..4, |seed| {
+        let mut world = four_sites(seed);
+        // The leader keeps a majority, and the third site is the only one that it loses besides the spares.
+        let (own, lost): (&[usize], &[usize]) = match world.by_rank()[0] {
+            0..3 => (&[0, 1, 2], &[5, 6, 7, 8]),
+            3..5 => (&[3, 4], &[5, 6, 7, 8]),
+            _ => (&[5, 6], &[3, 4, 7, 8]),
+        };
+        world.cut(own, lost);
+        world.run_for(SECOND);
+        world.until_acknowledged(10);
+        world.finish();
+    });
+}

@@ -1,0 +1,25 @@
+# Payments stopped although a healthy majority was there
+
+**Found by** a model, testing the core.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A partial cut left the leader without a majority, or without enough sites. | Its heartbeats held back the votes that the others needed. | It hands over to a current voter that reaches enough, if it does not itself. |
+| The leader's disk hung. | The followers committed without it until its memory was full. | It hands over once it has synced nothing for five seconds. |
+| Nobody could call the leader. | Nothing acted on that. | Idle nodes ask it for a commit point every second. It hands over once none has for five. |
+| With syncs of 250 ms nobody was elected. | Each election was overtaken by the next. | A voter turns new candidates away for a few times as long as its last vote took to store, and for longer the later they come in order. |
+| After a total restart all waited for a candidate that could not call out. | Nothing passed it over. | After four seconds the others decide as if it had not answered. |
+| A site's disks hung, and `sites_needed` could not be lowered. | Heartbeats passed for work. | A node that syncs nothing of what it owes for five seconds does not count for its site. |
+| A second lowering was always out of date. | The status gave the released version of the directory. | A leader that is short of sites gives that of its log. |
+
+None of these changes who may vote or what is committed.
+
+Raft's library can make a leader without a majority fall silent. We did not use that: it begins after 350 ms, and so would turn
+every stall of a busy machine into an election.
+
+**Waits that stay.** Three that crash beside one that is down, for the reason in [roll-call.md](roll-call.md). The last running node of a
+needed site, even after a clean stop: its site may have been fenced whole, and its machine put back from an image.
+
+**Cost.** A hand-over takes about ten seconds from the fault.
+
+**Tests.** `stories/partial_cuts.rs`, and in `field/` those of leaders, restarts and sites.

@@ -1,0 +1,22 @@
+# Two rolled-back disks forked the ledger with no total restart
+
+**Found by** a model, following up suspected losses on the servers.
+
+**How it showed.** Three replicas were cut off, and two of them crashed. Two of the four that went on paying were rolled back, and
+came up on the far side. Those five held a roll call, and reopened without 100 acknowledged payments.
+
+**Cause.** A roll call is held whenever four replicas are suspect, and outlasts one rollback.
+
+**Fix.** Each node notes its commit point in `marks`, beside its key, once a second while it moves, and gives it with its answer to
+the roll. If some replica that answers has kept running, the roll call waits until the best log has every such point.
+
+We weighed having such a roll call bear three rollbacks by counting alone. That takes all seven replicas, so four crashes beside
+one dead replica would close the service, which the promises forbid.
+
+**What remains.** Five replicas that have all restarted are a total restart as far as they can tell, even if two others run behind a
+cut. They then reopen whatever the marks say, as they must when an operator has put back every disk on purpose, and the good disks
+stop the service when they return. The mark is up to a second old, and an image of the whole machine takes it back too.
+
+**Cost.** One small synced file a second on each busy node. No payment waits for it.
+
+**Tests.** `stories/old_services.rs` and `field/test_old_services.py`.
