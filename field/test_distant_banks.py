@@ -21,11 +21,14 @@ def test_a_bank_that_reaches_the_living_replicas_follows_no_fork(isolated_site, 
     desks = {by: Desk(service, site.dir / by) for by in BOTH}
     for by, desk in desks.items():
         require(desk.pay(by) == "settled", "no payment")
+    idle = Desk(service, site.dir / "idle")
+    require(idle.run("accounts").ok, "no answer")
     if has_slept:
         recover_approved(service)
     service.pay(1)
     require(service.opens(LONG), "the spares are not level")
     witness = Desk(service, site.dir / "witness", THREE)
+    living = service.identity.read_text()
     site.network.cut(service.ports_of(*THREE), service.ports_of(*SPARES))
     service.signal(signal.SIGSTOP, *THREE)
     recover_approved(service, "--accept-loss")
@@ -37,7 +40,10 @@ def test_a_bank_that_reaches_the_living_replicas_follows_no_fork(isolated_site, 
     for by, desk in desks.items():
         desk.urls = [f"https://127.0.0.1:{port}" for port in service.ports_of(*SPARES)]
         assert desk.pay(by) == "settled"
-        assert desk.identity.read_text() == witness.identity.read_text()
+        assert desk.identity.read_text() == living
+    service.kill(*THREE)
+    done = idle.run("accounts")
+    require(done.ok, f"the successor was not one to follow: {done}")
 
 
 def test_long_requests_and_replies_cross_a_slow_link(site):

@@ -4,9 +4,9 @@ import shutil
 
 import pytest
 from desk import APPROVALS, Desk, go_back_to, image_of
-from rig import LONG, kedge, require
+from rig import LONG, expect, kedge, known_issue, require, within
 
-from kedge import HistoryLost
+from kedge import HistoryLost, Refused
 from kedge.verifier import Anchor, verify_receipt
 
 
@@ -85,3 +85,41 @@ def test_a_repeated_acknowledgement_has_its_checkpoint(site):
     go_back_to(service, image_of(service, site.dir / "backup"))
     with Desk(service, site.dir / "desk").client() as bank:
         assert all(bank.call("/v1/recoveries/1/acknowledge", {}).checkpoint for _ in range(2))
+
+
+@known_issue("a reader that stores a seqno is told of a loss that cost it nothing")
+def test_a_restarted_reader_that_lost_nothing_goes_on_by_seqno(site):
+    service = site.service(**APPROVALS)
+    desk = Desk(service, site.dir / "desk")
+    require(desk.pay("command") == "settled", "no payment")
+    go_back_to(service, image_of(service, site.dir / "backup"))
+    service.pay(5)
+    with desk.client() as bank:
+        *_, last = bank.transactions()
+    done = desk.run("transactions", "--from", last["seqno"] + 1)
+    expect(done.ok, "a page", done)
+
+
+@known_issue("a request whose head is over 16 KiB gets a 431 with no error body")
+def test_a_head_that_is_too_long_gets_an_error_body(site):
+    service = site.service(names=["replica1"])
+    with Desk(service, site.dir / "desk").client() as bank, pytest.raises(Refused) as refused:
+        bank.call("/v1/accounts?after=" + "x" * 17_000)
+    expect(not refused.value.code.startswith("http_"), "an error body", refused.value)
+
+
+@known_issue("a revoked key reads the status of a replica that is not open")
+def test_a_closed_replica_refuses_a_revoked_key_its_status(site):
+    service = site.service(snapshot_every=100)
+    require(kedge("key", "new", service.office / "former").ok, "no key")
+    service.operate("key", "add", "--auditor", service.office / "former.pem")
+    service.operate("key", "revoke", service.office / "former.pem")
+    service.pay(300)
+    require(service.opens(LONG), "the replicas are not level")
+    service.stop()
+    service.start("replica1")
+
+    def status():
+        return service.call("replica1", "/v1/status", caller="former")[0]
+
+    expect(within(5, lambda: status() == 403), 403, status())

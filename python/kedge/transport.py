@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import Self
 from urllib.parse import quote, urlsplit
 
+from kedge import threads
 from kedge.model import Checkpoint, Json
 
 SLOW = 0.2
@@ -135,7 +136,12 @@ class Link:
         try:
             with _connect(*address(url), timeout) as plain:
                 beat()
-                self._http.sock = context.wrap_socket(plain, server_hostname=self._http.host)
+                threads.uses(plain)
+                self._http.sock = context.wrap_socket(
+                    plain, server_hostname=self._http.host, do_handshake_on_connect=False
+                )
+            threads.uses(self._http.sock)
+            self._http.sock.do_handshake()
         except OSError as error:
             self.close()
             kind = Unverified if isinstance(error, ssl.SSLCertVerificationError) else NotSent
@@ -174,6 +180,7 @@ class Link:
         if not self.is_open:
             raise NotSent(f"{self.url} has closed the connection")
         try:
+            threads.uses(self._http.sock)
             self._http.sock.settimeout(self._timeout + hold)
             self._http.request("GET" if data is None else "POST", path, data, headers)
             if is_futile:

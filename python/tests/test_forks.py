@@ -50,7 +50,7 @@ def leave_a_handshake_behind(cluster, silent):
     urls = [f"https://127.0.0.1:{silent.getsockname()[1]}", *cluster.urls()]
     keys = {"certificate": cluster.home / "operator.pem", "key": cluster.home / "operator.key"}
     before = threading.enumerate()
-    with Client(urls, identity=cluster.identity, timeout=LONG, **keys) as operator:
+    with Client(urls, identity=cluster.identity, timeout=1000 * LONG, **keys) as operator:
         operator.account(PAYER)
     return [each for each in threading.enumerate() if each not in before and each.name == "kedge"]
 
@@ -66,9 +66,9 @@ def test_a_fork_waits_for_handshakes_that_outlast_a_call(cluster, monkeypatch):
     assert succeeds(child)
 
 
-def test_a_dark_node_does_not_hold_a_fork_up_until_its_timeout(cluster):
+def test_a_fork_calls_off_a_handshake_with_a_dark_node(cluster):
     with socket.create_server(("127.0.0.1", 0)) as dark:
         left = leave_a_handshake_behind(cluster, dark)
         child = in_child(lambda: None)
-        assert any(thread.is_alive() for thread in left)
+        assert left and not any(thread.is_alive() for thread in left)
     assert succeeds(child)

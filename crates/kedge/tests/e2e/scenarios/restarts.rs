@@ -132,10 +132,22 @@ fn a_loss_is_loud(more: u64) {
     cluster.command("recover").words(&acceptance).ok();
     cluster.settle();
 
-    // The recovered log goes on past the fork along either branch, and a cursor cannot say which it
-    // was on.
-    let beyond = format!("from={}", fork + 2);
-    for query in [&on_one_branch, &on_the_other, &beyond] {
+    // The recovered log goes on past the fork along either branch. A cursor says which it was on,
+    // and a seqno cannot.
+    let from_the_fork = page(&format!("{before_the_fork}&limit=10000")).json();
+    let last = from_the_fork["transactions"]
+        .as_array()
+        .unwrap()
+        .last()
+        .unwrap();
+    let (on_the_kept, on_the_lost) = match last["seqno"] == paid {
+        true => (on_one_branch, on_the_other),
+        false => (on_the_other, on_one_branch),
+    };
+    let reply = page(&on_the_kept);
+    assert_eq!(reply.status, 200, "{reply:?}");
+    assert_eq!(reply.json()["transactions"], Value::Array(Vec::new()));
+    for query in [&on_the_lost, &format!("from={}", fork + 2)] {
         let reply = page(query);
         let error = &reply.json()["error"];
         assert_eq!(reply.status, 409, "{reply:?}");
