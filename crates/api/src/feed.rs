@@ -7,8 +7,8 @@ use async_trait::async_trait;
 use kedge_books::{Directory, Principal, Signer, State};
 use kedge_peer::Stream;
 use kedge_protocol::Refusal;
-use kedge_store::{Entry, Head};
-use kedge_trust::{Checkpoint, Fingerprint, Receipt, Seqno};
+use kedge_store::{Entry, Head, Manifest};
+use kedge_trust::{Checkpoint, Evidence, Fingerprint, Receipt, Seqno};
 
 use crate::query::{Answer, Query};
 
@@ -55,6 +55,9 @@ pub trait Source: Send + Sync {
     /// Some entries of the segment that holds `seqno`, from those that lead up to its block, with
     /// that segment's head. May block. Called only for entries from before the replica started.
     fn entries_from(&self, seqno: Seqno) -> Option<(Head, Vec<Entry>)>;
+
+    /// The manifest that `evidence` names, once its segment is sealed here. May block.
+    fn manifest(&self, evidence: &Evidence) -> Option<Manifest>;
 
     /// The newest stretch of the ledger that the archive holds without a gap, which may be empty.
     /// `None` if there is no archive.

@@ -3,8 +3,8 @@
 //! A mirror lives in [`rounds`]: it is introduced to the fleet, fetches a snapshot from the swarm
 //! ([`pieces`]), and follows the ledger from there through the relay tree ([`relay`]). Meanwhile it
 //! serves both to its peers ([`host`]) and answers reads ([`reads`]). [`MirrorNode`] starts it again
-//! under each new identity, in the same [`home`]: it keeps its books, and the [`log`] that it gives
-//! to a recovery ([`source`]). The replicas' side is the [`Seeder`].
+//! under each new identity, in the same [`home`]: it keeps its books, and the [`log`] and [`base`]
+//! that it gives to a recovery ([`source`]). The replicas' side is the [`Seeder`].
 //!
 //! Invariants:
 //! - State comes only from pieces under evidence that the anchor signed, and from blocks that the
@@ -14,6 +14,7 @@
 
 mod anchor_file;
 mod backoff;
+mod base;
 mod books;
 mod contacts;
 mod home;
@@ -122,6 +123,8 @@ struct MirrorStatus {
     /// Why it is not current.
     message: Option<String>,
     alarms: Vec<String>,
+    /// Why a recovery could not use its log.
+    baseless: Option<String>,
     /// When it may next ask for a commit point.
     next_confirmation: Option<Instant>,
 }

@@ -4,7 +4,8 @@
 //!
 //! Invariants:
 //! - An entry is written before it is executed, and synced within about a second.
-//! - A file is deleted only once the archive holds all of it, or to stay within the bound.
+//! - A file is deleted only once the archive holds all of it, or to stay within the bound. What
+//!   follows the [base](super::base) goes only if the archive holds all before it too.
 //! - What the service's history turns out to lack is set aside, and never deleted.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -14,18 +15,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kedge_local::lost;
+use kedge_store::snapshot;
 use kedge_store::{
     COMMIT, Disk, DiskFile, Entry, EntryId, Head, Index, LEDGER, LostBranch, OpenSegment,
     SET_ASIDE, SegmentName, Tail, keep_copy, move_aside, remove_log,
 };
-use kedge_trust::{Fingerprint, Link};
+use kedge_trust::{Fingerprint, Link, Seqno};
 use parking_lot::Mutex;
 
 use super::relay::{Archived, Logged};
 
 /// About four minutes of a full load.
 const MOST_BYTES: u64 = 1 << 30;
-/// Without an archive the log can only lengthen a backup or a disk that is a little behind.
+/// Without an archive, what precedes the base can only lengthen a backup or a disk that is behind.
 const MOST_BYTES_WITHOUT_ARCHIVE: u64 = 128 << 20;
 const MOST_FILES: usize = 4096;
 const LONGEST_CHECKPOINT: u64 = 1 << 10;
@@ -51,10 +53,27 @@ struct Writing {
     archived: Option<Archived>,
     /// Until then a file may be all that is left of a payment, whatever the archive holds.
     is_reconciled: bool,
+    /// The cut of the base on the disk.
+    base: Option<Seqno>,
+    /// As of the last sync.
+    footing: Option<Footing>,
+}
+
+/// What the log's unbroken end rests on.
+#[derive(Clone, Copy)]
+pub(super) struct Footing {
+    /// Its first seqno.
+    pub since: Seqno,
+    /// Whether the archive holds all before that, or there is nothing before.
+    pub joins_archive: bool,
+    /// Whether what follows the base has taken half of the bound.
+    pub is_long: bool,
 }
 
 struct Open {
     identity: Fingerprint,
+    /// The first seqno of the files that have led up to this one without a break.
+    since: Seqno,
     name: String,
     file: Box<dyn DiskFile>,
     /// Whether no later file of that identity is there.
@@ -80,7 +99,11 @@ impl Log {
             set_aside: lost::alarms(&*disk).into_iter().collect(),
             ..Alarms::default()
         });
-        let writing = Mutex::default();
+        let snapshots = snapshot::list(&*disk).unwrap_or_default();
+        let writing = Mutex::new(Writing {
+            base: snapshots.first().map(|oldest| oldest.seqno),
+            ..Writing::default()
+        });
         Self {
             disk,
             writing,
@@ -97,6 +120,20 @@ impl Log {
             .chain(alarms.failure.as_ref().or(alarms.sync_failure.as_ref()))
             .cloned()
             .collect()
+    }
+
+    /// `None` until a segment has begun and been synced, and after a break.
+    pub fn footing(&self) -> Option<Footing> {
+        let writing = self.writing.lock();
+        let since = writing.open.as_ref()?.since;
+        writing.footing.filter(|footing| footing.since >= since)
+    }
+
+    /// Lets what precedes the cut `base` go when the bound requires it.
+    pub fn rest_on(&self, base: Option<Seqno>) {
+        let writing = &mut *self.writing.lock();
+        writing.base = base;
+        (writing.footing.iter_mut()).for_each(|footing| footing.is_long = false);
     }
 
     /// Adds blocks that are about to be executed. `checkpoint` is the signed one at their end.
@@ -165,8 +202,10 @@ impl Log {
         // With short segments, a listing for each would be most of a mirror's work.
         let follows_last = before.is_some_and(|it| it.is_last && it.identity == identity);
         let is_last = follows_last || !self.files()?.iter().any(is_later);
+        let before = before.filter(|it| it.identity == identity && it.next == next);
         Ok(Open {
             identity,
+            since: before.map_or(head.first(), |before| before.since),
             is_last,
             name,
             file,
@@ -213,11 +252,7 @@ impl Log {
         let Some(archived) = archived else { return };
         let has_failed = self.alarms.lock().sync_failure.is_some();
         let sync = || {
-            let kept = if may_trim {
-                self.trim(&archived)?
-            } else {
-                unsynced.clone()
-            };
+            let kept = self.trim(&archived, may_trim)?;
             for name in unsynced.iter().filter(|name| kept.contains(name)) {
                 // A failed sync may have left the bytes in memory only, and marked as written.
                 if has_failed {
@@ -258,26 +293,43 @@ impl Log {
     }
 
     /// Returns the names that are left. A file ends no later than the next begins.
-    fn trim(&self, archived: &Archived) -> Outcome<Vec<String>> {
-        let files = self.files()?;
-        let most = archived
-            .as_ref()
-            .map_or(MOST_BYTES_WITHOUT_ARCHIVE, |_| MOST_BYTES);
-        let (mut bytes, mut kept) = (0, Vec::new());
-        let mut next: Option<SegmentName> = None;
-        for (name, length) in files.into_iter().rev() {
-            let is_archived = archived.as_ref().zip(next).is_some_and(|(archived, next)| {
-                *archived.start() <= name.first() && next.first() <= archived.end().next()
-            });
+    fn trim(&self, archived: &Archived, may_delete: bool) -> Outcome<Vec<String>> {
+        let (base, since) = {
+            let writing = self.writing.lock();
+            (writing.base, writing.open.as_ref().map(|open| open.since))
+        };
+        let holds = |first: Seqno, next: Seqno| {
+            (archived.as_ref()).is_some_and(|it| *it.start() <= first && next <= it.end().next())
+        };
+        let (mut bytes, mut kept, mut is_long) = (0, Vec::<SegmentName>::new(), false);
+        let mut next: Option<Seqno> = None;
+        for (name, length) in self.files()?.into_iter().rev() {
+            let follows_base = Some(name.first()) > base;
+            let needed_from = if follows_base { Seqno(1) } else { name.first() };
+            let most = match follows_base || archived.is_some() {
+                true => MOST_BYTES,
+                false => MOST_BYTES_WITHOUT_ARCHIVE,
+            };
             bytes += length;
-            let is_too_much = next.is_some() && (bytes > most || kept.len() >= MOST_FILES);
-            match is_archived || is_too_much {
-                true => self.disk.remove(&name.to_string())?,
-                false => kept.push(name.to_string()),
+            let is_too_much = bytes > most || kept.len() >= MOST_FILES;
+            if may_delete && next.is_some_and(|next| is_too_much || holds(needed_from, next)) {
+                self.disk.remove(&name.to_string())?;
+            } else {
+                kept.push(name);
+                is_long |= follows_base && (bytes > MOST_BYTES / 2 || kept.len() > MOST_FILES / 2);
             }
-            next = Some(name);
+            next = Some(name.first());
         }
-        Ok(kept)
+        let footing = since.zip(kept.last()).map(|(since, oldest)| {
+            let since = since.max(oldest.first());
+            Footing {
+                since,
+                joins_archive: since == Seqno(1) || holds(Seqno(1), since),
+                is_long,
+            }
+        });
+        self.writing.lock().footing = footing;
+        Ok(kept.iter().map(SegmentName::to_string).collect())
     }
 
     /// Deletes nothing more until it has been reconciled with another identity's history. If that

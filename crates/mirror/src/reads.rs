@@ -229,9 +229,15 @@ impl Mirror {
             .open_since
             .and_then(|since| since.duration_since(UNIX_EPOCH).ok());
         status.open_since = since.map(|since| since.as_secs_f64());
+        let baseless = Vec::from_iter(mirror_status.baseless.clone());
         Status {
             message: mirror_status.message.clone(),
-            alarms: [mirror_status.alarms.clone(), self.home.log.alarms()].concat(),
+            alarms: [
+                mirror_status.alarms.clone(),
+                self.home.log.alarms(),
+                baseless,
+            ]
+            .concat(),
             ..status
         }
     }

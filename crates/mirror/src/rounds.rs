@@ -22,8 +22,6 @@ use super::pieces::{Fetched, HeldSnapshot, Unavailable};
 use super::relay::{Backlog, Gone};
 use super::wire::Introduction;
 
-/// How often the disk is brought up to the newest snapshot.
-const SAVE_EVERY: Duration = Duration::from_secs(60);
 const LONGEST_GRACE: Duration = Duration::from_secs(8);
 const ALARMS_KEPT: usize = 16;
 const SYNC_EVERY: Duration = Duration::from_secs(1);
@@ -293,24 +291,6 @@ impl Mirror {
                 own.inspect(|own| home.log.reconcile(|| own.links()));
             })
             .await;
-        }
-    }
-
-    async fn keep_saving(&self) {
-        let mut saved = None;
-        loop {
-            self.books.opened().await;
-            let newest = self
-                .swarm
-                .stock
-                .newest()
-                .filter(|newest| newest.is_complete());
-            if let Some(newest) = newest.filter(|newest| Some(newest.seqno()) != saved) {
-                saved = Some(newest.seqno());
-                self.swarm.cache.save(newest);
-                sleep(SAVE_EVERY).await;
-            }
-            sleep(Duration::from_millis(200)).await;
         }
     }
 }

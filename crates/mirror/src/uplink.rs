@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use kedge_api::query::{Answer, Query};
 use kedge_books::{Member, Principal};
 use kedge_peer::{CallError, Dialer, Network, Race, Stream};
 use kedge_protocol::Refusal;
-use kedge_trust::{Code, Fingerprint};
+use kedge_trust::{Code, Evidence, Fingerprint};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -171,6 +172,20 @@ impl Uplink {
             .await?
         {
             (_, Reply::Answer(answer)) => Ok(answer),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// What one of `replicas` gives as the manifest in `evidence`. If it has none, the next is asked
+    /// next time.
+    pub async fn manifest(
+        &self,
+        replicas: &[Member],
+        evidence: &Evidence,
+    ) -> Result<Bytes, Refusal> {
+        let call = Call::Manifest(evidence.encode());
+        match self.call(replicas, 1, &call, ANSWER_WITHIN).await? {
+            (_, Reply::Manifest(manifest)) => Ok(manifest),
             _ => Err(unexpected()),
         }
     }

@@ -78,6 +78,8 @@ pub enum Call {
     Certify {
         spki: Vec<u8>,
     },
+    /// The manifest that this encoded evidence names. Release 0.3.0 hangs up instead.
+    Manifest(Vec<u8>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,6 +89,7 @@ pub enum Reply {
     Confirmed(Seqno, Trailing<Hash>),
     Answer(Answer),
     Certificate(Vec<u8>),
+    Manifest(Bytes),
 }
 
 /// A reply, with the identity under which it was made.

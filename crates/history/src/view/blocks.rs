@@ -1,8 +1,8 @@
 //! Old blocks, for a mirror that follows on from before the replica started.
 
 use kedge_books::Block;
-use kedge_store::{Entry, Head, Index};
-use kedge_trust::{Seqno, Time};
+use kedge_store::{Entry, Head, Index, Manifest};
+use kedge_trust::{Evidence, Seqno, Time};
 
 use super::History;
 use crate::Error;
@@ -22,6 +22,16 @@ impl History {
             |block: &&Block| block.last() >= seqno && (block.count > 0 || block.closes.is_some());
         let blocks = entries.iter().filter_map(Entry::block);
         Ok(blocks.filter(wanted).cloned().collect())
+    }
+
+    /// The manifest that `evidence` names. `None` if its cut is not sealed here yet.
+    pub fn manifest(&self, evidence: &Evidence) -> Result<Option<Manifest>, Error> {
+        let (reader, top) = (self.reader(), self.sealed_top());
+        if !(Seqno(1)..=top.seqno()).contains(&evidence.seqno) {
+            return Ok(None);
+        }
+        let segment = reader.segment(&top, evidence.seqno)?;
+        Ok(Some(reader.manifest(&segment, evidence)?))
     }
 
     /// When the epoch that follows `last` opened: the time of its first leader's first block. Its

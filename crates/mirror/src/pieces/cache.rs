@@ -1,9 +1,11 @@
 //! A mirror's snapshot on its disk, in the same files as a replica's.
 //!
 //! Pieces are named by their hashes and written as they arrive. So a fetch that was cut short, and
-//! a snapshot from any earlier identity, both spare the next fetch whatever still serves. Nothing
-//! here is the only copy of anything, and every piece is checked when it is read. So pieces are
-//! not synced, and a disk that fails costs only time.
+//! a snapshot from any earlier identity, both spare the next fetch whatever still serves. Every
+//! piece is checked when it is read.
+//!
+//! A snapshot with its manifest is a [base](crate::base), which may be all that is left of the
+//! state after a disaster. So an older one goes only once a newer is durable.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -11,10 +13,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kedge_books::State;
 use kedge_store::snapshot::{self, Packing, PieceFile, SnapshotFile};
-use kedge_store::{Disk, PIECES};
+use kedge_store::{Disk, PIECES, SegmentName};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Receipt};
-use tokio::sync::mpsc;
+use kedge_trust::{Anchor, Evidence, Receipt, Seqno, leaf};
+use tokio::sync::{mpsc, oneshot};
 
 use super::held_snapshot::{Checked, Form};
 use super::{HeldSnapshot, PieceNumber, proven_evidence};
@@ -24,14 +26,18 @@ type Outcome<T = ()> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 /// A piece as read from the disk; `None` if it was damaged.
 pub type Stored = (PieceNumber, Option<Checked>);
 
-/// Pieces read in one go.
+/// Pieces read or synced in one go.
 const BATCH: usize = 16;
 /// A piece has reached the disk by the time that this many more have been written.
 const ON_THEIR_WAY: usize = 24;
 
 enum CacheWrite {
     Write(PieceFile, Bytes),
-    Save(Arc<HeldSnapshot>),
+    Save(
+        Arc<HeldSnapshot>,
+        Option<Bytes>,
+        oneshot::Sender<Outcome<Option<Seqno>>>,
+    ),
 }
 
 pub struct Cache {
@@ -75,9 +81,23 @@ impl Cache {
         let _ = self.jobs.send(CacheWrite::Write(file, bytes));
     }
 
-    /// Makes a whole snapshot the only one on the disk.
-    pub fn save(&self, held_snapshot: Arc<HeldSnapshot>) {
-        let _ = self.jobs.send(CacheWrite::Save(held_snapshot));
+    /// Makes a whole snapshot the newest on the disk, and gives the cut of the newest base there.
+    pub async fn save(
+        &self,
+        held_snapshot: Arc<HeldSnapshot>,
+        manifest: Option<Bytes>,
+    ) -> Outcome<Option<Seqno>> {
+        let (done, outcome) = oneshot::channel();
+        let _ = (self.jobs).send(CacheWrite::Save(held_snapshot, manifest, done));
+        outcome.await?
+    }
+
+    /// The manifest that `evidence` names, if the disk has it.
+    pub async fn manifest(&self, evidence: Evidence) -> Option<Bytes> {
+        let disk = self.disk.clone();
+        let file = offload(move || SnapshotFile::read(&*disk, &snapshot::name(evidence.seqno)));
+        let manifest = file.await.ok()?.packing.manifest_in(&evidence)?;
+        Some(manifest.bytes().clone())
     }
 
     /// The disk's snapshot with its receipt, if the anchor vouches for it.
@@ -128,6 +148,7 @@ async fn work(disk: Arc<dyn Disk>, mut queue: mpsc::UnboundedReceiver<CacheWrite
     let mut writer = Writer {
         disk,
         cached: VecDeque::new(),
+        synced: BTreeSet::new(),
         failing: false,
     };
     let mut jobs = Vec::new();
@@ -149,19 +170,29 @@ struct Writer {
     disk: Arc<dyn Disk>,
     /// The newest files, which are still on their way to the disk.
     cached: VecDeque<String>,
+    /// The files of the last snapshot that are known to be durable.
+    synced: BTreeSet<String>,
     failing: bool,
 }
 
 impl Writer {
     fn run(&mut self, job: CacheWrite) {
-        let done = match job {
-            CacheWrite::Write(file, bytes) => self.write(file, &bytes),
-            CacheWrite::Save(held_snapshot) => self.save(&held_snapshot),
-        };
-        if let (Err(error), false) = (&done, self.failing) {
-            tracing::warn!(
-                "cannot keep the snapshot on disk, so a restart will fetch it again: {error}"
-            );
+        match job {
+            CacheWrite::Write(file, bytes) => {
+                let written = self.write(file, &bytes);
+                self.note(&written);
+            }
+            CacheWrite::Save(held_snapshot, manifest, done) => {
+                let saved = self.save(&held_snapshot, manifest);
+                self.note(&saved);
+                let _ = done.send(saved);
+            }
+        }
+    }
+
+    fn note<T>(&mut self, done: &Outcome<T>) {
+        if let (Err(error), false) = (done, self.failing) {
+            tracing::warn!("cannot keep the snapshot on disk: {error}");
         }
         self.failing = done.is_err();
     }
@@ -170,6 +201,7 @@ impl Writer {
     /// In a virtual machine, touching new memory can cost more than fetching what goes into it.
     fn write(&mut self, file: PieceFile, bytes: &[u8]) -> Outcome {
         let name = file.name();
+        self.synced.remove(&name);
         self.disk.create(&name)?.append(bytes)?;
         self.disk.uncache(&name);
         self.cached.push_back(name);
@@ -180,7 +212,11 @@ impl Writer {
         Ok(())
     }
 
-    fn save(&mut self, held_snapshot: &HeldSnapshot) -> Outcome {
+    fn save(
+        &mut self,
+        held_snapshot: &HeldSnapshot,
+        manifest: Option<Bytes>,
+    ) -> Outcome<Option<Seqno>> {
         let disk = self.disk.clone();
         let present = present(&*disk)?;
         for (number, file) in PieceFile::all_in(held_snapshot.outline()).enumerate() {
@@ -195,14 +231,16 @@ impl Writer {
         }
         let offer = held_snapshot.offer();
         let outline = PieceFile::of(&offer.outline);
-        self.write(outline, &offer.outline)?;
+        if outline.read(&*disk).is_err() {
+            self.write(outline, &offer.outline)?;
+        }
         let packing = Packing {
-            manifest: None,
+            manifest,
             outline,
             deltas: Vec::new(),
             end: held_snapshot.outline().frontier.clone(),
         };
-        let needed: BTreeSet<String> = packing
+        let mut needed: BTreeSet<String> = packing
             .files(held_snapshot.outline())
             .map(|file| file.name())
             .collect();
@@ -211,17 +249,68 @@ impl Writer {
             packing,
         };
         kedge_store::write_atomic(&*disk, &file.name(), &file.encode())?;
+        self.sync(&needed)?;
 
-        let others = snapshot::list(&*disk)?
-            .into_iter()
-            .map(|listed| listed.name)
-            .filter(|name| *name != file.name());
+        let listed = snapshot::list(&*disk)?;
+        let read = |listed: &snapshot::Listed| SnapshotFile::read(&*disk, &listed.name).ok();
+        let older = listed.iter().filter_map(read);
+        let older = Vec::from_iter(older.filter(|older| leads_to(&*disk, older, &file)));
+        // The oldest saves the most history, and the newest is the likeliest to lead to the log's end.
+        let newest = older.last().filter(|_| !is_base(&file));
+        let mut kept = Vec::new();
+        for older in older.first().into_iter().chain(newest) {
+            if let Ok(outline) = older.packing.read_outline(&[&*disk]) {
+                needed.extend(older.packing.files(&outline).map(|file| file.name()));
+                kept.push(older);
+            }
+        }
+        kept.push(&file);
+        let others = listed.into_iter().map(|listed| listed.name);
+        let others = others.filter(|name| kept.iter().all(|kept| kept.name() != *name));
         let unused = present
             .into_iter()
             .map(|(name, _)| name)
             .filter(|name| !needed.contains(name));
-        Ok(others
+        others
             .chain(unused)
-            .try_for_each(|name| disk.remove(&name))?)
+            .try_for_each(|name| disk.remove(&name))?;
+        let base = kept.into_iter().rfind(|kept| is_base(kept));
+        Ok(base.map(|base| base.packing.end.seqno()))
     }
+
+    fn sync(&mut self, names: &BTreeSet<String>) -> Outcome {
+        let disk = &*self.disk;
+        for batch in Vec::from_iter(names.difference(&self.synced)).chunks(BATCH) {
+            let open = |name: &&String| {
+                // A failed sync may have left the bytes in memory only, and marked as written.
+                if self.failing {
+                    disk.rewrite(name)?;
+                }
+                disk.open(name)
+            };
+            let files = batch.iter().map(open).collect::<Result<_, _>>()?;
+            (disk.sync_each(files).into_iter()).collect::<Result<(), _>>()?;
+        }
+        disk.sync_folder(PIECES)?;
+        self.synced.clone_from(names);
+        Ok(())
+    }
+}
+
+fn is_base(file: &SnapshotFile) -> bool {
+    let evidence = Evidence::decode(leaf::body(file.receipt.leaf()));
+    evidence.is_ok_and(|it| it.manifest.is_none() || file.packing.manifest_in(&it).is_some())
+}
+
+/// Whether `older` is an earlier base of the identity of `newest`, and the log goes on from it.
+fn leads_to(disk: &dyn Disk, older: &SnapshotFile, newest: &SnapshotFile) -> bool {
+    let (cut, signer) = (older.packing.end.seqno(), newest.receipt.signer());
+    let next = SegmentName::Open {
+        first: cut.next(),
+        identity: (&signer.fingerprint()).into(),
+    };
+    cut < newest.packing.end.seqno()
+        && older.receipt.signer() == signer
+        && is_base(older)
+        && disk.length(&next.to_string()).is_ok()
 }

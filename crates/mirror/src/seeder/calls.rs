@@ -8,8 +8,10 @@ use kedge_books::Member;
 use kedge_peer::tls::host_and_port;
 use kedge_peer::{self as peer, Stream};
 use kedge_protocol::{Refusal, Trailing};
+use kedge_tasks::offload;
 use kedge_tasks::pool::Pool;
-use kedge_trust::{Code, Fingerprint};
+use kedge_trust::{Code, Evidence, Fingerprint};
+use tokio::sync::SemaphorePermit;
 
 use super::{CALL_SLOTS, Visit};
 use crate::position::Position;
@@ -50,15 +52,22 @@ impl Visit {
                 Reply::Confirmed(point.seqno, Trailing(Some(point.root)))
             }
             Call::Query(caller, query) => {
-                let _room = self
-                    .seeder
-                    .forwarded_reads
-                    .try_acquire()
-                    .map_err(|_| Refusal::overloaded())?;
+                let _room = self.room_to_read()?;
                 Reply::Answer(self.source.query(caller, query).await?)
+            }
+            Call::Manifest(evidence) => {
+                let (_room, source) = (self.room_to_read()?, self.source.clone());
+                let evidence = Evidence::decode(&evidence)?;
+                let manifest = offload(move || source.manifest(&evidence)).await;
+                let lacking = || Refusal::catching_up("the replica has no such manifest yet");
+                Reply::Manifest(manifest.ok_or_else(lacking)?.bytes().clone())
             }
         };
         Ok((replica.signer.key.public().fingerprint(), reply))
+    }
+
+    fn room_to_read(&self) -> Result<SemaphorePermit<'_>, Refusal> {
+        (self.seeder.forwarded_reads.try_acquire()).map_err(|_| Refusal::overloaded())
     }
 
     async fn introduce(

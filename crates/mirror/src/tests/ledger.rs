@@ -301,6 +301,10 @@ impl Source for Ledger {
         None
     }
 
+    fn manifest(&self, _evidence: &Evidence) -> Option<kedge_store::Manifest> {
+        None
+    }
+
     fn archived(&self) -> Archived {
         Some(Seqno(1)..=*self.archived.lock())
     }

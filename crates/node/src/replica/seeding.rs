@@ -9,8 +9,8 @@ use kedge_books::Principal;
 use kedge_protocol::Refusal;
 use kedge_rules::clearance::Clearance;
 use kedge_store::snapshot::{self, SnapshotFile};
-use kedge_store::{Entry, Head};
-use kedge_trust::{Checkpoint, Seqno, leaf};
+use kedge_store::{Entry, Head, Manifest};
+use kedge_trust::{Checkpoint, Evidence, Seqno, leaf};
 
 use super::Running;
 
@@ -66,6 +66,10 @@ impl Source for Running {
     fn entries_from(&self, seqno: Seqno) -> Option<(Head, Vec<Entry>)> {
         let history = self.maintenance.history();
         history.entries_from(seqno, BLOCKS_BYTES).ok()?
+    }
+
+    fn manifest(&self, evidence: &Evidence) -> Option<Manifest> {
+        self.maintenance.history().manifest(evidence).ok()?
     }
 
     fn archived(&self) -> Option<RangeInclusive<Seqno>> {
