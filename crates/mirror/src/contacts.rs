@@ -1,11 +1,13 @@
 //! Whom a mirror asks for an introduction.
 //!
 //! The replicas in its configuration may all have been replaced since it was set up. So it notes
-//! the nodes that it last knew, and the note outlives restarts and recoveries. It is only a hint:
-//! nothing that an introducer says is believed before it verifies.
+//! the nodes that it last knew, and the note outlives restarts and recoveries. It lies beside its
+//! key, where an emptied disk leaves it, and with its data, since that folder may be read-only. It is
+//! only a hint: nothing that an introducer says is believed before it verifies.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use kedge_books::Member;
 use kedge_store::{Disk, read_note, write_note};
@@ -16,7 +18,8 @@ use serde::{Deserialize, Serialize};
 use super::Mirror;
 use super::position::Position;
 
-const NOTE: &str = "contacts";
+/// Beside the key, where a replica has a `contacts` of its own, and in the data directory.
+const NOTES: [&str; 2] = ["mirror-contacts", "contacts"];
 /// Other mirrors in the note, for a mirror that sleeps while every replica is replaced.
 const MIRRORS: usize = 8;
 
@@ -27,17 +30,30 @@ struct Note {
 }
 
 pub struct Contacts {
-    disk: Arc<dyn Disk>,
+    /// Beside the key, and the data directory.
+    folders: [Arc<dyn Disk>; 2],
+    is_written: AtomicBool,
     configured: Vec<Member>,
     noted: Mutex<Note>,
 }
 
 impl Contacts {
-    pub fn read(disk: Arc<dyn Disk>, configured: Vec<Member>) -> Self {
-        let noted = read_note(&*disk, NOTE).inspect_err(|error| tracing::warn!("{error}"));
+    pub fn read(folders: [Arc<dyn Disk>; 2], configured: Vec<Member>) -> Self {
+        let read = |(folder, name): (&Arc<dyn Disk>, _)| {
+            let noted = read_note(&**folder, name).inspect_err(|error| tracing::warn!("{error}"));
+            noted.ok().flatten()
+        };
         Self {
-            noted: Mutex::new(noted.ok().flatten().unwrap_or_default()),
-            disk,
+            noted: Mutex::new(
+                folders
+                    .iter()
+                    .zip(NOTES)
+                    .rev()
+                    .find_map(read)
+                    .unwrap_or_default(),
+            ),
+            is_written: false.into(),
+            folders,
             configured,
         }
     }
@@ -83,13 +99,18 @@ impl Contacts {
     }
 
     async fn write(&self, known: Note) {
-        if std::mem::replace(&mut *self.noted.lock(), known.clone()) == known {
+        let is_same = std::mem::replace(&mut *self.noted.lock(), known.clone()) == known;
+        if self.is_written.swap(true, Ordering::Relaxed) && is_same {
             return;
         }
-        let disk = self.disk.clone();
-        if let Err(error) = offload(move || write_note(&*disk, NOTE, &known)).await {
-            tracing::warn!("{error}");
-        }
+        let write = |place: usize| {
+            let (folder, known) = (self.folders[place].clone(), known.clone());
+            offload(move || {
+                let written = write_note(&*folder, NOTES[place], &known);
+                written.unwrap_or_else(|error| tracing::warn!("{}: {error}", folder.label()));
+            })
+        };
+        tokio::join!(write(0), write(1));
     }
 }
 

@@ -38,7 +38,10 @@ impl Home {
     pub fn new(setup: Setup) -> Arc<Self> {
         let disk = &setup.disk;
         Arc::new(Self {
-            contacts: Contacts::read(disk.clone(), setup.peers.clone()),
+            contacts: Contacts::read(
+                [setup.key_folder.clone(), disk.clone()],
+                setup.peers.clone(),
+            ),
             known: watch::Sender::new(Known::read(&**disk)),
             books: Mutex::default(),
             executing: Mutex::default(),

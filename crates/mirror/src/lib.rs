@@ -77,6 +77,8 @@ pub struct Setup {
     pub network: Arc<dyn Network>,
     /// The data directory.
     pub disk: Arc<dyn Disk>,
+    /// The folder of its key, which outlasts an emptied data directory.
+    pub key_folder: Arc<dyn Disk>,
     /// Whom to ask for an introduction: replicas, and perhaps some mirrors.
     pub peers: Vec<Member>,
 }

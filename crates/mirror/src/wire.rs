@@ -26,9 +26,10 @@ use super::position::Position;
 const VERSION: u8 = 1;
 /// Room for the outline of a snapshot of several hundred million accounts.
 const LARGEST_MESSAGE: usize = 4 << 20;
-/// A mirror's largest call holds one public key.
+/// A longer call ends the connection that all of a mirror's reads share. So there is ample room for
+/// any query that fits a request's head of 16 KiB.
 pub const CALL_LIMITS: Limits = Limits {
-    call_bytes: 4 << 10,
+    call_bytes: 64 << 10,
     open_calls: 128,
 };
 /// Both ends of a stream say something at least this often.

@@ -136,6 +136,7 @@ impl Node {
                 spki: key.spki(),
                 network,
                 disk,
+                key_folder: Arc::new(LocalDisk::new(key_folder(config)?)),
                 peers,
             };
             return Ok(Self::Mirror(MirrorNode::start(setup, anchor)?));
@@ -195,11 +196,12 @@ impl Node {
     }
 }
 
+fn key_folder(config: &NodeConfig) -> anyhow::Result<&std::path::Path> {
+    config.key.parent().context("the key's path has no folder")
+}
+
 pub(super) fn replica_setup(config: &NodeConfig, key: &NodeKey) -> anyhow::Result<host::Setup> {
-    let keys = config
-        .key
-        .parent()
-        .context("the key's path has no folder")?;
+    let keys = key_folder(config)?;
     Ok(host::Setup {
         name: config.name.clone(),
         key: key.fingerprint(),

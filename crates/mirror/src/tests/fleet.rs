@@ -119,6 +119,7 @@ impl Fleet {
                 spki: spki("mirror", number),
                 network: Arc::new(Through(port.clone())),
                 disk: disk.clone(),
+                key_folder: disk.clone(),
                 peers,
             },
             Arc::new(Given(self.ledger.anchor())),

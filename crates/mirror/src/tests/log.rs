@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use kedge_api::feed::Source;
 use kedge_api::service::Service;
 use kedge_books::{Change, Member};
 use kedge_protocol::{
@@ -15,6 +16,7 @@ use super::fleet::{Fleet, Running, until};
 use super::ledger::{BANK, SNAPSHOT_EVERY};
 use super::network::Through;
 use super::seconds;
+use crate::relay::{Gatherer, runs_of};
 
 const OPERATOR: Fingerprint = Fingerprint([5; 32]);
 const EMPTY_MACHINE: Fingerprint = Fingerprint([6; 32]);
@@ -164,4 +166,34 @@ async fn a_mirror_shows_a_checkpoint_that_the_service_signed() {
         shown
     );
     assert_eq!(shown.seqno, fleet.ledger.seqno());
+}
+
+/// Replicas divide the ledger into different runs, so a new parent's may overlap the old one's.
+#[tokio::test(start_paused = true)]
+async fn a_block_in_two_runs_is_executed_and_logged_once() {
+    let fleet = Fleet::new(3, 1);
+    let running = fleet.start_all();
+    fleet.all_current(&running, seconds(20)).await;
+    fleet.seeders.iter().for_each(|(_, port)| port.kill());
+    (0..3).for_each(|_| fleet.ledger.pay(2));
+
+    let open = fleet.ledger.segments().pop().unwrap();
+    let mut gatherer = Gatherer::in_segment(open.head);
+    let blocks = Vec::from_iter(open.entries.iter().filter_map(|it| gatherer.push(it)));
+    let blocks = &blocks[blocks.len() - 3..];
+    let (signer, mirror) = (
+        fleet.ledger.replica_status().unwrap().signer,
+        &running[0].mirror,
+    );
+    let runs = [&blocks[..2], &blocks[1..]].map(|some| runs_of(some, &None, &signer));
+    mirror.follower.relay.send_modify(|relayed| {
+        let backlog = relayed.backlog.as_mut().unwrap();
+        runs.concat().into_iter().for_each(|run| backlog.push(run));
+    });
+
+    let applied = mirror.books.reached(fleet.ledger.seqno()).await;
+    let end = Checkpoint::of(applied.unwrap().executor.read().state().frontier());
+    assert_eq!(end, fleet.ledger.confirm().await.unwrap());
+    assert_eq!(mirror.status().alarms, [""; 0]);
+    assert!(kept(&running[0]) == expected(&fleet, &running[0]));
 }

@@ -1,0 +1,61 @@
+"""A mirror serves on, comes back, and says what is wrong with it."""
+
+from rig import LONG, THREE, empty, expect, require, within
+
+
+def shown(service):
+    return service.call("mirror1", "/v1/accounts/B")[1].get("balance")
+
+
+def test_an_emptied_mirror_finds_a_service_that_has_moved(site):
+    service = site.service(names=[*THREE, "mirror1"])
+    service.pay(1500)
+    spares = ["spare1", "spare2", "spare3"]
+    service.prepare(*spares)
+    service.start(*spares)
+    require(service.recover("--onto", ",".join(spares)).ok, "no recovery")
+    service.kill(*THREE)
+    service.pay(1500)
+    require(within(LONG, lambda: shown(service) == service.paid), "the mirror did not follow")
+    service.stop("mirror1")
+    empty(service.data("mirror1"))
+    service.start("mirror1")
+    is_back = within(LONG, lambda: shown(service) == service.paid)
+    expect(is_back, "the mirror to come back", service.status("mirror1"))
+
+
+def test_the_longest_query_gets_a_replicas_answer_from_a_mirror(site):
+    service = site.service(names=[*THREE, "mirror1"])
+    service.pay(10)
+    long = "x" * 15_000
+    for path in [f"transactions?reference={long}", f"accounts/{long}?as_of=3"]:
+        due = service.ask(f"/v1/{path}", seconds=LONG)[0]
+
+        def answered(path=path, due=due):
+            return service.call("mirror1", f"/v1/{path}")[0] == due
+
+        expect(within(LONG, answered), f"a replica's {due}", service.log("mirror1")[-300:])
+
+
+def test_a_mirror_that_cannot_sync_keeps_its_alarm_while_payments_flow(site):
+    service = site.service(names=[*THREE, "mirror1"])
+    obstacle = service.data("mirror1") / "commit.partial"
+
+    def is_blocked():
+        try:
+            obstacle.mkdir()
+        except FileExistsError:
+            return False
+        return True
+
+    def alarms_after_a_payment():
+        service.pay(1)
+        require(within(LONG, lambda: shown(service) == service.paid), "the mirror lags")
+        return within(LONG, lambda: service.status("mirror1"))["alarms"]
+
+    require(within(LONG, is_blocked), "the mirror never finished its note")
+    expect(within(LONG, alarms_after_a_payment), "an alarm", "none")
+    for _ in range(20):
+        expect(alarms_after_a_payment(), "the alarm to stay", "none")
+    obstacle.rmdir()
+    expect(within(LONG, lambda: not alarms_after_a_payment()), "the alarm to end", "it")
