@@ -100,6 +100,7 @@ fn fill(place: &str, data: &Path) -> anyhow::Result<()> {
     let is_folder = !place.contains("://");
     let folders = [LEDGER, SNAPSHOTS, PIECES].map(|folder| Path::new(place).join(folder));
     if is_folder {
+        folder::create_private(Path::new(place))?;
         folders.iter().try_for_each(fs::create_dir_all)?;
     }
     let link = |name: &str| {
