@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from desk import HEADER, ONE, REQUEST, Desk, advice, code, invoices, ledger, payment_file
-from rig import LONG, expect, kedge, program, release, require, within
+from rig import LONG, expect, kedge, known_issue, program, release, require, within
 from test_times import clocks_off_by
 
 LONG_FILE = invoices(2 * REQUEST + 5)
@@ -157,6 +157,16 @@ def test_a_rerun_after_an_equal_payment(service, desk, flags):
     printed = desk.cut_short(*ONE, *flags)
     require(desk.pay(*ONE, *flags).ok, "the next payment")
     expect_paid(service, 3 + desk.pay(*ONE, *flags, *printed).ok)
+
+
+@known_issue("equal requests from two desks under one number are taken for one")
+@pytest.mark.parametrize("way", ["--again", "--channel"])
+def test_two_desks_that_ask_for_equal_requests_on_one_channel(site, service, desk, file, way):
+    words = (*file(["standing order"]), way) if way == "--again" else (*ONE, way, "shared")
+    require(desk.pay(*words).ok, "the first payment")
+    printed = desk.cut_short(*words)
+    require(Desk(site, service, "other").pay(*words).ok, "the other desk's payment")
+    expect_paid(service, 2 + desk.pay(*words, *printed).ok)
 
 
 def test_machines_that_never_come_back_do_not_use_up_the_channels(site, service):

@@ -34,7 +34,8 @@ old number is used up by a rejected payment first, since 0.3.0's request may sti
 
 **Cost.** A bank's files go one request at a time. A busy payer's search has no bound but the smaller of its five days and the
 file's references, and it fails if that history cannot be read. A file with no references reads its payer's payments back to the
-start of 2027. Files no longer use up channels.
+start of 2027. After 2,000,000 payments, on a machine under a load of 400, 10 references took 2.3 s, 1,000 took 12 s, and a row
+with none 39 s. Files no longer use up channels.
 
 **What is left.** Two runs of `--again` that begin together on two machines take the same numbers, and count as one. A desk that
 still runs 0.3.0 does not take part in the shared channel. A gateway's equal payment that arrives after the search is not seen.
