@@ -15,7 +15,7 @@ use object_store::{
     ClientOptions, GetOptions, GetRange, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt,
     RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, Checksum},
-    list::{PaginatedListOptions, PaginatedListStore},
+    list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore},
     path::Path,
 };
 use parking_lot::Mutex;
@@ -26,6 +26,8 @@ use super::{S3Settings, credentials::Provider, failure::to_io};
 pub(super) const SHUNNED_FOR: Duration = Duration::from_secs(30);
 /// The most names that S3 gives in one page of a listing.
 const PAGE: usize = 1000;
+/// Enough names to show a store that lists out of order, which is then listed whole.
+const SHORTEST_PAGE: usize = 8;
 /// This is room for 300 TB of usual segments.
 const MOST_PAGES: usize = 5000;
 /// An upload shows no progress until it ends, so it gets this many stalls.
@@ -84,6 +86,10 @@ impl Gateway {
         failed_at.is_some_and(|at| at.elapsed() < SHUNNED_FOR)
     }
 
+    /// At least the first `limit` files in `folder` whose keys follow `after`, if there are as many.
+    ///
+    /// Callers page by the last name, and take a short page for the end. So one key too many or too
+    /// few can hide every older run from a recovery.
     pub(super) async fn list(
         &self,
         folder: &Path,
@@ -91,23 +97,40 @@ impl Gateway {
         limit: usize,
     ) -> io::Result<Vec<ObjectMeta>> {
         let prefix = (!folder.is_root()).then(|| format!("{folder}/"));
+        // No name of ours sorts before this. A console's folder object does, as does a key with `//`,
+        // at which the library would give up.
+        let floor = format!("{}0", prefix.as_deref().unwrap_or_default());
+        let after = after.unwrap_or_default().max(&floor);
+        let is_wanted = |file: &ObjectMeta| {
+            let name = (file.location.as_ref()).strip_prefix(prefix.as_deref().unwrap_or_default());
+            file.location.as_ref() > after && name.is_some_and(|name| !name.contains('/'))
+        };
         let (mut files, mut page_token, began) = (Vec::new(), None, Instant::now());
+        let mut is_in_order = true;
         for _ in 0..MOST_PAGES {
+            let wanted = limit.saturating_sub(files.len());
             let options = PaginatedListOptions {
                 delimiter: Some("/".into()),
-                offset: after.map(str::to_owned),
-                max_keys: Some(limit.saturating_sub(files.len()).clamp(1, PAGE)),
+                offset: Some(after.to_owned()),
+                max_keys: Some(if is_in_order {
+                    wanted.clamp(SHORTEST_PAGE, PAGE)
+                } else {
+                    PAGE
+                }),
                 page_token,
                 ..Default::default()
             };
-            let page = within(
-                self.stall,
-                self.store.list_paginated(prefix.as_deref(), options),
-            )
-            .await?;
-            files.extend(page.result.objects);
+            let page = self.page(prefix.as_deref(), options).await?;
+            let known = files.len().saturating_sub(1);
+            is_in_order &= page
+                .result
+                .objects
+                .iter()
+                .all(|file| file.location.as_ref() > after);
+            files.extend(page.result.objects.into_iter().filter(is_wanted));
+            is_in_order &= files[known..].is_sorted_by_key(|file| file.location.as_ref());
             page_token = page.page_token;
-            if page_token.is_none() || files.len() >= limit {
+            if page_token.is_none() || (is_in_order && files.len() >= limit) {
                 tracing::debug!(%folder, after, names = files.len(), took = ?began.elapsed(), "listed");
                 return Ok(files);
             }
@@ -115,6 +138,37 @@ impl Gateway {
         Err(io::Error::other(format!(
             "its listing goes on past {MOST_PAGES} pages"
         )))
+    }
+
+    /// Fails if `file` is there and a listing lacks it. The library reads any web page as an empty
+    /// listing, so a proxy's front page would pass for an archive with nothing in it.
+    pub(super) async fn check_lists(&self, file: &Path) -> io::Result<()> {
+        let is_listed = async || {
+            let page = self.page(Some(file.as_ref()), PaginatedListOptions::default());
+            Ok::<_, io::Error>(!page.await?.result.objects.is_empty())
+        };
+        if is_listed().await? {
+            return Ok(());
+        }
+        match within(self.stall, self.store.head(file)).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            Err(error) => Err(error),
+            // It may have been written just now.
+            Ok(_) if is_listed().await? => Ok(()),
+            Ok(_) => Err(no_listing("it lists nothing, though it has files")),
+        }
+    }
+
+    async fn page(
+        &self,
+        prefix: Option<&str>,
+        options: PaginatedListOptions,
+    ) -> io::Result<PaginatedListResult> {
+        match within(self.stall, self.store.list_paginated(prefix, options)).await {
+            // S3 lists a folder that does not exist as empty.
+            Err(error) if error.kind() == ErrorKind::NotFound => Err(no_listing(error)),
+            page => page,
+        }
     }
 
     pub(super) async fn put(&self, path: &Path, bytes: Bytes) -> io::Result<()> {
@@ -175,6 +229,11 @@ impl Gateway {
         }
         Ok(bytes)
     }
+}
+
+fn no_listing(why: impl std::fmt::Display) -> io::Error {
+    let message = format!("{why}: check that the endpoint passes listings on to the bucket");
+    io::Error::new(ErrorKind::InvalidInput, message)
 }
 
 async fn within<T>(

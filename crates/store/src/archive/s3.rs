@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 use super::{
-    IN_COLD_STORAGE, S3Settings, bad_location,
+    IN_COLD_STORAGE, Marker, S3Settings, bad_location,
     failure::BUSY,
     gateway::{Gateway, SHUNNED_FOR},
 };
@@ -96,9 +96,7 @@ impl Bucket {
     ) -> io::Result<Vec<String>> {
         let key = (!after.is_empty()).then(|| source::join(&self.prefix, after));
         let names = self.objects(folder, key, limit)?.into_iter();
-        // A store that ignores `start-after` must not send a caller round in circles.
-        let names = names.map(|(name, _)| name).filter(|name| **name > *after);
-        Ok(names.take(limit).collect())
+        Ok(names.map(|(name, _)| name).take(limit).collect())
     }
 
     /// At least `limit` of the files in `folder` whose keys follow `after`, if there are as many.
@@ -109,9 +107,17 @@ impl Bucket {
         limit: usize,
     ) -> io::Result<Vec<(String, u64)>> {
         let (bucket, path) = (self.clone(), self.path(folder)?);
+        let marker = self.path(Marker::FILE)?;
         let objects = wait(async move {
-            let list = |gateway| Gateway::list(gateway, &path, after.as_deref(), limit);
-            let files = bucket.retry(&path, LISTING_SILENCES, list).await?;
+            let (path, marker, after) = (&path, &marker, after.as_deref());
+            let list = |gateway| async move {
+                let files = Gateway::list(gateway, path, after, limit).await?;
+                if files.is_empty() {
+                    Gateway::check_lists(gateway, marker).await?;
+                }
+                Ok(files)
+            };
+            let files = bucket.retry(path, LISTING_SILENCES, list).await?;
             if !files.is_empty() || bucket.gateways.len() == 1 {
                 return Ok(files);
             }
