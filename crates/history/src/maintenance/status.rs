@@ -68,7 +68,7 @@ impl State {
             scrub: self.scrub(),
             repaired: self.repaired,
             archive_alarm: self.archive_alarm(now),
-            damage_alarm: self.damage_alarm(),
+            damage_alarm: self.damage_alarm(&missing),
             problem: self.problem(),
             missing,
         }
@@ -188,8 +188,12 @@ impl State {
         ))
     }
 
-    fn damage_alarm(&self) -> Option<String> {
+    fn damage_alarm(&self, missing: &Seqnos) -> Option<String> {
         let mut beyond_repair = self.disk.damaged.clone() & &self.disk.work.failed;
+        // What never reached any member, as after a move or an import, is no better off.
+        if self.coverage(missing) == Coverage::AllThereIs {
+            beyond_repair |= missing;
+        }
         if let Some(archive) = &self.archive {
             beyond_repair |= &archive.lost;
         }
@@ -207,7 +211,7 @@ impl State {
         (!beyond_repair.is_empty()).then(|| {
             format!(
                 "the segments with seqnos {beyond_repair} are damaged or missing, and no good copy \
-                 is at hand; put one back from a backup{}",
+                 is at hand; put one back from a backup, or start a former replica that has it{}",
                 problem.unwrap_or_default()
             )
         })

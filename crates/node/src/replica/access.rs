@@ -22,7 +22,8 @@ impl Replica {
     }
 
     /// A machine that a recovery left behind may hold the only copy of early history, so it goes on
-    /// serving those whom the operator recorded as its successors.
+    /// serving those whom the operator recorded as its successors, and the replicas that it has
+    /// verified the service to have now: those successors may have been replaced before they fetched it.
     pub(super) fn file_reader(&self, key: Fingerprint) -> Option<FileReader> {
         let durable_state = self.host.durable_state.get();
         let records = durable_state
@@ -30,9 +31,12 @@ impl Replica {
             .values()
             .filter_map(|fence| fence.record.as_ref());
         let mut successors = records.flat_map(|(_, successor)| &successor.replicas);
+        let onward = durable_state.onward(&self.anchor.load().fingerprint(), &self.host.setup.key);
+        let roster = onward.and_then(|lineage| lineage.rosters.last());
         let is_named = self.searches.may_read(&key)
             || self.host.peers.lock().is_guest(&key)
             || successors.any(|member| member.key == key)
+            || roster.is_some_and(|roster| roster.statement.keys().contains(&key))
             || self.is_operator(&key);
         rights::file_reader(self.peer(key), is_named)
     }

@@ -231,6 +231,8 @@ impl Replica {
         let noted = self.host.durable_state.get();
         let rosters = noted.lineages.values().filter_map(|it| it.rosters.last());
         all.extend(rosters.flat_map(|roster| members(&roster.statement)));
+        let records = noted.fences.values().filter_map(|it| it.record.as_ref());
+        all.extend(records.flat_map(|(_, successor)| successor.replicas.iter().cloned()));
         all.retain(|member| member.key != self.host.setup.key);
         all.sort_by(|one, other| one.url.cmp(&other.url));
         all.dedup_by(|one, other| one.url == other.url);

@@ -352,10 +352,11 @@ impl MaintenanceTask {
             let is_complete = status.borrow().coverage == Coverage::Complete;
             let is_upgraded = self.engine.core.applied.borrow().format >= Format::V3;
             peers.ask_for_checks(is_upgraded && maintenance.shares_checks());
-            let heard = peers.update(
+            let mut heard = peers.update(
                 self.engine.membership(),
                 if is_complete { &[] } else { &former },
             );
+            heard.extend(peers.imported().filter(|_| !is_complete));
             let leader = self
                 .engine
                 .leader()

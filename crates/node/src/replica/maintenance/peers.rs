@@ -105,6 +105,18 @@ impl Peers {
         self.contacts.iter().map(peer).collect()
     }
 
+    /// The folder that this replica was started to import, as a former member that holds history.
+    pub fn imported(&self) -> Option<Peer> {
+        Some(Peer {
+            id: ReplicaId::default(),
+            files: self.replica.host.setup.import.clone()?,
+            is_member: false,
+            votes: false,
+            holdings: None,
+            checked: None,
+        })
+    }
+
     /// A connection of its own, since a call that times out ends the one that it is on.
     fn keep_asking(&self, member: &Member) -> (watch::Receiver<Heard>, AbortOnDropHandle<()>) {
         let host = &self.replica.host;
