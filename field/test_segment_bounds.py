@@ -3,9 +3,10 @@
 import http.client
 import json
 import ssl
+import time
 from contextlib import closing
 
-from rig import LONG, expect, open_segment, require, sealed_ends, within
+from rig import LONG, THREE, expect, known_issue, open_segment, require, sealed_ends, within
 
 PAYMENT = {"from": "A", "to": "B", "amount": 1, "currency": "EUR"}
 
@@ -65,3 +66,13 @@ def test_a_segment_closes_by_its_bytes_whatever_the_setting(site):
     service.stop()
     for path in data.glob("ledger/*.segment"):
         path.unlink()
+
+
+@known_issue("with a segment for each payment, a mirror on a busy disk falls behind")
+def test_a_mirror_keeps_up_with_the_shortest_segments(site):
+    service = site.service(names=[*THREE, "mirror1"], snapshot_every=1)
+    deadline = time.monotonic() + 20
+    while time.monotonic() < deadline:
+        service.pay(1)
+    status = service.call("mirror1", "/v1/accounts/B")[0]
+    expect(status == 200, "an answer", status)

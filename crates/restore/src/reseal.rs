@@ -13,6 +13,9 @@ use crate::anchored::{AnchoredLedger, Recorded, confirms};
 use crate::progress::Progress;
 use crate::replayed::{Replayed, Stopped, prefer_another_copy, transactions};
 
+/// Even an empty block's hashes take kilobytes, and a swollen segment has millions.
+const HASHED_AHEAD: usize = 4096;
+
 /// Takes `replayed` from a cut to the tail's start.
 pub(crate) fn reseal(
     ledger: &AnchoredLedger,
@@ -116,10 +119,11 @@ pub(crate) fn commit_all<'a>(
     entries: impl IntoIterator<Item = &'a Entry>,
 ) -> Result<Vec<Cut>, Error> {
     let (entries, mut cuts) = (Vec::from_iter(entries), Vec::new());
-    let hashed = entries
-        .par_iter()
-        .map(|entry| entry.block().map(Block::hashed));
-    for (entry, hashed) in entries.iter().zip(hashed.collect::<Vec<_>>()) {
+    let hashed = entries.chunks(HASHED_AHEAD).flat_map(|entries| {
+        let hash = |entry: &&'a Entry| entry.block().map(Block::hashed);
+        entries.par_iter().map(hash).collect::<Vec<_>>()
+    });
+    for (entry, hashed) in entries.iter().zip(hashed) {
         let replayed = hashed
             .map(|hashed| executor.replay_ahead(hashed))
             .transpose();
