@@ -6,12 +6,14 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use kedge_books::{Change, Directory, Member, Proposal, Threshold};
 use kedge_restore::{FirstSegment, Fork, Options, Report, Warning};
+use kedge_rules::admission::OperatorsAt;
 use kedge_rules::disks::LogSummary;
 use kedge_rules::fence::{Ballot, Fence};
 use kedge_rules::histories::SignedEnd;
 use kedge_store::{Entry, EntryId, ReplicaId};
 use kedge_trust::{
-    Checkpoint, Completeness, Fingerprint, Hash, Lineage, Seqno, Signature, Signed, Term,
+    Anchor, Checkpoint, Completeness, Fingerprint, Hash, Lineage, Pins, Policy, Route, Seqno,
+    Signature, Signed, Term,
 };
 use kedge_wire::Progress;
 use serde::{Deserialize, Serialize};
@@ -20,7 +22,7 @@ use super::Start;
 use super::request::requests;
 pub use super::statements::LogEnd;
 use super::statements::{FencedDisk, Grounds, Installation};
-use crate::Refusal;
+use crate::{Refusal, Trailing};
 
 /// How many recoveries back a new replica can answer for before it has restored its state. They are
 /// written again with each of its votes.
@@ -34,7 +36,7 @@ requests! {
         Search(Search) -> Searched,
         Compare(CompareRoots) -> Vec<Option<bool>>,
         Prefetch(Prefetch) -> (),
-        Rehearse(Rehearse) -> Settings,
+        Rehearse(Rehearse) -> Rehearsed,
         Fence(RaiseFence) -> DiskReport,
         Prepare(Prepare) -> Prepared,
         Watch(Watch) -> Vitals,
@@ -47,6 +49,7 @@ requests! {
         AwaitArchive(AwaitArchive) -> (),
         AwaitLineage(AwaitLineage) -> Lineage,
         EndDrill(EndDrill) -> bool,
+        KeepFile(KeepFile) -> (),
     }
 }
 
@@ -70,6 +73,8 @@ pub struct Search {
     /// One machine reads an archive for all that share it.
     pub reads_archive: bool,
     pub merge: Option<Merge>,
+    /// The first seqno of a gap that no restore can cross. What begins beyond it is left out.
+    pub gap: Trailing<Seqno>,
 }
 
 /// Further sources for a [`Search`].
@@ -154,6 +159,31 @@ pub struct Rehearse {
     pub log: LogEnd,
     /// Set if it is no replica's own log, but one that this replica has found.
     pub found: Option<Checkpoint>,
+    /// The machines that could supply files to the restore.
+    pub sources: Trailing<Vec<Member>>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Rehearsed {
+    pub settings: Settings,
+    /// With a gap, the settings say nothing.
+    pub outlook: Trailing<Result<Outlook, Gap>>,
+}
+
+/// Transactions that no source has, and without which a history cannot be restored.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Gap {
+    pub first: Seqno,
+    pub last: Seqno,
+}
+
+/// What a recovery must know of a history besides its [`Settings`].
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Outlook {
+    /// The last seqno of the identities before this one, which all its histories share.
+    pub inherited: Seqno,
+    pub spares: Vec<Member>,
+    pub mirrors: Vec<Member>,
 }
 
 /// What a plan must know of the directory.
@@ -221,6 +251,16 @@ pub struct Mint {
     pub replace_keys: bool,
     /// What the fenced replicas have noted, which the ledger may lack.
     pub lineages: Vec<Lineage>,
+    /// The mirror's lineage that has the newest policy, which the ledger may lack too.
+    pub mirrored: Trailing<Lineage>,
+}
+
+/// The newest policy in `lineage`, if the replicas of `anchor` signed it.
+pub fn signed_policy(lineage: &Lineage, anchor: &Anchor) -> Option<Policy> {
+    match lineage.verify(anchor, &Pins::default()) {
+        Ok(Route::Signed(it)) if it.anchor() == anchor => it.policy().cloned(),
+        _ => None,
+    }
 }
 
 /// Answered once the new epoch is durable on this disk, and still closed. The answer signs the
@@ -278,6 +318,14 @@ pub struct AwaitLineage(pub Fingerprint);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct EndDrill;
 
+/// Hands a machine that has no log of the identity a segment that was kept beside its certificate.
+/// It replaces no file, and is trusted no more than any other.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct KeepFile {
+    pub name: String,
+    pub bytes: Bytes,
+}
+
 /// The operator's say in how the state is restored.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Choices {
@@ -332,10 +380,10 @@ pub struct DiskReport {
     /// How many operators it knows to be needed, if it has ever served.
     pub threshold: Option<Threshold>,
     /// The newest policy that it has noted as signed.
-    pub signed_policy: Option<kedge_trust::Policy>,
+    pub signed_policy: Option<Policy>,
     /// The key that root on its machine has named as the operator's since it last served.
     pub named_by_root: Option<Fingerprint>,
-    /// If the state is loaded: its settings, and what the identity signed of the log.
+    /// If the state is loaded: the settings at the log's end, and what the identity signed of the log.
     pub settings: Option<Settings>,
     pub signed_end: Option<SignedEnd>,
     /// The keys of the replicas that it knows to have been removed.
@@ -353,9 +401,32 @@ pub struct DiskReport {
     /// Behind a fence only: the replica's word on all this, and what it has noted of the lineage.
     pub signed: Option<Signed<FencedDisk>>,
     pub lineage: Option<Lineage>,
+    pub details: Trailing<DiskDetails>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct DiskDetails {
+    /// The newest signed commit point in the log, loaded or not.
+    pub committed: Option<Checkpoint>,
+    /// If the state is loaded.
+    pub outlook: Option<Outlook>,
+    /// Its note of the operators.
+    pub operators: Option<OperatorsAt>,
+    /// The ways that it has noted from this identity to later ones, opened or not.
+    pub onward: Vec<Lineage>,
+    /// Whether it has ever been a replica or a spare.
+    pub has_served: bool,
+    /// Whether its log is one that it was given with `--from`.
+    pub is_import: bool,
+    /// Whether it waits for a fence, and opens nothing until then.
+    pub is_held: bool,
 }
 
 impl DiskReport {
+    pub fn details(&self) -> Option<&DiskDetails> {
+        self.details.0.as_ref()
+    }
+
     /// Its loaded log, as a history to recover.
     pub fn found(&self) -> Option<Found> {
         Some(Found {
@@ -474,6 +545,7 @@ impl RecoveryStep {
             | Self::Prefetch(_)
             | Self::AwaitLineage(_)
             | Self::EndDrill(_)
+            | Self::KeepFile(_)
             | Self::Rehearse(_)
             | Self::Watch(_)
             | Self::Deliver(_)

@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kedge_books::Member;
 use kedge_peer::{Network, Stream};
-use kedge_protocol::steps::{EndDrill, Vitals, Watch};
+use kedge_protocol::steps::{EndDrill, KeepFile, Vitals, Watch};
 use kedge_protocol::{AnchorFile, Call, Connection, Connections, Refusal, Request};
 use kedge_store::ReplicaId;
 use kedge_trust::Fingerprint;
@@ -62,6 +62,28 @@ pub async fn end_drill(
     join_all(plan.machines().map(end)).await
 }
 
+/// Hands `files` to the first machine of `plan` that takes them all, and gives its name.
+pub async fn hand_in(plan: &Plan, network: Arc<dyn Network>, files: &[KeepFile]) -> Option<String> {
+    let identity = plan.anchor.fingerprint();
+    let probe = async |member: &Member| {
+        let connection = Connection::new(network.clone(), member.clone());
+        let vitals = connection.ask(&Watch.under(identity), GONE_AFTER).await;
+        vitals.map(|_| connection)
+    };
+    let mut live = FuturesUnordered::from_iter(plan.machines().map(probe));
+    'machines: while let Some(answer) = live.next().await {
+        let Ok(connection) = answer else { continue };
+        for file in files {
+            let call = file.clone().under(identity);
+            if connection.ask(&call, STEP_LIMIT).await.is_err() {
+                continue 'machines;
+            }
+        }
+        return Some(connection.peer().name.clone());
+    }
+    None
+}
+
 async fn drive(
     plan: Plan,
     network: Arc<dyn Network>,
@@ -73,7 +95,7 @@ async fn drive(
     } else {
         DARK_AFTER_UNPLANNED
     };
-    let (passed, began) = (plan.passed.clone(), Instant::now());
+    let (passed, keep, began) = (plan.passed.clone(), plan.keep.clone(), Instant::now());
     let new_attempt = |setbacks: u32| {
         let detector = Detector::new(dark_after, QUIET_AFTER * (1 << setbacks));
         Attempt::new(network.clone(), detector, began)
@@ -91,8 +113,13 @@ async fn drive(
         let event = match machine.poll() {
             None => attempt.next_event().await,
             Some(Action::CheckCertificate) => Event::Saved(file().check_replaceable()),
-            Some(Action::Publish { parent, successor }) => {
-                Event::Saved(file().replace(&[parent], &successor))
+            Some(Action::Publish {
+                parent,
+                successor,
+                note,
+            }) => {
+                let kept = keep(successor.fingerprint(), &note);
+                Event::Saved(kept.and_then(|()| file().replace(&[parent], &successor)))
             }
             Some(Action::End(mut ending)) => {
                 if let Ending::Opened(outcome) = &mut ending {

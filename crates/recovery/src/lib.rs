@@ -9,6 +9,7 @@ mod detector;
 mod driver;
 mod machine;
 mod outcome;
+mod publication;
 mod round;
 mod seats;
 mod succession;
@@ -18,15 +19,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kedge_books::{Change, Member, Proposal};
+use kedge_protocol::Refusal;
 use kedge_store::ReplicaId;
-use kedge_trust::{Anchor, Checkpoint, Fingerprint};
+use kedge_trust::{Anchor, Checkpoint, Fingerprint, Link};
 
 pub use detector::Health;
-pub use driver::{dry_run, end_drill, recover};
+pub use driver::{dry_run, end_drill, hand_in, recover};
 pub use kedge_protocol::Choices;
 pub use kedge_rules::disks::Attestation;
 pub use machine::{Action, Ending, Event, Machine, Ticket};
 pub use outcome::{Findings, Following, Outcome, Preview, Refused, ReplicaWork, StepTime};
+pub use publication::{Opening, Publication, Unreported};
 pub use timers::Timer;
 
 /// What the operator asks for.
@@ -39,6 +42,17 @@ pub struct Plan {
     pub spares: Vec<Member>,
     /// Asked for what they hold, and told where the service has gone.
     pub mirrors: Vec<Member>,
+    /// The nodes that the operator's file has as removed or lost.
+    pub removed: Vec<Member>,
+    /// The key that runs the command.
+    pub operator: Option<Fingerprint>,
+    /// The successors of the identity that were published to the operator, each with its link if
+    /// that was kept.
+    pub published: BTreeMap<Fingerprint, Option<Link>>,
+    /// What the run that published the identity did, if it did not live to say so.
+    pub unreported: Option<Unreported>,
+    /// How that run would have gone on.
+    pub opening: Option<Opening>,
     /// The site of each node that names one.
     pub sites: BTreeMap<String, String>,
     /// The new epoch's replicas. `None` leaves the choice to the recovery.
@@ -49,6 +63,8 @@ pub struct Plan {
     pub approval: Option<Proposal>,
     pub choices: Choices,
     pub attestation: Attestation,
+    /// The dry run is for a plan, which names the new replicas.
+    pub proposes: bool,
     /// A dry run that finds too few disks plans for the loss of whatever follows the furthest history.
     pub proposes_loss: bool,
     /// Only a history that holds this is recovered.
@@ -66,7 +82,11 @@ pub struct Plan {
     pub attempt: u64,
     /// Called after each step.
     pub passed: Arc<dyn Fn(Milestone) + Send + Sync>,
+    /// Keeps the note on an identity durably.
+    pub keep: Arc<Keep>,
 }
+
+type Keep = dyn Fn(Fingerprint, &Publication) -> Result<(), Refusal> + Send + Sync;
 
 /// A step that a recovery has finished.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -90,6 +110,13 @@ impl Plan {
             contacts,
             spares: Vec::new(),
             mirrors: Vec::new(),
+            removed: Vec::new(),
+            operator: None,
+            published: BTreeMap::new(),
+            unreported: None,
+            opening: None,
+            proposes: false,
+            keep: Arc::new(|_, _| Ok(())),
             sites: BTreeMap::new(),
             replicas: None,
             sites_needed: None,

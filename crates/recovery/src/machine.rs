@@ -18,6 +18,7 @@
 
 mod choose;
 mod conclude;
+mod directory;
 mod look;
 mod mirrors;
 mod refusals;
@@ -25,23 +26,29 @@ mod replace;
 mod report;
 mod search;
 mod searchers;
+mod successors;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kedge_books::Member;
 use kedge_protocol::SourceReport;
-use kedge_protocol::steps::{Prepared, Searched, Settings, Verdict, Vitals};
+use kedge_protocol::steps::{Gap, Prepared, Rehearsed, Searched, Verdict, Vitals};
 use kedge_protocol::{Call, DiskReport, Minted, RecoveryStep, Refusal, Reply, Request};
 use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Code, Fingerprint, Lineage, Signature};
 
 use self::conclude::Concluding;
+use self::directory::Recovered;
 pub use self::replace::Fenced;
 use self::search::Sources;
+use self::witnesses::Witnesses;
 use crate::round::{Obstacle, Replies, Round};
 use crate::seats::{Seating, are_enough};
-use crate::{Health, Ids, Milestone, Outcome, Plan, Preview, Refused, Timer, id_of};
+use crate::{
+    Health, Ids, Milestone, Outcome, Plan, Preview, Publication, Refused, Timer, Unreported, id_of,
+};
 
 /// How often a command begins again before it refuses.
 const MOST_SETBACKS: u32 = 4;
@@ -70,6 +77,8 @@ pub enum Action {
     Publish {
         parent: Fingerprint,
         successor: Anchor,
+        /// To be kept before the certificate is replaced.
+        note: Box<Publication>,
     },
     Passed(Milestone),
     End(Ending),
@@ -97,6 +106,7 @@ enum Topic {
     Mirror,
     Search,
     Compare,
+    Witness,
     Merge,
     Prefetch,
     Rehearse,
@@ -121,9 +131,10 @@ struct Rounds {
     mirrors: Round<SourceReport>,
     searches: Round<Searched>,
     comparisons: Round<Vec<Option<bool>>>,
+    testimonies: Round<Vec<Option<bool>>>,
     merges: Round<Searched>,
     prefetches: Round<()>,
-    rehearsals: Round<Settings>,
+    rehearsals: Round<Rehearsed>,
     fences: Round<DiskReport>,
     restores: Round<Prepared>,
     confirmations: Round<Vitals>,
@@ -182,6 +193,12 @@ pub struct Machine {
     setbacks: u32,
     /// Whether a restore has failed, so that every log must be verified before it counts.
     distrusts_logs: bool,
+    /// What keeps the furthest history from being restored, if a rehearsal has found that.
+    gap: Option<Gap>,
+    /// What the identities that were published on the way here did.
+    unreported: Option<Unreported>,
+    recovered: Option<Recovered>,
+    witnesses: Witnesses,
     has_countersigned: bool,
     has_announced: bool,
     phase: Phase,
@@ -240,6 +257,10 @@ impl Machine {
     fn at_rest(plan: Arc<Plan>, is_dry_run: bool) -> Self {
         Self {
             held: plan.anchor.clone(),
+            unreported: plan.unreported.clone(),
+            gap: None,
+            recovered: None,
+            witnesses: Witnesses::default(),
             plan,
             is_dry_run,
             setbacks: 0,
@@ -295,6 +316,8 @@ impl Machine {
         *self = Self {
             held: self.held.clone(),
             setbacks: self.setbacks,
+            gap: self.gap,
+            unreported: self.unreported.take(),
             distrusts_logs: self.distrusts_logs,
             outbox: std::mem::take(&mut self.outbox),
             ..Self::at_rest(self.plan.clone(), self.is_dry_run)
@@ -322,6 +345,7 @@ impl Machine {
             Topic::Mirror => &mut rounds.mirrors,
             Topic::Search => &mut rounds.searches,
             Topic::Compare => &mut rounds.comparisons,
+            Topic::Witness => &mut rounds.testimonies,
             Topic::Merge => &mut rounds.merges,
             Topic::Prefetch => &mut rounds.prefetches,
             Topic::Rehearse => &mut rounds.rehearsals,

@@ -30,9 +30,9 @@ pub struct Outcome {
     pub onto: Vec<Member>,
     /// The parent's replicas that did not answer and are not among those, and the spares that go too.
     pub lost: Vec<String>,
-    /// Whether any new replica has an archive, which then gets the opening.
+    /// Whether an archive holds the opening.
     #[serde(skip)]
-    pub has_archive: bool,
+    pub is_archived: bool,
     /// Where the time went, in order, up to the first commit.
     pub steps: Vec<StepTime>,
 }

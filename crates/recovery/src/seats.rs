@@ -7,7 +7,7 @@ use kedge_store::ReplicaId;
 use crate::{Ids, Plan, id_of};
 
 /// A service is never shrunk below this many replicas unless the operator names them.
-const FEWEST: usize = 3;
+pub const FEWEST: usize = 3;
 
 /// The one test of "enough" among the new replicas: those that `have` done a step could be
 /// recovered from in turn.
@@ -25,6 +25,8 @@ pub struct Seating {
     pub is_lossy: bool,
     /// Those whose disks hold the chosen history, if no other source does.
     pub sole_holders: Ids,
+    /// The spares that the new identity will list, once the seats are given out.
+    pub kept_spares: Vec<Member>,
 }
 
 impl Seating {
@@ -42,7 +44,13 @@ impl Seating {
             let is_unlisted = plan.machine(&id_of(member)).is_none();
             self.dead.contains(&id_of(member)) || (self.is_lossy && is_unlisted)
         };
-        let (dead, mut seated): (Vec<_>, Vec<_>) = listed.iter().cloned().partition(is_dead);
+        // The ledger may have lost the removal of a stolen replica, which the operator's file has.
+        let is_kept = |member: &&Member| {
+            plan.machine(&id_of(member)).is_some()
+                || plan.removed.iter().all(|it| it.key != member.key)
+        };
+        let kept = listed.iter().filter(is_kept).cloned();
+        let (dead, mut seated): (Vec<_>, Vec<_>) = kept.partition(is_dead);
         self.fill(plan, &mut seated, listed.len(), |id| plan.is_spare(id));
         let waited_for = dead.iter().take(listed.len() - seated.len());
         let whole = Vec::from_iter(seated.iter().chain(waited_for).cloned());

@@ -47,7 +47,11 @@ pub enum Timer {
     HandOver,
     /// Once the service is open, for the other replicas to open too.
     SlowOpenings,
-    /// For the archive to hold the opening, and for other nodes to hear where the service is.
+    /// For a log that is still growing to take in what a witness has shown.
+    Growth,
+    /// For the archive to hold the opening. Payments flow meanwhile.
+    Archive,
+    /// For other nodes to hear where the service is.
     Aftermath,
     /// For the new replicas' word that the identity has opened.
     Lineage,
@@ -61,7 +65,8 @@ impl Timer {
             Self::Unheard => (run / 2).min(millis(250)),
             Self::SlowLooks | Self::SlowFences | Self::Aftermath => millis(250),
             Self::Signatures | Self::Lineage => millis(2_000),
-            Self::Opening => millis(1_000),
+            Self::Archive => millis(5_000),
+            Self::Opening | Self::Growth => millis(1_000),
             Self::HandOver => QUIET_AFTER,
             Self::SlowOpenings => (run / 8).clamp(millis(250), millis(1_000)),
         }

@@ -83,6 +83,8 @@ pub struct Search {
     pub floor: Option<Checkpoint>,
     /// Successors that the operators have abandoned.
     pub supersedes: Vec<Fingerprint>,
+    /// The first seqno of a gap that no restore can cross. What begins beyond it is left out.
+    pub gap: Option<Seqno>,
     /// Logs of the anchor's that this process has verified. They are no sources, and only spare reads.
     pub known: Vec<Tail>,
     /// Likewise the disk that holds the sealed segments before them.
@@ -127,16 +129,17 @@ pub fn furthest_with(
     let known = Known::new(&search.known, search.own_disk.clone());
     let spared = Vec::from_iter(watched.sources.sources.iter().map(|it| known.spare(it)));
     let look = |lists_all| {
-        let mut scans = scan_all(&spared, (anchor, &known), lists_all);
+        let mut scans = scan_all(&spared, (anchor, &known), (lists_all, search.gap));
         let logs = logs_in(&scans);
         known.add(&logs);
         scans.extend(scan_mirrors(search, (anchor, &known), &reader, &logs));
+        (scans.iter_mut()).for_each(|scan| scan.leave_out_beyond(search.gap));
         (
             choose(&mut scans, &reader, (anchor, &known), search.floor),
             scans,
         )
     };
-    let (mut best, mut scans) = look(false);
+    let (mut best, mut scans) = look(search.gap.is_some());
     // An archive's newest runs led nowhere, so all of its names are needed after all.
     if scans.iter().any(|scan| scan.needs_listing) {
         (best, scans) = look(true);
@@ -248,20 +251,20 @@ pub fn drill(
 fn scan_all<'a>(
     sources: &'a [Arc<dyn FileSource>],
     trusted: (&Anchor, &Known),
-    lists_all: bool,
+    (lists_all, gap): (bool, Option<Seqno>),
 ) -> Vec<Scan<'a>> {
     let all = sources.iter().map(|source| &**source);
     let (archives, others): (Vec<_>, Vec<_>) =
         all.partition(|source| source.is_archive() || source.is_object_store());
     let mut scans = read_all(&others, |source| {
-        Scan::of(*source, trusted, None, lists_all)
+        Scan::of(*source, trusted, None, (lists_all, gap))
     });
     trusted.1.add(&logs_in(&scans));
     let starts = scans.iter().flat_map(|scan| &scan.offers);
     let from = starts.map(|offer| offer.head().first()).max();
     scans.extend(read_all(&archives, |source| {
         let from = from.filter(|_| source.is_object_store());
-        Scan::of(*source, trusted, from, lists_all)
+        Scan::of(*source, trusted, from, (lists_all, gap))
     }));
     scans
 }

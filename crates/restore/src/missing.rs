@@ -18,8 +18,33 @@ pub fn missing_history(sources: &Sources, head: &Head) -> Option<Warning> {
     let list = |source: &Arc<dyn FileSource>| {
         Vec::from_iter(segment_names(&**source, Seqno(0)).map_while(Result::ok))
     };
+    let gaps = gaps(read_all(&sources.sources, list).concat(), head);
+    let gaps = Vec::from_iter(
+        gaps.iter()
+            .map(|(first, last)| format!("{first} to {last}")),
+    );
+    let more = if gaps.len() > GAPS_NAMED { ", …" } else { "" };
+    let places = Vec::from_iter(sources.sources.iter().map(|source| source.label()));
+    let message = format!(
+        "seqnos {}{more} are in no segment in {}, so they could not be read after a recovery; put \
+         their segments back from another replica, a backup or the archive",
+        gaps[..gaps.len().min(GAPS_NAMED)].join(", "),
+        places.join(" or ")
+    );
+    (!gaps.is_empty()).then(|| Warning::new(Code::HistoryIncomplete, message))
+}
+
+/// The first and last seqno of the newest gap before `head`. `None` also if any source cannot be
+/// listed, since that one may fill it.
+pub fn last_gap(sources: &Sources, head: &Head) -> Option<(Seqno, Seqno)> {
+    let list = |source: &Arc<dyn FileSource>| segment_names(&**source, Seqno(0)).collect();
+    let names: Result<Vec<Vec<_>>, _> = read_all(&sources.sources, list).into_iter().collect();
+    gaps(names.ok()?.concat(), head).pop()
+}
+
+fn gaps(names: Vec<SegmentName>, head: &Head) -> Vec<(Seqno, Seqno)> {
     let mut firsts = BTreeMap::new();
-    for name in read_all(&sources.sources, list).into_iter().flatten() {
+    for name in names {
         if let SegmentName::Sealed { first, last, .. } = name
             && (Seqno(1)..=last).contains(&first)
         {
@@ -34,20 +59,12 @@ pub fn missing_history(sources: &Sources, head: &Head) -> Option<Warning> {
             None if ends.is_empty() => {
                 let before = firsts.range(..end).next_back();
                 let before = before.map_or(Seqno(0), |(last, _)| *last);
-                gaps.push(format!("{} to {end}", before.next()));
+                gaps.push((before.next(), end));
                 ends.insert(before);
             }
             None => {}
         }
     }
     gaps.reverse();
-    let more = if gaps.len() > GAPS_NAMED { ", …" } else { "" };
-    let places = Vec::from_iter(sources.sources.iter().map(|source| source.label()));
-    let message = format!(
-        "seqnos {}{more} are in no segment in {}, so they could not be read after a recovery; put \
-         their segments back from another replica, a backup or the archive",
-        gaps[..gaps.len().min(GAPS_NAMED)].join(", "),
-        places.join(" or ")
-    );
-    (!gaps.is_empty()).then(|| Warning::new(Code::HistoryIncomplete, message))
+    gaps
 }

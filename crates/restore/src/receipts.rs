@@ -5,9 +5,10 @@
 
 use bytes::Bytes;
 use kedge_store::{Entry, Tail};
-use kedge_trust::{Receipt, Seqno};
+use kedge_trust::{Checkpoint, Receipt, Seqno, merkle};
 
 use crate::anchored::AnchoredLedger;
+use crate::history::History;
 use crate::{Error, Options};
 
 pub(crate) fn check(ledger: &AnchoredLedger, tail: &Tail, options: &Options) -> Result<(), Error> {
@@ -35,6 +36,7 @@ pub(crate) fn check(ledger: &AnchoredLedger, tail: &Tail, options: &Options) -> 
         ));
     }
     receipts.sort_by_key(|(_, receipt)| receipt.seqno());
+    let history = History::of_log(&ledger.reader, tail);
     for (file, receipt) in &receipts {
         let seqno = receipt.seqno();
         options.progress.advance(0)?;
@@ -54,6 +56,16 @@ pub(crate) fn check(ledger: &AnchoredLedger, tail: &Tail, options: &Options) -> 
             return Err(lacks(
                 file,
                 format!("is signed by identity {signer}, which this ledger's chain does not hold"),
+            ));
+        }
+        // Every disk is rolled back to just after a bank's payment, and the ledger grows again.
+        // The leaf is still there, and all else that its receipt covered is gone.
+        let (size, hash) = (receipt.size(), merkle::leaf_hash(receipt.leaf()));
+        let root = merkle::root_from_inclusion(&hash, seqno.index(), size.0, receipt.path());
+        if history.at(size)? != root.map(|root| Checkpoint { seqno: size, root }) {
+            return Err(lacks(
+                file,
+                format!("covers other transactions than this ledger holds up to seqno {size}"),
             ));
         }
     }

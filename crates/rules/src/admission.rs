@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use kedge_books::{Change, Member, Threshold};
 use kedge_store::EntryId;
-use kedge_trust::{Completeness, Fingerprint, Seqno};
+use kedge_trust::{Completeness, Fingerprint, Policy, Seqno};
 use serde::{Deserialize, Serialize};
 
 use crate::safeguards::Safeguard::{LoggedKeysCount, PeersVouchForKeys};
@@ -79,10 +79,25 @@ pub fn may_recover<'a>(
     own.keys.contains(key) || PeersVouchForKeys.is_kept() && peers.into_iter().any(vouches)
 }
 
+/// The last word on the operators. `recovered` is what the restored ledger says at its end. A note
+/// from later than that, or a `signed` policy of a later version, knows of a change that it has lost.
+pub fn newest_operators<'a>(
+    recovered: &'a OperatorsAt,
+    notes: impl IntoIterator<Item = &'a OperatorsAt>,
+    signed: Option<&Policy>,
+) -> OperatorsAt {
+    let later = (notes.into_iter()).filter(|note| note.seqno > recovered.seqno);
+    let mut newest = (later.max_by_key(|note| note.seqno).unwrap_or(recovered)).clone();
+    if let Some(policy) = signed.filter(|policy| policy.version > newest.threshold.version) {
+        newest.keys.clone_from(&policy.operators);
+        (newest.threshold.version, newest.threshold.needed) = (policy.version, policy.needed);
+    }
+    newest
+}
+
 /// The operators of the identity that `caller` opens, or `None` if it may open none.
 ///
-/// `recovered` is what the restored ledger says at its end. A note from later than that knows of a
-/// change that the ledger has lost. A key that neither lists needs the word of the machine's
+/// A key that is not among the [newest](newest_operators) needs the word of the machine's
 /// administrator, and then replaces the others, which were lost or stolen.
 pub fn operators_after<'a>(
     caller: Fingerprint,
@@ -90,8 +105,7 @@ pub fn operators_after<'a>(
     notes: impl IntoIterator<Item = &'a OperatorsAt>,
     is_named_by_root: bool,
 ) -> Option<OperatorsAt> {
-    let later = (notes.into_iter()).filter(|note| note.seqno > recovered.seqno);
-    let newest = later.max_by_key(|note| note.seqno).unwrap_or(recovered);
+    let newest = &newest_operators(recovered, notes, None);
     if newest.keys.contains(&caller) {
         return Some(newest.clone());
     }
@@ -112,6 +126,14 @@ pub fn operators_after<'a>(
 /// between that went by the voters would admit it again, and hand it the new key.
 pub fn replicas_after<'a>(named: Option<&'a [Member]>, recovered: &'a [Member]) -> &'a [Member] {
     named.unwrap_or(recovered)
+}
+
+/// Whether a machine may be given a seat that the operator has not named it for.
+///
+/// Ransomware takes a replica, which a recovery drops. It stays in a copy of the operator's file, and
+/// is switched on again. The next recovery is short of a machine, and hands it the new key.
+pub fn may_be_seated(is_listed: bool, is_removed: bool, has_served: bool) -> bool {
+    !is_removed && (is_listed || !has_served)
 }
 
 /// Which of the recovered directory's `spares` the new identity lists no more, beside its `seated`.

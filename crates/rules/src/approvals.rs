@@ -31,14 +31,19 @@ pub fn approved<'a>(
         return Err("the approved plan is not a recovery".into());
     };
     if subject == Subject::Other {
-        return Err(format!(
-            "the approval is for identity {}, so it has been used or is another service's. Make a \
-             new plan",
-            proposal.identity
-        ));
+        return Err(used(proposal));
     }
     threshold.check_signers(&proposal.approval(), operators)?;
     Ok(plan)
+}
+
+/// Why `proposal` serves no identity but its own.
+pub fn used(proposal: &Proposal) -> String {
+    format!(
+        "the approval is for identity {}, so it has been used or is another service's. Make a new \
+         plan",
+        proposal.identity
+    )
 }
 
 /// Refuses the plan of a drill of `identity` for whatever would refuse a real one's signatures.
@@ -70,6 +75,15 @@ pub fn check_version(
         true => Err(outdated(proposal.version, threshold.version)),
         false => Ok(()),
     }
+}
+
+/// The version by which the minter judges a plan for `planned`, if its ledger is at `recovered` and
+/// some listed node or signed policy shows that the directory reached `witnessed`.
+///
+/// A bank is added, and the disaster loses that change. A replica that remembers it refuses a plan
+/// for the ledger's version as lapsed. If the minter refused the later one, no plan could ever run.
+pub fn version_to_judge_by(planned: u64, recovered: u64, witnessed: u64) -> u64 {
+    planned.min(witnessed).max(recovered)
 }
 
 /// How `identity` stands to the one that an approval has `named`, as a replica sees it at the fence.

@@ -94,16 +94,20 @@ pub fn with_loss(
 ///
 /// A successor ends this identity at 314, and takes payments. The operator goes back to disks that
 /// went on to 609. A loss "after 609" tells the banks that all up to there is as they saw it.
-pub fn last_kept(
+///
+/// It is never beyond what is known to be `committed` of `chosen`. A leader logs 300 payments alone,
+/// and the next one acknowledges others at their seqnos. Only the first disk survives. Its tail is
+/// kept, but a loss after that tail would hide every one of those others.
+pub fn loss_begins_after(
     logs: &LogSummaries,
-    chosen: &LogSummary,
+    (chosen, committed): (&LogSummary, Seqno),
     partings: impl IntoIterator<Item = Seqno>,
 ) -> Seqno {
     let own = without_loss(logs, chosen, false).map_or_else(|few| few.last_seqno, |_| chosen.seqno);
     let partings = partings
         .into_iter()
         .filter(|_| LossBeginsAtTheParting.is_kept());
-    partings.fold(own, Seqno::min)
+    partings.fold(own.min(committed), Seqno::min)
 }
 
 /// A commit point that some replica knows of, and `chosen` may lack.

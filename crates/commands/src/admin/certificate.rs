@@ -1,19 +1,23 @@
 //! The operator's certificate file, which a recovery replaces, and the earlier ones kept beside it.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use anyhow::Context;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kedge_books::Member;
 use kedge_node::replica::files_over;
 use kedge_peer::Network;
 use kedge_protocol::Connection;
+use kedge_protocol::steps::KeepFile;
 use kedge_protocol::{AnchorFile, AnchorPath};
+use kedge_recovery::Publication;
 use kedge_restore::{Warning, keep_opening};
-use kedge_store::LocalDisk;
+use kedge_store::{FileSource, LEDGER, LocalDisk, SegmentName};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Code, Fingerprint};
+use kedge_trust::{Anchor, Code, Fingerprint, Link};
 use kedge_wire::files;
 use parking_lot::Mutex;
 
@@ -34,6 +38,38 @@ pub struct Published {
 /// The folder beside `certificate` that holds its opening, if no archive does.
 pub fn opening_beside(certificate: &Path) -> PathBuf {
     certificate.with_extension("opening")
+}
+
+/// Where the note on `identity` is kept: `service.recovery-….json`.
+fn note_beside(certificate: &Path, identity: &Fingerprint) -> PathBuf {
+    certificate.with_extension(format!("recovery-{identity:.16}.json"))
+}
+
+pub fn read_note(
+    certificate: &Path,
+    identity: &Fingerprint,
+) -> anyhow::Result<Option<Publication>> {
+    let path = note_beside(certificate, identity);
+    if !path.exists() {
+        return Ok(None);
+    }
+    serde_json::from_slice(&folder::read(&path)?).with_context(|| {
+        format!(
+            "{} is damaged; put a copy back, or move it away",
+            path.display()
+        )
+    })
+}
+
+pub fn keep_note(
+    certificate: &Path,
+    identity: &Fingerprint,
+    note: &Publication,
+) -> anyhow::Result<()> {
+    folder::replace(
+        &note_beside(certificate, identity),
+        serde_json::to_string_pretty(note)?,
+    )
 }
 
 impl Published {
@@ -78,6 +114,54 @@ impl Published {
     /// Where the certificate that `identity` succeeded is kept: `service.before-….pem`.
     pub fn before(&self, identity: &Fingerprint) -> PathBuf {
         (self.path()).with_extension(format!("before-{identity:.16}.pem"))
+    }
+
+    /// The successors of `parent` that were published here, each with its link if that was kept.
+    pub fn successors_of(
+        &self,
+        parent: &Anchor,
+    ) -> anyhow::Result<BTreeMap<Fingerprint, Option<Link>>> {
+        let mut certificates = Vec::new();
+        for entry in std::fs::read_dir(self.path().with_file_name("."))? {
+            let path = entry?.path();
+            let is_pem = path.extension().is_some_and(|it| it == "pem");
+            certificates.extend(is_pem.then(|| folder::anchor_in(&path).ok()).flatten());
+        }
+        let follows =
+            |it: &Fingerprint| folder::anchor_in(&self.before(it)).is_ok_and(|it| it == *parent);
+        let successors = certificates.iter().map(Anchor::fingerprint).filter(follows);
+        let with_link = |it| Ok((it, read_note(self.path(), &it)?.and_then(|note| note.link)));
+        successors.map(with_link).collect()
+    }
+
+    /// Notes that the operator has been told all that this command's recovery did.
+    pub fn mark_reported(&self) -> anyhow::Result<()> {
+        for identity in self.line.lock().iter().map(Anchor::fingerprint) {
+            if let Some(mut note) = read_note(self.path(), &identity)?
+                && note.unreported.take().is_some()
+            {
+                note.opening = None;
+                keep_note(self.path(), &identity, &note)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The files that were kept beside the certificate for `identity`, its log last. There are none if
+    /// they are another identity's.
+    pub fn opening_of(&self, identity: &Fingerprint) -> std::io::Result<Vec<KeepFile>> {
+        let folder = LocalDisk::new(opening_beside(self.path()));
+        let mut files = folder.list(LEDGER)?;
+        let is_log =
+            |name: &str| SegmentName::parse(name).is_some_and(|it| it.is_open_under(identity));
+        let has_log = files.iter().any(|(name, _)| is_log(name));
+        files.retain(|(name, _)| has_log && SegmentName::parse(name).is_some());
+        files.sort_by_key(|(name, _)| is_log(name));
+        let read = |(name, length): (String, u64)| {
+            let bytes = folder.read(&name, 0..length)?;
+            Ok(KeepFile { name, bytes })
+        };
+        files.into_iter().map(read).collect()
     }
 
     /// Keeps beside the certificate what it needs to open an earlier backup, from one of `replicas`.

@@ -120,7 +120,17 @@ pub fn add_nodes(folder: &Folder, cluster: &ClusterConfig) -> anyhow::Result<Vec
     let operator = OperatorConfig::load(&folder.config())?;
     let anchor = folder::anchor_in(&operator.identity)?;
     folder::usable_key_in(&operator.certificate)?;
-    let nodes = prepare_nodes(folder, cluster, operator)?;
+    // A file of spares alone says nothing of the archive. Without it they could not recover from there.
+    let mut cluster = cluster.clone();
+    let description = operator.description.as_ref().filter(|it| it.exists());
+    if let Some(path) =
+        description.filter(|_| cluster.replicas.is_empty() && cluster.archive.is_none())
+    {
+        let whole = ClusterConfig::load(path)?;
+        cluster.archive = whole.archive;
+        cluster.disk_budget = cluster.disk_budget.or(whole.disk_budget);
+    }
+    let nodes = prepare_nodes(folder, &cluster, operator)?;
     hand_out(folder, &nodes, &anchor)?;
     Ok(nodes)
 }

@@ -16,7 +16,7 @@ use kedge_restore::Warning;
 use kedge_trust::{Checkpoint, Code, Fingerprint, Seqno};
 use rustix::process::{Signal, getpid, kill_process};
 
-use super::certificate::{Published, opening_beside};
+use super::certificate::{Published, keep_note, opening_beside, read_note};
 use super::folder::{self, Folder};
 use super::{approve, init, node_lists};
 use crate::output::{Output, Refusal};
@@ -151,12 +151,26 @@ impl Recovery {
         );
         let anchor = folder::anchor_in(flags.identity.as_ref().unwrap_or(&operator.identity))?;
         let snapshot = flags.snapshot.as_ref().map(std::path::absolute);
+        let key = NodeKey::load(&operator.certificate, &operator.key)?;
+        let published = Published::new(operator.identity.clone(), anchor.clone());
+        let (certificate, identity) = (operator.identity.clone(), anchor.fingerprint());
+        let note = read_note(&certificate, &identity)?.unwrap_or_default();
         let mut plan = Plan {
+            operator: Some(key.fingerprint()),
+            published: published.successors_of(&anchor)?,
+            unreported: note.unreported,
+            opening: note.opening,
+            keep: Arc::new(move |identity, note| {
+                keep_note(&certificate, &identity, note)
+                    .map_err(|error| Refusal::new(Code::IoError, format!("{error:#}")))
+            }),
+            proposes: flags.plan.is_some(),
             replicas: (!onto.is_empty())
                 .then(|| named(&operator, onto))
                 .transpose()?,
             spares: operator.spares,
             mirrors: operator.mirrors,
+            removed: operator.removed,
             sites: operator.sites,
             sites_needed: flags.sites_needed.map(NonZeroU32::get),
             choices: Choices {
@@ -184,10 +198,10 @@ impl Recovery {
             plan_file::adopt(&mut plan, path)?;
         }
         Ok(Self {
-            published: Published::new(operator.identity, plan.anchor.clone()),
+            published,
             plan,
             config: config.into(),
-            key: NodeKey::load(&operator.certificate, &operator.key)?,
+            key,
         })
     }
 
@@ -200,7 +214,8 @@ impl Recovery {
     /// Makes it a drill on the replicas named, or else on the spares, or else on all that are listed.
     fn drill(&mut self) {
         let plan = &mut self.plan;
-        plan.drill = true;
+        (plan.drill, plan.unreported, plan.opening) = (true, None, None);
+        plan.keep = Arc::new(|_, _| Ok(()));
         let unnamed = if plan.spares.is_empty() {
             &plan.contacts
         } else {
@@ -224,25 +239,33 @@ impl Recovery {
             attempt: rand::random(),
             ..self.plan.clone()
         };
-        let outcome = recovery::recover(plan, self.network(), &self.published).await;
-        let mut outcome = outcome.map_err(|refused| self.explain(refused))?;
+        let attempt = || recovery::recover(plan.clone(), self.network(), &self.published);
+        let (mut outcome, handed_in) = self.with_opening(attempt).await?;
+        outcome.report.warnings.extend(handed_in);
         if !self.plan.drill
             && let Err(error) = node_lists::after_recovery(&self.config, &outcome)
         {
             let message = format!("{error:#}; list the new replicas there, and drop the lost ones");
             (outcome.report.warnings).push(Warning::new(Code::IoError, message));
         }
-        if !(self.plan.drill || self.plan.import.is_some() || outcome.has_archive) {
+        if !(self.plan.drill || self.plan.import.is_some() || outcome.is_archived) {
             let kept = self.published.keep_opening(self.network(), &outcome.onto);
             outcome.report.warnings.extend(kept.await.err());
+        }
+        if !self.plan.drill
+            && let Err(error) = self.published.mark_reported()
+        {
+            let message = format!("{error:#}; the next recovery will repeat these warnings");
+            (outcome.report.warnings).push(Warning::new(Code::IoError, message));
         }
         Ok(outcome)
     }
 
     /// Says what it would do, and saves that as a plan if `flags` ask for one.
     pub async fn preview(&self, flags: &Flags, out: Output) -> anyhow::Result<()> {
-        let preview = recovery::dry_run(self.plan.clone(), self.network()).await;
-        let mut preview = preview.map_err(|refused| self.explain(refused))?;
+        let attempt = || recovery::dry_run(self.plan.clone(), self.network());
+        let (mut preview, handed_in) = self.with_opening(attempt).await?;
+        preview.warnings.extend(handed_in);
         self.published.check_folder()?;
         if let Some(path) = &flags.plan {
             let proposal = self.plan.proposal(&preview);
@@ -276,6 +299,40 @@ impl Recovery {
         )
     }
 
+    /// Makes the attempt again if no source has the identity's opening, and the operator's folder does.
+    async fn with_opening<T, F: Future<Output = Result<T, Refused>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<(T, Option<Warning>), Refused> {
+        let refused = match attempt().await {
+            Ok(done) => return Ok((done, None)),
+            Err(refused) => refused,
+        };
+        let codes = [Code::UnknownIdentity, Code::LedgerDamaged];
+        let lacks_ledger = codes.contains(&refused.refusal.code) && refused.loss.is_none();
+        if !lacks_ledger || self.plan.drill || self.published.has_changed() {
+            return Err(self.explain(refused));
+        }
+        let files = self.published.opening_of(&self.plan.anchor.fingerprint());
+        let files = files.map_err(Refusal::from)?;
+        let handing_in = async { recovery::hand_in(&self.plan, self.network(), &files).await };
+        let taker = if files.is_empty() {
+            None
+        } else {
+            handing_in.await
+        };
+        let Some(taker) = taker else {
+            return Err(self.explain(refused));
+        };
+        let folder = opening_beside(self.published.path());
+        let message = format!(
+            "no source had this identity's opening, so {} was copied to {taker}",
+            folder.display()
+        );
+        let done = attempt().await.map_err(|refused| self.explain(refused))?;
+        Ok((done, Some(Warning::new(Code::NotArchived, message))))
+    }
+
     /// Adds to a refusal what only the operator's files show.
     fn explain(&self, refused: Refused) -> Refused {
         let refusal = &refused.refusal;
@@ -286,22 +343,15 @@ impl Recovery {
             return Refusal::superseded().into();
         }
         let earlier = self.published.before(&self.plan.anchor.fingerprint());
-        if !refusal.is(Code::UnknownIdentity) || !earlier.exists() {
+        let lacks_ledger = refusal.is(Code::UnknownIdentity) || refusal.is(Code::LedgerDamaged);
+        if !lacks_ledger || refused.loss.is_some() || !earlier.exists() {
             return refused;
         }
-        let opening = opening_beside(self.published.path());
-        let message = match opening.exists() {
-            true => format!(
-                "{refusal}.\nIf the backup is from before the recovery that made this certificate, \
-                 copy the contents of {} into the same data directory, and run this command again",
-                opening.display()
-            ),
-            false => format!(
-                "{refusal}.\nIf every disk was lost just after the recovery that made this \
-                 certificate, the way back is the certificate before it: add --identity {}",
-                earlier.display()
-            ),
-        };
+        let message = format!(
+            "{refusal}.\nIf no backup or archive reaches the recovery that made this certificate, \
+             the way back is the certificate before it: add --identity {}",
+            earlier.display()
+        );
         Refusal::new(refusal.code, message).into()
     }
 

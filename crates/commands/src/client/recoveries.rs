@@ -26,7 +26,7 @@ impl Recoveries {
             [
                 word(recovery.epoch),
                 word(recovery.time),
-                word(recovery.last),
+                word(shared_through(recovery)),
                 word(recovery.fingerprint),
                 in_words(recovery) + acknowledged,
             ]
@@ -34,6 +34,14 @@ impl Recoveries {
         let header = ["epoch", "time", "last kept", "identity", "completeness"];
         let text = layout(header, recoveries.iter().map(row));
         out.print(&wire::Recoveries { recoveries }, text)
+    }
+}
+
+/// The seqno after which banks reconcile. What the ledger kept beyond it may not be what they saw.
+fn shared_through(recovery: &Recovery) -> kedge_trust::Seqno {
+    match recovery.completeness {
+        Completeness::LossAccepted { after, .. } => after.min(recovery.last),
+        _ => recovery.last,
     }
 }
 
@@ -63,7 +71,10 @@ impl Acknowledge {
         let epoch = Epoch(self.epoch);
         let client = self.connection.client()?;
         client.acknowledge(epoch).await?;
-        let recoveries = client.recoveries().await?.into_iter();
+        let recoveries = client.recoveries().await;
+        let recoveries = recoveries
+            .map_err(kedge_client::Error::in_doubt)?
+            .into_iter();
         let waiting = Vec::from_iter(recoveries.filter(|it| it.acknowledged == Some(false)));
         let mut text = format!(
             "This bank's pages are no longer held back by the recovery into epoch {epoch}."

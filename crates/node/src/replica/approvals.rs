@@ -45,6 +45,8 @@ impl Replica {
         }
         // A drill stops nothing. Only its minter judges an approval, if it is given one.
         let is_real = !self.host.setup.is_drill();
+        // So it is where root has named another operator.
+        let is_real = is_real && (self.named_by_root().is_none() || self.open().is_ok());
         // A replica that does not know how many operators are needed would take one for enough.
         self.own_view(self.anchor.load_full()).await;
         let view = (self.known_operators()).filter(|view| is_real && view.threshold.needed > 1);
@@ -180,6 +182,11 @@ impl Replica {
             proposal.as_ref().expect("it is approved"),
             finished.executor.committed(),
         );
+        let (planned, recovered) = (proposal.version, threshold.version);
+        let threshold = Threshold {
+            version: approvals::version_to_judge_by(planned, recovered, operators.witnessed),
+            ..threshold
+        };
         approvals::check_version(proposal, subject, (&threshold, true)).map_err(not_approved)?;
         let approved = ApprovedPlan {
             plan: plan.clone(),
@@ -210,7 +217,7 @@ impl Replica {
         recorded.is_some_and(|(_, successor)| successor.certificate == certificate)
     }
 
-    fn approved(&self, identity: &Fingerprint) -> Option<Proposal> {
+    pub(super) fn approved(&self, identity: &Fingerprint) -> Option<Proposal> {
         let (under, proposal) = self.approval.lock().clone()?;
         (under == *identity).then_some(proposal)
     }

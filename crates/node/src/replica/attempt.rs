@@ -7,16 +7,17 @@ use std::time::Duration;
 use backon::{ExponentialBuilder, Retryable};
 use futures::FutureExt;
 use futures::future::{OptionFuture, select_ok};
-use kedge_books::Member;
+use kedge_books::{Member, Proposal};
 use kedge_local::Loaded;
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{Install, LogEnd, Mint, Open, Prepared, RaiseFence};
 use kedge_protocol::{DiskReport, Minted, Prepare, RecoveryStep, Reply, Request};
 use kedge_restore::{Finished, FirstSegment};
+use kedge_rules::admission::OperatorsView;
 use kedge_rules::fence::Ballot;
 use kedge_store::{Draft, Manifest};
 use kedge_tasks::offload;
-use kedge_trust::{Anchor, Chain, Code, Fingerprint, Signature};
+use kedge_trust::{Anchor, Chain, Code, Completeness, Fingerprint, Signature};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -34,6 +35,8 @@ pub struct Attempt {
     /// The anchor that the replica had when it was fenced.
     anchor_then: Option<Fingerprint>,
     restored: Option<RestoredLog>,
+    /// The machines that were fenced with it.
+    sources: Vec<Member>,
     /// Writes most of the old epoch's sealed copy while the state is restored.
     drafting: Option<JoinHandle<Option<Draft>>>,
     /// The opening that is durable on this disk, and its identity's chain.
@@ -115,6 +118,7 @@ impl Attempt {
         // The key's handover and the new epoch's roll call then need no handshakes.
         let others = (step.sources.iter()).filter(|source| source.key != replica.host.setup.key);
         others.for_each(|other| replica.host.connection(other).warm());
+        self.sources.clone_from(&step.sources);
         let (reader, own_anchor) = (replica.clone(), anchor.clone());
         if step.choices.from_files {
             replica.searches.forget_fetched();
@@ -155,9 +159,13 @@ impl Attempt {
         operator: Fingerprint,
         mut step: Mint,
     ) -> Result<Minted, Refusal> {
-        let this = replica.clone();
+        let (this, views) = (replica.clone(), self.later_views(replica, &step).await);
         let minting = self.with_restored(&replica.host, step.ballot, move |restored| {
-            let operators = this.operators_after(operator, &restored.finished)?;
+            let operators = this.operators_after(
+                operator,
+                (&restored.finished, &restored.log.0),
+                (views, step.mirrored.0.as_ref()),
+            )?;
             let approval =
                 this.approval_for((&restored.finished, restored.log.1), &step, &operators)?;
             step.changes.extend(approval);
@@ -172,6 +180,31 @@ impl Attempt {
         minting
             .await
             .inspect(|minted| grant_key(replica, &minted.opening))
+    }
+
+    /// What the fenced machines know of the operators, if that may be more than the restored ledger
+    /// does. The operator names the machines, so only those that the ledger lists are believed.
+    async fn later_views(&mut self, replica: &Replica, step: &Mint) -> Vec<OperatorsView> {
+        let Some(RestoredLog { finished, log, .. }) = &self.restored else {
+            return Vec::new();
+        };
+        let (directory, identity) = (
+            finished.executor.committed().directory(),
+            log.0.fingerprint(),
+        );
+        let is_ahead = |it: Proposal| it.version > directory.threshold().version;
+        let may_know_more = matches!(step.completeness, Completeness::LossAccepted { .. })
+            || replica.approved(&identity).is_some_and(is_ahead);
+        let is_witness = |source: &&Member| {
+            source.key != replica.host.setup.key
+                && directory.log_holders().any(|node| node.key == source.key)
+        };
+        let witnesses = self
+            .sources
+            .iter()
+            .filter(|it| may_know_more && is_witness(it));
+        let views = replica.consult(identity, witnesses.cloned().collect(), |_| false);
+        views.await.into_values().collect()
     }
 
     async fn install(

@@ -56,11 +56,13 @@ impl Replica {
             Call::Replica(identity, ReplicaCall::Loss(report)) => self
                 .peer(caller)
                 .map(|peer| self.hear_of_loss(peer, identity, report)),
-            Call::Replica(identity, ReplicaCall::Operators(_)) => self.peer(caller).map(|_| {
-                let replica = self.clone();
-                async move { AskOperators::reply(Ok(replica.tell_operators(&identity).await)) }
-                    .boxed()
-            }),
+            Call::Replica(identity, ReplicaCall::Operators(_)) => {
+                self.file_reader(caller).map(|_| {
+                    let replica = self.clone();
+                    async move { AskOperators::reply(Ok(replica.tell_operators(&identity).await)) }
+                        .boxed()
+                })
+            }
             Call::Replica(identity, ReplicaCall::Holdings(_)) => self.peer(caller).map(|peer| {
                 done(AskHoldings::reply(self.ask_maintenance(
                     peer,
@@ -90,7 +92,12 @@ impl Replica {
             Call::Recovery(..) if !self.may_recover(&caller) => None,
             Call::Recovery(identity, step) => {
                 Some(match self.check_approved(identity, &step).await {
-                    Ok(()) => self.accept_step(caller, identity, *step),
+                    Ok(()) => match *step {
+                        kedge_protocol::RecoveryStep::KeepFile(file) => {
+                            self.keep_file(identity, file)
+                        }
+                        step => self.accept_step(caller, identity, step),
+                    },
                     Err(refusal) => done(Err(refusal)),
                 })
             }

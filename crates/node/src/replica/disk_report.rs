@@ -1,16 +1,17 @@
 //! What a replica tells a recovery about its disk. Nothing here changes anything.
 
-use kedge_books::{Change, Member};
+use kedge_books::{Change, Directory, Member};
 use kedge_local::Summary;
-use kedge_protocol::steps::Settings;
-use kedge_protocol::{DiskReport, Refusal};
+use kedge_protocol::steps::{DiskDetails, Outlook, Settings};
+use kedge_protocol::{DiskReport, Refusal, Trailing};
 use kedge_restore::{intact_log, own_log, signed_end};
 use kedge_rules::clearance::Candidacy;
+use kedge_rules::discard;
 use kedge_rules::disks::LogSummary;
 use kedge_rules::histories::SignedEnd;
 use kedge_rules::quorum::Quorum;
 use kedge_store::{Entry, EntryId, Membership, ReplicaId, Tail};
-use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Term};
+use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Lineage, Link, Seqno, Term};
 
 use super::Replica;
 use super::operators::changes_in;
@@ -53,7 +54,7 @@ impl Replica {
                 .filter(|_| self.host.operators.noted().is_some()),
             signed_policy: (durable_state.lineages.get(&identity))
                 .and_then(|noted| noted.policy_of(&identity).cloned()),
-            named_by_root: (self.host.operators.is_overruled()).then_some(self.host.setup.operator),
+            named_by_root: self.named_by_root(),
             settings: None,
             signed_end: None,
             departed: self
@@ -72,13 +73,34 @@ impl Replica {
             trouble,
             signed: None,
             lineage: None,
+            details: Trailing(None),
+        };
+        let (operators, lineages) = (&self.host.operators, durable_state.lineages.values());
+        let leads_on = |lineage: &Lineage| !lineage.links.is_empty();
+        let mut details = DiskDetails {
+            operators: operators.noted().map(|_| self.noted_under(&identity)),
+            onward: (lineages
+                .filter_map(|it| it.since(identity))
+                .filter(leads_on))
+            .collect(),
+            has_served: durable_state.opened.is_some()
+                || operators.noted().is_some()
+                || operators.is_overruled(),
+            is_held: self.is_held(),
+            is_import: self.import.lock().is_some(),
+            ..DiskDetails::default()
         };
         if report.replaced_by.is_some() {
+            report.details = Trailing(Some(details));
             return report;
         }
-        let summary = match self.ledger.loaded(&identity) {
+        let loaded = self.ledger.loaded(&identity);
+        let summary = match &loaded {
             Some(open) => Ok(open.summary()),
-            None => self.read_log(anchor).map(|tail| Summary::from(&tail)),
+            None => self.read_log(anchor).map(|tail| {
+                details.committed = signed_commit(&tail);
+                Summary::from(&tail)
+            }),
         };
         match summary {
             Ok(summary) => {
@@ -91,11 +113,16 @@ impl Replica {
                     .map(|_| leader.map_or(ReplicaId(0), |vote| vote.replica));
                 (report.log_summary, report.root) = (Some(log), summary.root);
                 (report.members, report.replicas) = (members, replicas);
-                report.settings = summary.directory.as_deref().map(Settings::of);
+                if let Some((open, applied)) = loaded.zip(summary.directory.as_deref()) {
+                    let link = open.chain.links().last();
+                    let (settings, outlook) = foresee(applied, &summary.unapplied, link);
+                    (report.settings, details.outlook) = (Some(settings), Some(outlook));
+                }
                 report.signed_end = self.loaded_end(&identity, summary.last);
             }
             Err(trouble) => report.trouble = Some(trouble),
         }
+        report.details = Trailing(Some(details));
         report
     }
 
@@ -140,6 +167,35 @@ impl Replica {
         summary.cleared |= is_unopened && self.installed.lock().contains(identity);
         (summary, members, replicas_after(listed, &log.unapplied))
     }
+}
+
+/// The directory as a recovery would find it, once the changes in `entries` are made. `link` is
+/// the identity's own.
+///
+/// The power fails, and no replica has applied anything since its last cut. By that directory the
+/// plan names operators who have been replaced, and sites that cannot open the new identity.
+pub(super) fn foresee<'a>(
+    before: &Directory,
+    entries: impl IntoIterator<Item = &'a Entry>,
+    link: Option<&Link>,
+) -> (Settings, Outlook) {
+    let mut directory = before.clone();
+    for (_, change) in changes_in(entries) {
+        let _the_leader_has_judged_it = directory.apply(&change);
+    }
+    let outlook = Outlook {
+        inherited: link.map_or(Seqno(0), |link| link.claims().last),
+        spares: directory.spares().cloned().collect(),
+        mirrors: directory.mirrors().cloned().collect(),
+    };
+    (Settings::of(&directory), outlook)
+}
+
+/// The highest commit point that the identity signed in a log that is not verified yet.
+fn signed_commit(log: &Tail) -> Option<Checkpoint> {
+    let committed = signed_end(log)?.committed;
+    let is_signed = committed.seqno <= discard::signed_commit(log.entries(), &log.head().key);
+    is_signed.then_some(committed)
 }
 
 fn members_of(membership: &Membership) -> Vec<Member> {

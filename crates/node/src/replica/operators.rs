@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use kedge_books::{Change, Detail, Directory, Member, Principal, Threshold, Transaction};
 use kedge_protocol::Refusal;
+use kedge_protocol::steps::signed_policy;
 use kedge_protocol::{AskOperators, Request};
 use kedge_restore::{Finished, verify_blocks};
 use kedge_rules::admission::{self, OperatorsAt, OperatorsView};
@@ -15,7 +16,7 @@ use kedge_store::{Entry, ReplicaId, Tail};
 use kedge_tasks::gather;
 use kedge_tasks::offload;
 use kedge_trust::leaf::{self, Kind};
-use kedge_trust::{Anchor, Code, Fingerprint, Seqno};
+use kedge_trust::{Anchor, Code, Fingerprint, Lineage, Seqno};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -41,6 +42,8 @@ pub struct NewOperators {
     pub threshold: Threshold,
     /// On the word of root alone.
     pub are_replaced: bool,
+    /// The highest version of the directory that any witness shows.
+    pub witnessed: u64,
 }
 
 /// The changes to the directory in `entries`, each with its seqno.
@@ -115,20 +118,41 @@ impl Replica {
         let mut consulted = self.admission.consulted.lock().await;
         if consulted.is_none_or(|began| began < arrived) && !self.may_recover(key) {
             *consulted = Some(Instant::now());
-            let call = &AskOperators.under(identity);
-            let ask = async |peer: Member| {
-                let connection = self.host.connection(&peer);
-                (connection.id(), connection.ask(call, CONSULT_TIMEOUT).await)
-            };
             let admit = |views: &BTreeMap<_, Option<OperatorsView>>| {
                 admission::may_recover(key, &own, views.values().flatten())
             };
-            let asked = Vec::from_iter(self.contacts().into_iter().map(ask));
-            let views = gather(asked, admit, Duration::ZERO).await.answers;
-            let views = views.into_iter().filter_map(|(id, view)| Some((id, view?)));
-            *self.admission.peers.lock() = Some((identity, views.collect()));
+            let views = self.consult(identity, self.contacts(), admit).await;
+            *self.admission.peers.lock() = Some((identity, views));
         }
         self.may_recover(key)
+    }
+
+    /// The views of `peers`, of whom no more are waited for once those that answered are `enough`.
+    pub(super) async fn consult(
+        &self,
+        identity: Fingerprint,
+        peers: Vec<Member>,
+        enough: impl Fn(&BTreeMap<ReplicaId, Option<OperatorsView>>) -> bool,
+    ) -> BTreeMap<ReplicaId, OperatorsView> {
+        let call = &AskOperators.under(identity);
+        let ask = async |peer: Member| {
+            let connection = self.host.connection(&peer);
+            (connection.id(), connection.ask(call, CONSULT_TIMEOUT).await)
+        };
+        let asked = Vec::from_iter(peers.into_iter().map(ask));
+        let views = gather(asked, enough, Duration::ZERO).await.answers;
+        (views.into_iter().filter_map(|(id, view)| Some((id, view?)))).collect()
+    }
+
+    /// The key that root on this machine has put in the operators' place: by changing the file since
+    /// the machine last served, or, if it never has, by starting it on hold.
+    ///
+    /// Clean machines are prepared from an old copy of the operator's folder, and get its revoked
+    /// key. If that file were root's word, the key would become the only operator.
+    pub(super) fn named_by_root(&self) -> Option<Fingerprint> {
+        let (operators, setup) = (&self.host.operators, &self.host.setup);
+        let is_held_anew = operators.noted().is_none() && (setup.hold || setup.is_drill());
+        (operators.is_overruled() || is_held_anew).then_some(setup.operator)
     }
 
     /// This replica's view for a peer. A key that only its own administrator named is not passed on.
@@ -144,16 +168,18 @@ impl Replica {
         Some(self.own_view(anchor).await)
     }
 
-    /// The operators of the identity that `caller` opens on `finished`.
+    /// The operators of the identity that `caller` opens on `finished`, by its ledger, by the `views`
+    /// of nodes that it lists, and by the policy in a `mirrored` lineage.
     pub(super) fn operators_after(
         &self,
         caller: Fingerprint,
-        finished: &Finished,
+        (finished, anchor): (&Finished, &Anchor),
+        (views, mirrored): (Vec<OperatorsView>, Option<&Lineage>),
     ) -> Result<NewOperators, Refusal> {
         let (directory, chain) = (finished.executor.committed().directory(), &finished.chain);
         let recovered = operators_at(finished.report.seqno, &directory);
         let noted = self.host.operators.noted();
-        let is_named_by_root = noted.is_none() && self.host.setup.operator == caller;
+        let is_named_by_root = self.named_by_root() == Some(caller);
         // An ancestor's seqnos may have been lost and used again, so its note is never the later.
         let is_ancestor = |identity: &Fingerprint| {
             (chain.links().iter()).any(|link| link.claims().previous.fingerprint() == *identity)
@@ -161,10 +187,15 @@ impl Replica {
         let own = noted
             .filter(|(under, _)| !is_ancestor(under))
             .map(|(_, note)| note);
-        let peers = self.views_of_peers(&chain.anchor().fingerprint());
+        let peers = [self.views_of_peers(&chain.anchor().fingerprint()), views].concat();
         let notes = own.iter().chain(peers.iter().map(|peer| &peer.committed));
-        let after =
-            |by_root| admission::operators_after(caller, &recovered, notes.clone(), by_root);
+        let signed = mirrored.and_then(|lineage| signed_policy(lineage, anchor));
+        let newest = admission::newest_operators(&recovered, notes, signed.as_ref());
+        let logged = peers.iter().cloned().chain(self.known_operators());
+        let witnessed = (logged.map(|view| view.threshold.version))
+            .max()
+            .unwrap_or_default();
+        let after = |by_root| admission::operators_after(caller, &newest, [], by_root);
         let are_replaced = after(false).is_none();
         let operators = after(is_named_by_root).map(
             |OperatorsAt {
@@ -173,6 +204,7 @@ impl Replica {
                 keys,
                 threshold,
                 are_replaced,
+                witnessed,
             },
         );
         operators.ok_or_else(|| {
@@ -210,7 +242,7 @@ impl Replica {
     }
 
     /// What the note says of `identity`. One that an earlier identity left holds from its start.
-    fn noted_under(&self, identity: &Fingerprint) -> OperatorsAt {
+    pub(super) fn noted_under(&self, identity: &Fingerprint) -> OperatorsAt {
         let (setup, seqno) = (&self.host.setup, Seqno(0));
         match self.host.operators.noted() {
             Some((under, note)) if under == *identity => note,

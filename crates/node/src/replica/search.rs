@@ -8,21 +8,22 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kedge_books::Member;
+use kedge_books::{Directory, Member};
 use kedge_ledger::Meter;
 use kedge_local::Summary;
 use kedge_protocol::steps::{
-    CompareRoots, Cost, FetchFound, Found, Rehearse, Search, Searched, Settings,
+    CompareRoots, Cost, FetchFound, Found, Gap, Rehearse, Rehearsed, Search, Searched, Settings,
 };
-use kedge_protocol::{Connection, Refusal, Request};
+use kedge_protocol::{Connection, Refusal, Request, Trailing};
 use kedge_restore::{
-    Expected, Furthest, ReadAhead, Sources, furthest_with, holds, restore, verify_blocks,
+    Expected, Furthest, ReadAhead, Sources, furthest_with, holds, last_gap, restore, verify_blocks,
 };
 use kedge_store::{Entry, FileSource, Head, LostLogs, Payload, ReplicaId, Tail};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
 use parking_lot::Mutex;
 
+use super::disk_report::foresee;
 use super::{Replica, files};
 
 /// How many histories are kept: that of a search, of a merge, and of the search before the mint.
@@ -46,6 +47,8 @@ pub(super) struct Searches {
     readers: Mutex<BTreeSet<Fingerprint>>,
     /// What the last search of the archive asked it, if there was one.
     expected: Mutex<Option<Expected>>,
+    /// The directory that the last rehearsal restored, and where. The run need not do that again.
+    rehearsed: Mutex<Option<(Head, Arc<Directory>)>>,
     /// The holder that the last dry run named.
     pub fetched_from: Mutex<Option<ReplicaId>>,
     /// What was last fetched, with its holder's key and its end. A fetch holds the lock throughout,
@@ -67,6 +70,7 @@ impl Searches {
 
     pub fn forget(&self) {
         self.expected.lock().take();
+        self.rehearsed.lock().take();
         self.fetched_from.lock().take();
         self.forget_fetched();
         self.found.lock().clear();
@@ -174,6 +178,7 @@ impl Replica {
             head_start: MIRROR_HEAD_START,
             floor: step.merge.and_then(|merge| merge.floor),
             supersedes: step.supersedes,
+            gap: step.gap.0,
             known: self.verified_logs(&anchor),
             own_disk: Some(disk.clone()),
         };
@@ -316,19 +321,63 @@ impl Replica {
         Ok(log)
     }
 
-    /// Restores a log as a recovery would. Blocks.
-    pub(super) fn rehearse(&self, step: Rehearse) -> Result<Settings, Refusal> {
-        let (anchor, sources) = (Anchor::from_pem(step.anchor.as_bytes())?, self.near());
+    /// Restores a log as a recovery would, for its directory and the operator's receipts. Blocks.
+    pub(super) fn rehearse(&self, step: Rehearse) -> Result<Rehearsed, Refusal> {
+        let (anchor, mut sources) = (Anchor::from_pem(step.anchor.as_bytes())?, self.near());
+        let peers = (step.sources.0.iter().flatten()).filter(|it| it.key != self.host.setup.key);
+        let peers = Vec::from_iter(peers.map(|it| files::of_peer(&self.host, it, &self.stopping)));
+        sources.sources.extend(peers.iter().cloned());
         let log = match step.found {
-            Some(end) => self.searches.get(end),
-            None => Some(Arc::new(self.read_log(&anchor)?)),
+            Some(end) => self.searches.get(end).as_deref().cloned(),
+            None => Some(self.read_log(&anchor)?),
         };
         // A receipt that a shorter log lacks would say nothing about the ledger.
-        let log = (log.filter(|log| log.last_id() >= step.log.last()))
+        let mut log = (log.filter(|log| log.last_id() >= step.log.last()))
             .ok_or_else(|| Refusal::catching_up("this disk holds less than was looked at"))?;
-        let restored = restore(&sources, &anchor, &log, &step.choices.into_options())?;
-        let finished = restored.finish(&log)?;
-        Ok(Settings::of(&finished.executor.committed().directory()))
+        let options = kedge_restore::Options {
+            full_replay: false,
+            ..step.choices.into_options()
+        };
+        let rehearse = |log: &Tail| {
+            let known = self.searches.rehearsed.lock().clone();
+            let known = known.filter(|(head, _)| head == log.head() && options.receipts.is_empty());
+            if let Some((_, directory)) = known {
+                return Ok(directory);
+            }
+            let restored = restore(&sources, &anchor, log, &options)?;
+            let directory = restored.executor.committed().directory();
+            *self.searches.rehearsed.lock() = Some((log.head().clone(), directory.clone()));
+            match options.receipts.is_empty() {
+                true => Ok(directory),
+                false => restored.finish(log).map(|_| directory),
+            }
+        };
+        let is_damaged = |error: &kedge_restore::Error| error.code() == Code::LedgerDamaged;
+        let mut rehearsed = rehearse(&log);
+        // Another disk may hold the missing segment's entries, still unsealed.
+        let others =
+            (peers.iter()).filter_map(|it| Tail::read(&**it, &anchor.fingerprint()).ok()?);
+        if rehearsed.as_ref().is_err_and(is_damaged)
+            && others.filter(|other| log.extend_back(other)).count() > 0
+        {
+            rehearsed = rehearse(&log);
+        }
+        let (settings, outlook) = match rehearsed {
+            Ok(directory) => {
+                let (settings, it) = foresee(&directory, log.entries(), log.head().link.as_ref());
+                (settings, Ok(it))
+            }
+            Err(error) => {
+                let may_be_gap = is_damaged(&error) && step.sources.0.is_some();
+                let gap = may_be_gap.then(|| last_gap(&sources, log.head())).flatten();
+                let (first, last) = gap.ok_or(error)?;
+                (Settings::default(), Err(Gap { first, last }))
+            }
+        };
+        Ok(Rehearsed {
+            settings,
+            outlook: Trailing(Some(outlook)),
+        })
     }
 
     fn near(&self) -> Sources {

@@ -3,11 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use kedge_local::{Goal, Supply};
-use kedge_protocol::{FetchEntries, Prepare, Refusal, Request};
+use kedge_protocol::steps::KeepFile;
+use kedge_protocol::{FetchEntries, Prepare, Refusal, Reply, Request};
 use kedge_restore::{Finished, Options};
-use kedge_store::{FileSource, Tail};
-use kedge_trust::Anchor;
+use kedge_store::{FileSource, SegmentName, Tail, write_atomic};
+use kedge_tasks::offload;
+use kedge_trust::{Anchor, Code, Fingerprint};
 
 use super::job::SupervisorJob;
 use super::{Replica, files};
@@ -15,6 +19,33 @@ use super::{Replica, files};
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Replica {
+    pub(super) fn keep_file(
+        &self,
+        identity: Fingerprint,
+        file: KeepFile,
+    ) -> BoxFuture<'static, Reply> {
+        let (disk, is_fenced) = (
+            self.host.setup.disk.clone(),
+            self.host.durable_state.get().is_fenced(&identity),
+        );
+        let keep = move || {
+            let has_log =
+                (SegmentName::list_open(&*disk)?.iter()).any(|it| it.is_open_under(&identity));
+            let is_of_opening = |name: &SegmentName| {
+                matches!(name, SegmentName::Sealed { .. }) || name.is_open_under(&identity)
+            };
+            let name = SegmentName::parse(&file.name).filter(is_of_opening);
+            let name = name.filter(|_| !has_log && !is_fenced).ok_or_else(|| {
+                Refusal::new(Code::BadRequest, format!("it has no use for {}", file.name))
+            })?;
+            match disk.read_end(&name.to_string(), 0) {
+                Ok(_) => Ok(()),
+                Err(_) => Ok(write_atomic(&*disk, &name.to_string(), &file.bytes)?),
+            }
+        };
+        offload(move || KeepFile::reply(keep())).boxed()
+    }
+
     /// Ends the anchor's epoch where `step` says. `own` is this replica's log, if it is whole.
     pub(super) async fn end_epoch(
         self: &Arc<Self>,

@@ -1,22 +1,23 @@
 //! From the machines' reports to the history that is recovered, and the grounds for going ahead.
 //!
-//! The decisions are those of [`kedge_rules::choice`]. The archive and the mirrors are waited for
-//! only when the disks do not suffice, so one that hangs costs a recovery that has its disks nothing.
+//! This is the one judgement: a dry run prints it, and a run makes it before and behind its fence.
+//! The decisions are those of [`kedge_rules::choice`]. The archive is waited for only when the disks
+//! do not settle it, so one that hangs costs a recovery that has its disks nothing.
 
 use std::collections::BTreeMap;
 
 use kedge_books::Member;
-use kedge_protocol::steps::{LogEnd, Look};
-use kedge_protocol::{Call, DiskReport, Refusal, Successor};
+use kedge_protocol::steps::{Found, LogEnd, Look};
+use kedge_protocol::{Call, DiskReport, Successor};
 use kedge_restore::{Fork, Warning};
 use kedge_rules::disks::{LogSummaries, LogSummary};
 use kedge_rules::histories::SignedEnd;
 use kedge_rules::planned_stop::is_fence_firm;
-use kedge_rules::quorum::Quorum;
 use kedge_rules::{choice, disks, fence, succession};
 use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, Checkpoint, Completeness, Seqno};
 
+use super::successors::{Fate, link_of};
 use super::{Machine, Step, Topic};
 use crate::round::{Obstacle, Round};
 use crate::{Ids, id_of};
@@ -49,25 +50,43 @@ pub struct Choice {
     pub warnings: Vec<Warning>,
 }
 
-/// What has become of the successor that the disks have recorded.
-enum Fate {
-    NoneRecorded,
-    /// Its recovery stopped before opening it, and it can be recovered in turn.
-    Unopened(Successor),
-    /// Too few of its disks answer, so it may have taken payments.
-    Lost(Successor),
-}
-
 impl Choice {
     /// Names it to the machine that has found it in files.
     pub fn found(&self) -> Option<Checkpoint> {
         (self.signed.filter(|_| self.is_in_files)).map(|signed| signed.end)
     }
 
+    /// Where the identity ends, and on what grounds, once any earlier attempt is finished.
+    pub fn ending(&self) -> (Seqno, Completeness) {
+        let adopted = self.adopts.as_ref().and_then(link_of).map(|it| it.claims());
+        adopted.map_or((self.log.seqno, self.completeness), |it| {
+            (it.last, it.completeness)
+        })
+    }
+
     /// Whether it rests on the operator's word, and not on a count of disks.
     pub fn is_lossy(&self) -> bool {
         use Completeness::{Drill, LossAccepted};
         matches!(self.completeness, LossAccepted { .. } | Drill { .. })
+    }
+
+    /// Its grounds are left for the caller to fill in.
+    pub fn of_found(holder: ReplicaId, found: Found) -> Self {
+        Self {
+            holder,
+            holders: [holder].into(),
+            sole_holders: Ids::new(),
+            completeness: Completeness::Quorum { disks: 0, of: 0 },
+            end: LogEnd::Entry(found.log.last, found.log.seqno),
+            log: found.log,
+            signed: Some(found.signed),
+            is_in_files: !found.is_in_memory,
+            forks: found.forks,
+            members: found.members,
+            replicas: found.replicas,
+            adopts: None,
+            warnings: Vec::new(),
+        }
     }
 
     fn on_disk(
@@ -153,72 +172,108 @@ impl Machine {
             // An imported history has one member, which is no machine, and all offer the same.
             let best = disks::best(&logs).ok_or_else(|| self.no_ledger(is_fenced))?;
             reports[&best.0].trouble.clone().map_or(Ok(()), Err)?;
+            let is_own = reports[&best.0].details().is_some_and(|it| !it.is_import);
+            if is_own && best.1.last.is_some_and(|last| last.term.0 > 0) {
+                return Err(self.not_an_import(&best.0).into());
+            }
             let whole = Completeness::Quorum { disks: 1, of: 1 };
             return Ok(Choice::on_disk(reports, best, whole));
         }
-        let lossless = choice::lossless(&logs, plan.attestation.disks_intact)
+        let counted = choice::lossless(&logs, plan.attestation.disks_intact)
             .map(|(holder, how)| Choice::on_disk(reports, (holder, &logs[&holder]), how))
-            .filter(|best| with_tokens_out(reports, &logs, &best.log).is_empty())
-            .filter(|best| !self.is_outrun(reports, best));
-        let (mut chosen, is_whole) = match (lossless, &fate) {
-            (Some(whole), Fate::NoneRecorded | Fate::Unopened(_)) => (whole, true),
-            _ => (self.search(is_fenced)?, false),
+            .filter(|best| with_tokens_out(reports, &logs, &best.log).is_empty());
+        let whole = match counted {
+            Some(best) => self.is_whole(&best, &fate, is_fenced)?.then_some(best),
+            None => None,
         };
+        let is_whole = whole.is_some();
+        let mut chosen = whole.map_or_else(|| self.search(is_fenced), Ok)?;
+        self.check_not_succeeded(&fate, is_whole)?;
+        chosen.warnings.extend(self.unvouched_successor(&fate));
+        self.learn_directory(&chosen, is_fenced)?;
         if plan.drill {
             let ((disks, of), after) = (choice::tally(&logs, &chosen.log), chosen.log.seqno);
             chosen.completeness = Completeness::Drill { disks, of, after };
         } else if !is_whole {
             self.check_unlisted(&chosen.members, is_fenced)?;
+            self.ask_listed_mirrors()?;
             chosen.completeness = self.accept_loss(&chosen, &fate, is_fenced)?;
         } else if plan.attestation.accept_loss_after > Some(chosen.log.seqno) {
             return Err(self.ends_sooner(chosen.log.seqno).into());
         }
         if let Fate::Unopened(successor) = fate {
+            self.check_adoptable(&successor, (&chosen, is_whole))?;
             chosen.adopts = Some(successor);
         }
         Ok(chosen)
     }
 
-    /// Whether a spare or a mirror shows a commit beyond `best`, which is no longer growing.
-    ///
-    /// Two disks are rolled back, and five still count. A mirror has executed the payments that
-    /// they forgot. By the count alone, the link would say that nothing is lost.
-    pub(super) fn is_outrun(&self, reports: &Reports, best: &Choice) -> bool {
-        let is_growing = |report: &DiskReport| {
-            report.fence.is_none() && report.log_summary.as_ref().is_some_and(|log| log.cleared)
+    /// Whether nothing shows that `best`, which enough disks vouch for, lacks an acknowledged payment.
+    fn is_whole(&mut self, best: &Choice, fate: &Fate, is_fenced: bool) -> Step<bool> {
+        if matches!(fate, Fate::Lost(_)) || !self.is_borne_out(best, is_fenced)? {
+            return Ok(false);
+        }
+        self.check_not_succeeded(fate, true)?;
+        if !self.partings_of_successors(fate).is_empty() {
+            return Ok(false);
+        }
+        Ok(!self.suspects_successor(fate) || self.search(is_fenced)?.forks.is_empty())
+    }
+
+    /// The seqno up to which `found` is known to be all that any bank was told.
+    fn loss_begins_after(&self, found: &Choice, fate: &Fate, is_fenced: bool) -> Seqno {
+        let logs = log_summaries(&self.reports(is_fenced).answers);
+        let signed = found.signed.expect("it was searched for");
+        let is_held = |point: &Checkpoint| self.compared(signed.end, *point) == Some(Some(true));
+        let offers = self.offers(is_fenced).into_iter().map(|(_, offer)| offer);
+        let on_nodes =
+            (offers.filter(|offer| is_held(&offer.signed.end))).map(|it| match it.is_in_memory {
+                true => it.log.committed.max(it.signed.committed.seqno),
+                false => it.signed.committed.seqno,
+            });
+        let points = self.commit_points(is_fenced);
+        let shown = points.iter().filter(|it| is_held(it)).map(|it| it.seqno);
+        let committed = on_nodes
+            .chain(shown)
+            .fold(signed.committed.seqno, Seqno::max);
+
+        let mut partings = self.partings_of_successors(fate);
+        // A witness has another root, and no source can supply the history that leads to it.
+        let conflicts = |point: &Checkpoint| {
+            point.seqno <= signed.end.seqno
+                && self.compared(signed.end, *point) == Some(Some(false))
         };
-        let on_nodes = reports.values().filter_map(|report| report.signed_end);
-        let on_mirrors = self.sources.tips.values().filter_map(|tip| tip.committed);
-        let mut commits = on_nodes.map(|signed| signed.committed).chain(on_mirrors);
-        !reports.values().any(is_growing) && commits.any(|point| point.seqno > best.log.seqno)
+        partings.extend(
+            (found.forks.is_empty() && self.witnessed(is_fenced).iter().any(conflicts))
+                .then_some(None),
+        );
+        let known = |parting: Option<Seqno>| parting.unwrap_or_else(|| self.inherited());
+        let partings =
+            (partings.into_iter().map(known)).chain(found.forks.iter().map(|it| it.after));
+        let committed = committed.max(self.inherited());
+        choice::loss_begins_after(&logs, (&found.log, committed), partings)
     }
 
     /// The record of a loss, if the operator has accepted it.
     fn accept_loss(&mut self, found: &Choice, fate: &Fate, is_fenced: bool) -> Step<Completeness> {
         let (plan, reports) = (&self.plan, &self.reports(is_fenced).answers);
-        let logs = log_summaries(reports);
-        let lost = match fate {
-            Fate::Lost(successor) => Some(successor),
-            Fate::NoneRecorded | Fate::Unopened(_) => None,
-        };
-        let partings = (found.forks.iter().map(|fork| fork.after)).chain(lost.and_then(parting));
-        let last = choice::last_kept(
-            &logs,
-            &found.log,
-            partings.chain(self.partings_on_mirrors()),
+        let (logs, last) = (
+            log_summaries(reports),
+            self.loss_begins_after(found, fate, is_fenced),
         );
-        let lowest = match found.signed {
-            _ if plan.approval.is_some() && plan.floor.is_some() => Seqno(0),
-            // A leader that has lost its majority may still be adding to its log.
-            Some(signed) if reports.values().any(|one| one.settings.is_some()) => {
-                let known = logs.values().map(|log| log.committed);
-                known.fold(signed.committed.seqno, Seqno::max)
-            }
-            _ => last,
+        let (lost, adopted) = match fate {
+            Fate::Lost(successor) => (Some(successor), None),
+            Fate::Unopened(successor) => (None, link_of(successor)),
+            Fate::NoneRecorded => (None, None),
+        };
+        // A number that is too low may be a slip, unless more can have come to light since it was named.
+        let lowest = match is_fenced || (plan.approval.is_some() && plan.floor.is_some()) {
+            true => Seqno(0),
+            false => (adopted.and_then(|it| it.claims().lost_after())).unwrap_or(last),
         };
         // The refusal has more to tell where there is another way on, or where more is known to be lost.
         let is_plain = lost.is_none()
-            && last == found.log.seqno
+            && self.partings_of_successors(fate).is_empty()
             && found.forks.is_empty()
             && choice::lossless(&logs, true).is_none()
             && choice::lost_through(&logs, &found.log).is_none();
@@ -226,39 +281,6 @@ impl Machine {
         let accepted = plan.attestation.accept_loss_after.or(proposed);
         choice::with_loss(&logs, &found.log, lowest.min(last)..=last, accepted)
             .ok_or_else(|| self.too_few(found, lost, last, is_fenced).into())
-    }
-
-    /// Refuses if the recorded successor has opened.
-    fn fate(&mut self, is_fenced: bool) -> Step<Fate> {
-        let (plan, reports) = (self.plan.clone(), &self.reports(is_fenced).answers);
-        let fences = reports.values().filter_map(|report| report.fence.as_ref());
-        // A drill ends nothing, and a record in its backup is the real service's.
-        let Some(successor) = fence::adopted(fences).filter(|_| !plan.drill).cloned() else {
-            return Ok(Fate::NoneRecorded);
-        };
-        let anchor = Anchor::from_pem(successor.certificate.as_bytes()).map_err(Refusal::from)?;
-        let seen = self.enquire(&successor.replicas, &anchor, is_fenced)?;
-        let logs = log_summaries(&seen.answers);
-        let is_replaced =
-            |one: &DiskReport| one.trouble.iter().any(|why| Obstacle::Replaced.is(why));
-        let has_opened = (logs.values().filter_map(|log| log.last)).any(|last| last.term.0 > 0)
-            || seen.answers.values().any(is_replaced);
-        let voters = Quorum::new([successor.replicas.iter().map(id_of).collect()]);
-        let may_serve = voters.may_commit(|id| logs.contains_key(id));
-        if has_opened && (may_serve || !plan.supersedes.contains(&anchor.fingerprint())) {
-            return Err(self.succeeded_by(&anchor, may_serve).into());
-        }
-        if !has_opened && choice::lossless(&logs, plan.attestation.disks_intact).is_some() {
-            return Ok(Fate::Unopened(successor));
-        }
-        // A replica that turned the key away still has its disk, which is no loss to accept.
-        if let Some(refusal) = seen.refused(Obstacle::TurnedAway) {
-            return Err(refusal.clone().into());
-        }
-        match !has_opened && choice::lossless(&logs, true).is_some() {
-            true if plan.attestation.accept_loss_after.is_none() => Err(self.bare(&anchor).into()),
-            _ => Ok(Fate::Lost(successor)),
-        }
     }
 
     /// Refuses to go on without those of `members` that are running, but are not listed.
@@ -281,7 +303,7 @@ impl Machine {
     }
 
     /// Looks at nodes that need not be listed, since a look changes nothing.
-    fn enquire(
+    pub(super) fn enquire(
         &mut self,
         members: &[Member],
         anchor: &Anchor,
@@ -305,10 +327,4 @@ impl Machine {
         }
         Ok(round.clone())
     }
-}
-
-/// Where `successor` left its parent's history.
-fn parting(successor: &Successor) -> Option<Seqno> {
-    let link = successor.lineage.as_ref()?.links.last()?.claims();
-    Some(link.lost_after().unwrap_or(link.last))
 }

@@ -6,23 +6,27 @@ use std::sync::Arc;
 use kedge_books::Member;
 use kedge_books::Plan::Recovery;
 use kedge_protocol::steps::{AwaitArchive, AwaitLineage, AwaitOpen, Deliver, Open, Record};
-use kedge_protocol::{Minted, Refusal, Successor};
+use kedge_protocol::{DiskReport, Refusal, Successor};
 use kedge_rules::disks::Attestation;
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
 use kedge_trust::{Anchor, BanksFollow, Code, Lineage};
 
+use super::choose::Choice;
+use super::successors::link_of;
 use super::{Action, Ending, Fenced, Machine, Phase, Step, Stop, Topic, require};
+use crate::publication::{Minting, Opening};
 use crate::round::Obstacle;
-use crate::{Ids, Milestone, Timer, id_of, succession};
+use crate::seats::are_enough;
+use crate::{Ids, Milestone, Publication, Timer, id_of, succession};
 
 #[derive(Clone)]
 pub struct Concluding {
     pub fenced: Arc<Fenced>,
     pub successor: Successor,
     pub anchor: Anchor,
-    /// Who minted it, and what. `None` if it is an earlier attempt's.
-    pub minted: Option<(ReplicaId, Minted)>,
+    /// `None` if it is an earlier attempt's, which has to be recovered in turn.
+    pub minted: Option<Minting>,
     /// Its last steps with its succession, if enough replicas have signed that.
     pub signed: Option<Lineage>,
 }
@@ -31,7 +35,7 @@ impl Concluding {
     pub fn new(
         fenced: Arc<Fenced>,
         successor: Successor,
-        minted: Option<(ReplicaId, Minted)>,
+        minted: Option<Minting>,
     ) -> Result<Arc<Self>, Refusal> {
         Ok(Arc::new(Self {
             anchor: Anchor::from_pem(successor.certificate.as_bytes())?,
@@ -160,7 +164,20 @@ impl Machine {
         let (voters, round) = (Quorum::new([concluding.members()]), &self.rounds.deliveries);
         let is_kept = voters.may_commit(|id| round.answers.contains_key(id));
         require(is_kept || round.pending.is_empty())?;
+        let unreported = self.done_so_far(&concluding);
+        let note = Publication {
+            link: link_of(&concluding.successor).cloned(),
+            unreported: Some(unreported.clone()),
+            opening: concluding.minted.clone().map(|minting| Opening {
+                parent: self.plan.anchor.pem().into(),
+                replicas: concluding.successor.replicas.clone(),
+                signed: concluding.signed.clone(),
+                minting,
+            }),
+        };
+        self.unreported = Some(unreported);
         self.emit(Action::Publish {
+            note: note.into(),
             parent: self.plan.anchor.fingerprint(),
             successor: concluding.anchor.clone(),
         });
@@ -176,10 +193,59 @@ impl Machine {
             // The plan's floor lies in the parent, whose end is now fixed.
             let plan = Arc::make_mut(&mut self.plan);
             (plan.anchor, plan.floor) = (concluding.anchor.clone(), None);
+            (plan.published, plan.opening) = Default::default();
+            self.gap = None;
             return Ok(self.begin_again());
         }
         self.hand_over(&concluding, concluding.members());
         Ok(Phase::Open(concluding))
+    }
+
+    /// Goes on with the approved run that published this identity and was killed, if it can open.
+    ///
+    /// The rerun would fence the identity instead. If that lands just after its first election, the
+    /// approvals are used up and the service is closed.
+    pub(super) fn resume_opening(&mut self, choice: &Choice) -> Step<Option<Phase>> {
+        let (plan, looks) = (self.plan.clone(), self.rounds.looks.clone());
+        let is_rerun = (plan.approval.as_ref())
+            .is_some_and(|it| it.identity == self.banks_anchor().fingerprint());
+        let Some(opening) = plan
+            .opening
+            .clone()
+            .filter(|_| is_rerun && !self.is_dry_run)
+        else {
+            return Ok(None);
+        };
+        let counts = |id: &ReplicaId| {
+            (looks.answers.get(id)).is_some_and(|it| it.log_summary.iter().any(|log| log.counts))
+        };
+        let is_stopped =
+            |it: &DiskReport| it.fence.is_some() || it.details().is_some_and(|it| it.is_held);
+        let is_stopped = looks.answers.values().any(is_stopped);
+        if is_stopped || choice.is_lossy() || !are_enough(&opening.replicas, counts) {
+            return Ok(None);
+        }
+        let fenced = Fenced {
+            ballot: Default::default(),
+            reports: looks.answers.clone(),
+            choice: choice.clone(),
+            members: opening.replicas.clone(),
+        };
+        let successor = Successor {
+            certificate: plan.anchor.pem().into(),
+            replicas: opening.replicas,
+            lineage: Some(opening.minting.lineage.clone()),
+            grounds: None,
+        };
+        let mut concluding = Concluding::new(fenced.into(), successor, Some(opening.minting))?;
+        Arc::make_mut(&mut concluding).signed = opening.signed;
+        let parent = Anchor::from_pem(opening.parent.as_bytes()).map_err(Refusal::from)?;
+        (Arc::make_mut(&mut self.plan).anchor, self.rounds.fences) = (parent, looks);
+        // One that has opened already no longer knows the record, and turns the anchor away.
+        let (identity, members) = (plan.anchor.fingerprint(), concluding.members());
+        self.ask_under(identity, Topic::Opened, members.clone(), AwaitOpen);
+        self.hand_over(&concluding, members);
+        Ok(Some(Phase::Open(concluding)))
     }
 
     fn hand_over(&mut self, concluding: &Concluding, ids: Ids) {
@@ -247,8 +313,18 @@ impl Machine {
                 };
                 return Err(failed.shortfall("open").into());
             }
-            // One that was restarting just then may be needed for the others' roll call.
-            let missed = Ids::from_iter(handovers.refusals.keys().copied());
+            // One that was restarting just then may be needed for the others' roll call. And with a
+            // site down, nothing is acknowledged until the spares have the new anchor too.
+            let (fenced, members) = (
+                self.rounds.fences.answered(),
+                &concluding.successor.replicas,
+            );
+            let spares = fenced.into_iter().filter(|id| self.plan.is_spare(id));
+            let spares = Ids::from_iter(spares.filter(|id| !handovers.was_asked(id)));
+            let missed = &Ids::from_iter(handovers.refusals.keys().copied()) | &spares;
+            if self.sites_left(members) < self.sites_needed_after(members) {
+                self.hand_over(&concluding, spares);
+            }
             if !missed.is_empty() && self.has_elapsed(Timer::HandOver) {
                 self.timers.remove(&Timer::HandOver);
                 self.has_elapsed(Timer::HandOver);
@@ -260,15 +336,14 @@ impl Machine {
         let opened = openings.answered();
         self.emit(Action::Passed(Milestone::Open));
         let identity = concluding.anchor.fingerprint();
-        if self
+        let has_archive = self
             .rounds
-            .restores
+            .fences
             .answers
             .values()
-            .any(|one| one.has_archive)
-            && !self.plan.drill
-        {
-            let installed = self.rounds.installs.answered();
+            .any(|one| one.archive.is_some());
+        if has_archive && !self.plan.drill {
+            let installed = &self.rounds.installs.answered() | &opened;
             self.ask_under(identity, Topic::Archived, installed, AwaitArchive);
         }
         if concluding.signed.is_none() || self.origin() != self.plan.anchor.fingerprint() {
@@ -303,7 +378,7 @@ impl Machine {
     /// The service is open. Nothing that is waited for here can change that.
     pub(super) fn aftermath(&mut self, concluding: &Concluding) -> Step {
         self.await_openings(concluding);
-        let (minter, minted) = concluding
+        let minted = concluding
             .minted
             .as_ref()
             .expect("only its minter opens it");
@@ -321,11 +396,15 @@ impl Machine {
         let any_live = |ids: &Ids| ids.iter().any(|id| self.is_live(id));
         let is_opening = any_live(&seated);
         let is_telling = any_live(&(&unseated | &rounds.announcements.pending))
-            || (rounds.mirrors.pending.iter()).any(|id| rounds.mirrors.answers.contains_key(id))
-            || (rounds.archivings.answers.is_empty() && !rounds.archivings.pending.is_empty());
+            || (rounds.mirrors.pending.iter()).any(|id| rounds.mirrors.answers.contains_key(id));
+        let is_archiving =
+            rounds.archivings.answers.is_empty() && any_live(&rounds.archivings.pending);
+        let archived = self.linger(Timer::Archive, is_archiving);
         let opening = self.linger(Timer::SlowOpenings, is_opening);
-        self.linger(Timer::Aftermath, is_telling).and(opening)?;
-        let outcome = self.outcome(concluding, (minter, minted), lineage);
+        self.linger(Timer::Aftermath, is_telling)
+            .and(opening)
+            .and(archived)?;
+        let outcome = self.outcome(concluding, &minted.restored, lineage);
         Ok(self.end(Ending::Opened(outcome.into())))
     }
 }

@@ -2,7 +2,8 @@
 
 use kedge_books::Proposal;
 use kedge_protocol::Refusal;
-use kedge_protocol::steps::{Look, RaiseFence, Rehearse};
+use kedge_protocol::steps::{Look, RaiseFence};
+use kedge_rules::admission::{dismissed_spares, may_be_seated};
 use kedge_rules::approvals::{self, Subject};
 use kedge_rules::fence::Ballot;
 use kedge_store::ReplicaId;
@@ -35,9 +36,7 @@ impl Machine {
             self.plan.import.is_none() && enough_disks(&self.rounds.looks.answers).is_none();
         let expects_loss =
             self.plan.attestation.accept_loss_after.is_some() || self.plan.proposes_loss;
-        if self.is_dry_run || expects_loss {
-            self.ask_mirrors();
-        }
+        self.ask_mirrors();
         // The searches run while the dark machines are waited for.
         if is_short && (expects_loss || self.has_waited_for_disks()) {
             self.start_searches();
@@ -83,15 +82,35 @@ impl Machine {
     fn judge(&mut self) -> Step {
         let choice = self.choose(false)?;
         self.seating = self.seating_for(&choice);
-        let members = self.seating.seat(&self.plan, &choice.replicas);
+        let members = match choice.adopts.as_ref().filter(|_| self.is_dry_run) {
+            Some(adopted) => self.seating.seat(&self.plan, &adopted.replicas),
+            None => self.seating.seat(&self.plan, &choice.replicas),
+        };
+        let spares = self.listed_spares();
+        let dismissed =
+            dismissed_spares((&choice.replicas, &spares), &members, choice.completeness);
+        let kept = spares.iter().filter(|spare| !dismissed.contains(spare));
+        self.seating.kept_spares = kept.cloned().collect();
         self.check_running(&members)?;
         // Nobody has read that the service would shrink, so the missing get all their time.
         let shrinks = self.plan.replicas.is_none() && members.len() < choice.replicas.len();
         require(self.is_dry_run || !shrinks || self.rounds.looks.pending.is_empty())?;
-        if self.is_dry_run {
+        if shrinks {
+            self.check_may_shrink(&choice, &members)?;
+        }
+        // A mirror may be the only one to know the version, or the operators, that the plan names.
+        let settings = self.settings();
+        let is_ahead = |it: &Proposal| it.version > settings.threshold.version;
+        if self.is_dry_run
+            || self.plan.approval.as_ref().is_some_and(is_ahead)
+            || self.check_directory(&members).is_err()
+        {
             self.await_mirrors()?;
         }
-        self.rehearse(&choice)?;
+        self.check_directory(&members)?;
+        if let Some(opening) = self.resume_opening(&choice)? {
+            return Ok(opening);
+        }
         if !self.is_dry_run || self.plan.approval.is_some() {
             self.check_approved()?;
         }
@@ -123,16 +142,18 @@ impl Machine {
     }
 
     pub(super) fn seating_for(&self, choice: &Choice) -> Seating {
-        let looks = &self.rounds.looks;
+        let (looks, listed) = (&self.rounds.looks, self.settings().sites);
         let ready = self.plan.machines().filter_map(|member| {
             let report = looks.answers.get(&id_of(member))?;
             let is_unfit =
                 |why| matches!(Obstacle::of(why), Obstacle::Storage | Obstacle::Replaced);
-            let is_removed = looks
-                .answers
-                .values()
-                .any(|one| one.departed.contains(&member.key));
-            let is_fit = !is_removed && !report.trouble.iter().any(is_unfit);
+            let is_removed = (looks.answers.values()).any(|it| it.departed.contains(&member.key));
+            let is_listed = choice.replicas.iter().any(|one| one.key == member.key)
+                || listed.iter().any(|(id, _)| *id == id_of(member));
+            let has_served =
+                (report.details()).map_or(report.threshold.is_some(), |it| it.has_served);
+            let is_fit = may_be_seated(is_listed, is_removed, has_served)
+                && !report.trouble.iter().any(is_unfit);
             is_fit.then(|| (member.clone(), report.settings.is_some()))
         });
         let is_dead = |id: &ReplicaId| match (looks.answers.get(id), looks.refusals.get(id)) {
@@ -145,7 +166,15 @@ impl Machine {
             dead: self.everyone().into_iter().filter(is_dead).collect(),
             is_lossy: choice.is_lossy(),
             sole_holders: choice.sole_holders.clone(),
+            kept_spares: Vec::new(),
         }
+    }
+
+    /// Whether any source shows that the identity has had a leader.
+    pub(super) fn has_opened(&self) -> bool {
+        let logs = (self.rounds.looks.answers.values()).filter_map(|it| it.log_summary.clone());
+        let found = self.offers(false).into_iter().map(|(_, found)| found.log);
+        (logs.chain(found).filter_map(|log| log.last)).any(|last| last.term.0 > 0)
     }
 
     /// Refuses what the replicas would, before any that knows less has been fenced.
@@ -156,12 +185,20 @@ impl Machine {
             let why = "a drill's plan goes with --drill, and no other plan does";
             return Err(Refusal::new(Code::NotApproved, why));
         }
+        // The plan of an earlier disaster would accept a loss from that day on.
+        if let Some(proposal) = &plan.approval
+            && proposal.identity != plan.anchor.fingerprint()
+            && self.has_opened()
+        {
+            return Err(Refusal::new(Code::NotApproved, approvals::used(proposal)));
+        }
         if threshold.needed == 1 || (plan.drill && plan.approval.is_none()) {
             return Ok(());
         }
+        let is_current = self.recovered.is_some();
         let check = |proposal: &Proposal| {
             if proposal.identity == plan.anchor.fingerprint() {
-                approvals::check_version(proposal, Subject::Same, (&threshold, false))?;
+                approvals::check_version(proposal, Subject::Same, (&threshold, is_current))?;
             }
             // Only the replicas know who the operators are.
             let approval = proposal.approval();
@@ -169,27 +206,5 @@ impl Machine {
         };
         let checked = (plan.approval.as_ref()).map_or_else(|| Err(threshold.unapproved()), check);
         checked.map_err(|why| Refusal::new(Code::NotApproved, why))
-    }
-
-    /// Has the holder restore the history, if there are receipts to check, or if a dry run can learn
-    /// in no other way what the operators must approve.
-    fn rehearse(&mut self, choice: &Choice) -> Step<()> {
-        if !self.rounds.rehearsals.was_asked(&choice.holder) {
-            let is_unknown = self.is_dry_run && !self.knows_threshold();
-            if self.plan.choices.receipts.is_empty() && !is_unknown {
-                return Ok(());
-            }
-            let step = Rehearse {
-                anchor: self.plan.anchor.pem().into(),
-                choices: self.plan.choices.clone(),
-                log: choice.end,
-                found: choice.found(),
-            };
-            self.ask(Topic::Rehearse, [choice.holder], step);
-        }
-        require(self.rounds.rehearsals.pending.is_empty())?;
-        // Any other failure may be this one disk's, which the others can make up for.
-        let denial = self.rounds.rehearsals.refused(Obstacle::Receipt);
-        denial.map_or(Ok(()), |why| Err(why.clone().into()))
     }
 }

@@ -1,13 +1,13 @@
 //! What the command asks of mirrors, and how little of their answers it believes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use kedge_books::Member;
-use kedge_protocol::{AskSource, Call, Refusal, SourceReport};
-use kedge_restore::Warning;
-use kedge_trust::{BlockHeader, Checkpoint, Code, Lineage, Link, Pins, Seqno, Term};
+use kedge_protocol::{AskSource, Call, SourceReport};
+use kedge_trust::{BlockHeader, Checkpoint, Term};
 
-use super::{Machine, Step, Topic, require};
+use super::{Machine, Step, Stop, Topic, require};
 use crate::{Health, Ids, Plan, id_of};
 
 /// A mirror cannot make the command compare more claims than this.
@@ -59,8 +59,8 @@ impl Machine {
         let ask = AskSource {
             identity: plan.anchor.fingerprint(),
             has_opened: opened.is_some(),
-            // It brings their lineages, which a recovery whose disks suffice can do without.
-            with_mirrors: opened.is_none() && (self.is_dry_run || self.may_lose()),
+            // It brings their lineages.
+            with_mirrors: opened.is_none(),
             replicas: opened.unwrap_or_else(|| plan.machines().cloned().collect()),
         };
         for mirror in plan.mirrors.iter().filter(|one| ids.contains(&id_of(one))) {
@@ -69,70 +69,21 @@ impl Machine {
         }
     }
 
-    fn may_lose(&self) -> bool {
-        self.plan.attestation.accept_loss_after.is_some() || self.rounds.fences.answers.is_empty()
-    }
-
-    /// Each mirror that says it has gone on to a later identity, with the steps that lead there.
-    fn gone_on(&self) -> impl Iterator<Item = (&str, &Lineage)> {
-        let answers = self.rounds.mirrors.answers.iter();
-        let lineages =
-            answers.filter_map(|(id, it)| Some((self.plan.name(id), it.lineage.as_ref()?)));
-        lineages.filter(|(_, lineage)| !lineage.links.is_empty())
-    }
-
-    fn is_superseded(&self, lineage: &Lineage) -> bool {
-        (lineage.links.iter())
-            .any(|link| self.plan.supersedes.contains(&link.signer().fingerprint()))
-    }
-
-    /// Refuses an identity whose successor a mirror has followed, by the replicas' own word.
-    ///
-    /// Every disk is lost after a recovery, and a backup is of the identity before. The operator goes
-    /// back to that certificate, and accepts a loss after its end. The mirrors hold all that followed.
-    pub(super) fn check_mirrors_current(&self) -> Result<(), Refusal> {
-        let mut followed = self
-            .gone_on()
-            .filter(|(_, lineage)| !self.is_superseded(lineage));
-        let later = followed.find_map(|(name, lineage)| {
-            lineage.verify(&self.plan.anchor, &Pins::default()).ok()?;
-            Some((name, lineage.links.last()?.signer().fingerprint()))
-        });
-        later.map_or(Ok(()), |(name, later)| {
-            let message = format!(
-                "identity {} was succeeded by {later}, which {name} has followed, so that mirror may \
-                 hold later payments; recover with the newest certificate",
-                self.plan.anchor.fingerprint()
-            );
-            Err(Self::superseding_hint(Refusal::new(Code::StaleIdentity, message)))
-        })
-    }
-
-    /// Anyone can mint a successor, so one that nobody vouches for stops nothing.
-    pub(super) fn unvouched_successor(&self) -> Option<Warning> {
-        let (name, lineage) = self
-            .gone_on()
-            .find(|(_, lineage)| !self.is_superseded(lineage))?;
-        let message = format!(
-            "{name} says that it has gone on to the LATER identity {}. If that is so, it may hold \
-             later payments: recover with that certificate",
-            lineage.links.last()?.signer().fingerprint()
-        );
-        Some(Warning::new(Code::StaleIdentity, message))
-    }
-
-    /// Where the successors that mirrors have followed, and the operators abandon, left the history.
-    pub(super) fn partings_on_mirrors(&self) -> impl Iterator<Item = Seqno> {
-        let abandoned = self
-            .gone_on()
-            .filter(|(_, lineage)| self.is_superseded(lineage));
-        let first = abandoned.filter_map(|(_, lineage)| lineage.links.first());
-        let named =
-            first.filter(|link| self.plan.supersedes.contains(&link.signer().fingerprint()));
-        let signed = named
-            .filter(|link| link.check_signature().is_ok())
-            .map(Link::claims);
-        signed.map(|link| link.lost_after().unwrap_or(link.last))
+    /// Asks the mirrors that a directory lists and the operator's file lacks, and has the
+    /// history chosen again. One that was added since the file was copied may hold the last payments.
+    pub(super) fn ask_listed_mirrors(&mut self) -> Step<()> {
+        let is_new = |one: &&Member| self.plan.mirrors.iter().all(|known| known.key != one.key);
+        let loaded =
+            (self.rounds.looks.answers.values()).filter_map(|it| it.details()?.outlook.as_ref());
+        let listed = (self.outlook().into_iter().chain(loaded)).flat_map(|it| &it.mirrors);
+        let unasked =
+            BTreeSet::from_iter(listed.filter(|it| !self.plan.drill && is_new(it)).cloned());
+        if unasked.is_empty() {
+            return Ok(());
+        }
+        Arc::make_mut(&mut self.plan).mirrors.extend(unasked);
+        self.ask_mirrors();
+        Err(Stop::Wait)
     }
 
     /// A mirror answers from memory, so one that is quiet is not waited for, any more than a dark one.

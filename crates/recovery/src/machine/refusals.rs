@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_books::Member;
-use kedge_protocol::steps::{Found, Prepared};
+use kedge_protocol::steps::{Found, Gap, Prepared};
 use kedge_protocol::{Refusal, Successor};
 use kedge_restore::{Fork, Warning};
 use kedge_rules::choice;
@@ -17,7 +17,7 @@ use super::Machine;
 use super::choose::{Choice, log_summaries, with_tokens_out};
 use crate::outcome::{LossToAccept, names};
 use crate::round::Obstacle;
-use crate::seats::are_enough;
+use crate::seats::{FEWEST, are_enough};
 use crate::{Ids, Refused, id_of};
 
 impl Machine {
@@ -160,15 +160,15 @@ impl Machine {
         if let Some(refusal) = any(Obstacle::Other).filter(|_| self.plan.drill) {
             return Err(refusal.clone());
         }
-        if let Some(needed) = self
-            .plan
-            .sites_needed
-            .filter(|it| *it > self.sites_left(members))
-        {
-            let left = self.sites_left(members);
+        let (needed, running) = (
+            self.sites_needed_after(members),
+            self.sites_running(members),
+        );
+        if needed > running && (self.plan.sites_needed.is_some() || are_enough(members, is_ready)) {
             let message = format!(
-                "the plan needs {needed} sites to hold each payment, and its running replicas are \
-                 in {left}; make a plan with a lower --sites-needed, or start more machines"
+                "the plan needs {needed} sites to hold each payment, and its running replicas and \
+                 spares are in {running}; make a plan with a lower --sites-needed, or start more \
+                 machines"
             );
             return Err(Refusal::new(Code::TooFewReplicas, message));
         }
@@ -198,6 +198,46 @@ impl Machine {
         Err(Refusal::new(code, message))
     }
 
+    /// Refuses to leave fewer replicas than `choice` lists, unless the operator has asked for that.
+    pub(super) fn check_may_shrink(
+        &self,
+        choice: &Choice,
+        members: &[Member],
+    ) -> Result<(), Refusal> {
+        let plan = &self.plan;
+        let are_gone = choice.is_lossy() || plan.attestation.disks_intact || plan.proposes;
+        if (are_gone || choice.adopts.is_some())
+            && members.len() >= FEWEST.min(choice.replicas.len())
+        {
+            return Ok(());
+        }
+        let is_dropped = |old: &&Member| members.iter().all(|one| one.key != old.key);
+        let message = format!(
+            "the service would go on without {}, and no machine can take their seats. Start them or \
+             more spares; or, if they are gone, name the replicas with --onto {}",
+            names(choice.replicas.iter().filter(is_dropped)),
+            names(members).replace(' ', "")
+        );
+        Err(Refusal::new(Code::TooFewReplicas, message))
+    }
+
+    pub(super) fn beyond_gap(Gap { first, last }: Gap) -> Refusal {
+        let message = format!(
+            "seqnos {first} to {last} are in no segment on any source, so the files that follow them \
+             cannot be restored. If a backup or another archive has those segments, put them back"
+        );
+        Refusal::new(Code::LedgerDamaged, message)
+    }
+
+    pub(super) fn not_an_import(&self, holder: &ReplicaId) -> Refusal {
+        let message = format!(
+            "{} holds a ledger of its own, and was not started with --from. An import counts no \
+             disks, so leave out --import",
+            self.plan.name(holder)
+        );
+        Refusal::new(Code::TooFewLedgers, message)
+    }
+
     /// No machine found anything that the anchor signed.
     pub(super) fn no_ledger(&self, is_fenced: bool) -> Refusal {
         if let (Some(floor), false) = (self.plan.floor, self.offers(is_fenced).is_empty()) {
@@ -208,6 +248,9 @@ impl Machine {
                 floor.seqno, floor.root
             );
             return Refusal::new(Code::TooFewLedgers, message);
+        }
+        if let Some(gap) = self.gap {
+            return Self::beyond_gap(gap);
         }
         // A search also covers the archive, so it says more than the same machine's report.
         let all = Vec::from_iter(self.troubles(is_fenced).chain(self.search_failures()));
@@ -294,8 +337,8 @@ impl Machine {
             ) {
                 (Some(_), _) => {
                     lines = vec![
-                        "a spare or a mirror shows payments that the disks lack, so \
-                                  several were rolled back."
+                        "another source, or the floor, shows payments that the disks lack: \
+                         several were rolled back, or a successor took them."
                             .into(),
                     ];
                     format!("Reopen from the furthest history with {accept}")
@@ -320,8 +363,9 @@ impl Machine {
                      their data, accept the loss with {accept}",
                     match self.have_whole_sites(is_fenced) {
                         true =>
-                            "Every node of enough sites is here, so no acknowledged payment is \
-                                 missing unless one of their disks was rolled back.",
+                            "Every node of enough sites is here, by the last settings that they know.\n\
+                             Later payments may have been acknowledged only if one of their disks was \
+                             rolled back, or if the others lowered sites_needed without them.",
                         false => "Later payments may have been acknowledged.",
                     }
                 ),
@@ -347,7 +391,13 @@ impl Machine {
         let given = given.map_or_else(String::new, |given| format!(", not {given}"));
         lines.extend([
             findings.to_string(),
-            format!("The last seqno found is {last}{given}."),
+            match found.log.seqno {
+                end if end == last => format!("The last seqno found is {last}{given}."),
+                end => format!(
+                    "The history found reaches seqno {end}, and all of it would be kept. The last \
+                     seqno known to be as the banks saw it is {last}{given}."
+                ),
+            },
             way_on,
         ]);
         let is_damaged = self
@@ -476,7 +526,11 @@ impl Machine {
         });
         (named.chain(failed.map(|why| Warning::new(why.code, why.message))))
             .chain(unread.take(1))
-            .chain(self.unvouched_successor())
+            .chain(
+                self.gap
+                    .map(Self::beyond_gap)
+                    .map(|why| Warning::new(why.code, why.message)),
+            )
             .collect()
     }
 

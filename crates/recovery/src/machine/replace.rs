@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kedge_books::Member;
 use kedge_protocol::steps::{Install, Mint, NOTED_STEPS, Prepared, Watch};
-use kedge_protocol::{DiskReport, Prepare, Refusal, Successor};
+use kedge_protocol::{DiskReport, Prepare, Refusal, Successor, Trailing};
 use kedge_rules::fence::Ballot;
 use kedge_rules::safeguards::Safeguard;
 use kedge_rules::{choice, disks};
@@ -14,6 +14,7 @@ use kedge_trust::{Code, Completeness};
 use super::choose::{Choice, Reports, enough_disks, log_summaries};
 use super::conclude::Concluding;
 use super::{Action, Machine, Phase, Step, Stop, Topic, require};
+use crate::publication::Minting;
 use crate::round::Obstacle;
 use crate::seats::are_enough;
 use crate::{Ids, Milestone, Timer, id_of, succession};
@@ -132,9 +133,13 @@ impl Machine {
             (is_member && are_enough(&members, |id| digest(id) == digest(this)))
                 .then_some((*this, members))
         });
-        let holder = fenced.choice.holder;
+        let (holder, named) = (fenced.choice.holder, self.replacing_operator());
+        // Only a machine whose root has named a new operator takes that one's word.
+        let has_roots_word = |id: &ReplicaId| {
+            named.is_some() && (fenced.reports.get(id)).is_some_and(|it| it.named_by_root == named)
+        };
         let Some((minter, members)) =
-            agreed.max_by_key(|(id, _)| (self.is_live(id), *id == holder))
+            agreed.max_by_key(|(id, _)| (has_roots_word(id), self.is_live(id), *id == holder))
         else {
             return Err(self.unrestored(fenced));
         };
@@ -211,7 +216,7 @@ impl Machine {
             let late = &self.rounds.fences.answers;
             widen(&mut fenced, late);
             choice::lost_through(&log_summaries(late), &fenced.choice.log).is_none()
-                && (self.plan.import.is_some() || !self.is_outrun(late, &fenced.choice))
+                && (self.plan.import.is_some() || self.is_borne_out(&fenced.choice, true)?)
         };
         if !is_unchanged {
             let message = "the sources' histories keep changing, so some replicas still serve. Stop \
@@ -230,6 +235,7 @@ impl Machine {
             changes: self.plan.import.clone().unwrap_or_default(),
             replace_keys: self.plan.import.is_some(),
             lineages,
+            mirrored: Trailing(self.mirrored_policy().map(|(lineage, _)| lineage.clone())),
         };
         self.ask(Topic::Mint, [minter], step);
         self.ask(Topic::Confirm, fenced.reports.keys().copied(), Watch);
@@ -270,7 +276,11 @@ impl Machine {
             lineage: Some(minted.lineage.last(NOTED_STEPS)),
             grounds: succession::grounds(&fenced, &minted, attested),
         };
-        let concluding = Concluding::new(fenced, successor, Some((minter, minted)))?;
+        let minting = Minting {
+            restored: restores.answers[&minter].clone(),
+            lineage: minted.lineage,
+        };
+        let concluding = Concluding::new(fenced, successor, Some(minting))?;
         Ok(Phase::Confirm(concluding))
     }
 }

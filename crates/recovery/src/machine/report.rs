@@ -3,83 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_books::Member;
-use kedge_protocol::Minted;
-use kedge_protocol::steps::Settings;
+use kedge_protocol::steps::Prepared;
 use kedge_restore::Warning;
 use kedge_rules::admission::dismissed_spares;
 use kedge_store::ReplicaId;
-use kedge_trust::{BanksFollow, Code, Completeness, Fingerprint, Lineage, Pins, Route, Seqno};
+use kedge_trust::{Anchor, Code, Completeness, Fingerprint, Lineage, Pins, Route, Seqno};
 
 use super::Machine;
 use super::choose::Choice;
 use super::conclude::Concluding;
+use super::successors::link_of;
 use crate::outcome::{Claim, Source, SourceKind, names};
 use crate::round::Obstacle;
-use crate::{Findings, Following, Ids, Outcome, Preview, ReplicaWork, id_of};
+use crate::{Findings, Following, Ids, Outcome, Preview, ReplicaWork, Unreported, id_of};
 
 impl Machine {
-    /// The settings that this recovery goes by. Operators that root has replaced approve nothing.
-    pub(super) fn settings(&self) -> Settings {
-        let mut settings = self.recorded_settings();
-        if let Some(key) = self.replacing_operator() {
-            (settings.threshold.needed, settings.follows_approved) = (1, false);
-            settings.operators = [key].into();
-        }
-        settings
-    }
-
-    /// The key that root has put in the operators' place, if no machine still holds to theirs.
-    fn replacing_operator(&self) -> Option<Fingerprint> {
-        let reports = || self.rounds.looks.answers.values();
-        let key = reports().find_map(|report| report.named_by_root)?;
-        let is_listed = self.recorded_settings().operators.contains(&key);
-        (!is_listed && reports().all(|report| report.threshold.is_none())).then_some(key)
-    }
-
-    /// The directory's settings, by the newest word on them.
-    fn recorded_settings(&self) -> Settings {
-        let reports = || self.rounds.looks.answers.values();
-        let loaded = reports().filter_map(|report| report.settings.as_ref());
-        let loaded = loaded.chain(self.rounds.rehearsals.answers.values());
-        let mut settings = (loaded.max_by_key(|one| one.threshold.version).cloned())
-            .unwrap_or_else(|| Settings {
-                follows_approved: self.plan.anchor.policy().is_some(),
-                ..Settings::default()
-            });
-        let noted = reports().filter_map(|report| report.threshold);
-        let newest = noted.chain([settings.threshold]);
-        settings.threshold =
-            (newest.max_by_key(|one| (one.version, one.needed))).unwrap_or_default();
-        // A policy is signed only where banks follow approvals, and may be later than any note.
-        if let Some(signed) = self.signed_policy()
-            && signed.version >= settings.threshold.version
-        {
-            (settings.threshold.version, settings.threshold.needed) =
-                (signed.version, signed.needed);
-            settings.follows_approved = signed.banks_follow == BanksFollow::Approved;
-            settings.operators = signed.operators;
-        }
-        settings
-    }
-
-    pub(super) fn knows_threshold(&self) -> bool {
-        let mut reports = self.rounds.looks.answers.values();
-        reports.any(|report| report.threshold.is_some()) || self.signed_policy().is_some()
-    }
-
-    /// The newest policy that the replicas signed, of those that machines have noted and mirrors show.
-    fn signed_policy(&self) -> Option<kedge_trust::Policy> {
-        let mirrors = self.rounds.mirrors.answers.values();
-        let mut lineages = Vec::from_iter(mirrors.filter_map(|report| report.lineage.as_ref()));
-        lineages.dedup();
-        let policy = |lineage: &Lineage| match lineage.verify(&self.plan.anchor, &Pins::default()) {
-            Ok(Route::Signed(it)) if *it.anchor() == self.plan.anchor => it.policy().cloned(),
-            _ => None,
-        };
-        let noted = (self.rounds.looks.answers.values()).filter_map(|it| it.signed_policy.clone());
-        (noted.chain(lineages.into_iter().filter_map(policy))).max_by_key(|policy| policy.version)
-    }
-
     /// The site of each of `members` that names one.
     pub(super) fn sites_of(&self, members: &[Member]) -> BTreeMap<String, String> {
         let named = |member: &Member| self.plan.sites.get_key_value(&member.name);
@@ -95,19 +33,47 @@ impl Machine {
             return self.plan.sites_needed;
         }
         let left = self.sites_left(members);
-        (left < self.settings().sites_needed).then_some(left)
+        (left < self.sites_needed_before()).then_some(left)
+    }
+
+    fn sites_needed_before(&self) -> u32 {
+        let restored = self.rounds.restores.answers.values();
+        (restored.map(|one| one.sites_needed).max()).unwrap_or(self.settings().sites_needed)
+    }
+
+    /// The number under the new identity, as the minter works it out.
+    pub(super) fn sites_needed_after(&self, members: &[Member]) -> u32 {
+        match self.plan.sites_needed {
+            Some(named) => named,
+            None => (self
+                .sites_needed(members)
+                .unwrap_or(self.sites_needed_before()))
+            .min(self.count_sites(members)),
+        }
+    }
+
+    /// The sites of those of `members` that are not dead.
+    pub(super) fn sites_left(&self, members: &[Member]) -> u32 {
+        let is_live = |one: &&Member| !self.seating.dead.contains(&id_of(one));
+        self.count_sites(members.iter().filter(is_live))
+    }
+
+    /// The sites that could hold the new identity's first payment. The number is never above those of
+    /// the replicas, but listed spares can stand in for one that is down.
+    pub(super) fn sites_running(&self, members: &[Member]) -> u32 {
+        let is_ready = |one: &&Member| self.seating.ready.iter().any(|(it, _)| it.key == one.key);
+        let spares = self.seating.kept_spares.iter().filter(is_ready).cloned();
+        let with_spares = Vec::from_iter(members.iter().cloned().chain(spares));
+        self.sites_left(&with_spares).min(self.count_sites(members))
     }
 
     /// Counts as the minter will: by the operator's file, or else by the directory.
     ///
     /// The sites were named after the file was written. The plan counts each replica as a site, and
     /// names no new number. The minter lowers it all the same, and nobody knows to raise it again.
-    pub(super) fn sites_left(&self, members: &[Member]) -> u32 {
+    fn count_sites<'a>(&self, nodes: impl IntoIterator<Item = &'a Member>) -> u32 {
         let recorded = BTreeMap::from_iter(self.settings().sites);
-        let live = members
-            .iter()
-            .filter(|one| !self.seating.dead.contains(&id_of(one)));
-        let sites = live.map(|member| {
+        let sites = nodes.into_iter().map(|member| {
             let named = self.plan.sites.get(&member.name);
             named
                 .or(recorded.get(&id_of(member)))
@@ -116,10 +82,18 @@ impl Machine {
         BTreeSet::from_iter(sites).len() as u32
     }
 
+    /// The spares that the history lists. Where that is not known, the operator's file stands in.
+    pub(super) fn listed_spares(&self) -> Vec<Member> {
+        let listed = BTreeMap::from_iter(self.settings().sites);
+        let is_listed = |one: &&Member| listed.is_empty() || listed.contains_key(&id_of(one));
+        let in_file = || self.plan.spares.iter().filter(is_listed).cloned().collect();
+        self.outlook().map_or_else(in_file, |it| it.spares.clone())
+    }
+
     /// How banks would come by the certificate of a recovery on these grounds.
     fn following(&self, completeness: Completeness) -> Following {
         let settings = self.settings();
-        match completeness {
+        match self.unreported_loss().unwrap_or(completeness) {
             _ if self.held.roster().is_none() || self.plan.import.is_some() => Following::ByHand,
             _ if self.replacing_operator().is_some() => Following::ByHand,
             Completeness::Quorum { .. } | Completeness::MajorityRunning { .. } => {
@@ -230,10 +204,7 @@ impl Machine {
             "this spare does not answer, and cannot be used",
         );
         if self.is_dry_run && !plan.drill {
-            // Until some machine has the directory, the operator's file stands in for it.
-            let listed = BTreeMap::from_iter(self.settings().sites);
-            let is_listed = |one: &&Member| listed.is_empty() || listed.contains_key(&id_of(one));
-            let spares = Vec::from_iter(plan.spares.iter().filter(is_listed).cloned());
+            let spares = self.listed_spares();
             let dismissed =
                 dismissed_spares((&choice.replicas, &spares), members, choice.completeness);
             warn(
@@ -272,22 +243,30 @@ impl Machine {
             );
             all.push(Warning::new(Code::TooFewReplicas, message));
         }
-        let restored = self
-            .rounds
-            .restores
-            .answers
-            .values()
-            .map(|one| one.sites_needed);
-        let before = restored.max().unwrap_or(self.settings().sites_needed);
-        let now = self
-            .sites_needed(members)
-            .unwrap_or(self.sites_left(members));
+        let earlier = self.unreported.as_ref().map(|it| it.sites_needed);
+        let before = self.sites_needed_before().max(earlier.unwrap_or_default());
+        let now = self.sites_needed_after(members);
         if now < before && !plan.drill {
             let message = format!(
                 "sites_needed falls from {before} to {now}, so fewer sites hold each payment. Once \
                  the sites are rebuilt, raise it with `kedge policy --sites-needed {before}`"
             );
             all.push(Warning::new(Code::SitesLowered, message));
+        }
+        let is_real = !plan.drill && plan.import.is_none() && self.recovered.is_some();
+        if let Some(key) = self.replacing_operator().filter(|_| is_real) {
+            let message = format!(
+                "root on these machines has named key {key}, which the ledger does not list. It \
+                 becomes the ONLY operator, and needs nobody's approval"
+            );
+            all.push(Warning::new(Code::NotApproved, message));
+        }
+        if let Some(Completeness::LossAccepted { after, .. }) = self.unreported_loss()
+            && self.is_dry_run
+        {
+            let message =
+                format!("an interrupted recovery has accepted a loss after seqno {after}");
+            all.push(Warning::new(Code::LossAccepted, message));
         }
         all.extend(choice.warnings.iter().cloned());
         all
@@ -296,17 +275,18 @@ impl Machine {
     pub(super) fn preview(&self, choice: &Choice, onto: Vec<Member>) -> Preview {
         let threshold = self.settings().threshold;
         let floor = choice.signed.map(|signed| signed.committed);
+        let (seqno, completeness) = choice.ending();
         Preview {
             identity: self.plan.anchor.fingerprint(),
-            seqno: choice.log.seqno,
+            seqno,
             holder: self.plan.name(&choice.holder).into(),
-            completeness: choice.completeness,
+            completeness,
             // Where histories conflict, only its end is sure to tell this one from the others.
             floor: match choice.forks.is_empty() {
                 true => floor.max(self.plan.floor),
                 false => choice.signed.map(|signed| signed.end),
             },
-            findings: self.findings(choice, choice.completeness, false),
+            findings: self.findings(choice, completeness, false),
             stops: self.names_of(&self.rounds.looks.answered()),
             sites: self.sites_of(&onto),
             sites_needed: self.sites_needed(&onto),
@@ -320,37 +300,82 @@ impl Machine {
 
     /// The identity that the operators set out to end, before any that a rerun went through.
     pub(super) fn origin(&self) -> Fingerprint {
-        (self.plan.approval.as_ref()).map_or(self.held.fingerprint(), |approved| approved.identity)
+        let approved = self
+            .plan
+            .approval
+            .as_ref()
+            .map(|approved| approved.identity);
+        approved.unwrap_or(self.banks_anchor().fingerprint())
+    }
+
+    /// The certificate that the banks are taken to hold.
+    pub(super) fn banks_anchor(&self) -> Anchor {
+        let origin = self.unreported.as_ref().map(|it| it.origin.as_bytes());
+        (origin.and_then(|pem| Anchor::from_pem(pem).ok())).unwrap_or_else(|| self.held.clone())
+    }
+
+    fn unreported_loss(&self) -> Option<Completeness> {
+        self.unreported.as_ref()?.loss
+    }
+
+    /// All that has been done once the successor in `concluding` is published.
+    pub(super) fn done_so_far(&self, concluding: &Concluding) -> Unreported {
+        let (choice, members) = (&concluding.fenced.choice, &concluding.successor.replicas);
+        let link = link_of(&concluding.successor);
+        let how = link.map_or(choice.completeness, |link| link.claims().completeness);
+        let restored = (concluding.minted.as_ref()).map(|it| &it.restored);
+        let (replicas, spares) = match restored {
+            Some(restored) => (&restored.replicas, restored.spares.clone()),
+            None => (&choice.replicas, self.listed_spares()),
+        };
+        let is_silent = |old: &&Member| !self.rounds.fences.answers.contains_key(&id_of(old));
+        let dismissed = dismissed_spares((replicas, &spares), members, how);
+        // The real service keeps the spares that a drill's copy drops.
+        let dismissed = dismissed.into_iter().filter(|_| !self.plan.drill);
+        let lost = replicas.iter().filter(is_silent).chain(dismissed);
+        let mut done = self.unreported.clone().unwrap_or_else(|| Unreported {
+            origin: self.held.pem().into(),
+            loss: None,
+            lost: Vec::new(),
+            sites_needed: self.sites_needed_before(),
+        });
+        let is_new = |name: &String| !done.lost.contains(name);
+        let lost = Vec::from_iter(lost.map(|one| one.name.clone()).filter(is_new));
+        done.lost.extend(lost);
+        (done.lost).retain(|name| members.iter().all(|one| one.name != *name));
+        done.loss = earliest_loss(done.loss.into_iter().chain([how]));
+        done
     }
 
     /// `lineage` is all that the new replicas can show a bank.
     pub(super) fn outcome(
         &self,
         concluding: &Concluding,
-        (minter, minted): (&ReplicaId, &Minted),
+        minter: &Prepared,
         lineage: Lineage,
     ) -> Outcome {
         let (choice, members) = (&concluding.fenced.choice, &concluding.successor.replicas);
         let (restored, stopped) = (&self.rounds.restores.answers, self.rounds.fences.answered());
-        let link = minted.opening.head.link.as_ref();
+        let link = link_of(&concluding.successor);
         let completeness = link.map_or(choice.completeness, |link| link.claims().completeness);
         // A rerun's own link says nothing of the loss that its first attempt accepted.
         let steps = lineage
             .since(self.origin())
             .map(|since| since.links)
             .unwrap_or_default();
-        let mut grounds = steps.iter().map(|link| link.claims().completeness);
-        let is_loss = |how: &_| matches!(how, Completeness::LossAccepted { .. });
-        let completeness = grounds.find(is_loss).unwrap_or(completeness);
+        let grounds = steps.iter().map(|link| link.claims().completeness);
+        let completeness =
+            earliest_loss(grounds.chain(self.unreported_loss())).unwrap_or(completeness);
         let is_approved = steps.iter().any(|link| !link.claims().may_be_followed())
             && (lineage.opened.iter()).any(|it| it.statement.certificate == lineage.certificate);
         let mut findings = self.findings(choice, completeness, true);
-        let mut report = restored[minter].report.clone();
+        let mut report = minter.report.clone();
         report.warnings.extend(self.warnings(choice, members, true));
         let mut warn = |code, message: String| report.warnings.push(Warning { code, message });
 
-        let since = lineage.since(self.held.fingerprint()).unwrap_or(lineage);
-        findings.following = match since.verify(&self.held, &Pins::default()) {
+        let held = self.banks_anchor();
+        let since = lineage.since(held.fingerprint()).unwrap_or(lineage);
+        findings.following = match since.verify(&held, &Pins::default()) {
             Ok(Route::Signed(_)) if is_approved => Following::Approved,
             Ok(Route::Signed(_)) => Following::Replicas,
             Ok(Route::Approved(_)) => Following::Approved,
@@ -376,8 +401,8 @@ impl Machine {
                 _ => "Tell the banks",
             };
             let message = format!(
-                "a loss was accepted: whatever was acknowledged after seqno {after} is gone, and \
-                 its seqnos will be used again. {next}"
+                "a loss was accepted: whatever was acknowledged after seqno {after} may be gone, \
+                 and its seqnos used again. {next}"
             );
             warn(Code::LossAccepted, message);
         }
@@ -400,16 +425,8 @@ impl Machine {
                 seconds: report.seconds,
             })
         };
-        let is_lost = |old: &&Member| {
-            !stopped.contains(&id_of(old)) && members.iter().all(|one| one.key != old.key)
-        };
-        let (replicas, spares) = (&restored[minter].replicas, &restored[minter].spares);
-        let dismissed = dismissed_spares((replicas, spares), members, completeness);
-        // The real service keeps the spares that a drill's copy drops.
-        let dismissed = dismissed.into_iter().filter(|_| !self.plan.drill);
-        let lost = replicas.iter().filter(is_lost).chain(dismissed);
         Outcome {
-            has_archive: restored.values().any(|one| one.has_archive),
+            is_archived: !archivings.answers.is_empty(),
             report,
             completeness,
             followed: findings.following != Following::ByHand,
@@ -417,7 +434,7 @@ impl Machine {
             replicas: members.iter().filter_map(work).collect(),
             stopped: self.names_of(&stopped),
             onto: members.clone(),
-            lost: lost.map(|member| member.name.clone()).collect(),
+            lost: (self.unreported.iter().flat_map(|it| it.lost.clone())).collect(),
             steps: Vec::new(),
         }
     }
@@ -426,4 +443,12 @@ impl Machine {
         let sorted = BTreeSet::from_iter(ids.iter().map(|id| self.plan.name(id).to_owned()));
         Vec::from_iter(sorted)
     }
+}
+
+fn earliest_loss(grounds: impl Iterator<Item = Completeness>) -> Option<Completeness> {
+    let losses = grounds.filter_map(|how| match how {
+        Completeness::LossAccepted { after, .. } => Some((after, how)),
+        _ => None,
+    });
+    losses.min_by_key(|(after, _)| *after).map(|(_, how)| how)
 }

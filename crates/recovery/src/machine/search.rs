@@ -9,14 +9,15 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_books::Member;
-use kedge_protocol::steps::{CompareRoots, Found, LogEnd, Merge, Prefetch, Searched};
+use kedge_protocol::steps::{CompareRoots, Found, Merge, Prefetch, Searched};
 use kedge_protocol::{DiskReport, Refusal};
 use kedge_rules::fence::Ballot;
 use kedge_store::ReplicaId;
-use kedge_trust::{Checkpoint, Completeness};
+use kedge_trust::{Checkpoint, Seqno};
 
 use super::choose::Choice;
 use super::mirrors::{MOST_CLAIMS, Tip};
+use super::successors::Fate;
 use super::{Machine, Step, Stop, Ticket, Topic, require};
 use crate::outcome::SearchCost;
 use crate::round::Obstacle;
@@ -37,6 +38,8 @@ pub struct Sources {
     /// Those that were asked to read their archive.
     pub archive_readers: Ids,
     pub costs: Vec<SearchCost>,
+    /// The holder and the end of the history that was last rehearsed.
+    pub rehearsing: Option<(ReplicaId, Seqno)>,
     /// What the comparison that is under way asks.
     comparing: Vec<(Checkpoint, Checkpoint)>,
     /// Each source's point that a merge has taken into account.
@@ -118,10 +121,10 @@ impl Machine {
             return Err(Self::superseding_hint(stale).into());
         }
         self.check_archives_read(is_fenced)?;
-        if self.plan.approval.is_none() {
+        // An approved plan has its floor. The mirrors are heard before the mint.
+        if self.plan.approval.is_none() || self.plan.floor.is_none() {
             self.await_mirrors()?;
         }
-        self.check_mirrors_current()?;
 
         let offers = self.offers(is_fenced);
         let (holder, best) = match self.best_of(&offers) {
@@ -132,7 +135,13 @@ impl Machine {
         let required = Vec::from_iter(points.into_iter().chain(self.plan.floor));
         let holds_all = self.holds_all((holder, &best), &required, is_fenced)?;
         let is_shown = |floor| self.compared(best.signed.end, floor) == Some(Some(true));
-        if !holds_all || !self.plan.floor.is_none_or(is_shown) {
+        let lacks_floor = !self.plan.floor.is_none_or(is_shown);
+        if lacks_floor && self.plan.choices.receipts.is_empty() {
+            // The dry run may have found it on a mirror that only this history's directory names.
+            self.learn_directory(&Choice::of_found(holder, best.clone()), is_fenced)?;
+            self.ask_listed_mirrors()?;
+        }
+        if !holds_all || lacks_floor {
             self.merge(Some(holder), &offers, is_fenced)?;
         }
 
@@ -158,18 +167,10 @@ impl Machine {
         }
         Ok(Choice {
             sole_holders: (same().filter(|_| on_disks).map(|(id, _)| *id)).collect(),
-            holder,
             holders,
-            completeness: Completeness::Quorum { disks: 0, of: 0 },
-            end: LogEnd::Entry(best.log.last, best.log.seqno),
-            log: best.log,
-            signed: Some(best.signed),
-            is_in_files: !best.is_in_memory,
             forks,
-            members: best.members,
-            replicas: best.replicas,
-            adopts: None,
             warnings,
+            ..Choice::of_found(holder, best)
         })
     }
 
@@ -226,7 +227,8 @@ impl Machine {
                 .filter(is_equal)
                 .filter(|_| merged.forks.is_empty())
         });
-        let all = offers.iter().filter(is_fresh).chain(equal).chain(merge);
+        // Of equals the first is taken, and only the merge knows the forks.
+        let all = equal.chain(merge).chain(offers.iter().filter(is_fresh));
         let order = |(_, one): &&(_, Found)| Reverse((one.signed.term, one.signed.end.seqno));
         all.min_by_key(order).cloned()
     }
@@ -323,6 +325,7 @@ impl Machine {
         let reports = &self.reports(is_fenced).answers;
         let reader = holder.or(reports.keys().copied().find(|id| self.is_live(id)));
         let Some(reader) = reader.filter(|_| !covered.is_subset(&self.sources.merged)) else {
+            self.check_not_succeeded(&Fate::NoneRecorded, false)?;
             return Err(self.no_ledger(is_fenced).into());
         };
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use kedge_protocol::DiskReport;
 use kedge_protocol::steps::{Merge, Search, Searched};
+use kedge_protocol::{DiskReport, Trailing};
 use kedge_store::ReplicaId;
 
 use super::{Machine, Topic};
@@ -113,6 +113,7 @@ impl Machine {
             skips_disk: false,
             reads_archive: true,
             merge,
+            gap: Trailing(self.gap.map(|gap| gap.first)),
         }
     }
 }

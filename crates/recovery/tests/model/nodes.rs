@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use kedge_books::Signer;
 use kedge_protocol::statements::{FencedDisk, Installation};
 use kedge_protocol::steps::*;
-use kedge_protocol::{AskSource, Call, Refusal, Reply, Request, SourceReport, Start};
+use kedge_protocol::{AskSource, Call, Refusal, Reply, Request, SourceReport, Start, Trailing};
 use kedge_restore::{FirstSegment, Fork, Path, Report};
 use kedge_rules::disks::LogSummary;
 use kedge_rules::fence::Ballot;
@@ -101,7 +101,10 @@ impl Nodes<'_> {
             RecoveryStep::Search(step) => Search::reply(Ok(self.search(at, identity, &step))),
             RecoveryStep::Compare(step) => CompareRoots::reply(Ok(self.compare(identity, &step))),
             RecoveryStep::Prefetch(_) => Prefetch::reply(Ok(())),
-            RecoveryStep::Rehearse(_) => Rehearse::reply(Ok(Settings::default())),
+            RecoveryStep::Rehearse(_) => Rehearse::reply(Ok(Rehearsed {
+                settings: Settings::default(),
+                outlook: Trailing(None),
+            })),
             RecoveryStep::Fence(RaiseFence { ballot, .. }) => {
                 self.world
                     .disk(at, identity)
@@ -196,7 +199,7 @@ impl Nodes<'_> {
         DiskReport {
             start: Start(start),
             log_summary: log.map(|log| self.summary(identity, &disk, log)),
-            root: None,
+            root: log.map(|log| checkpoint(&log.text).root),
             members: members.clone(),
             replicas: members,
             voted: Term(log.map_or(0, |log| log.term)),
@@ -219,6 +222,7 @@ impl Nodes<'_> {
             signed: signed.map(Signed::new),
             lineage: None,
             token_holder: None,
+            details: Trailing(Some(DiskDetails::default())),
         }
     }
 

@@ -67,10 +67,10 @@ impl<'a> Scan<'a> {
         source: &'a dyn FileSource,
         (anchor, known): (&Anchor, &Known),
         from: Option<Seqno>,
-        lists_all: bool,
+        (lists_all, gap): (bool, Option<Seqno>),
     ) -> Self {
         let mut scan = Scan::empty(source);
-        if let Err(error) = scan.look((anchor, known), from, lists_all) {
+        if let Err(error) = scan.look((anchor, known), from, (lists_all, gap)) {
             scan.fault(error, Cure::Unneeded);
         }
         scan
@@ -115,7 +115,7 @@ impl<'a> Scan<'a> {
         &mut self,
         (anchor, known): (&Anchor, &Known),
         from: Option<Seqno>,
-        lists_all: bool,
+        (lists_all, gap): (bool, Option<Seqno>),
     ) -> Result<(), Error> {
         let source = self.source;
         match HighWaterMark::read(source).map_err(|error| Error::reading(source, Seqno(0), error)) {
@@ -148,7 +148,8 @@ impl<'a> Scan<'a> {
             }
         }
         let has_log = self.open_segments(anchor, known);
-        self.sealed_tips(anchor, has_log);
+        self.leave_out_beyond(gap);
+        self.sealed_tips(anchor, has_log, gap);
         let sealed = self
             .offers
             .iter()
@@ -240,14 +241,17 @@ impl<'a> Scan<'a> {
 
     /// Offers the last sealed segment of each branch that is the anchor's and leads beyond the
     /// source's logs. In place of one that is damaged, it tries the one before.
-    fn sealed_tips(&mut self, anchor: &Anchor, has_log: bool) {
+    fn sealed_tips(&mut self, anchor: &Anchor, has_log: bool, gap: Option<Seqno>) {
         let source = self.source;
         let logs = self.offers.iter().filter_map(Offer::log);
         let reached = logs
             .map(Tail::last_seqno)
             .max()
             .filter(|_| has_log || !self.has_all_names);
-        let mut pending = tips_among(&self.names);
+        let is_before_gap = |name: &SegmentName| gap.is_none_or(|gap| name.first() <= gap);
+        let mut pending = tips_among(&Vec::from_iter(
+            self.names.iter().copied().filter(is_before_gap),
+        ));
         for _ in 0..MOST_TIPS {
             pending.retain(|name| last_of(name) > reached);
             let offers = read_all(&pending, |name| sealed_offer(source, anchor, *name));
@@ -271,6 +275,10 @@ impl<'a> Scan<'a> {
                 return;
             }
         }
+    }
+
+    pub fn leave_out_beyond(&mut self, gap: Option<Seqno>) {
+        (self.offers).retain(|offer| gap.is_none_or(|gap| offer.head().first() <= gap));
     }
 
     /// Notes why an offer did not hold up.

@@ -121,6 +121,8 @@ fn the_command_warns_while_the_opening_cannot_be_archived() {
 
     lose_every_disk(&cluster);
     fs::rename(&unmounted, archive.path()).unwrap();
+    // With the opening that was kept beside it, the new certificate would do.
+    fs::remove_dir_all(cluster.dir().join("service.opening")).unwrap();
     assert_eq!(
         cluster.command("recover").refused().code,
         "unknown_identity"

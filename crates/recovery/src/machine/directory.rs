@@ -1,0 +1,193 @@
+//! The directory of the history that will be recovered, which the plan and the seats go by.
+
+use kedge_books::Member;
+use kedge_protocol::steps::{Outlook, Rehearse, Settings, signed_policy};
+use kedge_protocol::{DiskReport, Refusal, Trailing};
+use kedge_rules::admission::{self, OperatorsAt};
+use kedge_trust::{BanksFollow, Code, Fingerprint, Lineage, Policy, Seqno};
+
+use super::choose::Choice;
+use super::{Machine, Step, Stop, Topic, require};
+use crate::id_of;
+use crate::round::Obstacle;
+
+#[derive(Clone)]
+pub struct Recovered {
+    end: Seqno,
+    settings: Settings,
+    outlook: Option<Outlook>,
+}
+
+impl Machine {
+    /// Takes the directory from a machine that has `choice` loaded, or else has the holder restore it.
+    /// That also checks the receipts, and shows whether it can be restored at all.
+    pub(super) fn learn_directory(&mut self, choice: &Choice, is_fenced: bool) -> Step<()> {
+        let (reports, end) = (&self.reports(is_fenced).answers, choice.log.seqno);
+        let has_it = |report: &&DiskReport| {
+            let same_end = (choice.signed).is_none_or(|it| Some(it.end.root) == report.root);
+            report.settings.is_some() && same_end
+        };
+        let holders = [choice.holder].into_iter().chain(choice.holders.clone());
+        let loaded = holders.filter_map(|id| reports.get(&id)).find(has_it);
+        let loaded = loaded.map(|report| Recovered {
+            end,
+            settings: report.settings.clone().unwrap_or_default(),
+            outlook: report.details().and_then(|it| it.outlook.clone()),
+        });
+        let has_absent = !(choice.replicas.iter()).all(|it| reports.contains_key(&id_of(it)));
+        // Where the replicas merely go on, the recovery's own restore is soon enough.
+        let is_needed = self.is_dry_run
+            || choice.is_in_files
+            || self.plan.approval.is_some()
+            || (has_absent && self.plan.replicas.is_none());
+        let is_due = !self.plan.choices.receipts.is_empty() || (loaded.is_none() && is_needed);
+        self.recovered = loaded.or(self.recovered.take());
+        if is_fenced || !is_due {
+            return Ok(());
+        }
+        let subject = Some((choice.holder, end));
+        if self.sources.rehearsing != subject {
+            require(self.rounds.rehearsals.pending.is_empty())?;
+            (self.sources.rehearsing, self.rounds.rehearsals) = (subject, Default::default());
+            let answered = self.rounds.looks.answers.keys();
+            let sources = answered.filter_map(|id| self.plan.machine(id).cloned());
+            let step = Rehearse {
+                anchor: self.plan.anchor.pem().into(),
+                choices: self.plan.choices.clone(),
+                log: choice.end,
+                found: choice.found(),
+                sources: Trailing(Some(sources.collect())),
+            };
+            self.ask(Topic::Rehearse, [choice.holder], step);
+        }
+        let rehearsals = &self.rounds.rehearsals;
+        self.look_again_if_quiet(rehearsals, "restore the history")?;
+        require(rehearsals.pending.is_empty())?;
+        let Some(rehearsed) = rehearsals.answers.get(&choice.holder).cloned() else {
+            // Any other failure may be this one disk's, which the others can make up for.
+            let denial = rehearsals.refused(Obstacle::Receipt);
+            return denial.map_or(Ok(()), |why| Err(why.clone().into()));
+        };
+        match rehearsed.outlook.0.transpose() {
+            Ok(outlook) => {
+                let settings = rehearsed.settings;
+                self.recovered = Some(Recovered {
+                    end,
+                    settings,
+                    outlook,
+                });
+                Ok(())
+            }
+            Err(gap) => {
+                let why = Self::beyond_gap(gap);
+                if choice.signed.is_none() || self.gap.is_some_and(|it| it.first <= gap.first) {
+                    return Err(why.into());
+                }
+                self.gap = Some(gap);
+                Err(Stop::Again(why))
+            }
+        }
+    }
+
+    pub(super) fn outlook(&self) -> Option<&Outlook> {
+        self.recovered.as_ref()?.outlook.as_ref()
+    }
+
+    /// The seqno up to which every history of this identity is the same.
+    pub(super) fn inherited(&self) -> Seqno {
+        self.outlook().map_or(Seqno(0), |it| it.inherited)
+    }
+
+    /// The settings that this recovery goes by. Operators that root has replaced approve nothing.
+    pub(super) fn settings(&self) -> Settings {
+        let mut settings = self.recorded_settings();
+        if let Some(key) = self.replacing_operator() {
+            (settings.threshold.needed, settings.follows_approved) = (1, false);
+            settings.operators = [key].into();
+        }
+        settings
+    }
+
+    /// The key that root has put in the operators' place, if no machine still holds to theirs.
+    pub(super) fn replacing_operator(&self) -> Option<Fingerprint> {
+        let reports = || self.rounds.looks.answers.values();
+        let key = reports().find_map(|report| report.named_by_root)?;
+        let is_listed = self.recorded_settings().operators.contains(&key);
+        (!is_listed && reports().all(|report| report.threshold.is_none())).then_some(key)
+    }
+
+    /// The history's settings, with the operators and the version by the newest word on them.
+    fn recorded_settings(&self) -> Settings {
+        let reports = || self.rounds.looks.answers.values();
+        let signed = self.signed_policy();
+        let unknown = || Settings {
+            follows_approved: self.plan.anchor.policy().is_some(),
+            operators: (signed.iter().flat_map(|it| it.operators.clone())).collect(),
+            ..Settings::default()
+        };
+        let recovered = self.recovered.as_ref();
+        let mut settings = recovered.map_or_else(unknown, |it| it.settings.clone());
+        let listed = OperatorsAt {
+            seqno: recovered.map_or(Seqno(0), |it| it.end),
+            keys: settings.operators.clone(),
+            threshold: settings.threshold,
+        };
+        let notes = reports().filter_map(|report| report.details()?.operators.as_ref());
+        let newest = admission::newest_operators(&listed, notes, signed.as_ref());
+        if let Some(later) = signed.filter(|it| it.version > settings.threshold.version) {
+            settings.follows_approved &= later.banks_follow == BanksFollow::Approved;
+        }
+        // A replica refuses the fence of a plan that is older than its own log.
+        let logged = reports().filter_map(|report| report.threshold);
+        let thresholds = logged.chain([newest.threshold]);
+        settings.threshold =
+            (thresholds.max_by_key(|it| (it.version, it.needed))).unwrap_or_default();
+        settings.operators = newest.keys;
+        settings
+    }
+
+    /// The newest policy that the replicas signed, of those that machines have noted and mirrors show.
+    fn signed_policy(&self) -> Option<Policy> {
+        let noted = (self.rounds.looks.answers.values()).filter_map(|it| it.signed_policy.clone());
+        let mirrored = self.mirrored_policy().map(|(_, policy)| policy);
+        noted.chain(mirrored).max_by_key(|policy| policy.version)
+    }
+
+    pub(super) fn mirrored_policy(&self) -> Option<(&Lineage, Policy)> {
+        let mirrors = self.rounds.mirrors.answers.values();
+        let mut lineages = Vec::from_iter(mirrors.filter_map(|report| report.lineage.as_ref()));
+        lineages.dedup();
+        let with_policy = |it| Some((it, signed_policy(it, &self.plan.anchor)?));
+        (lineages.into_iter().filter_map(with_policy)).max_by_key(|(_, policy)| policy.version)
+    }
+
+    /// Refuses now what the minter would refuse behind the fence.
+    pub(super) fn check_directory(&self, members: &[Member]) -> Result<(), Refusal> {
+        let (plan, settings) = (&self.plan, self.settings());
+        if self.recovered.is_none() || plan.drill || plan.import.is_some() {
+            return Ok(());
+        }
+        if let Some(key) = plan.operator.filter(|it| !settings.operators.contains(it)) {
+            let message = format!(
+                "the ledger that would be recovered does not list key {key} as an operator's. Put \
+                 the `certificate` and `key` of an operator that it lists in operator.toml. If none \
+                 is left, root can replace them all, by starting the machines with --hold"
+            );
+            return Err(Refusal::new(Code::NotAdmitted, message));
+        }
+        let mut others =
+            (self.outlook().into_iter()).flat_map(|it| it.spares.iter().chain(&it.mirrors));
+        let clashes = |node: &&Member| {
+            members
+                .iter()
+                .any(|it| it.name == node.name && it.key != node.key)
+        };
+        others.find(clashes).map_or(Ok(()), |Member { name, .. }| {
+            let message = format!(
+                "the ledger lists another spare or mirror named {name}. Prepare the new machine \
+                 under a name of its own, or leave it out with --onto"
+            );
+            Err(Refusal::new(Code::UnknownNode, message))
+        })
+    }
+}

@@ -1,0 +1,220 @@
+//! The identities that have followed the one being recovered: by the disks' records, by what
+//! machines and mirrors have noted, and by the operator's own folder.
+
+use kedge_protocol::{DiskReport, Refusal, Successor};
+use kedge_restore::Warning;
+use kedge_rules::quorum::Quorum;
+use kedge_rules::{choice, fence};
+use kedge_trust::{Anchor, Code, Completeness, Fingerprint, Lineage, Link, Pins, Seqno};
+
+use super::choose::{Choice, log_summaries};
+use super::{Machine, Step};
+use crate::id_of;
+use crate::round::Obstacle;
+
+/// What has become of the successor that the disks have recorded.
+pub enum Fate {
+    NoneRecorded,
+    /// Its recovery stopped before opening it, and it can be recovered in turn.
+    Unopened(Successor),
+    /// Too few of its disks answer, so it may have taken payments; or the operators abandon it.
+    Lost(Successor),
+}
+
+impl Fate {
+    fn link(&self) -> Option<&Link> {
+        match self {
+            Self::NoneRecorded => None,
+            Self::Unopened(successor) | Self::Lost(successor) => link_of(successor),
+        }
+    }
+}
+
+pub fn link_of(successor: &Successor) -> Option<&Link> {
+    successor.lineage.as_ref()?.links.last()
+}
+
+/// Where the identity that signed `link` left its parent's history.
+fn parting(link: &Link) -> Seqno {
+    link.claims().lost_after().unwrap_or(link.claims().last)
+}
+
+impl Machine {
+    /// Refuses if the recorded successor has opened.
+    pub(super) fn fate(&mut self, is_fenced: bool) -> Step<Fate> {
+        let (plan, reports) = (self.plan.clone(), &self.reports(is_fenced).answers);
+        let fences = reports.values().filter_map(|report| report.fence.as_ref());
+        // A drill ends nothing, and a record in its backup is the real service's.
+        let Some(successor) = fence::adopted(fences).filter(|_| !plan.drill).cloned() else {
+            return Ok(Fate::NoneRecorded);
+        };
+        let anchor = Anchor::from_pem(successor.certificate.as_bytes()).map_err(Refusal::from)?;
+        let seen = self.enquire(&successor.replicas, &anchor, is_fenced)?;
+        let logs = log_summaries(&seen.answers);
+        let is_replaced =
+            |one: &DiskReport| one.trouble.iter().any(|why| Obstacle::Replaced.is(why));
+        let has_opened = (logs.values().filter_map(|log| log.last)).any(|last| last.term.0 > 0)
+            || seen.answers.values().any(is_replaced);
+        let voters = Quorum::new([successor.replicas.iter().map(id_of).collect()]);
+        let may_serve = voters.may_commit(|id| logs.contains_key(id));
+        if has_opened && (may_serve || !plan.supersedes.contains(&anchor.fingerprint())) {
+            return Err(self.succeeded_by(&anchor, may_serve).into());
+        }
+        if plan.supersedes.contains(&anchor.fingerprint()) && !has_opened {
+            return Ok(Fate::Lost(successor));
+        }
+        if !has_opened && choice::lossless(&logs, plan.attestation.disks_intact).is_some() {
+            return Ok(Fate::Unopened(successor));
+        }
+        // A replica that turned the key away still has its disk, which is no loss to accept.
+        if let Some(refusal) = seen.refused(Obstacle::TurnedAway) {
+            return Err(refusal.clone().into());
+        }
+        match !has_opened && choice::lossless(&logs, true).is_some() {
+            true if plan.attestation.accept_loss_after.is_none() => Err(self.bare(&anchor).into()),
+            _ => Ok(Fate::Lost(successor)),
+        }
+    }
+
+    /// Refuses to finish an earlier attempt's `successor` if that loses more than this run accepts.
+    ///
+    /// A recovery from one cut-off disk is killed after its record. The others come back, and take
+    /// payments. A plain recovery finishes that attempt, and drops them all.
+    pub(super) fn check_adoptable(
+        &self,
+        successor: &Successor,
+        (chosen, is_whole): (&Choice, bool),
+    ) -> Result<(), Refusal> {
+        let Some(link) = link_of(successor) else {
+            return Ok(());
+        };
+        let (claims, identity) = (link.claims(), link.signer().fingerprint());
+        let is_outlived = is_whole && chosen.log.committed > claims.last;
+        let accepted = match chosen.completeness {
+            Completeness::LossAccepted { after, .. } if self.plan.proposes_loss => Some(after),
+            _ => self.plan.attestation.accept_loss_after,
+        };
+        let unaccepted =
+            (claims.lost_after()).filter(|after| accepted.is_none_or(|it| it > *after));
+        let way_on = match unaccepted {
+            _ if is_outlived => "Finishing it would lose what they have committed since.".into(),
+            Some(after) => {
+                format!("To finish it, accept its loss with --accept-loss-after {after}.")
+            }
+            None => return Ok(()),
+        };
+        let message = format!(
+            "an interrupted recovery recorded identity {identity}, which ends this one at seqno {}, \
+             and the disks reach seqno {}. {way_on}\nTo abandon it and keep what the disks hold, add \
+             --supersede {identity}",
+            claims.last, chosen.log.seqno
+        );
+        Err(Refusal::new(Code::StaleIdentity, message))
+    }
+
+    /// Each way to a later identity that a node shows, with the node's name and whether it has
+    /// stopped for it. That of the recorded successor is left to its `fate`.
+    fn gone_on<'a>(&'a self, fate: &'a Fate) -> impl Iterator<Item = (&'a str, &'a Lineage, bool)> {
+        let mirrors = self.rounds.mirrors.answers.iter();
+        let on_mirrors = mirrors.filter_map(|(id, it)| Some((id, it.lineage.as_ref()?, false)));
+        let noted = self.rounds.looks.answers.iter().flat_map(|(id, report)| {
+            // No command raised such a fence.
+            let has_stopped = (report.fence.as_ref()).is_some_and(|it| it.ballot.round == 0);
+            let onward = report.details().into_iter().flat_map(|it| &it.onward);
+            // What a machine has merely installed dangles.
+            let onward = onward.filter(move |it| has_stopped || it.is_vouched_for());
+            onward.map(move |lineage| (id, lineage, has_stopped))
+        });
+        let is_other = move |first: &Link| {
+            first.claims().previous == self.plan.anchor.key()
+                && !(matches!(fate, Fate::Unopened(_)) && Some(first) == fate.link())
+        };
+        (on_mirrors.chain(noted.filter(|_| !self.plan.drill)))
+            .filter(move |(_, lineage, _)| lineage.links.first().is_some_and(is_other))
+            .map(|(id, lineage, has_stopped)| (self.plan.name(id), lineage, has_stopped))
+    }
+
+    fn is_superseded(&self, lineage: &Lineage) -> bool {
+        (lineage.links.iter()).any(|it| self.plan.supersedes.contains(&it.signer().fingerprint()))
+    }
+
+    /// The successors in the operator's folder, but for the recorded one.
+    fn published<'a>(&'a self, fate: &Fate) -> Vec<(&'a Fingerprint, Option<&'a Link>)> {
+        let recorded = fate.link().map(|link| link.signer().fingerprint());
+        let is_real = !self.plan.drill && self.plan.import.is_none();
+        let all = self.plan.published.iter();
+        let others = all.filter(|(identity, _)| is_real && Some(**identity) != recorded);
+        others.map(|(it, link)| (it, link.as_ref())).collect()
+    }
+
+    /// Refuses an identity whose successor a node has followed, by the replicas' own word.
+    ///
+    /// The replicas are off while the service moves on and takes payments. They return, and all their
+    /// disks count. A recovery from the old certificate would record that nothing is lost.
+    pub(super) fn check_not_succeeded(&self, fate: &Fate, is_whole: bool) -> Result<(), Refusal> {
+        let anchor = &self.plan.anchor;
+        let mut followed = self
+            .gone_on(fate)
+            .filter(|(_, it, _)| !self.is_superseded(it));
+        let later = followed.find_map(|(name, lineage, has_stopped)| {
+            let is_sure = has_stopped || lineage.verify(anchor, &Pins::default()).is_ok();
+            let later = lineage.links.last()?.signer().fingerprint();
+            is_sure.then(|| (later, format!("{name} knows")))
+        });
+        // With the disks gone, the earlier certificate is the way back, and records a loss anyway.
+        let mut published = self.published(fate).into_iter().map(|(it, _)| *it);
+        let published = published.find(|it| is_whole && !self.plan.supersedes.contains(it));
+        let later = later.or(published.map(|it| (it, "the operator's folder shows".into())));
+        later.map_or(Ok(()), |(later, witness)| {
+            let message = format!(
+                "identity {} was succeeded by {later}, as {witness}, and that may have taken \
+                 payments; recover with the newest certificate",
+                anchor.fingerprint()
+            );
+            Err(Self::superseding_hint(Refusal::new(
+                Code::StaleIdentity,
+                message,
+            )))
+        })
+    }
+
+    /// Whether anything speaks of a successor, so that the archive must be heard too.
+    pub(super) fn suspects_successor(&self, fate: &Fate) -> bool {
+        let is_named = !self.plan.supersedes.is_empty() && !matches!(fate, Fate::Unopened(_));
+        is_named || self.gone_on(fate).next().is_some()
+    }
+
+    /// Anyone can mint a successor, so one that nobody vouches for stops nothing.
+    pub(super) fn unvouched_successor(&self, fate: &Fate) -> Option<Warning> {
+        let (name, lineage, _) = (self.gone_on(fate)).find(|(_, it, _)| !self.is_superseded(it))?;
+        let message = format!(
+            "{name} says that it has gone on to the LATER identity {}. If that is so, it may hold \
+             later payments: recover with that certificate",
+            lineage.links.last()?.signer().fingerprint()
+        );
+        Some(Warning::new(Code::StaleIdentity, message))
+    }
+
+    /// Where each successor that is passed over left the history. `None` where that is not known.
+    pub(super) fn partings_of_successors(&self, fate: &Fate) -> Vec<Option<Seqno>> {
+        let abandoned = self
+            .gone_on(fate)
+            .filter(|(_, it, _)| self.is_superseded(it));
+        let first = abandoned.filter_map(|(_, lineage, has_stopped)| {
+            let link = lineage.links.first()?;
+            let is_named = self.plan.supersedes.contains(&link.signer().fingerprint());
+            let is_sure =
+                has_stopped || lineage.verify(&self.plan.anchor, &Pins::default()).is_ok();
+            (is_sure || (is_named && link.check_signature().is_ok())).then_some(link)
+        });
+        let lost = fate.link().filter(|_| matches!(fate, Fate::Lost(_)));
+        let shown = Vec::from_iter(first.chain(lost));
+        let is_shown = |it: &Fingerprint| shown.iter().any(|one| one.signer().fingerprint() == *it);
+        let published = self
+            .published(fate)
+            .into_iter()
+            .filter(|(it, _)| !is_shown(it));
+        let links = (shown.iter().copied().map(Some)).chain(published.map(|(_, link)| link));
+        links.map(|link| link.map(parting)).collect()
+    }
+}

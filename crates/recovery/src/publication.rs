@@ -1,0 +1,49 @@
+//! What the operator's folder keeps of each identity that a recovery publishes.
+//!
+//! The machines that knew it may all be gone by the time that it is needed.
+
+use kedge_books::Member;
+use kedge_protocol::steps::Prepared;
+use kedge_trust::{Completeness, Lineage, Link};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Publication {
+    /// Where the identity left its parent's history.
+    pub link: Option<Link>,
+    /// Kept until a command has told the operator, and brought the files up to date.
+    pub unreported: Option<Unreported>,
+    /// Likewise, if the run minted it.
+    pub opening: Option<Opening>,
+}
+
+/// What a rerun needs to open a published identity, as the run that minted it would have.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Opening {
+    /// The certificate of the identity that it ended.
+    pub parent: String,
+    pub replicas: Vec<Member>,
+    pub signed: Option<Lineage>,
+    pub minting: Minting,
+}
+
+/// What the minter of an identity gave.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Minting {
+    pub restored: Prepared,
+    pub lineage: Lineage,
+}
+
+/// All that a recovery has done since the identity that last served.
+///
+/// A run accepts a loss, publishes its certificate and is killed. The rerun loses nothing itself. If
+/// it said just that, nobody would tell the banks, and the lost machines would stay listed.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Unreported {
+    /// That identity's certificate, which the banks hold.
+    pub origin: String,
+    pub loss: Option<Completeness>,
+    /// The names of the nodes that were dropped.
+    pub lost: Vec<String>,
+    pub sites_needed: u32,
+}

@@ -1,0 +1,127 @@
+"""The operators in a disaster, on top of the rig: plans, approvals and copies of `office/`."""
+
+import shutil
+import signal
+import subprocess
+from itertools import count
+
+from rig import LONG, empty, kedge, program, require, within
+
+FIVE = tuple(f"replica{number}" for number in range(1, 6))
+CLEAN = ("spare7", "spare8", "spare9")
+APPROVALS = {"operators": 3, "operators_needed": 2, "banks_follow": "approved"}
+plans = count()
+
+
+def approve(service, plan, by=("operator2", "operator3")):
+    for name in by:
+        key = service.office / "operators" / name
+        signed = kedge("approve", plan, "--cert", f"{key}.pem", "--key", f"{key}.key")
+        require(signed.ok, f"approve: {signed}")
+
+
+def planned(service, *flags):
+    """A dry run, and its plan with the approvals, if it gave one."""
+    plan = service.office.parent / f"plan{next(plans)}.json"
+    dry_run = service.recover("--dry-run", "--plan", plan, *flags)
+    if dry_run.ok:
+        approve(service, plan)
+    return dry_run, plan
+
+
+def killed_recovery(service, step, *flags):
+    words = ["recover", "--config", service.office / "operator.toml", "--die-after", step, *flags]
+    run = subprocess.run([program(), *map(str, words)], capture_output=True, check=False)
+    require(run.returncode == -signal.SIGKILL, f"it did not reach {step}: {run.stderr}")
+
+
+def printed(*words):
+    """What a command prints for a person."""
+    return subprocess.check_output([program(), *map(str, words)], text=True)
+
+
+def change(service, *words):
+    """A change of the directory that needs approvals."""
+    plan = service.office.parent / f"plan{next(plans)}.json"
+    service.operate(*words, "--dry-run", "--plan", plan)
+    approve(service, plan)
+    service.operate(*words, "--approved", plan)
+
+
+def rotate_operator(service):
+    """Replaces the key that runs the commands, and gives the revoked one's fingerprint."""
+    before = service.ask("/v1/directory", caller="operator")[1]["operator"]
+    service.new_key("next")
+    change(service, "key", "rotate", service.office / "operator.pem", service.office / "next.pem")
+    for kind in ("pem", "key"):
+        shutil.copy(service.office / f"next.{kind}", service.office / f"operator.{kind}")
+    (revoked,) = set(before) - set(directory(service)["operator"])
+    return revoked
+
+
+def directory(service):
+    return service.ask("/v1/directory", caller="operators/operator2", seconds=LONG)[1]
+
+
+def add_clean_machines(service, names=CLEAN):
+    """Prepares and starts machines that the ledger does not list."""
+    service.prepare(*names)
+    service.start(*names)
+
+
+def copy_office(service, name):
+    copy = service.office.parent / name
+    shutil.copytree(service.office, copy, ignore=shutil.ignore_patterns("nodes"))
+    return copy
+
+
+def put_office_back(service, copy):
+    """Loses all that the commands have written since the copy was made."""
+    for path in service.office.glob("service.*"):
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    shutil.copytree(copy, service.office, dirs_exist_ok=True)
+
+
+def settle(service, *names):
+    """Waits until these nodes have all that was acknowledged."""
+    names = names or service.names
+    require(within(LONG, lambda: all(map(service.is_current, names))), f"{names} lag")
+
+
+def await_archive(service):
+    leader = service.leader()
+    require(within(LONG, lambda: service.status(leader).get("unarchived") == 0), "not archived")
+
+
+def take_images(service, *names):
+    """Copies the disks of stopped nodes, and gives what puts them back."""
+    for name in names:
+        shutil.copytree(service.data(name), service.node(name) / "image")
+
+    def put_back():
+        for name in names:
+            empty(service.data(name))
+            shutil.copytree(service.node(name) / "image", service.data(name), dirs_exist_ok=True)
+
+    return put_back
+
+
+def code(outcome):
+    return outcome.json.get("error", {}).get("code")
+
+
+def warnings(outcome):
+    return {warning["code"] for warning in outcome.json.get("warnings", [])}
+
+
+def loss_after(outcome):
+    return outcome.json.get("completeness", {}).get("loss_accepted", {}).get("after")
+
+
+def seats(outcome):
+    return {member["name"] for member in outcome.json.get("onto", [])}
+
+
+def kept(service):
+    """How many payments the service has, once it answers."""
+    return service.ask("/v1/accounts/B", seconds=LONG)[1].get("balance")
