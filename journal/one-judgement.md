@@ -1,0 +1,53 @@
+# One judgement for a recovery
+
+Found by models that tested recovery, the operator's tools and the manual on 0.3.0. The tests are in
+`field/test_recorded_losses.py` and `field/test_recoveries_open.py`.
+
+Three causes lay behind nearly all of these. The lossless way went by the count of disks, and skipped what the lossy way
+weighed. The dry run, the run and a rerun's report each worked things out again. And settings came from whatever directory
+was nearest. Now `Machine::choose` takes in the witnesses, the successors and the recovered directory on both ways, and all
+that is printed comes from its answer.
+
+## What was lost, or said falsely
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A loss "after 412" hid 200 acknowledged payments below it | the end of a deposed leader's tail was taken for shared history | the loss begins at the last known commit; the tail is kept | `loss_begins_before_a_deposed_leaders_tail` |
+| Going back to the earlier certificate recorded a loss after 609, not 114 | only the lost machines knew where the successor parted | the operator's folder keeps each link; with none, the loss begins where the identity did | `going_back_records_the_loss_from_where_the_successor_parted` |
+| "Nothing is lost", and the run dropped 500 payments | a recorded successor was adopted unseen | it is compared with the disks and this run's flags | `abandoned_attempt_is_not_finished_over_later_payments` |
+| Going back behind a successor was recorded as lossless | only a fence's record counted | lineages on machines and mirrors, and the operator's folder, count on both ways | `going_back_behind_a_successor_is_a_loss_however_many_disks_count` |
+| `--floor` was ignored, and a receipt's root was never compared | checked only in the search; only the leaf was compared | both bind, by root | `floor_binds_…`, `receipt_binds_…` |
+| A mirror or a counted disk held a commit that the "lossless" history lacked | mirrors were not awaited; disks were compared by seqno | every witness is compared by root, before and behind the fence | `mirror_is_heard_…`, `disks_are_compared_by_their_roots_…` |
+| A rerun hid the loss and left the lost machines listed | it looked back only to the certificate in the file | a note is kept before the certificate is replaced, until a report is made | `rerun_reports_all_that_the_killed_run_did` |
+| "Last kept" was above the loss | it printed the link's end | it prints `after` | the first test |
+| The newest certificate was refused after a second disaster | the command waited 250 ms for the archive, and kept no opening | it waits 5 s, else keeps the opening, and hands that in unasked | `newest_certificate_recovers_…` |
+| A mirror that only the ledger listed was not asked; spares from a file of their own had no archive | the operator's file was the only list | the directory's mirrors are asked; `init --add` takes the archive from `cluster.toml` | `mirror_that_the_operators_file_lacks_is_asked` |
+| `--import` skipped the count of disks | nothing checked for `--from` | refused | `import_is_refused_…` |
+| With one operator needed, an old plan accepted a later loss | its identity was checked only with approvals | always checked | `plan_of_an_earlier_disaster_…` |
+
+## What did not open
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| With a site down, an approved plan closed the service | the spares got the anchor only after the opening, which needed them | they get it at once; with too few sites the run refuses first | `approved_plan_opens_or_refuses_first_…` |
+| No plan could run after ransomware | the plan took a mirror's or a note's version, and the minter the ledger's | the plan names the highest, and the minter takes it from a listed node or a signed policy | `plan_runs_although_…` |
+| After a restart the plan had the last snapshot's sites and operators | unapplied changes were left out | they are applied to a copy of the directory | `sites_are_those_of_the_log_…` |
+| Files beyond a gap made a good backup `ledger_damaged` | the furthest history was never tried before the fence | it is, and the search is repeated short of the gap | `files_beyond_a_gap_…` |
+| A rerun closed its own successor | it fenced what its first run had published | under the same approvals it finishes the opening | `test_open_issues…` |
+| A lossless recovery dropped three replicas | the service shrank unasked | refused without `--onto`, a plan or `--disks-intact` | `lossless_recovery_drops_no_replica_unasked` |
+| A revoked key became the only operator | the `operator.pem` that `init` copied counted as root's word | only a changed file or `--hold` does, with a warning | `copied_operator_file_…`, `root_replaces_the_operators_…` |
+| A removed or lost machine got the new key | any machine that answered was seated | only listed ones that nobody removed, and those that never served | `replica_whose_removal_was_lost_…`, `machine_that_a_recovery_dropped_…` |
+
+## Costs
+
+- A lossless recovery waits for the mirrors before its fence, 0.5 s if one is dark, and makes one more round trip to compare roots.
+- A history that is found in files is restored once before the fence. The run reuses the dry run's, on the same holder.
+- The command ends up to 5 s after the opening if the archive is slow. Payments flow meanwhile.
+- A loss under load is recorded a few blocks earlier than before. A bank whose checkpoint the kept tail holds still follows.
+- A mirror that shows a signed block which the disks lack keeps a recovery from being lossless until it is stopped.
+- Five messages gained a last field, which 0.3.0 passes over, and there is one new step, sent only where the recovery would refuse.
+
+## Not taken
+
+- Reading the archive in every lossless recovery. A planted file or a hung mount would then hold up a recovery that has its disks.
+- Letting the minter take any later version when a loss is accepted. A plan approved far ahead would never lapse.
