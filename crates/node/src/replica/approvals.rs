@@ -45,8 +45,9 @@ impl Replica {
         }
         // A drill stops nothing. Only its minter judges an approval, if it is given one.
         let is_real = !self.host.setup.is_drill();
-        // So it is where root has named another operator.
-        let is_real = is_real && (self.named_by_root().is_none() || self.open().is_ok());
+        // So it is where root has named another operator. An import is the new service's to approve.
+        let is_overruled = self.named_by_root().is_some() && self.import.lock().is_none();
+        let is_real = is_real && (!is_overruled || self.open().is_ok());
         // A replica that does not know how many operators are needed would take one for enough.
         self.own_view(self.anchor.load_full()).await;
         let view = (self.known_operators()).filter(|view| is_real && view.threshold.needed > 1);

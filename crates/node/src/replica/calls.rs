@@ -92,12 +92,7 @@ impl Replica {
             Call::Recovery(..) if !self.may_recover(&caller) => None,
             Call::Recovery(identity, step) => {
                 Some(match self.check_approved(identity, &step).await {
-                    Ok(()) => match *step {
-                        kedge_protocol::RecoveryStep::KeepFile(file) => {
-                            self.keep_file(identity, file)
-                        }
-                        step => self.accept_step(caller, identity, step),
-                    },
+                    Ok(()) => self.accept_step(caller, identity, *step),
                     Err(refusal) => done(Err(refusal)),
                 })
             }

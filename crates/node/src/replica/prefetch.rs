@@ -58,6 +58,15 @@ impl Replica {
     pub(super) fn prefetch(self: Arc<Self>, step: Prefetch) -> Result<(), Refusal> {
         let anchor = Anchor::from_pem(step.anchor.as_bytes())?;
         *self.searches.fetched_from.lock() = Some(ReplicaId::of(&step.holder.key));
+        // The holder's own restore must be under way before it is asked to rehearse.
+        if let Some(log) = self
+            .searches
+            .get(step.end)
+            .filter(|_| step.holder.key == self.host.setup.key)
+        {
+            self.restore_early(&anchor, &log, &step.restorers);
+            return Ok(());
+        }
         tokio::spawn(async move {
             let begin = |log: &Tail| self.restore_early(&anchor, log, &step.restorers);
             let on_part = |part: &Tail| _ = holds_evidence(part).then(|| begin(part));
@@ -125,6 +134,18 @@ impl Replica {
         let early = early.filter(|early| early.begins(anchor, log))?;
         early.ended.cancelled().await;
         early.restored.lock().take()
+    }
+
+    /// Waits for the restore that a dry run began, and notes its directory for a rehearsal.
+    pub(super) async fn rehearse_early(&self) {
+        let Some(early) = self.early_restore.lock().clone() else {
+            return;
+        };
+        early.ended.cancelled().await;
+        if let Some(restored) = &*early.restored.lock() {
+            let directory = restored.executor.committed().directory();
+            *self.searches.rehearsed.lock() = Some((early.head.clone(), directory));
+        }
     }
 
     pub(super) fn forget_early_restore(&self) {

@@ -48,7 +48,7 @@ pub(super) struct Searches {
     /// What the last search of the archive asked it, if there was one.
     expected: Mutex<Option<Expected>>,
     /// The directory that the last rehearsal restored, and where. The run need not do that again.
-    rehearsed: Mutex<Option<(Head, Arc<Directory>)>>,
+    pub rehearsed: Mutex<Option<(Head, Arc<Directory>)>>,
     /// The holder that the last dry run named.
     pub fetched_from: Mutex<Option<ReplicaId>>,
     /// What was last fetched, with its holder's key and its end. A fetch holds the lock throughout,
@@ -98,7 +98,7 @@ impl Searches {
         Some((log.head().clone(), entries.collect()))
     }
 
-    fn get(&self, end: Checkpoint) -> Option<Arc<Tail>> {
+    pub fn get(&self, end: Checkpoint) -> Option<Arc<Tail>> {
         let found = self.found.lock();
         (found.iter().find(|(own, _)| *own == end)).map(|(_, log)| log.clone())
     }

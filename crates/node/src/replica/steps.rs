@@ -92,9 +92,12 @@ impl Replica {
                 async move { EndDrill::reply(replica.end_drill().await) }.boxed()
             }
             RecoveryStep::Prefetch(step) => done(Prefetch::reply(replica.prefetch(step))),
-            RecoveryStep::Rehearse(step) => {
-                replica.read_flushed(identity, |replica| Rehearse::reply(replica.rehearse(step)))
-            }
+            RecoveryStep::Rehearse(step) => Box::pin(async move {
+                replica.rehearse_early().await;
+                let rehearse = |replica: &Self| Rehearse::reply(replica.rehearse(step));
+                replica.read_flushed(identity, rehearse).await
+            }),
+            RecoveryStep::KeepFile(file) => replica.keep_file(identity, file),
             RecoveryStep::Watch(_) => done(Watch::reply(Ok(Vitals {
                 start: self.host.start,
                 progress: self.restore_progress(),

@@ -279,8 +279,14 @@ impl Machine {
             && choice::lost_through(&logs, &found.log).is_none();
         let proposed = (self.is_dry_run && plan.proposes_loss && is_plain).then_some(last);
         let accepted = plan.attestation.accept_loss_after.or(proposed);
-        choice::with_loss(&logs, &found.log, lowest.min(last)..=last, accepted)
-            .ok_or_else(|| self.too_few(found, lost, last, is_fenced).into())
+        match choice::with_loss(&logs, &found.log, lowest.min(last)..=last, accepted) {
+            Some(record) => Ok(record),
+            None => {
+                // The plan's number may rest on a mirror's commit point.
+                self.await_mirrors()?;
+                Err(self.too_few(found, lost, last, is_fenced).into())
+            }
+        }
     }
 
     /// Refuses to go on without those of `members` that are running, but are not listed.

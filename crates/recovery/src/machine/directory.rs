@@ -111,7 +111,8 @@ impl Machine {
     /// The key that root has put in the operators' place, if no machine still holds to theirs.
     pub(super) fn replacing_operator(&self) -> Option<Fingerprint> {
         let reports = || self.rounds.looks.answers.values();
-        let key = reports().find_map(|report| report.named_by_root)?;
+        let key = reports().find_map(|report| report.named_by_root);
+        let key = key.filter(|_| !self.plan.drill && self.plan.import.is_none())?;
         let is_listed = self.recorded_settings().operators.contains(&key);
         (!is_listed && reports().all(|report| report.threshold.is_none())).then_some(key)
     }

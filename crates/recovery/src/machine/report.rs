@@ -253,8 +253,10 @@ impl Machine {
             );
             all.push(Warning::new(Code::SitesLowered, message));
         }
-        let is_real = !plan.drill && plan.import.is_none() && self.recovered.is_some();
-        if let Some(key) = self.replacing_operator().filter(|_| is_real) {
+        if let Some(key) = self
+            .replacing_operator()
+            .filter(|_| self.recovered.is_some())
+        {
             let message = format!(
                 "root on these machines has named key {key}, which the ledger does not list. It \
                  becomes the ONLY operator, and needs nobody's approval"

@@ -117,14 +117,20 @@ impl Machine {
     fn gone_on<'a>(&'a self, fate: &'a Fate) -> impl Iterator<Item = (&'a str, &'a Lineage, bool)> {
         let mirrors = self.rounds.mirrors.answers.iter();
         let on_mirrors = mirrors.filter_map(|(id, it)| Some((id, it.lineage.as_ref()?, false)));
-        let noted = self.rounds.looks.answers.iter().flat_map(|(id, report)| {
-            // No command raised such a fence.
-            let has_stopped = (report.fence.as_ref()).is_some_and(|it| it.ballot.round == 0);
-            let onward = report.details().into_iter().flat_map(|it| &it.onward);
-            // What a machine has merely installed dangles.
-            let onward = onward.filter(move |it| has_stopped || it.is_vouched_for());
-            onward.map(move |lineage| (id, lineage, has_stopped))
-        });
+        let noted = self
+            .rounds
+            .looks
+            .answers
+            .iter()
+            .flat_map(move |(id, report)| {
+                // No command raised such a fence.
+                let has_stopped = (report.fence.as_ref()).is_some_and(|it| it.ballot.round == 0);
+                let onward = report.details().into_iter().flat_map(|it| &it.onward);
+                // What a machine has merely installed dangles.
+                let onward = onward.filter(move |it| has_stopped || it.is_vouched_for());
+                let onward = onward.filter(move |it| it.links.first() != fate.link());
+                onward.map(move |lineage| (id, lineage, has_stopped))
+            });
         let is_other = move |first: &Link| {
             first.claims().previous == self.plan.anchor.key()
                 && !(matches!(fate, Fate::Unopened(_)) && Some(first) == fate.link())

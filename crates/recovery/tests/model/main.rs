@@ -30,6 +30,8 @@ pub enum Safeguard {
     UnreadIsNotEmpty,
     /// A loss is recorded from where an abandoned successor left the history.
     LossBeginsAtTheParting,
+    /// And no later than what is known to be committed.
+    LossBeginsAtTheCommit,
     EmptiedDisksCountersign,
     /// A disk has kept running since it installed an identity.
     InstallingClears,
@@ -173,6 +175,32 @@ fn a_deposed_leaders_entries_on_a_spare_give_way_to_a_mirrors_commit_point() {
     );
 }
 
+/// The leader logged `xy` alone. The others went on with `b`, and are destroyed.
+#[test]
+fn a_loss_begins_before_a_deposed_leaders_tail() {
+    let mut world = World::of(&[Some(log(1, "axy", 1)), None, None], &[]);
+    world.acknowledged = vec!["ab".into()];
+    check(
+        &disaster(world, &[], "axy"),
+        &[(LossBeginsAtTheCommit, NOTHING_LOST)],
+    );
+}
+
+/// Every disk counts, and has been rolled back since the mirror saw `b`.
+#[test]
+fn no_count_of_disks_outweighs_a_mirror_with_another_root() {
+    let mut world = World::of(&[(); 3].map(|()| Some(log(2, "axy", 3))), &[]);
+    (world.mirror, world.acknowledged) = (Some(log(1, "ab", 2)), vec!["ab".into()]);
+    let rolled_back = Scenario {
+        world,
+        runs: vec![&[]],
+        ..Scenario::default()
+    };
+    let sound = search(rolled_back.clone(), HasDiscoveries::All);
+    assert!(sound.discoveries().is_empty(), "nothing may happen");
+    check_needed(&rolled_back, &[(RootsAreCompared, NOTHING_LOST)]);
+}
+
 #[test]
 fn what_reaches_a_mirror_after_the_plan_is_kept_under_the_same_approvals() {
     let mut world = World::of(&[None, None, None], &[]);
@@ -221,6 +249,7 @@ fn going_back_to_an_earlier_certificate_records_the_loss_from_where_its_successo
     let mut world = opened.expect("it opens").last_state().world.clone();
     // Of all that, one disk's record of the successor is left, from an image.
     let record = world.disk(1, 0).fence.clone();
+    world.disk(0, 0).log = Some(log(1, "abxy", 4));
     world.nodes[1..]
         .iter_mut()
         .for_each(|node| node.disks.clear());

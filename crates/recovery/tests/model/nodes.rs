@@ -151,7 +151,10 @@ impl Nodes<'_> {
         LogSummary {
             last: last_id(log),
             seqno: Seqno(log.text.len() as u64),
-            committed: Seqno(log.committed as u64),
+            committed: Seqno(match self.keeps(LossBeginsAtTheCommit) {
+                true => log.committed as u64,
+                false => log.text.len() as u64,
+            }),
             loss: None,
             quorum: Quorum::new([self.world.members(identity).into_iter().map(id).collect()]),
             counts: disk.counts,
