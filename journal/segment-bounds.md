@@ -24,7 +24,8 @@ dies between the two leaves the setting low until an operator raises it. A craft
 of empty blocks, and several times that in all, where it was 256 MiB. A file swollen further still does not open.
 
 **Measured.** 0.3.0 swelled a segment to 275 MB with 1.3 million empty blocks. A full replay takes 2 s and 0.7 GB. An audit checks each
-signature, in about 2 minutes on a busy machine; it took 10 GB until blocks were hashed 4,096 at a time.
+signature, in about 2 minutes on a busy machine; it takes 8 GB, down from 10 once blocks were hashed 4,096 at a time.
+Where the rest goes is not known.
 
 **Not mended.** With `snapshot_every = 1` a mirror makes a file for each payment. It listed its folder for each too, and no longer does,
 but on a busy disk it still falls behind. It then refuses reads, and answers none wrongly.
