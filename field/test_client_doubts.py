@@ -9,7 +9,7 @@ import threading
 from contextlib import closing, contextmanager
 
 import pytest
-from desk import Desk
+from bank_programs import Desk
 from rig import LONG, SAMPLE, THREE, kedge, require, within
 
 from kedge import KedgeError, Payment, Refused

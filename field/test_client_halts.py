@@ -5,7 +5,7 @@ import signal
 from contextlib import contextmanager
 
 import pytest
-from desk import APPROVALS, Desk, go_back_to, image_of, recover_approved, roll_back
+from bank_programs import APPROVALS, Desk, go_back_to, image_of, recover_approved, roll_back
 from rig import LONG, THREE, empty, require, within
 
 from kedge import Halted, Payment

@@ -4,7 +4,7 @@ import signal
 from contextlib import closing, suppress
 
 import pytest
-from desk import APPROVALS, Desk, recover_approved
+from bank_programs import APPROVALS, Desk, recover_approved
 from link import Link
 from rig import LONG, THREE, free_port, require, within
 

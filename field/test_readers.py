@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from desk import APPROVALS, Desk, go_back_to, image_of
+from bank_programs import APPROVALS, Desk, go_back_to, image_of
 from rig import LONG, expect, kedge, known_issue, require, within
 
 from kedge import HistoryLost, Refused
