@@ -11,13 +11,16 @@ from rig import LONG, THREE, expect, known_issue, open_segment, require, sealed_
 PAYMENT = {"from": "A", "to": "B", "amount": 1, "currency": "EUR"}
 
 
-def send_often(service, name, request, count):
-    """Gives the set of final answers."""
+def connect(service, name):
     context = ssl.create_default_context(cafile=service.identity)
     context.load_cert_chain(service.office / "banks/bank.pem", service.office / "banks/bank.key")
-    node = http.client.HTTPSConnection("127.0.0.1", service.ports[name], context=context)
+    return http.client.HTTPSConnection("127.0.0.1", service.ports[name], context=context)
+
+
+def send_often(service, name, request, count):
+    """Gives the set of final answers."""
     answers, body = [], json.dumps(request)
-    with closing(node):
+    with closing(connect(service, name)) as node:
         while len(answers) < count:
             node.request("POST", "/v1/payments", body)
             reply = node.getresponse()
@@ -71,8 +74,13 @@ def test_a_segment_closes_by_its_bytes_whatever_the_setting(site):
 @known_issue("with a segment for each payment, a mirror on a busy disk falls behind")
 def test_a_mirror_keeps_up_with_the_shortest_segments(site):
     service = site.service(names=[*THREE, "mirror1"], snapshot_every=1)
-    deadline = time.monotonic() + 20
-    while time.monotonic() < deadline:
-        service.pay(1)
+    deadline, sequence = time.monotonic() + 40, 1
+    with closing(connect(service, service.leader())) as node:
+        while time.monotonic() < deadline:
+            request = {"channel": "gateway", "sequence": sequence, "payments": [PAYMENT]}
+            node.request("POST", "/v1/payments", json.dumps(request))
+            reply = node.getresponse()
+            reply.read()
+            sequence += reply.status == 200
     status = service.call("mirror1", "/v1/accounts/B")[0]
     expect(status == 200, "an answer", status)
