@@ -1,0 +1,63 @@
+"""While enough replicas are well and reach each other, one that can serve comes to lead."""
+
+import shutil
+import time
+import tomllib
+
+from disks import hang_disks, slow_disks, use_faulty_disks
+from outages import expect_payments, leader_first, lose, replicas, takes_payments
+
+
+def test_a_leader_that_reaches_a_minority_gives_way(isolated_site):
+    service = isolated_site.service(names=replicas(5))
+    lose(service, leader_first(service)[-1])
+    leader, between, *far = filter(service.is_running, leader_first(service))
+    isolated_site.network.cut(service.ports_of(leader), service.ports_of(*far))
+    expect_payments(service, between, *far)
+
+
+def test_a_leader_that_reaches_too_few_sites_gives_way(isolated_site):
+    sites = {"replica1": "north", "replica2": "east", "replica3": "west", "spare1": "south"}
+    service = isolated_site.service(names=sites, sites_needed=3)
+    leader, between, far = leader_first(service)
+    isolated_site.network.cut(service.ports_of(leader), service.ports_of(far, "spare1"))
+    expect_payments(service, between, far)
+
+
+def test_a_leader_whose_port_is_blocked_gives_way(isolated_site):
+    service = isolated_site.service()
+    leader, *others = leader_first(service)
+    isolated_site.network.block(service.ports_of(leader))
+    expect_payments(service, *others)
+
+
+def test_a_leader_whose_disk_hangs_gives_way(site):
+    site.callback(shutil.rmtree, site.dir)  # More than a gigabyte.
+    use_faulty_disks(site)
+    service = site.service(snapshot_every=20_000)
+    leader, *others = leader_first(service)
+    hang_disks(service, leader)
+    for _ in range(150):  # More than the 512 MiB that may wait for a disk.
+        if not takes_payments(service, others[0], 4000, "x" * 1000, timeout=10):
+            expect_payments(service, *others)
+
+
+def test_a_leader_is_elected_on_slow_disks(site):
+    use_faulty_disks(site)
+    service = site.service(names=replicas(7))
+    leader, *others = leader_first(service)
+    slow_disks(service, 250, *others)
+    service.kill(leader)
+    expect_payments(service, *others)
+
+
+def test_the_service_reopens_without_a_replica_that_cannot_call_out(isolated_site):
+    service = isolated_site.service(names=replicas(7))
+    listed = tomllib.loads((service.office / "operator.toml").read_text())["replicas"]
+    mute = min(listed, key=lambda node: node["key"])["name"]  # It wins a tie between equal logs.
+    others = [name for name in service.names if name != mute]
+    time.sleep(2)
+    service.kill()
+    isolated_site.network.block(service.ports_of(*others), callers=service.ports_of(mute))
+    service.start()
+    expect_payments(service, *others)
