@@ -1,0 +1,123 @@
+"""Known issues: a second history, true or planted, misleads a recovery or goes unreported."""
+
+import re
+import shutil
+import time
+
+import pytest
+from network import private_network
+from operators import add_clean_machines, await_archive, kept, loss_after, settle, take_images
+from outages import WATCH, lose, lose_disks, repeat_until_done, replicas
+from rig import LONG, THREE, empty, expect, kedge, known_issue, open_segment, within
+
+
+def archived_service(site, payments):
+    (site.dir / "store").mkdir()
+    service = site.service(archive=site.dir / "store")
+    service.pay(payments)
+    settle(service)
+    await_archive(service)
+    return service
+
+
+@known_issue("a recovery takes what a clone has added to the archive, despite the conflict note")
+def test_a_clones_payment_does_not_become_real(isolated_site):
+    service = archived_service(isolated_site, 1500)
+    service.kill()
+    copy = shutil.copytree(service.office, isolated_site.dir / "clone")
+    service.start()
+    settle(service)
+    clone = isolated_site.machines(copy, THREE)
+    clone.ports, clone.requests = service.ports, 100
+    with private_network():
+        clone.start()
+        clone.pay(1)
+        noticed = within(LONG, (isolated_site.dir / "store/kedge-archive-conflict").exists)
+        clone.kill()
+    expect(noticed, "a note of the conflict", "none")
+
+    lose_disks(service, *THREE[1:])
+    recovery = service.recover_as_advised()
+    is_told = re.search("history_diverged|another history|conflict", recovery.text)
+    expect(is_told or kept(service) == service.paid, "the real ledger, or a warning", recovery)
+
+
+@known_issue("a rival history in the archive goes unseen if it is shorter than a disk's")
+def test_a_shorter_rival_in_the_archive_dates_the_loss(site):
+    service = archived_service(site, 100)
+    shared = service.seqno
+    service.kill()
+    put_back = take_images(service, *THREE)
+    service.start()
+    service.pay(300, "first")
+    settle(service)
+    await_archive(service)
+    service.kill()
+    put_back()
+    service.start()
+    if not all(service.try_to_pay(100, "second", WATCH) for _ in range(5)):
+        return  # They have noticed the rollback, so there is no second history.
+    time.sleep(10)  # Their uploads make the rival the shorter of two in the archive.
+
+    service.kill(*THREE[1:])
+    add_clean_machines(service)
+    recovery = service.recover_as_advised()
+    after = loss_after(recovery)
+    expect(after and after <= shared, f"a loss after seqno {shared}", f"{recovery}, after {after}")
+
+
+@known_issue("a successor that a stranger puts in the archive blocks a recovery, or dates its loss")
+@pytest.mark.parametrize("paid_since", [0, 300])
+def test_a_planted_successor_is_ignored(site, paid_since):
+    service, backup = archived_service(site, 1500), site.dir / "backup"
+    repeat_until_done(kedge, "backup", "--data", service.data(THREE[0]), "--to", backup)
+    stranger = site.machines(site.dir / "stranger", THREE[:1])
+    stranger.init(banks=["bank"])
+    empty(stranger.data(THREE[0]))
+    stranger.start(flags=["--hold", "--from", backup])
+    public = shutil.copy(service.identity, site.dir / "public.pem")
+    repeat_until_done(
+        stranger.recover, "--import", site.dir / "stranger.toml", "--identity", public
+    )
+    stranger.kill()
+    shutil.copy(open_segment(stranger.data(THREE[0])), site.dir / "store/ledger")
+    copied_at = service.seqno + 1  # With the stranger's opening.
+    service.pay(paid_since)
+    settle(service)
+
+    lose_disks(service, *THREE[1:])
+    recovery = service.recover_as_advised()
+    expect(recovery.ok, "a recovery", recovery)
+    if paid_since:
+        after = loss_after(recovery) or service.seqno
+        expect(
+            after > copied_at, "a loss that the planted file does not date", f"one after {after}"
+        )
+
+
+@known_issue("good disks that return after a recovery report its loss where nobody sees it")
+def test_status_names_the_payments_that_a_lossless_recovery_lacks(site):
+    service = site.service(names=replicas(7))
+    good, rolled_back, stale = replicas(2), replicas(4)[2:], replicas(7)[4:]
+    service.pay(100)
+    settle(service)
+    service.kill(*rolled_back)
+    put_back = take_images(service, *rolled_back)
+    service.start(*rolled_back)
+    settle(service)
+    lose(service, *stale)
+    service.pay(500)
+    service.pay(1)
+    settle(service, *good)
+    service.kill()
+    put_back()
+    service.start(*rolled_back, *stale)
+    recovery = service.recover()
+    if not recovery.ok:
+        return  # Nothing was called lossless.
+    service.start(*good)
+
+    def is_told():
+        return re.search("are lost|kedge lost", kedge("status", "--dir", service.office).text)
+
+    expect(within(WATCH, is_told), "a status that speaks of lost payments", "none")

@@ -1,0 +1,79 @@
+"""Known issues: a recovery says more, or less, of a loss than it has verified."""
+
+import time
+
+from bank_programs import PAY, Desk, go_back_to, image_of
+from operators import loss_after, settle
+from outages import leader_first, lose, replicas
+from rig import expect, known_issue, require
+
+from kedge import Payment
+
+
+def verdicts(dry_run):
+    """Whether each bank's payments were found, by a dry run that passed or was refused."""
+    return [bank.get("found") for bank in dry_run.json.get("error", dry_run.json).get("banks", [])]
+
+
+@known_issue("a loss that a bank has reconciled makes the next dry run say NOT FOUND")
+def test_a_reconciled_loss_is_not_reported_again(site):
+    service = site.service()
+    desk = Desk(service, site.dir / "desk")
+    require(desk.run(*PAY).ok, "no first payment")
+    backup = image_of(service, site.dir / "backup")
+    service.pay(100)
+    require(desk.run(*PAY).ok, "no second payment")
+    go_back_to(service, backup)
+    require(not desk.run("accounts").ok, "the bank did not halt")
+    desk.accept(service)
+    desk.run("acknowledge", 1)
+    again = desk.run(*PAY)
+    expect(again.ok, "a payment after the reconciliation", again)
+    service.seqno = again.json["results"][0]["seqno"]
+    desk.run("accounts")
+    settle(service)
+
+    service.kill(*leader_first(service)[1:])
+    dry_run = service.recover("--dry-run")
+    expect(False not in verdicts(dry_run), "no payment to be missed", verdicts(dry_run))
+
+
+@known_issue("a bank that has been idle since its lost payments is said to have them all")
+def test_an_idle_banks_lost_payments_are_not_called_found(isolated_site):
+    service = isolated_site.service()
+    *lost, survivor = leader_first(service)
+    early = Desk(service, isolated_site.dir / "early", [survivor])
+    require(early.run(*PAY).ok and early.run("accounts").ok, "the survivor heard of no payment")
+    isolated_site.network.cut(service.ports_of(survivor), service.ports_of(*lost))
+    with Desk(service, isolated_site.dir / "gateway", lost).client() as gateway:
+        gateway.channel("gateway").pay([Payment("A", "B", 1, "EUR")] * 100)
+    service.kill(*lost)
+    dry_run = service.recover("--dry-run")
+    expect(True not in verdicts(dry_run), "no word that its payments are found", verdicts(dry_run))
+
+
+@known_issue("a clean stop in the middle of an election makes a recovery record a loss of nothing")
+def test_disks_that_stopped_cleanly_during_an_election_lose_nothing(site):
+    service = site.service(names=replicas(7), proxied=True)
+    lose(service, *leader_first(service)[4:])
+    leader, *followers = filter(service.is_running, leader_first(service))
+    service.slow_down(round_trip=0.06)
+    time.sleep(1)
+
+    def written(name):
+        return (service.data(name) / "standing").stat().st_mtime_ns
+
+    before, deadline = {name: written(name) for name in followers}, time.monotonic() + 5
+    service.processes[leader].terminate()
+    waiting = followers
+    while waiting and time.monotonic() < deadline:  # The candidate stores its vote first.
+        last_to_vote = waiting[0]
+        waiting = [name for name in waiting if written(name) == before[name]]
+        time.sleep(0.001)
+    time.sleep(0.025)
+    service.stop(last_to_vote)
+    service.stop(leader, *followers)
+    service.slow_down()
+    service.start(leader, *followers)
+    recovery = service.recover_as_advised("--disks-intact")
+    expect(recovery.ok and loss_after(recovery) is None, "no loss", recovery.text[:400])
