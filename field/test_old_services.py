@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from rig import LONG, THREE, expect, require, within
+from rig import LONG, THREE, expect, known_issue, require, within
 
 SPARES = ("spare1", "spare2", "spare3")
 # A roll call that may be held at all is over in about a second.
@@ -113,11 +113,18 @@ def test_a_lone_site_that_is_rolled_back_does_not_forget_its_fence(site, whole_m
     expect(not paid, "no payment under the ended identity", f"seqno {service.seqno}")
 
 
-def test_two_rollbacks_beside_a_replica_that_kept_running_lose_nothing(isolated_site):
+UNHEARD = known_issue(
+    "five that have all restarted reopen after two rollbacks, unheard by the rest"
+)
+
+
+@pytest.mark.parametrize("crashes", [2, pytest.param(3, marks=UNHEARD)])
+def test_two_rollbacks_behind_a_cut_lose_nothing_while_some_keep_running(isolated_site, crashes):
     names = [f"replica{n}" for n in range(1, 8)]
     service, network = isolated_site.service(names=names), isolated_site.network
     names.sort(key=service.leader().__ne__)
-    near, rolled, crashed, far = names[:2], names[2:4], names[4:6], names[6:]
+    near, rolled = names[:2], names[2:4]
+    crashed, far = names[4 : 4 + crashes], names[4 + crashes :]
     put_back = [image(service, name, service.data(name)) for name in rolled]
     network.cut(service.ports_of(*near, *rolled), service.ports_of(*crashed, *far))
     service.pay(100)
@@ -136,3 +143,67 @@ def test_two_rollbacks_beside_a_replica_that_kept_running_lose_nothing(isolated_
     network.heal()
     assert service.opens(LONG)
     assert service.balance() == 100
+
+
+def test_a_founder_that_is_rolled_back_is_no_proof_that_a_recovery_loses_nothing(site):
+    service = site.service(names=THREE[:1])
+    put_back = image(service, "replica1", service.data("replica1"))
+    service.prepare(*THREE[1:])
+    service.start(*THREE[1:])
+    for name in THREE[1:]:
+        service.operate("replica", "add", name)
+    service.pay(100)
+    service.kill()
+    put_back()
+    service.start("replica1")
+    recovered = service.recover()
+    expect(not recovered.ok, "a refusal", recovered)
+    assert recovered.json["error"]["code"] == "too_few_ledgers"
+    service.start(*THREE[1:])
+    assert service.opens(LONG)
+    assert service.balance() == 100
+
+
+def test_a_good_disk_that_returns_after_a_recovery_alarms_the_service_that_went_on(site):
+    names = [f"replica{n}" for n in range(1, 6)]
+    service, rolled = site.service(names=names), names[:4]
+    put_back = [image(service, name, service.data(name)) for name in rolled]
+    fork = service.status("replica1")["commit"]
+    service.pay(100)
+    service.pay(1)
+    require(service.opens(LONG), "some replica is behind")
+    service.kill()
+    for one in put_back:
+        one()
+    service.start(*rolled)
+    require(service.recover().ok, "no recovery")
+
+    def alarms():
+        return [alarm for name in rolled for alarm in service.status(name).get("alarms", [])]
+
+    service.start("replica5")
+    told = within(LONG, lambda: [alarm for alarm in alarms() if "replica5" in alarm])
+    expect(told, "an alarm under the new certificate", alarms())
+    assert told[0].startswith("committed transactions are lost")
+    assert f"from seqno {fork} " in told[0]
+
+
+@known_issue("lost replicas reopen their identity if no node that they list has gone on")
+def test_lost_replicas_stay_shut_after_a_recovery_from_the_archive_alone(site):
+    archive = site.dir / "archive"
+    archive.mkdir()
+    service = site.service(archive=archive)
+    service.pay(100)
+    require(within(LONG, service.is_archived), "nothing is archived")
+    old = shutil.copy(service.identity, site.dir / "old.pem")
+    service.kill()
+    service.prepare(*SPARES)
+    service.start(*SPARES)
+    recovered = service.recover_as_advised("--onto", ",".join(SPARES))
+    require(recovered.ok, f"no recovery: {recovered}")
+    require(within(LONG, lambda: service.status("spare1").get("opening_archived")), "no opening")
+
+    service.identity = old
+    service.start(*THREE)
+    stale = any_answers(service, THREE)
+    expect(not stale, "no answer under the ended identity", stale)

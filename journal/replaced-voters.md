@@ -10,7 +10,8 @@ those voters had been replaced.
 
 **Fix.** Before a replica acknowledges an entry that changes the voters, it notes that entry in `marks`, beside its key. It promises
 its vote to no log that ends before it. A committed change has the marks of a majority of the old voters, and every roll call of
-theirs needs one of those.
+theirs needs one of those. A log that ends before the mark also counts the marked voters among its own, so a recovery does not take
+the founder for one disk of one.
 
 We first meant to mark only what is known to be committed. The model refutes that: the old voters can all acknowledge a change,
 and be rolled back before any hears that it was committed.

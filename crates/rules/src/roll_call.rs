@@ -58,6 +58,21 @@ impl VotersMark {
     pub fn admits(&self, last: Option<EntryId>) -> bool {
         last >= Some(self.entry) || !Safeguard::VotersAreMarked.is_kept()
     }
+
+    /// Who must be counted for the replica's own log, which ends in `last` and names `quorum`.
+    ///
+    /// The founder of seven is rolled back while the others are dark. A recovery finds one disk of
+    /// one, and records that nothing was lost.
+    pub fn widen(self, last: Option<EntryId>, quorum: Quorum) -> Quorum {
+        match self.admits(last) {
+            true => quorum,
+            false => Quorum::new(
+                [quorum, self.quorum]
+                    .into_iter()
+                    .flat_map(Quorum::into_sets),
+            ),
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

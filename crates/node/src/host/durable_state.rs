@@ -131,7 +131,7 @@ impl DurableState {
     }
 }
 
-fn descends(lineage: &Lineage, from: &Fingerprint) -> bool {
+pub fn descends(lineage: &Lineage, from: &Fingerprint) -> bool {
     (lineage.links.iter()).any(|link| link.claims().previous.fingerprint() == *from)
 }
 

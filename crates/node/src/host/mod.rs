@@ -154,6 +154,10 @@ impl Host {
         quorum: Quorum,
     ) -> LogSummary {
         let durable_state = self.durable_state.get();
+        let quorum = match self.marks.voters(identity) {
+            Some(mark) => mark.widen(last, quorum),
+            None => quorum,
+        };
         LogSummary {
             last,
             seqno,

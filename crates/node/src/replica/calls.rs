@@ -146,9 +146,10 @@ impl Replica {
         files::answer(reader, &*self.offered(), call)
     }
 
-    /// A loss under any other identity is one that a recovery has accepted, or none of this service's.
+    /// A loss under any other identity stops nothing: a retired key's signature authenticates nothing.
     fn hear_of_loss(&self, _: Peer, identity: Fingerprint, ReportLoss(loss): ReportLoss) -> Work {
         if identity != self.anchor.load().fingerprint() {
+            loss::hear_of_hidden(self, identity, &loss);
             return done(Err(self.not_serving()));
         }
         let host = self.host.clone();
@@ -254,7 +255,11 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
             SignOpened::reply(engine.sign_opened(&word).await)
         }
         ServiceCall::Dismiss(Dismiss(rosters)) => {
-            if engine.is_dropped_by(&rosters) && replica.is_still_out(engine.core.identity).await {
+            if engine.is_dropped_by(&rosters) {
+                // A refusal has it told again.
+                if !replica.is_still_out(engine.core.identity).await {
+                    return Err(Refusal::catching_up("it is not sure that it is out"));
+                }
                 replica.dismissed.cancel();
             }
             Dismiss::reply(Ok(()))

@@ -10,18 +10,20 @@ use kedge_protocol::Refusal;
 use kedge_protocol::{Checkpoint, Compare, ReportLoss, Request};
 use kedge_rules::clearance::Clearance;
 use kedge_rules::discard::{self, Finding, Loss};
-use kedge_store::ReplicaId;
+use kedge_store::{LostBranch, ReplicaId};
 use kedge_tasks::offload;
-use kedge_trust::{BlockHeader, Fingerprint, Seqno, Term};
+use kedge_trust::{BlockHeader, Fingerprint, Link, Seqno, Term};
 use tokio::time::{sleep, timeout};
 
 use super::roll::SYNC_TIMEOUT;
 use super::{Replica, Running};
+use crate::host::durable_state::descends;
 
 /// How long a checkpoint is looked for in sealed history, which may lie in a slow archive.
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(50);
 const LONGEST_RETRY: Duration = Duration::from_secs(60);
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The end of the block that holds `seqno`, in this replica's own ledger.
@@ -170,4 +172,52 @@ pub async fn spread(replica: &Replica, identity: Fingerprint, loss: &Loss) {
     };
     futures::future::join_all(replica.contacts().into_iter().map(tell)).await;
     std::future::pending().await
+}
+
+/// Tells the replicas that went on from `ended` of a loss that no link admits, once this replica has
+/// found one. It stays under the old certificate, where no operator would see its alarm. Never returns.
+pub async fn spread_hidden(replica: &Replica, ended: Fingerprint) {
+    loop {
+        sleep(LOOK_INTERVAL).await;
+        let (host, state) = (replica.host.clone(), replica.host.durable_state.get());
+        let has_successor = (state.lineages.values()).any(|it| descends(it, &ended));
+        if !has_successor || !state.counts_for.contains(&ended) {
+            continue;
+        }
+        let noted = offload(move || LostBranch::read(&*host.setup.disk, &ended)).await;
+        if let Some(branch) = noted.ok().flatten().filter(|branch| !branch.is_accepted) {
+            let loss = Loss {
+                after: branch.after,
+                is_exact: branch.is_exact,
+                through: branch.committed,
+                witness: replica.host.setup.name.clone(),
+            };
+            return spread(replica, ended, &loss).await;
+        }
+    }
+}
+
+/// Raises an alarm for a peer's `loss` under an `ended` identity, unless a later link has accepted it.
+pub fn hear_of_hidden(replica: &Replica, ended: Fingerprint, loss: &Loss) {
+    let Some(running) = replica.running() else {
+        return;
+    };
+    let links = running.engine.core.chain.links().iter().map(Link::claims);
+    let since = Vec::from_iter(links.skip_while(|link| link.previous.fingerprint() != ended));
+    let is_accepted = |after| after <= loss.after;
+    let alarm = format!(
+        "committed transactions are lost: {} holds a ledger of identity {ended} that was committed \
+         up to seqno {}, and the service went on from seqno {} without the rest. No recovery admits \
+         that. `kedge lost --data DIR` on {0} lists them for the banks",
+        loss.witness, loss.through, loss.after
+    );
+    if !since.is_empty()
+        && !since
+            .iter()
+            .filter_map(|it| it.lost_after())
+            .any(is_accepted)
+        && !replica.host.alarms().contains(&alarm)
+    {
+        replica.host.alarm(alarm);
+    }
 }

@@ -161,7 +161,7 @@ impl Replica {
     async fn idle(&self, identity: Fingerprint) {
         if let Some(reason) = self.reason_to_idle(&identity) {
             self.wait_because(reason);
-            return std::future::pending().await;
+            return loss::spread_hidden(self, identity).await;
         }
         let Some(known) = self.host.durable_state.get().loss(&identity).cloned() else {
             return;
