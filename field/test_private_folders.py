@@ -3,7 +3,7 @@
 import os
 
 import pytest
-from rig import expect, kedge, known_issue, require
+from rig import expect, kedge, require
 
 
 @pytest.fixture(autouse=True)
@@ -19,7 +19,6 @@ def expect_private(folder):
     expect(mode & 0o077 == 0, f"only its owner to enter {folder.name}", oct(mode))
 
 
-@known_issue("every local user can read the payments in service.opening/")
 def test_the_opening_that_a_recovery_keeps(site):
     service = site.service()
     service.pay(1500)

@@ -37,7 +37,8 @@ file's references, and it fails if that history cannot be read. A file with no r
 start of 2027. After 2,000,000 payments, on a machine under a load of 400, 10 references took 2.3 s, 1,000 took 12 s, and a row
 with none 39 s. Files no longer use up channels.
 
-**What is left.** Two runs of `--again` that begin together on two machines take the same numbers, and count as one. A desk that
+**What is left.** Two runs of `--again` that begin together on two machines take the same numbers, and count as one. Using up a
+number before each such run would mend that for short files, but put a rejected payment in the feed for every standing order. A desk that
 still runs 0.3.0 does not take part in the shared channel. A gateway's equal payment that arrives after the search is not seen.
 
 **Tests.** `field/test_paying_once.py` has each case. `field/test_paying_storm.py` mixes them by seed on real processes, and

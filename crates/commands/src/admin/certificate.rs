@@ -185,6 +185,10 @@ impl Published {
         let mut failure = "no replica answered".to_owned();
         while let Some(answer) = answers.next().await {
             let Ok(files) = answer else { continue };
+            if let Err(error) = folder::create_private(&path) {
+                failure = error.to_string();
+                break;
+            }
             let (anchor, folder) = (anchor.clone(), LocalDisk::new(&path));
             match offload(move || keep_opening(files, &anchor, &folder)).await {
                 Ok(()) => {
