@@ -1,11 +1,12 @@
 """A recovery weighs what the machines that it runs on have not heard of."""
 
+import re
 import shutil
 from pathlib import Path
 
 from bank_programs import image_of
-from operators import await_archive, kept, settle
-from outages import replicas
+from operators import await_archive, kept, settle, take_images
+from outages import lose, repeat_until_done, replicas
 from rig import LONG, THREE, expect, kedge, within
 
 
@@ -48,3 +49,28 @@ def test_spares_from_a_file_of_their_own_recover_what_the_archive_holds(site):
         outcome = service.recover_as_advised()
     holds = kept(spares) == service.paid if outcome.ok else outcome.names("archive")
     expect(holds, "every archived payment, or a refusal that names the archive", outcome)
+
+
+def test_status_names_the_payments_that_a_lossless_recovery_lacks(site):
+    service = site.service(names=replicas(7))
+    good, rolled_back, stale = replicas(2), replicas(4)[2:], replicas(7)[4:]
+    service.pay(100)
+    settle(service)
+    service.kill(*rolled_back)
+    put_back = take_images(service, *rolled_back)
+    service.start(*rolled_back)
+    settle(service)
+    lose(service, *stale)
+    service.pay(500)
+    service.pay(1)
+    settle(service, *good)
+    service.kill()
+    put_back()
+    service.start(*rolled_back, *stale)
+    repeat_until_done(service.recover)
+    service.start(*good)
+
+    def is_told():
+        return re.search("are lost|kedge lost", kedge("status", "--dir", service.office).text)
+
+    expect(within(LONG, is_told), "a status that speaks of lost payments", "none")

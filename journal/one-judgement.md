@@ -33,7 +33,7 @@ that is printed comes from its answer.
 | No plan could run after ransomware | the plan took a mirror's or a note's version, and the minter the ledger's | the plan names the highest, and the minter takes it from a listed node or a signed policy | `plan_runs_although_…` |
 | After a restart the plan had the last snapshot's sites and operators | unapplied changes were left out | they are applied to a copy of the directory | `sites_are_those_of_the_log_…` |
 | Files beyond a gap made a good backup `ledger_damaged` | the furthest history was never tried before the fence | it is, and the search is repeated short of the gap | `files_beyond_a_gap_…` |
-| A rerun closed its own successor | it fenced what its first run had published | under the same approvals it finishes the opening | `test_open_issues…` |
+| A rerun closed its own successor | it fenced what its first run had published | under the same approvals it finishes the opening | `field/test_recoveries_finish.py` |
 | A lossless recovery dropped three replicas | the service shrank unasked | refused without `--onto`, a plan or `--disks-intact` | `lossless_recovery_drops_no_replica_unasked` |
 | A revoked key became the only operator | the `operator.pem` that `init` copied counted as root's word | only a changed file or `--hold` does, with a warning | `copied_operator_file_…`, `root_replaces_the_operators_…` |
 | A removed or lost machine got the new key | any machine that answered was seated | only listed ones that nobody removed, and those that never served | `replica_whose_removal_was_lost_…`, `machine_that_a_recovery_dropped_…` |
