@@ -12,6 +12,7 @@ mod ahead;
 mod choose;
 mod known;
 mod mirror;
+mod mirror_snapshot;
 mod runs;
 mod scan;
 mod unread;
@@ -31,6 +32,7 @@ pub use self::ahead::{Expected, ReadAhead};
 pub use self::choose::signed_end;
 use self::choose::{Chosen, choose, logs_in};
 use self::known::Known;
+pub use self::mirror_snapshot::MirrorSnapshot;
 use self::scan::Scan;
 pub use self::unread::Unread;
 use self::unread::Watched;
@@ -43,6 +45,8 @@ use crate::{Error, Finished, Options, Sources, Warning, missing_history, restore
 pub struct Furthest {
     /// Verified under the anchor, and never damaged.
     pub tail: Tail,
+    /// The state at its start, if only a mirror had that. A restore needs it among its sources.
+    pub snapshot: Option<Arc<MirrorSnapshot>>,
     pub signed: SignedEnd,
     /// The source that it came from.
     pub place: String,
@@ -176,9 +180,13 @@ pub fn furthest_with(
     }
     let unread = watched.unread(Some(chosen.tail.head().ledger));
     warnings.extend(unread.iter().filter_map(Unread::warning));
+    if chosen.snapshot.is_some() {
+        warnings.extend(missing_history(sources, chosen.tail.head()));
+    }
     Ok(Furthest {
         lacks_open_segment: chosen.lacks_open_segment,
         tail: chosen.tail,
+        snapshot: chosen.snapshot.map(Arc::new),
         signed: chosen.signed,
         place: chosen.place,
         ends: chosen.ends,
@@ -278,8 +286,9 @@ fn scan_mirrors<'a>(
     logs: &[Tail],
 ) -> Vec<Scan<'a>> {
     let mirrors = Vec::from_iter(search.mirrors.sources.iter().map(|mirror| &**mirror));
-    let scan =
-        |mirror: &&'a dyn FileSource| Scan::of_mirror(*mirror, (anchor, known), reader, logs);
+    let scan = |mirror: &&'a dyn FileSource| {
+        Scan::of_mirror(*mirror, (anchor, known), reader, (logs, search.gap))
+    };
     let Some((first, others)) = mirrors.split_first() else {
         return Vec::new();
     };

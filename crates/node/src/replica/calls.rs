@@ -128,7 +128,7 @@ impl Replica {
     }
 
     fn send_file(&self, reader: FileReader, call: FileCall) -> Work {
-        let source = self.offered();
+        let source = self.searches.shared(self.offered());
         match call {
             FileCall::Replay(_) => done(AskReplay::reply(Ok(self.replay.status()))),
             FileCall::Tally(call) => done(self.replay.read_tally(call)),
@@ -143,7 +143,7 @@ impl Replica {
         let reader = self
             .file_reader(caller)
             .ok_or_else(|| self.stranger(&caller))?;
-        files::answer(reader, &*self.offered(), call)
+        files::answer(reader, &*self.searches.shared(self.offered()), call)
     }
 
     /// A loss under any other identity stops nothing: a retired key's signature authenticates nothing.

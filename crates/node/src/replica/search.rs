@@ -16,7 +16,8 @@ use kedge_protocol::steps::{
 };
 use kedge_protocol::{Connection, Refusal, Request, Trailing};
 use kedge_restore::{
-    Expected, Furthest, ReadAhead, Sources, furthest_with, holds, last_gap, restore, verify_blocks,
+    Expected, Furthest, MirrorSnapshot, ReadAhead, Sources, furthest_with, holds, last_gap,
+    restore, verify_blocks,
 };
 use kedge_store::{Entry, FileSource, Head, LostLogs, Payload, ReplicaId, Tail};
 use kedge_tasks::offload;
@@ -43,6 +44,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct Searches {
     /// The newest first, each with its signed end.
     found: Mutex<VecDeque<(Checkpoint, Arc<Tail>)>>,
+    /// The mirror's snapshot on which the last such history rests.
+    snapshot: Mutex<Option<Arc<MirrorSnapshot>>>,
     /// The machines of the operator's last search.
     readers: Mutex<BTreeSet<Fingerprint>>,
     /// What the last search of the archive asked it, if there was one.
@@ -68,12 +71,26 @@ impl Searches {
         self.expected.lock().is_some()
     }
 
+    /// A mirror's snapshot that a restore of what was found may need.
+    pub fn snapshot(&self) -> Option<Arc<dyn FileSource>> {
+        self.snapshot.lock().clone().map(|it| it as _)
+    }
+
+    /// What other machines may read of this one's, which has `disk`.
+    pub fn shared(&self, disk: Arc<dyn FileSource>) -> Arc<dyn FileSource> {
+        match self.snapshot.lock().clone() {
+            Some(snapshot) => snapshot.beside(disk),
+            None => disk,
+        }
+    }
+
     pub fn forget(&self) {
         self.expected.lock().take();
         self.rehearsed.lock().take();
         self.fetched_from.lock().take();
         self.forget_fetched();
         self.found.lock().clear();
+        self.snapshot.lock().take();
         self.readers.lock().clear();
     }
 
@@ -240,6 +257,14 @@ impl Replica {
     }
 
     fn keep_found(&self, identity: &Fingerprint, found: Furthest) -> Found {
+        if let Some(snapshot) = found.snapshot {
+            *self.searches.snapshot.lock() = Some(snapshot);
+            // The same end may have been found with a start that cannot be restored.
+            let is_spent = |(end, log): &(_, Arc<Tail>)| {
+                *end == found.signed.end && log.head() != found.tail.head()
+            };
+            self.searches.found.lock().retain(|it| !is_spent(it));
+        }
         let log = self.searches.keep(found.signed.end, found.tail);
         let (mut summary, members, replicas) = self.describe(identity, &Summary::from(&*log));
         summary.counts = false;
@@ -382,7 +407,12 @@ impl Replica {
 
     fn near(&self) -> Sources {
         let own = [self.offered()].into_iter();
-        let sources = own.chain(self.host.archive_source()).collect();
+        let others = self
+            .searches
+            .snapshot()
+            .into_iter()
+            .chain(self.host.archive_source());
+        let sources = own.chain(others).collect();
         Sources { sources }
     }
 }

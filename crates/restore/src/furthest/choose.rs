@@ -10,12 +10,14 @@ use kedge_trust::{Anchor, BlockHeader, Checkpoint, Seqno, TrustedRoot};
 
 use super::Fork;
 use super::known::Known;
+use super::mirror_snapshot::MirrorSnapshot;
 use super::scan::{Offer, Origin, Scan};
 use crate::Error;
 use crate::history::History;
 
 pub(super) struct Chosen {
     pub tail: Tail,
+    pub snapshot: Option<MirrorSnapshot>,
     pub signed: SignedEnd,
     pub place: String,
     /// The file in which it ends.
@@ -55,14 +57,20 @@ pub(super) fn choose(
             signed,
         } = ranked.remove(best);
         let scan = &mut scans[scan];
-        match offer.read(scan.source, known) {
-            Ok(tail) => {
+        let read = offer.read(scan.source, known).and_then(|mut tail| {
+            let read = || MirrorSnapshot::read(scan.source, anchor, &mut tail);
+            let snapshot = offer.is_on_snapshot().then(read).transpose()?;
+            Ok((tail, snapshot))
+        });
+        match read {
+            Ok((tail, snapshot)) => {
                 let closes = tail.segments[tail.segments.len() - 1].next_head().is_some();
                 return Some(Chosen {
                     lacks_open_segment: offer.log().is_none() && closes,
                     place: scan.source.label(),
                     file: offer.file,
                     tail,
+                    snapshot,
                     signed,
                     forks,
                     ends,
@@ -74,7 +82,9 @@ pub(super) fn choose(
 }
 
 fn grounded(scans: &mut [Scan], reader: &Reader, anchor: &Anchor) -> Vec<Ranked> {
-    let logs = logs_in(scans);
+    let offers = scans.iter().flat_map(|scan| &scan.offers);
+    let joined = offers.filter(|offer| !offer.is_on_snapshot());
+    let logs = Vec::from_iter(joined.filter_map(|offer| offer.log().cloned()));
     let commits = Vec::from_iter(scans.iter().filter_map(|scan| scan.committed));
     let mut ranked = Vec::new();
     for (place, scan) in scans.iter_mut().enumerate() {
@@ -192,9 +202,15 @@ fn ground(
         0 => Ok(()),
         _ => reader.last_segment(&Tree::committed(head)).map(drop),
     };
+    // Another mirror may hold what this one lacks, and then history need have no hole.
+    if let Origin::OnSnapshot(log) = &mut offer.origin
+        && logs.iter().any(|other| log.extend_back(other))
+    {
+        offer.origin = Origin::Open(log.clone());
+    }
     let is_archived = matches!(offer.origin, Origin::Runs(_));
     let log = match &mut offer.origin {
-        Origin::Open(log) | Origin::Runs(log) => log,
+        Origin::Open(log) | Origin::Runs(log) | Origin::OnSnapshot(log) => log,
         Origin::Sealed(_, last) => return Ok(*last),
     };
     loop {

@@ -1,13 +1,15 @@
 //! What a mirror adds to the other sources: open segments that they lack, and a signed commit point.
 //!
 //! A mirror keeps no sealed segment, may have gaps, and may lie. So its log counts only where it
-//! joins the others' history, and nothing that is wrong with it is more than a warning.
+//! joins the others' history or rests on [its own snapshot](super::mirror_snapshot), and nothing that
+//! is wrong with it is more than a warning.
 
 use kedge_ledger::{Reader, Tree, place};
 use kedge_store::{FileSource, Tail};
 use kedge_trust::{Anchor, Checkpoint, Seqno};
 
 use super::known::Known;
+use super::mirror_snapshot;
 use super::scan::{Offer, Origin, keep_signed};
 use crate::Error;
 use crate::identities::open_names;
@@ -20,18 +22,19 @@ const MOST_FILES: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Mirrored {
-    pub offer: Option<Offer>,
+    pub offers: Vec<Offer>,
     pub committed: Option<Checkpoint>,
     pub problems: Vec<Error>,
 }
 
 impl Mirrored {
-    /// Reads `mirror`'s files, newest first, until they join the sealed ledger or one of `logs`.
+    /// Reads `mirror`'s files, newest first, until they join one of `logs`, or the sealed ledger
+    /// before any `gap`.
     pub fn read(
         mirror: &dyn FileSource,
         (anchor, known): (&Anchor, &Known),
         reader: &Reader,
-        logs: &[Tail],
+        (logs, gap): (&[Tail], Option<Seqno>),
     ) -> Self {
         let signed = mirror.read(COMMIT, 0..LONGEST_COMMIT).ok();
         let mut found = Mirrored {
@@ -49,14 +52,14 @@ impl Mirrored {
                 Some(file) => file,
                 None => continue,
             };
-            // What lies beyond a gap is of no use.
             if !newest.as_mut().is_some_and(|log| log.extend_back(&file)) {
-                newest = Some(file);
+                found.offer_unjoined(mirror, newest.replace(file));
             }
             let log = newest.as_mut().expect("it was just set");
             let follows_sealed = |log: &Tail| {
                 let start = Tree::committed(log.head());
-                start.seqno() == Seqno(0) || reader.last_segment(&start).is_ok()
+                gap.is_none_or(|gap| start.seqno() < gap)
+                    && (start.seqno() == Seqno(0) || reader.last_segment(&start).is_ok())
             };
             // Another source's log is its own warrant, since it may rest on a snapshot.
             let starts_alike = logs.iter().any(|other| other.head() == log.head());
@@ -64,15 +67,26 @@ impl Mirrored {
                 || logs.iter().any(|other| log.extend_back(other))
                 || follows_sealed(log)
             {
-                let last = &log.segments[log.segments.len() - 1];
-                found.offer = Some(Offer {
-                    file: place(mirror, last.head.open_name()),
-                    origin: Origin::Open(log.clone()),
-                });
-                break;
+                found.offer(mirror, log.clone(), Origin::Open);
+                return found;
             }
         }
+        found.offer_unjoined(mirror, newest);
         found
+    }
+
+    fn offer_unjoined(&mut self, mirror: &dyn FileSource, log: Option<Tail>) {
+        if let Some(log) = log.filter(|log| !mirror_snapshot::under(mirror, log).is_empty()) {
+            self.offer(mirror, log, Origin::OnSnapshot);
+        }
+    }
+
+    fn offer(&mut self, mirror: &dyn FileSource, log: Tail, origin: fn(Tail) -> Origin) {
+        let last = &log.segments[log.segments.len() - 1];
+        self.offers.push(Offer {
+            file: place(mirror, last.head.open_name()),
+            origin: origin(log),
+        });
     }
 
     /// As much of one file as the anchor signed, if that holds a block.

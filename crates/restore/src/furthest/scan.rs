@@ -38,6 +38,8 @@ pub(super) enum Origin {
     Open(Tail),
     /// Runs of unsealed entries, verified.
     Runs(Tail),
+    /// A mirror's open segments, verified, which follow only a snapshot there. That is yet to be read.
+    OnSnapshot(Tail),
     /// Only the header in its summary is verified.
     Sealed(Box<Sealed>, BlockHeader),
 }
@@ -81,12 +83,12 @@ impl<'a> Scan<'a> {
         mirror: &'a dyn FileSource,
         trusted: (&Anchor, &Known),
         reader: &Reader,
-        logs: &[Tail],
+        logs: (&[Tail], Option<Seqno>),
     ) -> Self {
         let found = Mirrored::read(mirror, trusted, reader, logs);
         let warn = |problem: Error| Warning::new(Code::SourceUnread, problem);
         Scan {
-            offers: Vec::from_iter(found.offer),
+            offers: found.offers,
             warnings: found.problems.into_iter().take(1).map(warn).collect(),
             committed: found.committed,
             is_mirror: true,
@@ -278,7 +280,9 @@ impl<'a> Scan<'a> {
     }
 
     pub fn leave_out_beyond(&mut self, gap: Option<Seqno>) {
-        (self.offers).retain(|offer| gap.is_none_or(|gap| offer.head().first() <= gap));
+        (self.offers).retain(|offer| {
+            offer.is_on_snapshot() || gap.is_none_or(|gap| offer.head().first() <= gap)
+        });
     }
 
     /// Notes why an offer did not hold up.
@@ -286,6 +290,8 @@ impl<'a> Scan<'a> {
         self.needs_listing |= !self.has_all_names;
         if !self.is_mirror {
             self.fault(error, Cure::Reaching(offer.last()));
+        } else if offer.is_on_snapshot() {
+            self.warnings.push(Warning::new(Code::SourceUnread, error));
         }
     }
 
@@ -314,28 +320,34 @@ impl<'a> Scan<'a> {
 impl Offer {
     pub fn log(&self) -> Option<&Tail> {
         match &self.origin {
-            Origin::Open(log) | Origin::Runs(log) => Some(log),
+            Origin::Open(log) | Origin::Runs(log) | Origin::OnSnapshot(log) => Some(log),
             Origin::Sealed(..) => None,
         }
     }
 
+    pub fn is_on_snapshot(&self) -> bool {
+        matches!(self.origin, Origin::OnSnapshot(_))
+    }
+
     pub fn history<'a>(&'a self, reader: &'a Reader) -> History<'a> {
         match &self.origin {
-            Origin::Open(log) | Origin::Runs(log) => History::of_log(reader, log),
+            Origin::Open(log) | Origin::Runs(log) | Origin::OnSnapshot(log) => {
+                History::of_log(reader, log)
+            }
             Origin::Sealed(sealed, _) => History::of_sealed(reader, Tree::after(sealed)),
         }
     }
 
     fn last(&self) -> Seqno {
         match &self.origin {
-            Origin::Open(log) | Origin::Runs(log) => log.last_seqno(),
+            Origin::Open(log) | Origin::Runs(log) | Origin::OnSnapshot(log) => log.last_seqno(),
             Origin::Sealed(sealed, _) => sealed.last(),
         }
     }
 
     pub fn head(&self) -> &Head {
         match &self.origin {
-            Origin::Open(log) | Origin::Runs(log) => log.head(),
+            Origin::Open(log) | Origin::Runs(log) | Origin::OnSnapshot(log) => log.head(),
             Origin::Sealed(sealed, _) => sealed.head(),
         }
     }
@@ -344,7 +356,9 @@ impl Offer {
     /// log's head stands for it, as the archive's next run will.
     pub fn read(&self, source: &dyn FileSource, known: &Known) -> Result<Tail, Error> {
         let (sealed, last) = match &self.origin {
-            Origin::Open(log) | Origin::Runs(log) => return Ok(log.clone()),
+            Origin::Open(log) | Origin::Runs(log) | Origin::OnSnapshot(log) => {
+                return Ok(log.clone());
+            }
             Origin::Sealed(sealed, last) => (sealed, *last),
         };
         if let Some(head) = known.head_after(sealed) {

@@ -1,0 +1,141 @@
+"""With every replica lost, a recovery keeps all that a running mirror has executed."""
+
+import shutil
+
+from rig import LONG, THREE, empty, expect, require, sealed_ends, within
+
+
+def mirrored(site, **settings):
+    return site.service(names=[*THREE, "mirror1"], **settings)
+
+
+def shown(service):
+    return service.call("mirror1", "/v1/accounts/B")[1].get("balance")
+
+
+def await_mirror(service):
+    require(within(LONG, lambda: shown(service) == service.paid), "the mirror lags")
+
+
+def await_saved(service, seqno):
+    def has_saved():
+        return any(int(it.stem) >= seqno for it in service.data("mirror1").glob("*/*.snapshot"))
+
+    require(within(LONG, has_saved), "the mirror saved no snapshot")
+
+
+def without_the_mirror(service, payments):
+    """It comes back from a snapshot after these payments, so its log has a gap."""
+    service.stop("mirror1")
+    before = service.seqno
+    service.pay(payments)
+
+    def has_snapshot(name):
+        return (service.status(name).get("snapshot_seqno") or 0) > service.seqno - 1000
+
+    require(within(LONG, lambda: all(map(has_snapshot, THREE))), "no snapshot")
+    service.start("mirror1")
+    await_mirror(service)
+    await_saved(service, before + 1)
+
+
+def lose_replicas(service):
+    service.kill(*THREE)
+    for name in THREE:
+        empty(service.data(name))
+
+
+def expect_all_kept(service):
+    service.start(*THREE)
+    recovery = service.recover_as_advised()
+    expect(recovery.ok, "a recovery", recovery)
+    kept = service.ask("/v1/accounts/B", seconds=LONG)[1].get("balance")
+    expect(kept == service.paid, f"{service.paid} payments", kept)
+    return recovery
+
+
+def test_a_mirror_that_began_beyond_the_archive_gives_its_state_and_the_hole_is_named(site):
+    archive, away = site.dir / "archive", site.dir / "away"
+    service = mirrored(site, archive=archive)
+    service.pay(1500)
+    require(within(LONG, lambda: sealed_ends(archive)), "nothing was archived")
+    archive.rename(away)
+    without_the_mirror(service, 3000)
+    after_hole = service.seqno + 1
+    service.pay(3000)
+    await_mirror(service)
+    lose_replicas(service)
+    shutil.rmtree(archive, ignore_errors=True)
+    away.rename(archive)
+    first_missing = max(sealed_ends(archive)) + 1
+
+    recovery = expect_all_kept(service)
+    expect(recovery.names(f"seqnos {first_missing} to "), "the hole to be named", recovery.text)
+    readable = service.payments_from(after_hole, LONG)
+    expect(readable == (3000, 200), "the payments after the hole", readable)
+
+    # The replicas need the mirror no more.
+    service.pay(1500)
+    service.stop()
+    service.start(*THREE)
+    service.pay(1)
+    expect(service.balance() == service.paid, service.paid, service.balance())
+
+
+def test_a_restarted_mirror_alone_brings_back_the_balances_after_each_of_two_disasters(site):
+    service = mirrored(site)
+    without_the_mirror(service, 2500)
+    for _ in range(2):
+        service.pay(1200)
+        await_mirror(service)
+        lose_replicas(service)
+        service.kill("mirror1")
+        service.start("mirror1")
+        expect_all_kept(service)
+        shutil.copy(service.identity, service.node("mirror1") / "service.pem")
+        await_mirror(service)
+        await_saved(service, service.seqno)
+
+
+def test_a_mirror_bridges_a_hole_in_the_archive_that_no_snapshot_there_follows(site):
+    archive = site.dir / "archive"
+    service = mirrored(site, archive=archive)
+    without_the_mirror(service, 3500)
+    require(within(LONG, lambda: len(sealed_ends(archive)) == 3), "not all was archived")
+    lose_replicas(service)
+    shutil.rmtree(archive / "snapshots", ignore_errors=True)
+    sorted(archive.glob("ledger/*.segment"))[1].unlink()
+    expect_all_kept(service)
+
+
+def test_a_mirror_whose_snapshot_is_damaged_does_not_stop_a_recovery(site):
+    service = mirrored(site)
+    service.pay(500)
+    backup = service.back_up(site.dir / "backup")
+    without_the_mirror(service, 3000)
+    lose_replicas(service)
+    for piece in service.data("mirror1").glob("snapshots/pieces/*"):
+        piece.write_bytes(bytes(piece.stat().st_size))
+    shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
+    service.paid = 500
+    recovery = expect_all_kept(service)
+    expect(recovery.names(".snapshot"), "a word on the mirror's snapshot", recovery.text)
+
+
+def test_a_mirror_keeps_more_than_128_mib_since_a_backup(site):
+    service = mirrored(site, snapshot_every=20_000)
+    service.pay(500)
+    backup = service.back_up(site.dir / "backup")
+    for _ in range(35):
+        require(service.try_to_pay(4000, "x" * 1000, LONG), "a payment failed")
+    await_mirror(service)
+    # It trims its log before it notes a commit point.
+    noted = (service.data("mirror1") / "commit").read_bytes
+    for _ in range(2):
+        before = noted()
+        service.pay(1)
+        require(within(LONG, lambda before=before: noted() != before), "the mirror did not sync")
+    await_mirror(service)
+    lose_replicas(service)
+    shutil.copytree(backup, service.data("replica1"), dirs_exist_ok=True)
+    expect_all_kept(service)
