@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use kedge_protocol::Refusal;
+use kedge_wire::Role;
 use serde_json::{Value, json};
 
 use super::Api;
@@ -16,7 +17,7 @@ use super::error::ApiError;
 pub(super) async fn health(State(api): State<Arc<Api>>) -> Result<Json<Value>, ApiError> {
     let status = api.status().await;
     let closed = || Refusal::catching_up("this node cannot serve now; /v1/status says why").into();
-    (status.serves() && status.can_commit)
+    (status.serves() && status.can_commit && status.role != Role::Spare)
         .then(|| Json(json!({})))
         .ok_or_else(closed)
 }

@@ -5,12 +5,15 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kedge_protocol::Refusal;
 use kedge_store::{Disk, Entry, HighWaterMark, Index, Log};
 use kedge_tasks::offload;
 use kedge_trust::Fingerprint;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::Owner;
 
@@ -31,7 +34,11 @@ type Waiter = Box<dyn FnOnce() + Send>;
 
 /// The queue is bounded by consensus, which has only so many entries in flight.
 #[derive(Clone)]
-pub struct Writer(mpsc::UnboundedSender<(Write, Waiter)>);
+pub struct Writer {
+    queue: mpsc::UnboundedSender<(Write, Waiter)>,
+    /// When the write that is under way began.
+    began: Arc<Mutex<Option<Instant>>>,
+}
 
 fn stopped() -> io::Error {
     io::Error::other("the log is no longer being written")
@@ -51,13 +58,22 @@ impl Writer {
             identity,
             log,
         };
-        tokio::spawn(run(files, queue));
-        Self(sender)
+        let began = Arc::default();
+        tokio::spawn(run(files, queue, Arc::clone(&began)));
+        Self {
+            queue: sender,
+            began,
+        }
+    }
+
+    /// For how long the disk has kept the present write waiting.
+    pub fn waited(&self) -> Duration {
+        self.began.lock().map_or(Duration::ZERO, |it| it.elapsed())
     }
 
     /// Calls `durable` once `write` and all before it are, on the thread that synced them.
     pub fn queue(&self, write: Write, durable: impl FnOnce() + Send + 'static) -> io::Result<()> {
-        let queued = self.0.send((write, Box::new(durable)));
+        let queued = self.queue.send((write, Box::new(durable)));
         queued.map_err(|_| stopped())
     }
 
@@ -69,7 +85,11 @@ impl Writer {
     }
 }
 
-async fn run(mut files: Files, mut queue: mpsc::UnboundedReceiver<(Write, Waiter)>) {
+async fn run(
+    mut files: Files,
+    mut queue: mpsc::UnboundedReceiver<(Write, Waiter)>,
+    began: Arc<Mutex<Option<Instant>>>,
+) {
     let mut batch = Vec::new();
     while queue.recv_many(&mut batch, 1024).await > 0 {
         let closes = batch
@@ -78,6 +98,7 @@ async fn run(mut files: Files, mut queue: mpsc::UnboundedReceiver<(Write, Waiter
         batch.truncate(closes.map_or(batch.len(), |at| at + 1));
         let (writes, waiters): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
         let result;
+        *began.lock() = Some(Instant::now());
         (files, result) = offload(move || {
             // Confirming from this thread saves waking one more on the way to a commit.
             let result = files
@@ -86,6 +107,7 @@ async fn run(mut files: Files, mut queue: mpsc::UnboundedReceiver<(Write, Waiter
             (files, result)
         })
         .await;
+        *began.lock() = None;
         if let Err(error) = result {
             return files.owner.fail(error);
         }

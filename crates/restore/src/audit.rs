@@ -10,7 +10,7 @@ mod segments;
 use kedge_books::State;
 use kedge_store::FileSource;
 use kedge_store::snapshot::SnapshotFile;
-use kedge_trust::{Anchor, Code, Seqno};
+use kedge_trust::{Anchor, Chain, Code, Epoch, Seqno};
 use serde::Serialize;
 
 use self::files::Truth;
@@ -39,13 +39,13 @@ struct Findings {
     warnings: Vec<Warning>,
 }
 
-/// Audits the anchor's ledger from `since` or a little earlier, and all other files. `data` is the
-/// source that should hold open segments, if there is one. Writes nothing.
+/// Audits the anchor's ledger from where an earlier audit ended, `since`, or a little earlier, and
+/// all other files. `data` is the source that should hold open segments, if there is one. Writes nothing.
 pub fn audit(
     data: Option<&dyn FileSource>,
     sources: &Sources,
     anchor: &Anchor,
-    since: Seqno,
+    since: (Seqno, Epoch),
     options: &Options,
 ) -> Result<Audit, Error> {
     let end = furthest(sources, anchor)?.whole(data)?;
@@ -64,7 +64,7 @@ pub fn audit(
     };
     let origin = StateOrigin::open(sources, anchor, tail, options)?;
     let (ledger, sources) = (&origin.ledger, &origin.sources);
-    let start = start_before(since, ledger, sources, progress)?;
+    let start = start_before(first_new(since, &ledger.chain), ledger, sources, progress)?;
     let first = start.state.seqno().next();
     let (replayed, audited) = ranges::check(ledger, start, tail.head(), progress, &mut found)?;
     let truth = Truth {
@@ -107,6 +107,16 @@ pub fn audit(
         first,
         snapshots_verified,
     })
+}
+
+/// The first seqno that an audit which reached `seqno`, in `epoch` or later, may not have seen.
+///
+/// An audit reaches seqno 3,000; a recovery loses all after 500; and the seqnos are used again. To go
+/// on from 3,000 would leave the new 501 to 3,000 unread by every later audit.
+fn first_new((seqno, epoch): (Seqno, Epoch), chain: &Chain) -> Seqno {
+    let losses = Loss::all_in(chain).into_iter();
+    let later = losses.filter(|loss| loss.epoch > epoch);
+    later.fold(seqno, |first, loss| first.min(loss.after.next()))
 }
 
 /// The state of the last snapshot before `since` that verifies, or else that before genesis.

@@ -6,6 +6,7 @@
 //! note, snapshots. Only then is anything removed, and never a sealed segment. [`guard`] says what
 //! else is never destroyed.
 
+mod copies;
 mod guard;
 mod opening;
 mod snapshots;
@@ -69,7 +70,7 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
         let (snapshots, tail) = (copy.pieces()?, read_log()?);
         // One that was sealed since would lead beyond the log, and leave the copy with no end.
         copy.sealed_segments(tail.head().first(), progress)?;
-        let unbroken = unbroken_from(to, &tail)?;
+        let unbroken = unbroken_from(&names_on(to)?, &tail);
         if unbroken.0 <= 1 || snapshots.iter().any(|it| it.cut().next() >= unbroken) {
             break (snapshots, tail, unbroken);
         }
@@ -91,7 +92,8 @@ pub fn back_up(from: &dyn FileSource, to: &dyn Disk, progress: &Progress) -> Res
         identity: tail.head().key.fingerprint(),
         seqno: tail.last_seqno(),
     };
-    mark.write(to).map_err(|error| Error::storage(to, error))?;
+    mark.write_with_start(to, unbroken)
+        .map_err(|error| Error::storage(to, error))?;
     copy.snapshots(&snapshots)?;
     copy.remove_outdated(&tail)?;
     if let Some((_, damage)) = copy.damaged.pop_first() {
@@ -151,15 +153,15 @@ fn sound_log(from: &dyn FileSource) -> Result<Tail, Error> {
 }
 
 /// The first seqno from which the backup's segments lead to `tail`, as far as their names show.
-fn unbroken_from(to: &dyn Disk, tail: &Tail) -> Result<Seqno, Error> {
-    let starts: HashMap<_, _> = (names_on(to)?.into_iter())
+fn unbroken_from(names: &[SegmentName], tail: &Tail) -> Seqno {
+    let starts: HashMap<_, _> = (names.iter().copied())
         .filter_map(|name| match name {
             SegmentName::Sealed { first, last, .. } if first <= last => Some((last.next(), first)),
             _ => None,
         })
         .collect();
     let back = std::iter::successors(Some(tail.head().first()), |next| starts.get(next).copied());
-    Ok(back.last().unwrap_or_default())
+    back.last().unwrap_or_default()
 }
 
 struct Copier<'a> {

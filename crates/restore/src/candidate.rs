@@ -157,7 +157,11 @@ impl Candidate {
             .map_err(|error| self.reject(Code::SnapshotDamaged, error))?;
         let claimed = Evidence::decode(leaf::body(file.receipt.leaf()));
         let cut = claimed.map_err(|_| self.not_for_evidence())?.seqno;
-        if self.named_for.is_some_and(|named| named != cut) {
+        // A name that is no number, as an operator gives to keep a snapshot, claims nothing.
+        if self
+            .named_for
+            .is_some_and(|named| named != cut && named != Seqno(0))
+        {
             return Err(self.reject(
                 Code::SnapshotDamaged,
                 format!("it has been renamed: its receipt is for seqno {cut}"),

@@ -6,7 +6,7 @@
 mod gaps;
 mod lineage;
 
-use kedge_store::{FileSource, Tail};
+use kedge_store::{FileSource, HighWaterMark, Tail};
 use kedge_trust::{Anchor, Code, Epoch, Fingerprint, LedgerId, Seqno};
 use serde::Serialize;
 
@@ -82,6 +82,8 @@ pub fn inspect(
 ) -> Result<Inspection, Error> {
     let own = &*sources.sources[0];
     let drill = drill(data, sources, anchor, options).map(|finished| finished.report);
+    // Read before the log, since a running node moves both on.
+    let reach = HighWaterMark::read(own).ok().flatten();
     // A log that a recovery refuses, as stale or damaged, still vouches for what lies before it.
     let held = Tail::read(own, &anchor.fingerprint()).ok().flatten();
     let tail = match (furthest(sources, anchor).map(|end| end.tail), held) {
@@ -93,7 +95,7 @@ pub fn inspect(
         .and_then(|tail| AnchoredLedger::open(sources, anchor, tail).ok());
     let chain = ledger.as_ref().map(|ledger| &*ledger.chain);
     let identities = lineage::reigns(sources, anchor, chain, tail.as_ref());
-    let (segments, gaps) = gaps::find(own, sources, tail.as_ref());
+    let (segments, gaps) = gaps::find(reach, sources, tail.as_ref());
     let mut snapshots = judge_all(sources, anchor, ledger.as_ref(), newest, &options.progress)?;
     let used = drill
         .as_ref()

@@ -75,7 +75,24 @@ impl HighWaterMark {
     pub const FILE: &str = "reach";
 
     pub fn read(source: &dyn FileSource) -> Result<Option<Self>> {
-        read_note(source, Self::FILE)
+        Ok(Self::read_with_start(source)?.map(|(mark, _)| mark))
+    }
+
+    /// With the seqno from which a backup was unbroken when it was made. Other directories give none.
+    pub fn read_with_start(source: &dyn FileSource) -> Result<Option<(Self, Option<Seqno>)>> {
+        let decode = |bytes: Bytes| {
+            let of_backup = frame::value(bytes.clone(), Kind::Note);
+            let of_backup = of_backup.map(|(mark, start)| (mark, Some(start)));
+            of_backup.or_else(|_| frame::value(bytes, Kind::Note).map(|mark| (mark, None)))
+        };
+        if_present(source.read(Self::FILE, 0..LONGEST_NOTE).in_file(Self::FILE))?
+            .map(|bytes| decode(bytes).in_file(Self::FILE))
+            .transpose()
+    }
+
+    /// Records both ends of a backup in one file, so that no copy has one without the other.
+    pub fn write_with_start(&self, disk: &dyn Disk, start: Seqno) -> Result<()> {
+        write_note(disk, Self::FILE, &(self, start))
     }
 
     /// Records the reach. The log must be synced that far first.

@@ -47,6 +47,10 @@ impl Ranges {
         write_note(disk, &format!("{RANGES}/{last:020}-{first:020}"), self)
     }
 
+    pub fn is_name(name: &str) -> bool {
+        with_seqnos(name.to_owned()).is_some()
+    }
+
     /// The files on `source`, with the seqnos that their names claim.
     pub fn list(source: &dyn FileSource) -> io::Result<Vec<(String, RangeInclusive<Seqno>)>> {
         let names = source.list(RANGES)?.into_iter().map(|(name, _)| name);

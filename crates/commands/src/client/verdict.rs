@@ -18,7 +18,8 @@ pub struct Verdict {
     #[serde(rename = "verdict")]
     pub words: String,
     pub can_commit: bool,
-    /// How many more nodes may fail, whichever they are. `None` unless all voters were asked.
+    /// How many more nodes may fail, whichever they are. `None` unless all voters were asked, and
+    /// the sites are known.
     pub failures_survived: Option<usize>,
     /// What the loss of each named site, and of each pair, would do now.
     pub site_losses: Vec<SiteLoss>,
@@ -42,7 +43,7 @@ impl Verdict {
         let sites = listing.map(foresee).unwrap_or_default();
         let can_commit = nodes.iter().any(|node| node.confirming().is_some());
         let (words, failures_survived) = match can_commit {
-            true => margin(&replicas, sites.failures_survived),
+            true => margin(&replicas, listing.map(|_| sites.failures_survived)),
             false => (stopped(&replicas), None),
         };
         let sentences = [
@@ -78,7 +79,8 @@ fn voters<'a>(replicas: &[&'a Witness]) -> &'a [String] {
     newest.map_or(&[][..], |status| &status.voters)
 }
 
-fn margin(replicas: &[&Witness], by_sites: Option<usize>) -> (String, Option<usize>) {
+/// `by_sites` is `None` for a caller who could not read the directory, as no bank may.
+fn margin(replicas: &[&Witness], by_sites: Option<Option<usize>>) -> (String, Option<usize>) {
     let confirming = || replicas.iter().filter_map(|node| node.confirming());
     let voters = voters(replicas);
     let works = |voter: &&String| confirming().any(|status| status.name == **voter);
@@ -91,7 +93,19 @@ fn margin(replicas: &[&Witness], by_sites: Option<usize>) -> (String, Option<usi
             to tell how many failures it survives.";
         return (words.into(), None);
     };
-    let survived = by_sites.map_or(spare, |by_sites| by_sites.min(spare));
+    let has_site = |status: &Status| status.site.as_ref().is_some_and(|it| *it != status.name);
+    if by_sites.is_none() && spare > 0 && confirming().any(has_site) {
+        let words = format!(
+            "The service takes payments: {} of {} replicas work. How many failures it survives \
+             depends on the sites that a payment needs, which the operator's status can tell.",
+            working.len(),
+            voters.len()
+        );
+        return (words, None);
+    }
+    let survived = by_sites
+        .flatten()
+        .map_or(spare, |by_sites| by_sites.min(spare));
     let outlook = match survived {
         0 => "but one more failure stops payments".into(),
         1 => "and survives one more failure".into(),

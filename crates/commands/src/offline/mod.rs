@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use kedge_restore::{Sources, Warning, own_log};
+use kedge_restore::{Sources, Warning, furthest, own_log};
 use kedge_store::{
     Archive, FileSource, HighWaterMark, LEDGER, LocalDisk, Marker, PIECES, SNAPSHOTS, SegmentName,
 };
@@ -221,7 +221,11 @@ fn sidecars(ledger: &Ledger, out: Output) -> anyhow::Result<()> {
         ..
     } = ledger.open()?;
     let disk = data.context("sidecars are written to a data directory; name one with --data")?;
-    let tail = own_log(&*disk, &anchor)?;
+    let tail = match own_log(&*disk, &anchor) {
+        // A backup from before the last recovery leads to the anchor only through the archive.
+        Err(error) if error.code() == Code::UnknownIdentity => furthest(&sources, &anchor)?.tail,
+        own => own?,
+    };
     let progress = Arc::default();
     let done = gauge::showing(&progress, || {
         kedge_restore::write_sidecars(disk, &sources, &anchor, &tail, &progress)

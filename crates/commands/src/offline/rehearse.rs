@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use kedge_books::State;
-use kedge_restore::{Options, drill};
+use kedge_restore::{Backup, Options, drill};
 
 use super::{Ledger, gauge};
 use crate::admin::folder::read_receipts;
@@ -42,6 +42,9 @@ impl Arguments {
         let located = self.ledger.locate()?;
         let work = || drill(located.data(), &located.sources, &located.anchor, &options);
         let mut finished = gauge::showing(&options.progress, work)?;
+        if let Some(data) = located.data() {
+            Backup::check_copy(data, &located.sources)?;
+        }
         finished.report.warnings.extend(located.warnings);
         finished.report.seconds = started.elapsed().as_secs_f64();
         if let Some(path) = &self.balances {

@@ -8,9 +8,9 @@ use std::collections::HashSet;
 use kedge_ledger::{Window, place, prefetch, read_all};
 use kedge_store::snapshot::{PieceFile, SnapshotFile};
 use kedge_store::{
-    FileSource, Head, HighWaterMark, InFile, Index, LEDGER, Marker, OpenSegment, PIECES, SET_ASIDE,
-    SNAPSHOTS, Sealed, SegmentName, Tail, UNSEALED, Unsealed, UnsealedName, check_note,
-    read_doubled_note,
+    FileSource, Head, HighWaterMark, InFile, Index, LEDGER, Marker, OpenSegment, PIECES, RANGES,
+    Ranges, SET_ASIDE, SNAPSHOTS, Sealed, SegmentName, Tail, UNSEALED, Unsealed, UnsealedName,
+    check_note, read_doubled_note,
 };
 use kedge_trust::{Chain, Code, Hash, LedgerId, Seqno, Sidecar, merkle};
 
@@ -19,7 +19,20 @@ use crate::signed::{check_blocks, holds_own_link};
 use crate::{Error, Warning};
 
 /// The notes that Kedge keeps at the top of a data directory or an archive.
-const NOTES: [&str; 4] = [HighWaterMark::FILE, Marker::FILE, "standing", "archive-at"];
+const NOTES: &[&str] = &[
+    HighWaterMark::FILE,
+    Marker::FILE,
+    "archive-at",
+    "archive-was",
+    "contacts",
+    "kedge-archive-conflict",
+    "known",
+    "parent",
+    "seen",
+    "standing",
+    "time-floor",
+    "verified",
+];
 /// The note that a node rewrites in place and never syncs.
 const HINT: &str = "tail";
 /// No file of ours is longer, so no more of one is read.
@@ -58,7 +71,7 @@ pub(super) fn check(
 ) -> Result<(), Error> {
     let files = Files { source, truth };
     let (mut unused, mut strays) = (Vec::new(), Vec::new());
-    for folder in ["", LEDGER, SNAPSHOTS, PIECES] {
+    for folder in ["", LEDGER, SNAPSHOTS, PIECES, RANGES] {
         let listed = files.list(folder)?;
         // What is passed over must not hold up the window of what is read.
         let weigh =
@@ -278,7 +291,9 @@ impl Files<'_> {
             .map_err(|error| Error::reading(self.source, Seqno(0), error))?
         {
             true => Ok(Verdict::Sound),
-            false if NOTES.contains(&name) => Err(self.damaged(name, Seqno(0), "it holds no note")),
+            false if NOTES.contains(&name) || Ranges::is_name(name) => {
+                Err(self.damaged(name, Seqno(0), "it holds no note"))
+            }
             false => Ok(Verdict::NotOurs),
         }
     }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{Reader, read_all, segment_names};
-use kedge_store::{FileSource, Head, HighWaterMark, Prefix, SegmentName, Tail};
+use kedge_store::{Head, HighWaterMark, Prefix, SegmentName, Tail};
 use kedge_trust::Seqno;
 use serde::Serialize;
 
@@ -32,7 +32,7 @@ fn start(head: &Head) -> End {
 /// Follows the segments back from the log's start, or with no log from the newest one. Returns how
 /// many there are, and the gaps in ledger order.
 pub(super) fn find(
-    own: &dyn FileSource,
+    reach: Option<HighWaterMark>,
     sources: &Sources,
     tail: Option<&Tail>,
 ) -> (u64, Vec<Gap>) {
@@ -58,7 +58,7 @@ pub(super) fn find(
     let mut next = tail.map(|tail| start(tail.head())).or(ends.last().copied());
     let (mut segments, mut gaps) = (
         0,
-        Vec::from_iter(tail.and_then(|tail| at_the_end(own, tail))),
+        Vec::from_iter(tail.and_then(|tail| at_the_end(reach, tail))),
     );
     while let Some(end) = next.filter(|end| end.0 > Seqno(0)) {
         let message = match starts.get(&end) {
@@ -84,11 +84,8 @@ pub(super) fn find(
 }
 
 /// What the log lacks of its own end.
-fn at_the_end(own: &dyn FileSource, tail: &Tail) -> Option<Gap> {
-    let reach = HighWaterMark::read(own)
-        .ok()
-        .flatten()
-        .filter(|reach| reach.identity == tail.head().key.fingerprint());
+fn at_the_end(reach: Option<HighWaterMark>, tail: &Tail) -> Option<Gap> {
+    let reach = reach.filter(|reach| reach.identity == tail.head().key.fingerprint());
     let last = reach
         .map(|reach| reach.seqno)
         .filter(|reach| *reach > tail.last_seqno());

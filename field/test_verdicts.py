@@ -1,0 +1,97 @@
+"""A status, a drill and an audit claim what holds: no more, and no less."""
+
+from rig import LONG, SAMPLE, THREE, expect, kedge, require, sealed_ends, within
+
+ONE = ["replica1"]
+
+
+def back_up(service, folder):
+    data = service.data("replica1")
+    require(within(LONG, lambda: any(data.glob("snapshots/*.snapshot"))), "no snapshot")
+    done = kedge("backup", "--data", data, "--to", folder)
+    require(done.ok, done)
+    return folder
+
+
+def test_a_copy_that_lacks_older_segments_fails_the_drill(site):
+    service = site.service(names=ONE, snapshot_every=250)
+    service.pay(5000)
+    require(within(LONG, lambda: service.status("replica1")["snapshot_seqno"] > 4000), "snapshot")
+    backup = back_up(service, site.dir / "backup")
+    require(service.offline("rehearse", backup).ok, "the whole backup fails")
+    sorted(backup.glob("ledger/*"))[1].unlink()
+    drill = service.offline("rehearse", backup)
+    expect(not drill.ok, "a refusal", drill)
+    (backup / "reach").unlink()
+    drill = service.offline("rehearse", backup)
+    expect(not drill.ok, "a refusal with no note either", drill)
+
+
+def test_an_audit_reads_the_ranges_and_every_note(site):
+    service = site.service(names=ONE)
+    service.pay(1500)
+    backup = back_up(service, site.dir / "backup")
+    (backup / "ranges").mkdir()
+    for name in f"ranges/{1000:020}-{1:020}", "verified":
+        (backup / name).write_bytes(bytes(100))
+        audit = service.offline("audit", backup)
+        expect(not audit.ok and audit.names(name), f"a refusal of {name}", audit)
+        (backup / name).unlink()
+
+
+def test_an_audit_since_an_earlier_one_goes_back_to_a_loss(site):
+    service = site.service(names=ONE, snapshot_every=500)
+    data = service.data("replica1")
+    service.pay(750)
+    backup = back_up(service, site.dir / "backup")
+    service.pay(2500)
+    service.restore(backup)
+    reached = service.seqno
+    require(service.recover_as_advised().ok, "no recovery")
+    service.pay(3500)
+    require(within(LONG, lambda: max(sealed_ends(data)) > reached), "not sealed")
+    service.stop()
+
+    def audit(*flags):
+        return kedge("audit", "--data", data, "--identity", service.identity, "--since", *flags)
+
+    first = audit(reached).json["first"]
+    expect(first < 800, "an audit of all that took the lost seqnos", f"one from {first}")
+    first = audit(reached, "--since-epoch", 1).json["first"]
+    expect(first > 800, "no second audit of those", f"one from {first}")
+
+
+def test_an_old_backups_kept_snapshot_is_joined_to_the_new_identity(site):
+    (archive := site.dir / "archive").mkdir()
+    service = site.service(names=ONE, archive=archive)
+    service.pay(2500)
+    backup = back_up(service, site.dir / "backup")
+    kept = min(backup.glob("snapshots/*.snapshot")).rename(backup / "snapshots/year-end.snapshot")
+    audit = service.offline("audit", backup)
+    expect(audit.ok, "a sound backup", audit)
+    require(service.recover().ok, "no recovery")
+    service.pay(1500)
+    require(within(LONG, service.is_archived), "not archived")
+    identity = ("--identity", service.identity)
+    written = kedge("sidecars", "--data", backup, "--archive", archive, *identity)
+    verified = kedge("verify", *identity, kept)
+    expect(written.ok and verified.ok, "a snapshot that verifies", f"{written}; {verified}")
+
+
+def test_a_bank_is_told_no_margin_that_ignores_the_sites(site):
+    service = site.service(names=SAMPLE)
+    service.kill("spare1", "spare2", "spare3")
+
+    def status(*flags):
+        return kedge("status", "--dir", service.office, *flags).json
+
+    require(within(LONG, lambda: status()["failures_survived"] == 1), "another margin")
+    told = [status("--as", "bank")["failures_survived"] for _ in range(3)]
+    expect(set(told) <= {None, 0, 1}, "the operator's margin, or none", told)
+
+
+def test_a_spare_fails_the_health_check(site):
+    service = site.service(names=(*THREE, "spare1"))
+    require(within(LONG, lambda: service.status("spare1").get("can_commit")), "a cold spare")
+    status = service.call("spare1", "/v1/health")[0]
+    expect(status == 503, "no caller sent to a spare", status)

@@ -1,0 +1,20 @@
+# Statuses, drills and audits that claimed too much, or too little
+
+All were **found by** models, testing the operator's tools and following the manual. The tests are in `field/test_verdicts.py`, but
+for the alarms', which is beside their code.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A copy of a backup with 38 of 41 segments missing passed the drill | `reach` gave only the end, and a disk budget explains any gap | A backup's `reach` also says from where it was unbroken, and the drill refuses less |
+| `audit` passed with every note in `ranges/` destroyed | That folder and several notes were in none of its lists | They are checked |
+| `audit --since` skipped history that was new since an accepted loss | A seqno does not say which history it means | It goes back to each loss after `--since-epoch` |
+| A snapshot that was kept by renaming it failed every audit | A name that is no number was taken to claim seqno 0 | It claims nothing |
+| `sidecars` refused a backup from before a recovery, though given the archive | It looked only for the directory's own log | It then takes the furthest history |
+| `inspect` found a gap on a running node | It read `reach` after the log | It reads it first |
+| A replica whose disk hung counted among those that work | The others commit without it, and it confirms reads | After 5 s in one write it raises an alarm and confirms nothing |
+| A bank was told of three failures survived where two stopped payments | It may not read the directory, and the sites were then left out | It is told that only the operator's status can say |
+| A read-only folder pushed out the alarm about lost payments | The oldest alarm went first | The oldest of the commonest kind does |
+| `/v1/health` was 200 on a spare, which refuses banks | It asked only whether the service commits | It is a 503 |
+
+**Cost.** Release 0.3.0 takes a new backup's `reach` for damaged. A note of its own would have spared that, but a copy that is cut
+short can lack just that note.
