@@ -5,7 +5,7 @@ for the alarms', which is beside their code.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
-| A copy of a backup with 38 of 41 segments missing passed the drill | `reach` gave only the end, and a disk budget explains any gap | A backup's `reach` also says from where it was unbroken, and the drill refuses less |
+| A copy of a backup with 38 of 41 segments missing passed the drill | `reach` gave only the end, and a disk budget explains any gap | The drill refuses a backup with a gap, unless its `reach` says that it was made so |
 | `audit` passed with every note in `ranges/` destroyed | That folder and several notes were in none of its lists | They are checked |
 | `audit --since` skipped history that was new since an accepted loss | A seqno does not say which history it means | It goes back to each loss after `--since-epoch` |
 | A snapshot that was kept by renaming it failed every audit | A name that is no number was taken to claim seqno 0 | It claims nothing |
@@ -16,5 +16,5 @@ for the alarms', which is beside their code.
 | A read-only folder pushed out the alarm about lost payments | The oldest alarm went first | The oldest of the commonest kind does |
 | `/v1/health` was 200 on a spare, which refuses banks | It asked only whether the service commits | It is a 503 |
 
-**Cost.** Release 0.3.0 takes a new backup's `reach` for damaged. A note of its own would have spared that, but a copy that is cut
-short can lack just that note.
+**Cost.** A backup that 0.3.0 made under a disk budget passes the drill only with the archive, or once it is refreshed; and 0.3.0 takes
+the `reach` of a new one of that kind for damaged. We first wrote the start into every backup's `reach`, which left older backups unguarded.

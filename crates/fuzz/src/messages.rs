@@ -119,6 +119,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         previous: None,
         entries: entries.clone(),
         commit: None,
+        floor: protocol::Trailing(None),
     };
     let service = requests()
         .into_iter()

@@ -45,6 +45,8 @@ pub struct History {
     files: Arc<Files>,
     /// All before it is in sealed segments.
     open: Arc<OpenPart>,
+    /// Whether it reads no other source than the node's own disk.
+    is_near: bool,
 }
 
 /// What all views share.
@@ -92,6 +94,7 @@ impl History {
         let history = History {
             files: Arc::new(files),
             open: Arc::new(open),
+            is_near: false,
         };
         history.set_peers(Vec::new());
         history
@@ -121,8 +124,16 @@ impl History {
     /// A later view, up to the end of `open`.
     pub fn at(&self, open: OpenPart) -> Self {
         History {
-            files: self.files.clone(),
             open: Arc::new(open),
+            ..self.clone()
+        }
+    }
+
+    /// The same view, which fails where it would wait for the archive or a peer.
+    pub fn on_own_disk(&self) -> Self {
+        History {
+            is_near: true,
+            ..self.clone()
         }
     }
 
@@ -212,7 +223,11 @@ impl History {
     }
 
     pub(crate) fn reader(&self) -> Reader {
-        self.files.reader.read().clone()
+        let reader = self.files.reader.read();
+        match self.is_near {
+            true => reader.over(vec![self.disk().clone()]),
+            false => reader.clone(),
+        }
     }
 
     pub(crate) fn disk(&self) -> &Arc<dyn Disk> {

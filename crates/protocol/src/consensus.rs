@@ -5,6 +5,8 @@ use kedge_store::{Entry, EntryId};
 use kedge_trust::Time;
 use serde::{Deserialize, Serialize};
 
+use super::Trailing;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
     pub candidacy: Candidacy,
@@ -19,6 +21,9 @@ pub struct Append {
     /// Each is a checksummed frame, as on disk. Any field after them would make the encoder grow
     /// its buffer, and copy them once more.
     pub entries: Vec<Entry>,
+    /// The leader's floor of time, only while the follower has yet to store it.
+    #[serde(skip_serializing_if = "Trailing::is_none")]
+    pub floor: Trailing<Time>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,6 +46,8 @@ pub struct Reading {
     pub time: Time,
     /// The newest format that it can write, which may be one that this program does not know.
     pub newest_format: u8,
+    /// The time before which it has durably agreed that nothing more is dated.
+    pub floor: Trailing<Time>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

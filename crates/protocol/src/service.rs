@@ -5,7 +5,7 @@ use kedge_rules::discard::Finding;
 use kedge_rules::planned_stop::Token;
 use kedge_store::{EntryId, ReplicaId};
 pub use kedge_trust::Checkpoint;
-use kedge_trust::{Evidence, Fingerprint, Roster, Seqno, Signature, Signed, Term};
+use kedge_trust::{Evidence, Fingerprint, Roster, Seqno, Signature, Signed, Term, Time};
 use serde::{Deserialize, Serialize};
 
 use super::request::requests;
@@ -25,7 +25,7 @@ requests! {
         LeaveToken(LeaveToken) -> (),
         Redeem(Redeem) -> EntryId,
         Submit(Submit) -> Vec<Result<Acknowledgement, crate::Refusal>>,
-        Confirm(Confirm) -> EntryId,
+        Confirm(Confirm) -> (EntryId, Trailing<Horizon>),
         Evidence(OwnEvidence) -> Option<Evidence>,
         SignRoster(SignRoster) -> Signature,
         Dismiss(Dismiss) -> (),
@@ -111,9 +111,19 @@ pub struct Acknowledgement {
     pub checkpoint: Option<Checkpoint>,
 }
 
-/// Asks for a commit point that covers everything acknowledged before this call.
+/// Asks for a commit point that covers everything acknowledged before this call; and, with a time,
+/// everything that will ever be dated before that.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Confirm;
+pub struct Confirm(pub Trailing<Time>);
+
+/// Where the ledger stands in time, at a commit point.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Horizon {
+    /// By the replicas' clocks together.
+    pub now: Time,
+    /// No later transaction is dated before this.
+    pub settled: Time,
+}
 
 /// Tells a replica that was removed that the voters have changed, so that it may erase its keys.
 /// It is shown the rosters, since it may have been cut off before it saw the last one commit.

@@ -7,6 +7,12 @@ use serde::{Deserialize, Deserializer, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Trailing<T>(pub Option<T>);
 
+impl<T> Trailing<T> {
+    pub fn is_none(&self) -> bool {
+        self.0.is_none()
+    }
+}
+
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Trailing<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         // Only the frame's end can be in the way of one byte. Any later error is an error.

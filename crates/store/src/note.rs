@@ -78,12 +78,11 @@ impl HighWaterMark {
         Ok(Self::read_with_start(source)?.map(|(mark, _)| mark))
     }
 
-    /// With the seqno from which a backup was unbroken when it was made. Other directories give none.
-    pub fn read_with_start(source: &dyn FileSource) -> Result<Option<(Self, Option<Seqno>)>> {
+    /// With the seqno from which a backup was unbroken when it was made: 1 unless it says otherwise.
+    pub fn read_with_start(source: &dyn FileSource) -> Result<Option<(Self, Seqno)>> {
         let decode = |bytes: Bytes| {
             let of_backup = frame::value(bytes.clone(), Kind::Note);
-            let of_backup = of_backup.map(|(mark, start)| (mark, Some(start)));
-            of_backup.or_else(|_| frame::value(bytes, Kind::Note).map(|mark| (mark, None)))
+            of_backup.or_else(|_| frame::value(bytes, Kind::Note).map(|mark| (mark, Seqno(1))))
         };
         if_present(source.read(Self::FILE, 0..LONGEST_NOTE).in_file(Self::FILE))?
             .map(|bytes| decode(bytes).in_file(Self::FILE))
@@ -92,7 +91,10 @@ impl HighWaterMark {
 
     /// Records both ends of a backup in one file, so that no copy has one without the other.
     pub fn write_with_start(&self, disk: &dyn Disk, start: Seqno) -> Result<()> {
-        write_note(disk, Self::FILE, &(self, start))
+        match start {
+            Seqno(..=1) => self.write(disk),
+            _ => write_note(disk, Self::FILE, &(self, start)),
+        }
     }
 
     /// Records the reach. The log must be synced that far first.

@@ -8,30 +8,32 @@ use kedge_books::{
     Directory, Limit, Origin, Principal, Signer, Transaction, View, changes_bank, parties,
 };
 use kedge_history::{AccountIndex, History, Past, Present, Subject};
-use kedge_protocol::Refusal;
-use kedge_tasks::offload;
-use kedge_trust::{Chain, Code, Epoch, Format, Link, Seqno, Time, leaf};
+use kedge_protocol::{Horizon, Refusal};
+use kedge_trust::{Chain, Code, Epoch, Format, Link, Seqno};
 use kedge_wire::{Account, Kinds, MAX_PAGE, Page, PassedLoss, Recoveries, Recovery};
 
 use super::cursor::{Lineage, Loss, Place};
 use super::{
-    Answer, Filter, HistoryQuery, Moment, News, PageQuery, Start, forbidden, json, not_found,
-    only_bank, state,
+    Answer, FarReads, Filter, HistoryQuery, Moment, News, PageQuery, Start, forbidden, json,
+    not_found, only_bank, state,
 };
 use crate::turns::under_budget;
 
 /// What a replica reads history with, at or after one commit point.
+#[derive(Clone)]
 pub struct Ledger {
     pub history: History,
     pub signer: Signer,
     pub chain: Arc<Chain>,
     pub index: AccountIndex,
     pub committed: Committed,
-    /// By this replica's own clock.
-    pub now: Time,
+    /// For a query that names a time.
+    pub horizon: Option<Horizon>,
+    pub far_reads: Arc<FarReads>,
 }
 
 /// What a query needs of the committed state.
+#[derive(Clone)]
 pub struct Committed {
     pub seqno: Seqno,
     pub(super) format: Format,
@@ -62,7 +64,7 @@ impl Ledger {
     /// Reads off the async threads, and but for what is urgent, under the budget.
     pub async fn answer(self, caller: Principal, query: HistoryQuery) -> Result<Answer, Refusal> {
         match query.is_urgent() {
-            true => offload(move || self.read(&caller, query)).await,
+            true => self.answer_urgently(caller, query).await,
             false => under_budget(move || self.read(&caller, query)).await,
         }
     }
@@ -70,8 +72,7 @@ impl Ledger {
     fn read(&self, caller: &Principal, query: HistoryQuery) -> Result<Answer, Refusal> {
         let (history, reader) = (&self.history, only_bank(caller));
         let (seqno, body) = match query {
-            HistoryQuery::Recoveries => return self.recoveries(reader.unwrap_or_default()),
-            HistoryQuery::Checkpoint(from) => return self.checkpoint(from),
+            HistoryQuery::Recoveries | HistoryQuery::Checkpoint(_) => unreachable!("it is urgent"),
             HistoryQuery::Page(page) => return self.page(reader?, &page, None),
             HistoryQuery::Referenced(page, text) => return self.page(reader?, &page, Some(&text)),
             HistoryQuery::News(_) if reader.clone()?.is_some() => {
@@ -120,7 +121,7 @@ impl Ledger {
         let losses = self.losses_before(reader, query.start)?;
         let from = since.map_or(Ok(from), |since| self.first_at(since, from))?;
         let (ledger_end, limit) = (self.history.seqno().next(), query.limit.min(MAX_PAGE));
-        let end = until.map_or(Ok(ledger_end.max(from)), |until| self.first_at(until, from))?;
+        let end = until.map_or(Ok(ledger_end.max(from)), |until| self.page_end(until, from))?;
         let page = self
             .select(reader, (&query.filter, reference), from..end, limit)
             .map_err(unreadable)?;
@@ -165,12 +166,9 @@ impl Ledger {
             Kinds::Payments
         };
         let kinds = filter.kinds.unwrap_or(usual);
+        let last = Seqno(seqnos.end.0.saturating_sub(1));
         if subject.is_none() && kinds == usual && !seqnos.is_empty() {
-            let mut page = self.history.page(seqnos.start, limit, reader)?;
-            page.leaves
-                .retain(|leaf| leaf::seqno(leaf) < Some(seqnos.end));
-            page.next.take_if(|next| *next >= seqnos.end);
-            return Ok(page);
+            return self.history.page_in(seqnos.start..=last, limit, reader);
         }
         let is_shown = |leaf: &[u8]| match kinds {
             Kinds::All => may_read(reader, leaf),
@@ -182,9 +180,11 @@ impl Ledger {
         let wanted =
             |leaf: &[u8]| is_shown(leaf) && account.is_none_or(|account| account.is_in(leaf));
         let subject = subject.map(|subject| (&self.index, subject));
-        let last = Seqno(seqnos.end.0.saturating_sub(1));
-        self.history
-            .search(seqnos.start..=last, limit, subject, wanted)
+        let seqnos = seqnos.start..=last;
+        match reader {
+            Some(_) => (self.history).search_privately(seqnos, limit, subject, wanted),
+            None => self.history.search(seqnos, limit, subject, wanted),
+        }
     }
 
     fn past_account(&self, moment: Moment) -> Result<Answer, Refusal> {
@@ -196,6 +196,7 @@ impl Ledger {
             }
             Moment::After(seqno) => seqno,
             Moment::Before(time) => {
+                self.check_settled(time)?;
                 let first = self.first_at(time, Seqno(1))?;
                 Seqno(first.index()).min(now.as_of)
             }
@@ -267,18 +268,21 @@ impl Ledger {
         Ok(self.lineage(&links).losses().filter_map(passed).collect())
     }
 
-    fn recoveries(&self, bank: Option<&str>) -> Result<Answer, Refusal> {
+    /// Also gives whether each one's time could be read.
+    pub(super) fn recoveries(&self, bank: Option<&str>) -> Result<(Answer, bool), Refusal> {
+        let mut is_whole = true;
         let recovery = |link: &Link| {
             let claims = link.claims();
             // A reader must learn of a loss even while the segment with its time is out of reach.
-            let time = self.history.opened_at(claims.last).ok().flatten();
+            let time = self.history.opened_at(claims.last);
+            is_whole &= time.is_ok();
             let concerned = bank.filter(|_| claims.lost_after().is_some());
             Recovery {
                 epoch: claims.epoch,
                 fingerprint: link.signer().fingerprint(),
                 last: claims.last,
                 completeness: claims.completeness,
-                time,
+                time: time.ok().flatten(),
                 acknowledged: concerned.map(|bank| {
                     self.committed
                         .directory
@@ -287,7 +291,7 @@ impl Ledger {
             }
         };
         let recoveries = self.links_back_to(Epoch(0))?.iter().map(recovery).collect();
-        Ok(self.answer_with(json(&Recoveries { recoveries })))
+        Ok((self.answer_with(json(&Recoveries { recoveries })), is_whole))
     }
 
     /// The links since `epoch` at least. A restore may have left the oldest unread.

@@ -11,6 +11,7 @@ mod history;
 mod news;
 mod state;
 mod times;
+mod urgent;
 
 use bytes::Bytes;
 use kedge_books::Principal;
@@ -23,6 +24,7 @@ pub use self::cursor::{Cursor, Loss, Place};
 pub use self::history::{Committed, Ledger};
 pub use self::news::{Interest, News};
 pub use self::state::{ReadState, from_state};
+pub use self::urgent::FarReads;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
@@ -105,6 +107,18 @@ impl Query {
             Self::History(HistoryQuery::Referenced(..) | HistoryQuery::News(_)) => true,
             Self::History(HistoryQuery::Page(page)) => page.filter.kinds == Some(Kinds::Settled),
             _ => false,
+        }
+    }
+
+    /// For a query that names a time, the one before which it must see all that there will ever be.
+    pub fn time_to_settle(&self) -> Option<Time> {
+        match self {
+            Self::History(HistoryQuery::PastAccount(_, Moment::Before(time))) => Some(*time),
+            Self::History(query) => {
+                let Filter { since, until, .. } = query.page()?.filter;
+                until.or(since.and(Some(Time::UNSET)))
+            }
+            Self::State(_) => None,
         }
     }
 

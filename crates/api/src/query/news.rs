@@ -27,6 +27,8 @@ pub struct News {
 pub struct Interest {
     /// `None` for any transaction.
     key: Option<u32>,
+    /// The same among what its bank may read. Being woken by more would show in the node's metrics.
+    own_key: Option<u32>,
     /// Whether it also shows changes to keys and accounts.
     has_changes: bool,
     from: Seqno,
@@ -40,18 +42,24 @@ enum Topic {
     Bank,
     Reference,
     Change,
+    /// The news has each bank's own keys, which that of release 0.3.0 lacks.
+    ByBank,
 }
 
 impl Topic {
     fn key(self, text: impl AsRef<[u8]>) -> u32 {
         xxh3_64_with_seed(text.as_ref(), self as u64) as u32
     }
+
+    fn key_of_bank(self, bank: &[u8], text: &[u8]) -> u32 {
+        xxh3_64_with_seed(text, xxh3_64_with_seed(bank, self as u64)) as u32
+    }
 }
 
 impl News {
     /// Of all after `seen`.
     pub(super) fn after(history: &History, seen: Seqno) -> Self {
-        let (end, mut keys) = (history.seqno(), Vec::new());
+        let (end, mut keys) = (history.seqno(), vec![Topic::ByBank.key("")]);
         let note = |_, leaf: &[u8]| {
             if let Some(Mention::Payment {
                 from,
@@ -65,7 +73,11 @@ impl News {
                 let banks = parties(leaf)
                     .into_iter()
                     .flat_map(|to| [Some(to.sender), to.payee]);
-                keys.extend(banks.flatten().map(|bank| Topic::Bank.key(bank)));
+                for bank in banks.flatten() {
+                    keys.push(Topic::Bank.key(bank));
+                    keys.extend([from, to].map(|id| Topic::Account.key_of_bank(bank, id)));
+                    keys.push(Topic::Reference.key_of_bank(bank, reference));
+                }
             } else if leaf::kind(leaf) != Some(leaf::Kind::Evidence) {
                 keys.push(Topic::Change.key(""));
             }
@@ -88,8 +100,9 @@ impl News {
         };
         let has = |key| keys.binary_search(&key).is_ok();
         let has_come = |time: Time| self.time.is_none_or(|now| now >= time);
-        let is_touched =
-            feed.key.is_none_or(has) || (feed.has_changes && has(Topic::Change.key("")));
+        let is_own = feed.own_key.is_none_or(has) || !has(Topic::ByBank.key(""));
+        let is_touched = (feed.key.is_none_or(has) && is_own)
+            || (feed.has_changes && has(Topic::Change.key("")));
         let has_begun = self.end >= feed.from && feed.since.is_none_or(has_come);
         (has_begun && is_touched) || feed.until.is_some_and(has_come)
     }
@@ -98,16 +111,15 @@ impl News {
 impl Interest {
     /// That of a page for `bank`, or else for one who reads everything.
     pub fn of(bank: Option<&str>, page: &PageQuery, reference: Option<&str>) -> Self {
-        let account = page
-            .filter
-            .account
-            .as_ref()
-            .map(|id| Topic::Account.key(id));
-        let reference = reference.map(|text| Topic::Reference.key(text));
+        let account = (page.filter.account.as_deref()).map(|id| (Topic::Account, id));
+        let subject = reference.map(|text| (Topic::Reference, text)).or(account);
+        let own = |((topic, text), bank): ((Topic, &str), &str)| {
+            topic.key_of_bank(bank.as_bytes(), text.as_bytes())
+        };
         Self {
-            key: reference
-                .or(account)
-                .or(bank.map(|name| Topic::Bank.key(name))),
+            key: (subject.or(bank.map(|name| (Topic::Bank, name))))
+                .map(|(topic, text)| topic.key(text)),
+            own_key: subject.zip(bank).map(own),
             has_changes: page.filter.kinds == Some(Kinds::All),
             from: match page.start {
                 Start::From(from) => from,

@@ -4,7 +4,7 @@
 //! which have no time, into its opening balance. It adds up, and is wrong.
 
 use kedge_books::Transaction;
-use kedge_protocol::Refusal;
+use kedge_protocol::{Horizon, Refusal};
 use kedge_trust::{Code, Seqno, Time};
 
 use super::Ledger;
@@ -12,8 +12,44 @@ use super::history::unreadable;
 
 /// A leap of more milliseconds than this, to a time as far in the future, is no clock's drift.
 const LEAP: u64 = 3600 * 1000;
+/// A time that is no more milliseconds ahead comes while a client repeats its call.
+const AHEAD: u64 = 60 * 1000;
 
 impl Ledger {
+    /// Refuses a time before which a transaction may yet be dated.
+    pub(super) fn check_settled(&self, time: Time) -> Result<(), Refusal> {
+        let Horizon { now, settled } = self.horizon();
+        if time <= settled {
+            return Ok(());
+        }
+        if time <= now {
+            return Err(Refusal::catching_up(format!(
+                "payments may yet be dated before {time}; try again, or try another node"
+            )));
+        }
+        let code = match time.millis() - now.millis() {
+            ..=AHEAD => Code::CatchingUp,
+            _ => Code::BadRequest,
+        };
+        let message = format!(
+            "{time} is still to come: by the service's clocks it is {now}. Ask once it has passed, \
+             or give no time for how things stand now"
+        );
+        Err(Refusal::new(code, message))
+    }
+
+    /// Where pages `until` a time end. One that is still to come is a feed's, and ends them nowhere yet.
+    pub(super) fn page_end(&self, until: Time, from: Seqno) -> Result<Seqno, Refusal> {
+        if until <= self.horizon().now {
+            self.check_settled(until)?;
+        }
+        self.first_at(until, from)
+    }
+
+    fn horizon(&self) -> Horizon {
+        self.horizon.expect("the query names a time")
+    }
+
     /// The first seqno from `from` on whose time is `time` or later.
     pub(super) fn first_at(&self, time: Time, from: Seqno) -> Result<Seqno, Refusal> {
         let history = &self.history;
@@ -34,11 +70,12 @@ impl Ledger {
                 after.map_or("Go".into(), |after| format!("Give {after} or later, or go"))
             ),
             (Some(before), Some(after))
-                if after.millis() > before.max(self.now).millis() + LEAP && time > before =>
+                if after.millis() > before.max(self.horizon().now).millis() + LEAP
+                    && time > before =>
             {
                 format!(
                     "the ledger's time leapt from {before} to {after} at seqno {first}, which is \
-                     still in the future by this node's clock. Give {before} or earlier, or go"
+                     still in the future by the service's clocks. Give {before} or earlier, or go"
                 )
             }
             _ => return Ok(first),

@@ -239,10 +239,16 @@ impl IndexedState {
         let Some(terms) = self.terms_of(account) else {
             return AccountOutcome::UnknownBank;
         };
-        match self.find(terms.id) {
-            Some((_, known)) if known == terms => return AccountOutcome::Exists,
-            Some(_) => return AccountOutcome::IdTaken,
-            None => {}
+        if let Some((number, known)) = self.find(terms.id) {
+            let credit_limit = self.state.accounts.limit(number, &known).credit_limit;
+            let today = Terms {
+                credit_limit,
+                ..known
+            };
+            return match [known, today].contains(&terms) {
+                true => AccountOutcome::Exists,
+                false => AccountOutcome::IdTaken,
+            };
         }
         let mut encoded = Vec::with_capacity(96);
         terms.put(&mut encoded);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use kedge_trust::merkle::Frontier;
-use kedge_trust::{Checkpoint, Format, Seqno};
+use kedge_trust::{Checkpoint, Format, Seqno, Time};
 
 use super::rules::IndexedState;
 use super::{AccountIds, Committed};
@@ -40,6 +40,12 @@ impl<'a> View<'a> {
     pub fn format(&self) -> Format {
         self.before()
             .map_or(self.books.state.format, |before| before.format)
+    }
+
+    /// The time of the last transaction.
+    pub fn time(&self) -> Time {
+        self.before()
+            .map_or(self.books.state.time, |before| before.time)
     }
 
     pub fn directory(&self) -> Arc<Directory> {

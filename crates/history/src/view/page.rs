@@ -12,6 +12,7 @@ use kedge_store::{Entry, OpenPart, Stripes};
 use kedge_trust::Seqno;
 
 use super::History;
+use super::select::read_in_parts;
 use crate::Error;
 use crate::budget::give_way;
 
@@ -21,6 +22,34 @@ const WORK_BYTES: u64 = 64 << 20;
 const SEGMENT_BYTES: u64 = 256 << 10;
 /// The most transactions in one read.
 const RUN: u64 = 8192;
+/// A page ends once its transactions take this many bytes, which 10,000 ordinary payments do not.
+const PAGE_BYTES: usize = 2 << 20;
+
+/// What a page can still take.
+#[derive(Clone, Copy)]
+pub(super) struct Room {
+    count: usize,
+    bytes: usize,
+}
+
+impl Room {
+    pub fn new(count: usize) -> Self {
+        let bytes = PAGE_BYTES;
+        Self { count, bytes }
+    }
+
+    pub fn is_left(&self) -> bool {
+        self.count > 0 && self.bytes > 0
+    }
+
+    /// Gives whether there was any for `leaf`.
+    pub fn take(&mut self, leaf: &[u8]) -> bool {
+        let is_left = self.is_left();
+        self.count = self.count.saturating_sub(1);
+        self.bytes = self.bytes.saturating_sub(leaf.len());
+        is_left
+    }
+}
 
 /// Consecutive transactions, less those that the reader may not see.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -33,21 +62,32 @@ pub struct Page {
 impl History {
     /// Up to `limit` transactions from `from` on. With `bank`, only the payments that it may read.
     pub fn page(&self, from: Seqno, limit: usize, bank: Option<&str>) -> Result<Page, Error> {
+        self.page_in(from..=self.seqno(), limit, bank)
+    }
+
+    /// The same, which reads nothing beyond `seqnos`. `next` is `None` at their end.
+    pub fn page_in(
+        &self,
+        seqnos: RangeInclusive<Seqno>,
+        limit: usize,
+        bank: Option<&str>,
+    ) -> Result<Page, Error> {
         let mut scan = Scan {
-            next: from.max(Seqno(1)),
+            next: Seqno(1).max(*seqnos.start()),
+            last: self.seqno().min(*seqnos.end()),
             leaves: Vec::new(),
-            limit,
+            room: Room::new(limit),
             bank,
             work: 0,
         };
-        while scan.next <= self.seqno() && !scan.is_done() {
+        while !scan.is_done() {
             match self.open_at(scan.next) {
                 Some(part) => scan.read_open(part),
                 None => scan.read_sealed(self)?,
             }
         }
         Ok(Page {
-            next: (scan.next <= self.seqno()).then_some(scan.next),
+            next: (scan.next <= scan.last).then_some(scan.next),
             leaves: scan.leaves,
         })
     }
@@ -56,21 +96,22 @@ impl History {
 /// A page being filled. Everything before `next` has been examined.
 struct Scan<'a> {
     next: Seqno,
+    last: Seqno,
     leaves: Vec<Bytes>,
-    limit: usize,
+    room: Room,
     bank: Option<&'a str>,
     work: u64,
 }
 
 impl Scan<'_> {
     fn is_done(&self) -> bool {
-        self.leaves.len() >= self.limit || self.work >= WORK_BYTES
+        self.next > self.last || !self.room.is_left() || self.work >= WORK_BYTES
     }
 
     /// Examines the transaction at `seqno`, unless the page is full. A kept leaf is copied, so
     /// that it does not pin the whole read.
     fn offer(&mut self, seqno: Seqno, leaf: &[u8]) {
-        if seqno < self.next || self.leaves.len() >= self.limit {
+        if !(self.next..=self.last).contains(&seqno) || !self.room.is_left() {
             return;
         }
         self.next = seqno.next();
@@ -79,6 +120,7 @@ impl Scan<'_> {
             .bank
             .is_none_or(|bank| parties(leaf).is_some_and(|parties| parties.include(bank)))
         {
+            self.room.take(leaf);
             self.leaves.push(Bytes::copy_from_slice(leaf));
         }
     }
@@ -115,10 +157,16 @@ impl Scan<'_> {
                 self.next = last.next();
                 break;
             };
-            let excerpt = reader.excerpt(&segment, &run)?;
-            (run.start().0..)
-                .zip(excerpt.leaves(&run))
-                .for_each(|(seqno, leaf)| self.offer(Seqno(seqno), leaf));
+            self.next = *run.start();
+            read_in_parts(
+                &reader,
+                &segment,
+                self.next..=self.last.min(*run.end()),
+                |seqno, leaf| {
+                    self.offer(seqno, leaf);
+                    self.room.is_left()
+                },
+            )?;
             give_way();
         }
         Ok(())
@@ -144,7 +192,7 @@ impl Scan<'_> {
 
     /// A bank's page reads ahead, since most of what it reads is others'.
     fn run_end(&self, start: Seqno) -> Seqno {
-        let wanted = (self.limit - self.leaves.len()) as u64;
+        let wanted = self.room.count as u64;
         let count = if self.bank.is_some() {
             wanted.saturating_mul(4).max(RUN / 8)
         } else {

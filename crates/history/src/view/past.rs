@@ -14,7 +14,9 @@ use super::statement::work_of;
 use crate::index::{Search, Topic};
 use crate::{AccountIndex, Error};
 
-/// More than a past account needs with an index, even in the largest segments.
+/// More than most accounts need with an index, and about what the slices cost at worst.
+const BRIEF_WORK: u64 = 1 << 19;
+/// The most that is read for want of both. Only format 1 has no slices.
 const PAST_WORK: u64 = 1 << 22;
 
 /// An account as it stands at `seqno`.
@@ -49,26 +51,24 @@ impl History {
             history: self,
             index,
             present,
-            work: 0,
+            work_left: 0,
         };
         if as_of == Seqno(0) {
             return Ok(Past::NotYetOpen);
         }
         let since = as_of.next()..=self.sealed_top().seqno();
-        if !reckoning.search(Topic::Payments).covers(since)
-            && let Some(segment) = reckoning.sealed_at(as_of)?
-            && let Some(past) = self.past_by_slices(present, &segment, as_of)?
-        {
+        let is_indexed = reckoning.search(Topic::Payments).covers(since);
+        // The index does not help an account that is often named and never moves, nor one whose next
+        // movement is in a segment that cannot be read.
+        if is_indexed && let Ok(past) = reckoning.past(as_of, BRIEF_WORK) {
             return Ok(past);
         }
-        let past = reckoning.limit(as_of).and_then(|limit| match limit {
-            Some(limit) => Ok(Past::Open {
-                balance: reckoning.balance(as_of)?,
-                limit,
-            }),
-            None => Ok(Past::NotYetOpen),
-        });
-        past.or_else(|stop| match stop {
+        let by_slices = |segment| self.past_by_slices(present, &segment, as_of);
+        if let Ok(Some(past)) = reckoning.sealed_at(as_of)?.map_or(Ok(None), by_slices) {
+            return Ok(past);
+        }
+        let work = if is_indexed { 8 * PAST_WORK } else { PAST_WORK };
+        reckoning.past(as_of, work).or_else(|stop| match stop {
             Stop::Unindexed => Ok(Past::Unindexed),
             Stop::Unreadable(error) => Err(error),
         })
@@ -79,7 +79,7 @@ struct Reckoning<'a> {
     history: &'a History,
     index: &'a AccountIndex,
     present: &'a Present<'a>,
-    work: u64,
+    work_left: u64,
 }
 
 enum Stop {
@@ -94,6 +94,15 @@ impl From<Error> for Stop {
 }
 
 impl<'a> Reckoning<'a> {
+    fn past(&mut self, as_of: Seqno, work: u64) -> Result<Past, Stop> {
+        self.work_left = work;
+        let Some(limit) = self.limit(as_of)? else {
+            return Ok(Past::NotYetOpen);
+        };
+        let balance = self.balance(as_of)?;
+        Ok(Past::Open { balance, limit })
+    }
+
     /// What the next change after `as_of` replaced. `None` if the account was opened after it.
     fn limit(&mut self, as_of: Seqno) -> Result<Option<Limit>, Stop> {
         let Present { id, seqno: end, .. } = *self.present;
@@ -196,10 +205,9 @@ impl<'a> Reckoning<'a> {
     }
 
     fn count(&mut self, stretch: &RangeInclusive<Seqno>) -> Result<(), Stop> {
-        self.work += work_of(stretch);
-        (self.work <= PAST_WORK)
-            .then_some(())
-            .ok_or(Stop::Unindexed)
+        let left = self.work_left.checked_sub(work_of(stretch));
+        self.work_left = left.ok_or(Stop::Unindexed)?;
+        Ok(())
     }
 
     fn read(

@@ -3,12 +3,17 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use kedge_books::Block;
+use kedge_books::{Block, TILE};
+use kedge_ledger::{ProvenSegment, Reader};
 use kedge_trust::Seqno;
 
 use super::History;
 use crate::Error;
 use crate::budget::give_way;
+
+/// A read begins with this many tiles, and goes on with as many as make about [`PART_BYTES`].
+const FIRST_TILES: u64 = 5;
+const PART_BYTES: u64 = 1 << 20;
 
 impl History {
     /// Shows `wanted` each transaction of `seqnos` in order, and returns the leaves that it accepts.
@@ -34,16 +39,41 @@ impl History {
             let reader = self.reader();
             let segment = reader.segment(&self.sealed_top(), next)?;
             let part = next..=last.min(segment.last());
-            let excerpt = reader.excerpt(&segment, &part)?;
-            let numbered = (next.0..).map(Seqno).zip(excerpt.leaves(&part));
-            let accepted = numbered.filter(|(seqno, leaf)| wanted(*seqno, leaf));
-            // A copy does not pin the whole read.
-            leaves.extend(accepted.map(|(_, leaf)| Bytes::copy_from_slice(leaf)));
             next = part.end().next();
+            read_in_parts(&reader, &segment, part, |seqno, leaf| {
+                // A copy does not pin the whole read.
+                leaves.extend(wanted(seqno, leaf).then(|| Bytes::copy_from_slice(leaf)));
+                true
+            })?;
         }
         give_way();
         Ok(leaves)
     }
+}
+
+/// Shows `take` the transactions of `seqnos` until it says no, holding few of them at a time.
+pub(super) fn read_in_parts(
+    reader: &Reader,
+    segment: &ProvenSegment,
+    seqnos: RangeInclusive<Seqno>,
+    mut take: impl FnMut(Seqno, &[u8]) -> bool,
+) -> Result<(), Error> {
+    let ((mut next, last), mut tiles) = (seqnos.into_inner(), FIRST_TILES);
+    while next <= last {
+        let part = next..=last.min(Seqno((next.index() / TILE + tiles) * TILE));
+        let excerpt = reader.excerpt(segment, &part)?;
+        let leaves = excerpt.leaves(&part);
+        if !(next.0..)
+            .zip(leaves)
+            .all(|(seqno, leaf)| take(Seqno(seqno), leaf))
+        {
+            break;
+        }
+        let bytes = leaves.iter().map(|leaf| leaf.len() as u64).sum::<u64>();
+        tiles = (PART_BYTES * leaves.len() as u64 / (TILE * bytes.max(1))).max(1);
+        next = part.end().next();
+    }
+    Ok(())
 }
 
 /// Makes whole leaves, which costs a hash each, only between the first and last that are wanted.

@@ -1,11 +1,13 @@
 //! Pages of the transactions that name one account, or carry one reference.
 
 use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
 
 use kedge_books::{Mention, mention};
 use kedge_ledger::{Window, prefetch};
 use kedge_trust::{Seqno, leaf};
 
+use super::page::Room;
 use super::{History, Page};
 use crate::index::{Search, Topic};
 use crate::{AccountIndex, Error};
@@ -19,6 +21,8 @@ const DELTA_WORK: u64 = 4096;
 /// A page that holds something ends after this much work, and an empty one after the next.
 const PAGE_WORK: u64 = 1 << 16;
 const EMPTY_PAGE_WORK: u64 = 1 << 19;
+/// What the index finds is no work of a bank's search, which ends after this long instead.
+const PRIVATE_TIME: Duration = Duration::from_secs(1);
 /// An object store takes milliseconds for each read, so a long search makes several at once.
 const READS_AT_ONCE: usize = 8;
 
@@ -63,40 +67,60 @@ impl History {
         subject: Option<(&AccountIndex, Subject)>,
         wanted: impl Fn(&[u8]) -> bool + Sync,
     ) -> Result<Page, Error> {
+        let finder = Finder::new(self, subject, *seqnos.start(), None);
+        self.search_by(finder, seqnos, limit, subject, wanted)
+    }
+
+    /// The same for a bank, whose page must not show what else the index found.
+    ///
+    /// Otherwise: a bank puts a guessed reference on payments of its own; its page is one shorter for
+    /// each tile in which anybody used that; and so it learns who paid which invoice, and when.
+    pub fn search_privately(
+        &self,
+        seqnos: RangeInclusive<Seqno>,
+        limit: usize,
+        subject: Option<(&AccountIndex, Subject)>,
+        wanted: impl Fn(&[u8]) -> bool + Sync,
+    ) -> Result<Page, Error> {
+        let deadline = subject.map(|_| Instant::now() + PRIVATE_TIME);
+        let finder = Finder::new(self, subject, *seqnos.start(), deadline);
+        self.search_by(finder, seqnos, limit, subject, wanted)
+    }
+
+    fn search_by(
+        &self,
+        mut finder: Finder,
+        seqnos: RangeInclusive<Seqno>,
+        limit: usize,
+        subject: Option<(&AccountIndex, Subject)>,
+        wanted: impl Fn(&[u8]) -> bool + Sync,
+    ) -> Result<Page, Error> {
         let (mut next, last) = (*seqnos.start(), self.seqno().min(*seqnos.end()));
-        let mut finder = Finder::new(self, subject, next);
         let is_taken =
             |leaf: &[u8]| subject.is_none_or(|(_, subject)| subject.is_in(leaf)) && wanted(leaf);
-        let read = |stretch: RangeInclusive<Seqno>| {
-            let mut taken = 0;
-            self.select(stretch, |_, leaf| {
-                taken < limit && is_taken(leaf) && {
-                    taken += 1;
-                    true
-                }
-            })
-        };
-        let (mut leaves, mut reads) = (Vec::new(), 1);
-        let most_work = |leaves: &[_]| {
-            if leaves.is_empty() {
-                EMPTY_PAGE_WORK
-            } else {
-                PAGE_WORK
-            }
-        };
-        while next <= last && finder.work < most_work(&leaves) {
+        let (mut leaves, mut room, mut reads) = (Vec::new(), Room::new(limit), 1);
+        while next <= last {
             let mut stretches = Vec::new();
             while next <= last && stretches.len() < reads && finder.work < EMPTY_PAGE_WORK {
                 stretches.extend(finder.take(&mut next, last));
             }
+            let room_before = room;
+            let read = |stretch| {
+                let mut room = room_before;
+                self.select(stretch, |_, leaf| {
+                    room.is_left() && is_taken(leaf) && room.take(leaf)
+                })
+            };
             self.read_each(&stretches, read, |found| {
-                leaves.extend(found);
-                leaves.len() < limit
+                leaves.extend(found.into_iter().take_while(|leaf| room.take(leaf)));
+                room.is_left()
             })?;
-            if leaves.len() >= limit {
-                leaves.truncate(limit);
+            if !room.is_left() {
                 let given = leaves.last().and_then(|leaf| leaf::seqno(leaf));
                 next = given.map_or(*seqnos.start(), Seqno::next);
+                break;
+            }
+            if finder.is_spent(leaves.is_empty()) {
                 break;
             }
             reads = READS_AT_ONCE.min(2 * reads);
@@ -146,6 +170,8 @@ struct Finder<'a> {
     /// Up to here the deltas have been asked.
     asked: Seqno,
     work: u64,
+    /// For a bank's search of the index.
+    deadline: Option<Instant>,
 }
 
 impl<'a> Finder<'a> {
@@ -153,6 +179,7 @@ impl<'a> Finder<'a> {
         history: &'a History,
         subject: Option<(&'a AccountIndex, Subject)>,
         from: Seqno,
+        deadline: Option<Instant>,
     ) -> Self {
         let search = subject.map(|(index, subject)| {
             let sought: (_, &[_]) = match subject {
@@ -172,7 +199,16 @@ impl<'a> Finder<'a> {
             moved,
             asked: Seqno(0),
             work: 0,
+            deadline,
         }
+    }
+
+    fn is_spent(&self, is_page_empty: bool) -> bool {
+        let most = match is_page_empty || self.deadline.is_some() {
+            true => EMPTY_PAGE_WORK,
+            false => PAGE_WORK,
+        };
+        self.work >= most || self.deadline.is_some_and(|end| Instant::now() >= end)
     }
 
     /// Moves `next` on, and gives the stretch that it passed if that must be read.
@@ -201,7 +237,12 @@ impl<'a> Finder<'a> {
             .as_ref()
             .map_or(last, |stretch| *stretch.end())
             .next();
-        stretch.inspect(|stretch| self.work += work_of(stretch))
+        let stretch = stretch?;
+        let private = self.search.as_mut().filter(|_| self.deadline.is_some());
+        if !private.is_some_and(|search| search.covers(stretch.clone())) {
+            self.work += work_of(&stretch);
+        }
+        Some(stretch)
     }
 }
 

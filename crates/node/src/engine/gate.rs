@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, maybe_done, ready};
 use kedge_local::machine::{self, Machine, next_index};
 use kedge_protocol::Refusal;
-use kedge_protocol::{Append, Appended, Reading, TakeOver, Vote, VoteAsked, VoteGiven};
+use kedge_protocol::{Append, Appended, Reading, TakeOver, Trailing, Vote, VoteAsked, VoteGiven};
 use kedge_rules::clearance::{Candidacy, Clearance};
 use kedge_store::{Entry, EntryId, ReplicaId};
 use kedge_trust::{BlockHeader, Term};
@@ -46,6 +46,9 @@ impl Engine {
         }
         if append.leader.candidacy.term >= self.core.log.vote().candidacy.term {
             self.core.note_contact();
+            if let Some(floor) = append.floor.0 {
+                self.core.host.time_floor.raise(floor);
+            }
             if let Err(doubt) = self.check_truncation(&append) {
                 return ready(Err(doubt)).boxed();
             }
@@ -215,6 +218,7 @@ impl Engine {
             previous: Some(base),
             entries: Vec::new(),
             commit: None,
+            floor: Trailing(None),
         };
         match self.admit(probe).await.await? {
             Appended::Matched(_) => Ok(leader),

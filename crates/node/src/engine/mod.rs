@@ -14,6 +14,7 @@ mod edit;
 mod forward;
 mod gate;
 mod guard;
+mod horizon;
 mod leavers;
 mod lineage;
 mod listing;

@@ -117,6 +117,7 @@ impl Peer {
             previous: request.prev_log_id.map(types::entry_id),
             entries: request.entries.into_iter().map(types::entry).collect(),
             commit: request.leader_commit.map(types::entry_id),
+            floor: self.core.floor_for(self.own.id()),
         };
         let (log, term) = (&self.core.log, append.leader.candidacy.term);
         let turn = log.release.next_turn();
@@ -134,7 +135,7 @@ impl Peer {
                 || unreachable(Refusal::catching_up("its next entries are unreadable"));
             let (answer, reading) = reply.ok_or_else(unreadable)?.await.map_err(unreachable)?;
             let follower = self.own.id();
-            self.core.stamps.note(follower, reading);
+            self.core.note_reading(follower, reading);
             match answer {
                 Appended::Matched(last) => {
                     log.release.note_answer(term, follower, turn);

@@ -160,7 +160,10 @@ impl Engine {
 
     /// Returns once this replica has applied everything that was acknowledged before the call.
     pub async fn catch_up(&self) -> Result<Applied, Refusal> {
-        let point = self.commit_points.call().await?;
+        self.reach(self.commit_points.call().await?).await
+    }
+
+    pub(super) async fn reach(&self, point: EntryId) -> Result<Applied, Refusal> {
         let mut applied = self.core.applied.subscribe();
         let reached = applied.wait_for(|applied| {
             applied
@@ -215,13 +218,12 @@ impl Engine {
         if self.is_leading() {
             return self.confirm_here().await;
         }
-        self.ask_leader(Confirm, Host::connection, READ_TIMEOUT)
-            .await
-            .map_err(|_| Refusal::no_leader())
+        let asked = self.ask_leader(Confirm(Trailing(None)), Host::connection, READ_TIMEOUT);
+        Ok(asked.await.map_err(|_| Refusal::no_leader())?.0)
     }
 
     /// Gives up as soon as another replica leads, since a paused leader never answers.
-    async fn ask_leader<R: protocol::Request<Family = ServiceCall>>(
+    pub(super) async fn ask_leader<R: protocol::Request<Family = ServiceCall>>(
         &self,
         request: R,
         connect: fn(&Host, &Member) -> Arc<Connection>,

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kedge_books::Stamp;
-use kedge_protocol::Reading;
+use kedge_protocol::{Reading, Trailing};
 use kedge_rules::clocks::Clocks;
 use kedge_store::ReplicaId;
 use kedge_trust::{Format, Time};
@@ -33,6 +33,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub struct Stamps {
     /// Each follower's last reading, and when it came.
     readings: Mutex<BTreeMap<ReplicaId, (Reading, Instant)>>,
+    /// The latest floor that a majority had stored before an entry of this leader's committed.
+    settled: Mutex<Time>,
     secrets: Mutex<StdRng>,
 }
 
@@ -40,6 +42,7 @@ impl Stamps {
     pub fn new(setup: &Setup) -> Self {
         Self {
             readings: Mutex::default(),
+            settled: Mutex::new(Time::UNSET),
             secrets: Mutex::new(StdRng::from_seed((setup.entropy)())),
         }
     }
@@ -49,10 +52,13 @@ impl Stamps {
         self.readings.lock().clear();
     }
 
-    pub fn note(&self, follower: ReplicaId, reading: Reading) {
-        self.readings
-            .lock()
-            .insert(follower, (reading, Instant::now()));
+    pub fn settled(&self) -> Time {
+        *self.settled.lock()
+    }
+
+    pub fn note_settled(&self, time: Time) {
+        let mut settled = self.settled.lock();
+        *settled = time.max(*settled);
     }
 }
 
@@ -61,13 +67,46 @@ impl Core {
         Reading {
             time: (self.host.setup.clock)(),
             newest_format: Format::NEWEST.into(),
+            floor: Trailing(Some(self.host.time_floor.durable())),
         }
+    }
+
+    pub(super) fn note_reading(&self, follower: ReplicaId, reading: Reading) {
+        let own = &self.host.time_floor;
+        if let Some(floor) = reading.floor.0.filter(|floor| *floor > own.get())
+            && self.voters().contains(&follower)
+        {
+            own.raise(floor);
+        }
+        let heard = (reading, Instant::now());
+        self.stamps.readings.lock().insert(follower, heard);
+    }
+
+    /// This leader's floor, if `follower` has said that it has a lower one.
+    pub(super) fn floor_for(&self, follower: ReplicaId) -> Trailing<Time> {
+        let stored = self.floor_of(follower);
+        let own = self.host.time_floor.get();
+        Trailing(stored.is_some_and(|stored| stored < own).then_some(own))
+    }
+
+    pub(super) fn has_stored_floor(&self, time: Time) -> bool {
+        let quorum = self.log.window.read().quorum().clone();
+        quorum.may_commit(|id| self.floor_of(*id) >= Some(time))
+    }
+
+    fn floor_of(&self, replica: ReplicaId) -> Option<Time> {
+        self.reading_of(replica)?.floor.0
+    }
+
+    /// The time by the voters' clocks, on a ledger whose last is `last`.
+    pub(super) fn clock(&self, last: Time) -> Time {
+        self.clocks().map_or(last, |clocks| clocks.choose(last))
     }
 
     /// The stamp for a block that follows one whose time is `last`.
     pub(super) fn stamp(&self, last: Time) -> Stamp {
         Stamp {
-            time: self.clocks().map_or(last, |clocks| clocks.choose(last)),
+            time: self.clock(last).max(self.host.time_floor.get()),
             secret: self.stamps.secrets.lock().random(),
         }
     }

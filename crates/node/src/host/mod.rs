@@ -1,6 +1,7 @@
 //! What lasts as long as a replica's process, whichever identity it serves. The replica and its
 //! engines share it, and it knows of neither.
 
+mod alarms;
 mod chosen;
 pub(crate) mod durable_state;
 mod marks;
@@ -8,10 +9,12 @@ mod operators;
 mod owner;
 mod peers;
 mod setup;
+mod time_floor;
 mod vault;
 
 use std::sync::Arc;
 
+use kedge_api::query::FarReads;
 use kedge_books::Member;
 use kedge_peer::AddressBook;
 use kedge_protocol::Refusal;
@@ -37,8 +40,7 @@ pub use durable_state::DurableStateFile;
 use marks::Marks;
 use operators::Operators;
 use peers::Peers;
-
-const ALARMS_KEPT: usize = 32;
+use time_floor::TimeFloor;
 
 pub(crate) struct Host {
     pub setup: Setup,
@@ -48,6 +50,8 @@ pub(crate) struct Host {
     pub operators: Operators,
     pub chosen: Chosen,
     pub marks: Marks,
+    pub time_floor: Arc<TimeFloor>,
+    pub far_reads: Arc<FarReads>,
     pub addresses: Arc<AddressBook>,
     pub connections: Connections,
     /// Forwarded requests travel apart, so that a brief call neither waits behind them nor, by
@@ -75,6 +79,8 @@ impl Host {
             operators: Operators::read(setup.vault.clone(), setup.operator)?,
             chosen: Chosen::read(setup.vault.clone())?,
             marks: Marks::read(setup.vault.clone())?,
+            time_floor: TimeFloor::read(setup.disk.clone()),
+            far_reads: Arc::default(),
             addresses,
             connections: Connections::new(setup.network.clone()),
             forwarding: Connections::new(setup.network.clone()),
@@ -221,12 +227,7 @@ impl Host {
 
     pub fn alarm(&self, what: String) {
         tracing::error!("alarm: {what}");
-        let mut alarms = self.alarms.lock();
-        if alarms.last() != Some(&what) {
-            alarms.push(what);
-        }
-        let excess = alarms.len().saturating_sub(ALARMS_KEPT);
-        alarms.drain(..excess);
+        alarms::add(&mut self.alarms.lock(), what);
     }
 
     pub fn alarms(&self) -> Vec<String> {

@@ -274,7 +274,7 @@ async fn answer(replica: &Replica, running: &Running, peer: Peer, call: ServiceC
         ),
         ServiceCall::Ping(_) => Ping::reply(Ok(())),
         ServiceCall::CommitTime(_) => CommitTime::reply(engine.commit_time().await),
-        ServiceCall::Confirm(_) => Confirm::reply(engine.confirm().await),
+        ServiceCall::Confirm(Confirm(time)) => Confirm::reply(engine.confirm_to(time.0).await),
         ServiceCall::Evidence(OwnEvidence(seqno)) => OwnEvidence::reply(Ok(engine
             .seal_progress
             .borrow()

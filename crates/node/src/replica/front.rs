@@ -1,6 +1,7 @@
 //! A replica as its callers see it. It answers only while it is open: verified, and cleared.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use kedge_api::query::{self, Answer, Query};
@@ -17,6 +18,9 @@ use super::maintenance::describe_archive;
 use super::{Replica, Running};
 use crate::engine::Engine;
 
+/// A disk that keeps one write waiting this long is of no help to a commit.
+const HUNG_DISK: Duration = Duration::from_secs(5);
+
 impl query::ReadState for Engine {
     async fn read<T: Send>(&self, read: impl FnOnce(&View) -> T + Send) -> T {
         self.view(read).await
@@ -26,7 +30,10 @@ impl query::ReadState for Engine {
 impl Running {
     /// Answers from state that reflects everything acknowledged before the call.
     pub(super) async fn answer(&self, caller: Principal, query: Query) -> Result<Answer, Refusal> {
-        self.engine.catch_up().await?;
+        let horizon = match query.time_to_settle() {
+            Some(time) => Some(Box::pin(self.engine.catch_up_to(time)).await?),
+            None => self.engine.catch_up().await.map(|_| None)?,
+        };
         match query {
             Query::State(query) => query::from_state(&*self.engine, &caller, query).await,
             Query::History(query) => {
@@ -38,7 +45,8 @@ impl Running {
                     index: self.maintenance.index(),
                     signer: core.signer().ok_or_else(Refusal::no_leader)?.clone(),
                     chain: core.chain.clone(),
-                    now: (core.host.setup.clock)(),
+                    horizon,
+                    far_reads: core.host.far_reads.clone(),
                     committed,
                 };
                 ledger.answer(caller, query).await
@@ -46,7 +54,20 @@ impl Running {
         }
     }
 
+    /// The others may commit without this replica, which then answers as if all were well.
+    fn hung_disk(&self) -> Option<String> {
+        let waited = self.engine.core.ledger.writer.waited();
+        (waited >= HUNG_DISK).then(|| {
+            format!(
+                "the disk has not finished a write for {} s, so this node stores no payment; mend \
+                 or replace it",
+                waited.as_secs()
+            )
+        })
+    }
+
     fn describe(&self, status: &mut Status) {
+        status.alarms.extend(self.hung_disk());
         let engine = &self.engine;
         let (membership, served) = (engine.membership(), engine.core.subscriber.served());
         let voters = membership
@@ -225,7 +246,11 @@ impl Service for Replica {
     /// Followers can answer a leader's heartbeats and yet store none of its entries, so what is in
     /// the log must be seen to commit too.
     async fn confirm_commits(&self) -> Result<(), Refusal> {
-        let engine = &self.open()?.engine;
+        let running = self.open()?;
+        if let Some(why) = running.hung_disk() {
+            return Err(Refusal::catching_up(why));
+        }
+        let engine = &running.engine;
         let logged = engine.log_summary().seqno;
         let mut applied = engine.core.applied.subscribe();
         engine.catch_up().await?;

@@ -10,14 +10,20 @@ use super::{Backup, newest_log, unbroken_from};
 use crate::identities::names_on;
 use crate::{Error, Sources};
 
+/// A node's directory has one of these files at least.
+const NEVER_COPIED: [&str; 2] = ["standing", "tail"];
+
 impl Backup {
     /// Refuses if `sources` lack segments that `data` was made with. A node's own directory may lack
     /// any, as under a disk budget.
     pub fn check_copy(data: &dyn FileSource, sources: &Sources) -> Result<(), Error> {
+        let is_a_nodes = NEVER_COPIED
+            .iter()
+            .any(|name| data.read(name, 0..1).is_ok());
         // Whatever cannot be read here, a restore has judged.
         let (mark, start) = match HighWaterMark::read_with_start(data) {
-            Ok(Some((mark, Some(start)))) => (Some(mark), start),
-            Ok(None) => (None, Seqno(1)),
+            Ok(Some((mark, start))) if !is_a_nodes => (Some(mark), start),
+            Ok(None) if !is_a_nodes => (None, Seqno(1)),
             _ => return Ok(()),
         };
         let Ok(Some(tail)) = newest_log(data, mark) else {
@@ -31,12 +37,11 @@ impl Backup {
                 return Ok(());
             }
         }
-        let why = match mark {
-            Some(_) => format!("the backup was made with all from seqno {start}"),
-            None => format!("there is no `{}` note to explain that", HighWaterMark::FILE),
-        };
-        let problem =
-            format!("the segment that ends there is missing, and {why}, so this copy is not whole");
+        let problem = format!(
+            "the segment that ends there is missing, though the backup should have all from seqno \
+             {start}; if it was made under a disk budget by release 0.3.0 or earlier, refresh it or \
+             name the archive, and otherwise this copy is not whole"
+        );
         Err(Error::damaged(
             data.label(),
             Seqno(unbroken.index()),

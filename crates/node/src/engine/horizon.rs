@@ -1,0 +1,94 @@
+//! Makes a time final before a read is answered for it.
+//!
+//! Without this: a block is dated 17:59:59.990 and commits at 18:00:00.030; a statement up to 18:00
+//! is made in between; and its payments are on neither that statement nor the next.
+//!
+//! A committed transaction of that time or later settles it, since times never decrease. For want of
+//! one, the leader has a majority store the time as their floor, and then commits an entry. Whatever
+//! was dated earlier lies before that entry, and any later leader hears of the floor from the
+//! majority that answers its first entry.
+
+use std::time::Duration;
+
+use kedge_protocol::{Confirm, Horizon, Refusal, Trailing};
+use kedge_store::EntryId;
+use kedge_trust::Time;
+use tokio::time::{sleep, timeout};
+
+use super::Engine;
+use crate::host::Host;
+
+/// A time that is no further ahead is waited for, since the caller's clock is not the ledger's.
+const SOON: Duration = Duration::from_secs(1);
+/// How long a payment is given to settle the time, which costs nothing.
+const PAYMENT_TIMEOUT: Duration = Duration::from_millis(20);
+const FLOOR_TIMEOUT: Duration = Duration::from_secs(3);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+impl Engine {
+    /// [`Engine::catch_up`], for a read of what came before `time`.
+    pub async fn catch_up_to(&self, time: Time) -> Result<Horizon, Refusal> {
+        let (point, horizon) = if self.is_leading() {
+            self.confirm_to(Some(time)).await?
+        } else {
+            let call = Confirm(Trailing(Some(time)));
+            let asked = self.ask_leader(call, Host::forwarding_connection, LEADER_TIMEOUT);
+            asked.await.map_err(|_| Refusal::no_leader())?
+        };
+        self.reach(point).await?;
+        // A leader of release 0.3.0 gives none.
+        Ok(horizon.0.unwrap_or(Horizon {
+            now: (self.core.host.setup.clock)(),
+            settled: self.view(|view| view.time()).await,
+        }))
+    }
+
+    /// [`Engine::confirm`], with a horizon that has reached `time` unless that is still to come.
+    pub async fn confirm_to(
+        &self,
+        time: Option<Time>,
+    ) -> Result<(EntryId, Trailing<Horizon>), Refusal> {
+        let horizon = match time {
+            Some(time) => Some(Box::pin(self.settle(time)).await?),
+            None => None,
+        };
+        Ok((self.confirm().await?, Trailing(horizon)))
+    }
+
+    async fn settle(&self, time: Time) -> Result<Horizon, Refusal> {
+        let horizon = self.horizon().await;
+        let ahead = Duration::from_millis(time.millis().saturating_sub(horizon.now.millis()));
+        if time <= horizon.settled || ahead > SOON {
+            return Ok(horizon);
+        }
+        sleep(ahead + PAYMENT_TIMEOUT).await;
+        let horizon = self.horizon().await;
+        if time <= horizon.settled || time > horizon.now {
+            return Ok(horizon);
+        }
+        // A replica that does not lead has only stale readings of the others' clocks.
+        self.confirm().await?;
+        let stored = timeout(FLOOR_TIMEOUT, self.store_floor(time)).await;
+        stored.map_err(|_| Refusal::no_leader())?;
+        self.barrier().await?;
+        self.core.stamps.note_settled(time);
+        Ok(self.horizon().await)
+    }
+
+    async fn store_floor(&self, time: Time) {
+        while !self.core.has_stored_floor(time) {
+            self.core.host.time_floor.raise(time);
+            let _ = self.raft.trigger().heartbeat().await;
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn horizon(&self) -> Horizon {
+        let last = self.view(|view| view.time()).await;
+        Horizon {
+            now: self.core.clock(last),
+            settled: last.max(self.core.stamps.settled()),
+        }
+    }
+}

@@ -1,0 +1,119 @@
+"""Reads of history: what they give away, hold up, cost, and can do without."""
+
+import time
+
+from rig import LONG, expect, require, sealed_ends, within
+
+ONE = ["replica1"]
+
+
+def post(service, payments, caller="banks/bank"):
+    service.requests += 1
+    request = {"channel": f"c{service.requests % 1000}", "sequence": 1, "payments": payments}
+    status, reply = service.ask("/v1/payments", request, caller, LONG)
+    require(status == 200, reply)
+    return reply["results"][-1]["seqno"]
+
+
+def payment(payer, payee, reference=""):
+    return {"from": payer, "to": payee, "amount": 1, "currency": "EUR", "reference": reference}
+
+
+def open_accounts(service, bank, *ids):
+    terms = {"bank": bank, "currency": "EUR", "credit_limit": 10**9}
+    accounts = {"accounts": [{"id": one, **terms} for one in ids]}
+    require(service.ask("/v1/accounts", accounts, "operator", LONG)[0] == 200, "no accounts")
+
+
+def with_another_bank(site):
+    service = site.service(names=ONE, snapshot_every=200_000)
+    key = service.new_key("other")
+    added = {"changes": [{"add_bank": {"name": "other", "key": key}}]}
+    require(service.ask("/v1/directory", added, "operator", LONG)[0] == 200, "no bank")
+    open_accounts(service, "other", "C", "D")
+    return service
+
+
+def is_indexed(service):
+    return within(LONG, lambda: service.status("replica1").get("index_complete"))
+
+
+def test_a_page_is_as_long_whether_or_not_others_used_its_reference(site):
+    service = with_another_bank(site)
+    post(service, [payment("A", "B", "used")] + [payment("A", "B")] * 2000)
+    own = [payment("C", "D", "used"), payment("C", "D", "unused")] + [payment("C", "D")] * 1022
+    for _ in range(15):
+        post(service, own * 8, "other")
+    require(is_indexed(service), "no index")
+
+    def length(reference):
+        page = service.ask(f"/v1/transactions?reference={reference}", caller="other")[1]
+        return len(page["transactions"])
+
+    # A page may also end for want of time, which the longest of many does not.
+    longest = within(LONG, lambda: length("used") == 120 and length("unused") == 120)
+    expect(longest, "two whole pages", (length("used"), length("unused")))
+
+
+def test_a_feed_is_not_woken_by_payments_that_its_bank_cannot_read(site):
+    service = with_another_bank(site)
+
+    def reads():
+        node = service.connect("replica1", "other", LONG)
+        node.request("GET", "/metrics")
+        lines = node.getresponse().read().decode().splitlines()
+        return next(int(it.split()[1]) for it in lines if it.startswith("kedge_history_reads_t"))
+
+    feed = service.connect("replica1", "other", LONG)
+    site.callback(feed.close)
+    feed.request("GET", "/v1/transactions?reference=deal&wait=60")
+    require(within(LONG, reads), "the feed did not begin")
+    for _ in range(20):
+        post(service, [payment("A", "B", "deal")])
+        time.sleep(0.05)
+    expect(reads() <= 4, "only the reads with which a feed begins", reads())
+    post(service, [payment("C", "D", "deal")], "other")
+    expect(b'"deal"' in feed.getresponse().read(), "the bank's own payment", "none")
+
+
+def test_a_page_is_bounded_by_its_bytes(site):
+    service = site.service(names=ONE)
+    service.pay(5000, "r" * 1024)
+    for query in "limit=10000", "limit=10000&account=B":
+        lengths, start = [], 1
+        while start:
+            page = service.ask(f"/v1/transactions?{query}&from={start}", seconds=LONG)[1]
+            lengths, start = [*lengths, len(page["transactions"])], page["next"]
+        expect(sum(lengths) == 5000 and max(lengths) <= 2048, "pages of 2 MiB", lengths)
+
+
+def test_a_lost_segment_hides_nothing_before_it(site):
+    service = site.service(names=ONE)
+    service.pay(500)
+    mark = service.seqno
+    open_accounts(service, "bank", "C", "D")
+    post(service, [payment("C", "D")] * 1000)
+    until = service.ask(f"/v1/transactions/{mark + 3}")[1]["time"]
+    post(service, [payment("C", "D")] * 1000)
+    lost = post(service, [payment("A", "B")] * 1000)
+    for _ in range(3):
+        post(service, [payment("C", "D")] * 1000)
+    require(within(LONG, lambda: max(sealed_ends(service.data("replica1"))) > lost + 2000), "open")
+    service.stop()
+    next(service.data("replica1").glob(f"ledger/*-{lost:020}-*")).unlink()
+    service.start()
+    status, page = service.ask(f"/v1/transactions?limit=10000&until={until}", seconds=30)
+    expect(status == 200 and len(page["transactions"]) == 500, "500 payments", status)
+    status, account = service.ask(f"/v1/accounts/B?as_of={mark}", seconds=30)
+    expect(account.get("balance") == 500, "a balance of 500", account)
+
+
+def test_an_account_exists_with_its_first_limit_and_with_todays(site):
+    service = site.service(names=ONE)
+    change = {"changes": [{"id": "A", "credit_limit": 7}]}
+    require(service.ask("/v1/account-changes", change, "operator", LONG)[0] == 200, "no change")
+    terms = {"id": "A", "bank": "bank", "currency": "EUR"}
+    accounts = {"accounts": [terms | {"credit_limit": limit} for limit in (10**9, 7, 8)]}
+    results = service.ask("/v1/accounts", accounts, "operator", LONG)[1]["results"]
+    got = [result["status"] for result in results]
+    expect(got == ["exists", "exists", "rejected"], "two that exist", got)

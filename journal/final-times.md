@@ -1,0 +1,30 @@
+# Consecutive statements left settled payments out
+
+**Found by** two models, one testing the clients and one keeping a record of requests.
+
+**How it showed.** With no fault, statements for [t0, t1), [t1, t2) and so on, each made just after its end, had 11 to 21 of 3,200
+payments on none of them. A statement until 2030 gave a closing balance too.
+
+**Cause.** A block is dated before it commits. A time that no committed block had reached was placed at the ledger's end, as if
+nothing more could come before it. After a change of leader, slower clocks could date new payments before it as well.
+
+**Fix.** A read that names a time asks the leader for a commit point that settles it: a committed transaction of that time or later,
+or else a floor that a majority has stored, and an entry after it. [Statements](../docs/internals/statements.md#times-and-bounds) has
+the steps. A balance at a time that is still to come is refused.
+
+**Tried on paper.** Waiting for the clocks alone fails when the median steps back. An empty block cannot carry the time, since
+every release refuses one with a stamp. A transaction that changes nothing needs a new format, and would let any read add to the ledger.
+
+**Cost.** A read that names a time has a round trip to the leader of its own. On a quiet ledger the first for a new time takes 20 ms,
+a note on each node and an empty block. Appends, their answers and commit points have a last field that 0.3.0 passes over. Until the
+leader and a majority are upgraded, an upgraded node gives a 503 for a time after the last transaction.
+
+**What is left.** The floor lies in the data directories. If a recovery has none of the majority that stored it, and its replicas'
+clocks are behind that time, payments can be dated before it.
+
+**Test.** `field/test_final_times.py`.
+
+## One slow clock made a good time a 400
+
+**Found by** a model, testing reads. A replica whose clock was a day behind took any quiet hour for a leap into the future, since it
+judged by its own clock. It now has the leader's reading of all the clocks, from the same call. The test is in the same file.
