@@ -5,6 +5,7 @@ import signal
 import time
 
 import pytest
+from bank_programs import APPROVALS, recover_approved
 from rig import LONG, THREE, expect, known_issue, require, within
 
 SPARES = ("spare1", "spare2", "spare3")
@@ -188,19 +189,27 @@ def test_a_good_disk_that_returns_after_a_recovery_alarms_the_service_that_went_
     assert f"from seqno {fork} " in told[0]
 
 
-@known_issue("lost replicas reopen their identity if no node that they list has gone on")
-def test_lost_replicas_stay_shut_after_a_recovery_from_the_archive_alone(site):
+UNPROVED = known_issue(
+    "lost replicas reopen if no listed node went on, and banks follow no approval"
+)
+
+
+@pytest.mark.parametrize("is_approved", [True, pytest.param(False, marks=UNPROVED)])
+def test_lost_replicas_stay_shut_after_a_recovery_from_the_archive_alone(site, is_approved):
     archive = site.dir / "archive"
     archive.mkdir()
-    service = site.service(archive=archive)
+    service = site.service(archive=archive, **(APPROVALS if is_approved else {}))
     service.pay(100)
     require(within(LONG, service.is_archived), "nothing is archived")
     old = shutil.copy(service.identity, site.dir / "old.pem")
     service.kill()
     service.prepare(*SPARES)
     service.start(*SPARES)
-    recovered = service.recover_as_advised("--onto", ",".join(SPARES))
-    require(recovered.ok, f"no recovery: {recovered}")
+    onto = ("--onto", ",".join(SPARES))
+    if is_approved:
+        recover_approved(service, "--accept-loss", *onto)
+    else:
+        require(service.recover_as_advised(*onto).ok, "no recovery")
     require(within(LONG, lambda: service.status("spare1").get("opening_archived")), "no opening")
 
     service.identity = old

@@ -22,4 +22,4 @@ needed site, even after a clean stop: its site may have been fenced whole, and i
 
 **Cost.** A hand-over takes about ten seconds from the fault.
 
-**Tests.** `stories/partial_cuts.rs`, and in `field/` those of leaders, restarts and sites.
+**Tests.** `stories/partial_cuts.rs`, `field/test_leaders.py` and `field/test_lowering_sites.py`.

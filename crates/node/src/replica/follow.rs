@@ -25,7 +25,7 @@ use kedge_trust::{Anchor, BlockHeader, Checkpoint, Lineage, Link, Pins};
 use tokio::time::sleep;
 
 use super::operators::changes_in;
-use super::{Replica, planned_stop};
+use super::{Replica, planned_stop, whereabouts};
 
 /// The first look comes this long after a recovery's last step here, so as not to race its next.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -100,7 +100,13 @@ impl Replica {
         let proved = async {
             let pins = self.pins(&anchor).await;
             let search = self.search_for_successor(&anchor);
-            search.canvass(&nodes, &pins).await
+            let by_the_archive = async {
+                let epoch = self.running()?.engine.core.ledger.head.epoch;
+                let unlisted = whereabouts::of_later_epoch(&self.host, epoch).await;
+                search.look(&unlisted, (&nodes, AFTER_SLEEP), &pins).await
+            };
+            let (known, unknown) = tokio::join!(search.canvass(&nodes, &pins), by_the_archive);
+            known.or(unknown)
         };
         match tokio::join!(proved, self.heed_witnesses(&anchor)) {
             (Some(found), _) => {

@@ -36,6 +36,7 @@ mod signing;
 mod sources;
 mod steps;
 mod supervisor;
+mod whereabouts;
 mod workers;
 
 use std::collections::BTreeMap;
