@@ -1,10 +1,14 @@
 """A mirror serves on, comes back, and says what is wrong with it."""
 
-from rig import LONG, THREE, empty, expect, require, within
+from rig import LONG, THREE, empty, expect, release, require, within
 
 
 def shown(service):
     return service.call("mirror1", "/v1/accounts/B")[1].get("balance")
+
+
+def has_snapshot(status):
+    return (status.get("snapshot_seqno") or 0) > 2000
 
 
 def test_an_emptied_mirror_finds_a_service_that_has_moved(site):
@@ -59,3 +63,23 @@ def test_a_mirror_that_cannot_sync_keeps_its_alarm_while_payments_flow(site):
         expect(alarms_after_a_payment(), "the alarm to stay", "none")
     obstacle.rmdir()
     expect(within(LONG, lambda: not alarms_after_a_payment()), "the alarm to end", "it")
+
+
+def test_a_mirror_says_so_while_no_replica_can_give_it_a_snapshot_to_rest_on(site):
+    with release("0.3.0"):
+        service = site.service(names=[*THREE, "mirror1"])
+    service.stop("mirror1")
+    service.pay(3000)
+    require(within(LONG, lambda: all(map(has_snapshot, map(service.status, THREE)))), "no snapshot")
+    service.start("mirror1")
+
+    def has_alarm():
+        require(within(LONG, lambda: shown(service) == service.paid), "the mirror does not serve")
+        return "needs a snapshot" in str(within(LONG, lambda: service.status("mirror1"))["alarms"])
+
+    expect(within(LONG, has_alarm), "an alarm", service.status("mirror1"))
+    for name in THREE:
+        service.stop(name)
+        service.start(name)
+        require(service.opens(LONG), f"{name} did not come back")
+    expect(within(LONG, lambda: not has_alarm()), "the alarm to end", service.status("mirror1"))

@@ -25,12 +25,12 @@ the mirror deleted the log that followed it.
 | The new replicas restore from the mirror | One that offered a long log and then withheld its pieces would stop every attempt |
 | The manifest travels in the feed | A follower feeds a block before it has sealed the segment |
 
-**Cost.** One new call, once a minute for each mirror. A replica of 0.3.0 hangs up on it, and the mirror connects to the
-next. A mirror syncs the pieces that it saves, and may keep two older snapshots' changed pieces. Without an archive it keeps
+**Cost.** One new call, once a minute for each mirror. A replica of 0.3.0 would hang up on it, so the mirror first sees
+by a commit point's form that the replica is newer. A mirror syncs the pieces that it saves, and may keep two older snapshots' changed pieces. Without an archive it keeps
 up to 1 GiB of log in place of 128 MiB, if that much follows its base. A recovery that needs the snapshot holds it in one
 machine's memory, and must read it with the log within the 20 s that a mirror is given. Other recoveries are as before.
 
 **What remains.** The transactions in the hole cannot be read unless their segments turn up. A mirror that starts in the
 instant before every replica dies may not have got its manifest.
 
-**Tests.** `field/test_mirror_disasters.py`.
+**Tests.** `field/test_mirror_disasters.py`, and the alarm in `field/test_mirror_upkeep.py`.

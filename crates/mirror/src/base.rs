@@ -20,6 +20,7 @@ use super::pieces::{HeldSnapshot, proven_evidence};
 /// How often the disk is brought up to the newest snapshot.
 const SAVE_EVERY: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+const LONGEST_RETRY: Duration = Duration::from_secs(5);
 /// A new base may have to wait for the replicas' next snapshot.
 const ALARM_AFTER: Duration = Duration::from_secs(15);
 
@@ -57,7 +58,7 @@ impl Saved {
 impl Mirror {
     pub(super) async fn keep_saving(&self) {
         let (mut saved, mut borne_at) = (Saved::default(), Instant::now());
-        let mut backoff = Backoff::up_to(ALARM_AFTER);
+        let mut backoff = Backoff::up_to(LONGEST_RETRY);
         loop {
             // The next round's log will begin at another snapshot.
             if self.books.applied().is_none() {
@@ -76,7 +77,7 @@ impl Mirror {
             let adrift = adrift.filter(|_| borne_at.elapsed() >= ALARM_AFTER);
             self.mirror_status.lock().baseless = adrift.map(|log| alarm(&log, &saved));
             if is_done {
-                backoff = Backoff::up_to(ALARM_AFTER);
+                backoff = Backoff::up_to(LONGEST_RETRY);
                 let _ = timeout(LOOK_EVERY, self.books.closed()).await;
             } else {
                 backoff.wait().await;

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use kedge_api::query::{Answer, Query};
 use kedge_books::{Member, Principal};
 use kedge_peer::{CallError, Dialer, Network, Race, Stream};
-use kedge_protocol::Refusal;
+use kedge_protocol::{Refusal, Trailing};
 use kedge_trust::{Code, Evidence, Fingerprint};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -176,13 +176,17 @@ impl Uplink {
         }
     }
 
-    /// What one of `replicas` gives as the manifest in `evidence`. If it has none, the next is asked
-    /// next time.
+    /// What one of `replicas` gives as the manifest in `evidence`.
     pub async fn manifest(
         &self,
         replicas: &[Member],
         evidence: &Evidence,
     ) -> Result<Bytes, Refusal> {
+        // A replica of release 0.3.0 gives no root, and would hang up on the reads that are under way.
+        let confirmed = self.call(replicas, 1, &Call::Confirm, CONFIRM_WITHIN).await;
+        if matches!(confirmed, Ok((_, Reply::Confirmed(_, Trailing(None))))) {
+            return Err(unexpected());
+        }
         let call = Call::Manifest(evidence.encode());
         match self.call(replicas, 1, &call, ANSWER_WITHIN).await? {
             (_, Reply::Manifest(manifest)) => Ok(manifest),
