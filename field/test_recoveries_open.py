@@ -137,6 +137,7 @@ def test_copied_operator_file_replaces_no_operators(site, is_refreshed):
     old_office, backup = copy_office(service, "old"), back_up(site, service)
     rotate_operator(service)
     if not is_refreshed:
+        service.pay(2500)
         backup = back_up(site, service)
         put_office_back(service, old_office)
     onto_clean_machines(service, backup)

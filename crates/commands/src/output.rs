@@ -163,6 +163,24 @@ pub fn usage(error: &clap::Error) -> Exit {
     }
 }
 
+/// Standard error, but for the lines that nobody reads in time. A node that waited for a stalled
+/// log collector would hold up payments and recoveries.
+#[derive(Default)]
+struct Log(kedge_store::Watchdog);
+
+impl Write for &Log {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        let (length, line) = (line.len(), line.to_vec());
+        let write = move || io::stderr().write_all(&line);
+        let written = self.0.run(std::time::Duration::from_millis(500), write);
+        written.map(|()| length)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// Sends logs to standard error, as `KEDGE_LOG` says or else by the filter `default`.
 pub fn log_to_stderr(default: &str) {
     let filter = EnvFilter::try_from_env("KEDGE_LOG").unwrap_or_else(|_| EnvFilter::new(default));
@@ -171,7 +189,7 @@ pub fn log_to_stderr(default: &str) {
         .with_ansi(io::stderr().is_terminal())
         // A full disk under the log file must not take the node down.
         .log_internal_errors(false)
-        .with_writer(io::stderr)
+        .with_writer(std::sync::Arc::new(Log::default()))
         .init();
 }
 

@@ -251,8 +251,16 @@ pub struct Mint {
     pub replace_keys: bool,
     /// What the fenced replicas have noted, which the ledger may lack.
     pub lineages: Vec<Lineage>,
-    /// The mirror's lineage that has the newest policy, which the ledger may lack too.
-    pub mirrored: Trailing<Lineage>,
+    pub witnessed: Trailing<Witnessed>,
+}
+
+/// What the command has seen, and the ledger cannot know.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Witnessed {
+    /// The mirror's lineage that has the newest policy.
+    pub mirrored: Option<Lineage>,
+    /// The spares that were lost together with replicas.
+    pub lost_spares: Vec<Fingerprint>,
 }
 
 /// The newest policy in `lineage`, if the replicas of `anchor` signed it.

@@ -236,7 +236,8 @@ impl fmt::Display for Findings {
             let count = self.banks.len();
             writeln!(
                 f,
-                "All that the banks claim to have seen is found ({count} have said)."
+                "All that the banks claim to have seen is found ({count} have said). A bank says so only \
+                 when it connects or retries, so an idle one may have been told of more."
             )?;
         }
         f.write_str(match self.following {

@@ -3,6 +3,7 @@
 use kedge_books::Member;
 use kedge_rules::quorum::Quorum;
 use kedge_store::ReplicaId;
+use kedge_trust::Fingerprint;
 
 use crate::{Ids, Plan, id_of};
 
@@ -27,6 +28,8 @@ pub struct Seating {
     pub sole_holders: Ids,
     /// The spares that the new identity will list, once the seats are given out.
     pub kept_spares: Vec<Member>,
+    /// Those that are dead or removed, where a replica that is so loses its seat.
+    pub lost_spares: Vec<Fingerprint>,
 }
 
 impl Seating {

@@ -11,7 +11,7 @@ mod marker;
 mod s3;
 mod settings;
 
-use std::{io, ops::Range, path::PathBuf, sync::Arc};
+use std::{io, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 
@@ -24,13 +24,17 @@ use crate::{
     disk::{Disk, LocalDisk, write_atomic},
     note::{read_note, write_note},
     source::FileSource,
+    watchdog::Watchdog,
 };
 
 /// The note in a data directory that names its archive.
 const NOTE: &str = "archive-at";
 
+/// How long a directory may take to answer, beside a second for each MiB of a read, up to 64.
+const ANSWER_WITHIN: Duration = Duration::from_secs(20);
+
 /// An open archive. Its calls block, and may be made from any thread.
-pub struct Archive(Backend);
+pub struct Archive(Backend, Option<Watchdog>);
 
 enum Backend {
     Directory(Arc<dyn Disk>),
@@ -42,7 +46,10 @@ impl Archive {
     /// It makes no request, so an archive that is down stops nothing from starting.
     pub fn open(location: &str) -> io::Result<Self> {
         match location.split_once("://") {
-            None if !location.is_empty() => Ok(Self::on_disk(Arc::new(LocalDisk::new(location)))),
+            None if !location.is_empty() => {
+                let directory = Backend::Directory(Arc::new(LocalDisk::new(location)));
+                Ok(Self(directory, Some(Watchdog::default())))
+            }
             Some(("s3", _)) => Self::on_s3(location, &S3Settings::from_environment()?),
             _ => Err(bad_location(location)),
         }
@@ -50,13 +57,13 @@ impl Archive {
 
     /// An archive in a directory.
     pub fn on_disk(disk: Arc<dyn Disk>) -> Self {
-        Self(Backend::Directory(disk))
+        Self(Backend::Directory(disk), None)
     }
 
     /// The archive at `s3://bucket/prefix`.
     pub fn on_s3(location: &str, settings: &S3Settings) -> io::Result<Self> {
         let bucket = s3::Bucket::new(location, settings)?;
-        Ok(Self(Backend::S3(Arc::new(bucket))))
+        Ok(Self(Backend::S3(Arc::new(bucket)), None))
     }
 
     /// Notes in a data directory where this archive is, if it is a directory.
@@ -72,6 +79,20 @@ impl Archive {
     /// The directory that a data directory's node last used as its archive. It is only a hint.
     pub fn noted_in(data: &dyn FileSource) -> Option<PathBuf> {
         read_note::<String>(data, NOTE).ok()?.map(PathBuf::from)
+    }
+
+    /// Reads about `bytes` from a directory, which may be a share that hangs.
+    fn watched<T: Send + 'static>(
+        &self,
+        (disk, name, bytes): (&Arc<dyn Disk>, &str, u64),
+        read: impl FnOnce(&dyn Disk, &str) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let Some(watchdog) = &self.1 else {
+            return read(&**disk, name);
+        };
+        let limit = ANSWER_WITHIN + Duration::from_secs((bytes >> 20).min(64));
+        let (disk, name) = (disk.clone(), name.to_owned());
+        watchdog.run(limit, move || read(&*disk, &name))
     }
 
     /// Durably stores a file, in place of any other of that name.
@@ -103,28 +124,38 @@ impl FileSource for Archive {
 
     fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
         match &self.0 {
-            Backend::Directory(disk) => disk.list(folder),
+            Backend::Directory(disk) => self.watched((disk, folder, 0), |disk, it| disk.list(it)),
             Backend::S3(bucket) => bucket.list(folder),
         }
     }
 
     fn list_after(&self, folder: &str, after: &str, limit: usize) -> io::Result<Vec<String>> {
         match &self.0 {
-            Backend::Directory(disk) => disk.list_after(folder, after, limit),
+            Backend::Directory(disk) => {
+                let after = after.to_owned();
+                self.watched((disk, folder, 0), move |disk, it| {
+                    disk.list_after(it, &after, limit)
+                })
+            }
             Backend::S3(bucket) => bucket.list_after(folder, after, limit),
         }
     }
 
     fn read_end(&self, name: &str, count: u64) -> io::Result<(Bytes, u64)> {
         match &self.0 {
-            Backend::Directory(disk) => disk.read_end(name, count),
+            Backend::Directory(disk) => self.watched((disk, name, count), move |disk, it| {
+                disk.read_end(it, count)
+            }),
             Backend::S3(bucket) => bucket.read_end(name, count),
         }
     }
 
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         match &self.0 {
-            Backend::Directory(disk) => disk.read(name, range),
+            Backend::Directory(disk) => {
+                let bytes = range.end.saturating_sub(range.start);
+                self.watched((disk, name, bytes), |disk, it| disk.read(it, range))
+            }
             Backend::S3(bucket) => bucket.read(name, range),
         }
     }

@@ -33,6 +33,7 @@ pub mod snapshot;
 mod source;
 mod tail;
 mod unsealed;
+mod watchdog;
 
 pub use ancestry::{Ancestry, block_ends};
 pub use archive::{Archive, Credentials, Marker, S3Settings};
@@ -65,3 +66,4 @@ pub use snapshot::{Packing, Retention, Staged};
 pub use source::{COMMIT, FileSource, LEDGER, PIECES, SET_ASIDE, SNAPSHOTS};
 pub use tail::{Damage, OpenSegment, Tail};
 pub use unsealed::{LONGEST_RUN, UNSEALED, Unsealed, UnsealedName};
+pub use watchdog::Watchdog;

@@ -164,7 +164,10 @@ impl Attempt {
             let operators = this.operators_after(
                 operator,
                 (&restored.finished, &restored.log.0),
-                (views, step.mirrored.0.as_ref()),
+                (
+                    views,
+                    (step.witnessed.0.as_ref()).and_then(|it| it.mirrored.as_ref()),
+                ),
             )?;
             let approval =
                 this.approval_for((&restored.finished, restored.log.1), &step, &operators)?;

@@ -96,7 +96,12 @@ fn place_replicas(old: &Directory, step: &Mint, changes: &mut Vec<Change>) {
     }));
     let replicas = Vec::from_iter(old.replicas().cloned());
     let spares = Vec::from_iter(old.spares().cloned());
-    let dismissed = dismissed_spares((&replicas, &spares), &step.replicas, step.completeness);
+    let lost = (step.witnessed.0.as_ref()).map_or(&[][..], |it| &it.lost_spares);
+    let dismissed = dismissed_spares(
+        (&replicas, &spares),
+        &step.replicas,
+        (step.completeness, lost),
+    );
     changes.extend(dismissed.iter().map(|spare| Change::RemoveSpare {
         name: spare.name.clone(),
     }));

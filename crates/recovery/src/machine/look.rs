@@ -1,6 +1,6 @@
 //! The first step: whatever can be refused without stopping a service that may be healthy.
 
-use kedge_books::Proposal;
+use kedge_books::{Member, Proposal};
 use kedge_protocol::Refusal;
 use kedge_protocol::steps::{Look, RaiseFence};
 use kedge_rules::admission::{dismissed_spares, may_be_seated};
@@ -87,8 +87,16 @@ impl Machine {
             None => self.seating.seat(&self.plan, &choice.replicas),
         };
         let spares = self.listed_spares();
-        let dismissed =
-            dismissed_spares((&choice.replicas, &spares), &members, choice.completeness);
+        let is_gone = |one: &&Member| match self.plan.machine(&id_of(one)) {
+            Some(_) => self.seating.dead.contains(&id_of(one)),
+            None => self.plan.removed.iter().any(|it| it.key == one.key),
+        };
+        let mut gone = choice.replicas.iter().filter(is_gone);
+        let is_disaster = gone.any(|old| members.iter().all(|one| one.key != old.key));
+        let lost = spares.iter().filter(|one| is_disaster && is_gone(one));
+        self.seating.lost_spares = lost.map(|one| one.key).collect();
+        let grounds = (choice.completeness, &self.seating.lost_spares[..]);
+        let dismissed = dismissed_spares((&choice.replicas, &spares), &members, grounds);
         let kept = spares.iter().filter(|spare| !dismissed.contains(spare));
         self.seating.kept_spares = kept.cloned().collect();
         self.check_running(&members)?;
@@ -166,7 +174,7 @@ impl Machine {
             dead: self.everyone().into_iter().filter(is_dead).collect(),
             is_lossy: choice.is_lossy(),
             sole_holders: choice.sole_holders.clone(),
-            kept_spares: Vec::new(),
+            ..Seating::default()
         }
     }
 

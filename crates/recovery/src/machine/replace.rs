@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kedge_books::Member;
-use kedge_protocol::steps::{Install, Mint, NOTED_STEPS, Prepared, Watch};
+use kedge_protocol::steps::{Install, Mint, NOTED_STEPS, Prepared, Watch, Witnessed};
 use kedge_protocol::{DiskReport, Prepare, Refusal, Successor, Trailing};
 use kedge_rules::fence::Ballot;
 use kedge_rules::safeguards::Safeguard;
@@ -235,7 +235,10 @@ impl Machine {
             changes: self.plan.import.clone().unwrap_or_default(),
             replace_keys: self.plan.import.is_some(),
             lineages,
-            mirrored: Trailing(self.mirrored_policy().map(|(lineage, _)| lineage.clone())),
+            witnessed: Trailing(Some(Witnessed {
+                mirrored: self.mirrored_policy().map(|(lineage, _)| lineage.clone()),
+                lost_spares: self.seating.lost_spares.clone(),
+            })),
         };
         self.ask(Topic::Mint, [minter], step);
         self.ask(Topic::Confirm, fenced.reports.keys().copied(), Watch);

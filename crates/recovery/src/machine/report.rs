@@ -205,8 +205,11 @@ impl Machine {
         );
         if self.is_dry_run && !plan.drill {
             let spares = self.listed_spares();
-            let dismissed =
-                dismissed_spares((&choice.replicas, &spares), members, choice.completeness);
+            let dismissed = dismissed_spares(
+                (&choice.replicas, &spares),
+                members,
+                (choice.completeness, &self.seating.lost_spares),
+            );
             warn(
                 Code::TooFewReplicas,
                 plan.spares
@@ -331,7 +334,11 @@ impl Machine {
             None => (&choice.replicas, self.listed_spares()),
         };
         let is_silent = |old: &&Member| !self.rounds.fences.answers.contains_key(&id_of(old));
-        let dismissed = dismissed_spares((replicas, &spares), members, how);
+        let dismissed = dismissed_spares(
+            (replicas, &spares),
+            members,
+            (how, &self.seating.lost_spares),
+        );
         // The real service keeps the spares that a drill's copy drops.
         let dismissed = dismissed.into_iter().filter(|_| !self.plan.drill);
         let lost = replicas.iter().filter(is_silent).chain(dismissed);

@@ -76,7 +76,7 @@ impl Command<'_> {
             changes: Vec::new(),
             replace_keys: false,
             lineages: Vec::new(),
-            mirrored: kedge_protocol::Trailing(None),
+            witnessed: kedge_protocol::Trailing(None),
         };
         let minted = self.ask(&self.nodes[0], mint);
         let install = Install {
