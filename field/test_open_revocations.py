@@ -56,7 +56,6 @@ def test_a_stolen_key_stays_out_after_a_loss_if_a_mirror_knows(site, mirror):
     expect(within(WATCH, is_refused_or_named), "the key to be refused, or named", "neither")
 
 
-@known_issue("the runbook's recovery from ransomware leaves the spares that were reached listed")
 def test_spares_that_ransomware_reached_are_removed(site):
     service = site.service(names=SAMPLE, sites_needed=3, **APPROVALS)
     service.pay(100)

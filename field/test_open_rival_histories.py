@@ -20,7 +20,6 @@ def archived_service(site, payments):
     return service
 
 
-@known_issue("a recovery takes what a clone has added to the archive, despite the conflict note")
 def test_a_clones_payment_does_not_become_real(isolated_site):
     service = archived_service(isolated_site, 1500)
     service.kill()
@@ -39,7 +38,7 @@ def test_a_clones_payment_does_not_become_real(isolated_site):
     lose_disks(service, *THREE[1:])
     recovery = service.recover_as_advised()
     is_told = re.search("history_diverged|another history|conflict", recovery.text)
-    expect(is_told or kept(service) == service.paid, "the real ledger, or a warning", recovery)
+    expect(is_told and kept(service) == service.paid, "the real ledger, and a warning", recovery)
 
 
 @known_issue("a rival history in the archive goes unseen if it is shorter than a disk's")

@@ -130,7 +130,8 @@ class SiteDisasters:
     def _plan(self, victims: list[Node], flags: Sequence[object]) -> Path:
         stage, operators = self._stage, self._stage.operators
         offer = operators.offer()
-        named = [bank for bank in offer["banks"] if bank["seen"] > offer["last"]]
+        end = max(each["last"] for each in offer["sources"])
+        named = [bank for bank in offer["banks"] if bank["seen"] > end or bank["found"] is False]
         stage.note("following", "the banks that a dry run names, with nothing lost", named, [])
         plan = operators.plan(operators.recover, "--accept-loss-after", offer["last"], *flags)
         first, second = stage.rng.sample([1, 2, 3], 2)

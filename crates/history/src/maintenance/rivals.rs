@@ -10,27 +10,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kedge_store::{
-    Entry, FileSource, Prefix, UNSEALED, Unsealed, UnsealedName, encode_note, read_note,
+    Conflict, Entry, FileSource, Prefix, UNSEALED, Unsealed, UnsealedName, encode_note, read_note,
 };
 use kedge_trust::Seqno;
 use kedge_trust::merkle::Frontier;
-use serde::{Deserialize, Serialize};
 
 use super::recognise::GuardedArchive;
 use crate::{Error, History};
 
-const NOTE: &str = "kedge-archive-conflict";
+const NOTE: &str = Conflict::FILE;
 const RUNS_NOTED: usize = 16;
 /// Enough to get past stray files.
 const NAMES_LISTED: usize = 8;
-
-#[derive(Default, Serialize, Deserialize)]
-struct Conflict {
-    /// The marker's. Under a later one, an operator has seen to it.
-    generation: u64,
-    /// Runs that raise no alarm again.
-    runs: Vec<String>,
-}
 
 /// The newest run of some identity, which is not yet known to be of this history.
 struct Suspect {

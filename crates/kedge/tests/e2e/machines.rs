@@ -187,14 +187,16 @@ fn a_backup_alone_brings_the_service_back_once_the_loss_is_accepted() {
     backup.restore(&site.machine(3).join("data"));
     site.start(3);
     let refusal = site.recover("--onto r3,r4,r5").refused();
+    // The backup need not show that its last request was committed, and keeps it all the same.
+    let (_, after) = refusal.message.rsplit_once("--accept-loss-after ").unwrap();
     assert!(
-        refusal
-            .message
-            .contains(&format!("--accept-loss-after {seqno}")),
+        (last - 5..=seqno).contains(&after.parse().unwrap()),
         "{refusal:?}"
     );
-    site.recover(&format!("--onto r3,r4,r5 --accept-loss-after {seqno}"))
+    let report = site
+        .recover(&format!("--onto r3,r4,r5 --accept-loss-after {after}"))
         .ok();
+    assert_eq!(report["seqno"], seqno);
     witness.move_to(site.urls[3..].to_vec());
     witness.pay(5);
     witness.check();

@@ -16,10 +16,10 @@ use kedge_protocol::steps::{
 };
 use kedge_protocol::{Connection, Refusal, Request, Trailing};
 use kedge_restore::{
-    Expected, Furthest, MirrorSnapshot, ReadAhead, Sources, furthest_with, holds, last_gap,
-    restore, verify_blocks,
+    Expected, Fork, Furthest, MirrorSnapshot, ReadAhead, Sources, Warning, furthest_with, holds,
+    last_gap, restore, verify_blocks,
 };
-use kedge_store::{Entry, FileSource, Head, LostLogs, Payload, ReplicaId, Tail};
+use kedge_store::{Conflict, Entry, FileSource, Head, LostLogs, Payload, ReplicaId, Tail};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Checkpoint, Code, Fingerprint, Hash};
 use parking_lot::Mutex;
@@ -145,6 +145,34 @@ fn beginning(log: &Tail, count: usize) -> Hash {
     Hash::sha256(&bytes)
 }
 
+/// Makes the `archived` history a fork of the one that the `others` hold, if they hold any.
+///
+/// A clone pays a million as a test while the real service is idle, and uploads that. By its roots it
+/// merely goes on from the real disk's end. Only the replicas' note says that they did not write it.
+fn pass_over_disputed(archived: &mut Furthest, others: Option<Furthest>) {
+    let (place, end) = (archived.place.clone(), archived.signed.end);
+    if let Some(mut others) = others {
+        let after = others.signed.end.seqno.min(end.seqno);
+        let fork = Fork {
+            place: place.clone(),
+            after,
+            end,
+        };
+        others
+            .forks
+            .extend((others.signed.end != end).then_some(fork));
+        others.ends = std::mem::take(&mut archived.ends);
+        others.unread.append(&mut archived.unread);
+        *archived = others;
+    }
+    let message = format!(
+        "replicas have noted that another history was written to {place}, so what it holds up to \
+         seqno {} may be a clone's",
+        end.seqno
+    );
+    (archived.warnings).push(Warning::new(Code::HistoryDiverged, message));
+}
+
 impl Replica {
     /// Opens the other nodes' files that `step` names.
     pub(super) fn sources_of(&self, step: &Search) -> Merged {
@@ -205,11 +233,19 @@ impl Replica {
             let sources = sources.chain([set_aside.clone()]).collect();
             furthest_with(&Sources { sources }, &anchor, &wanted)
         };
-        let mut found = search(disks);
+        let mut found = search(disks.clone());
         // What is wrong with the archive is judged against all of this disk's files.
         let is_clean = |found: &Furthest| found.warnings.len() == found.unread.len();
         if step.skips_disk && archive.is_some() && !found.as_ref().is_ok_and(is_clean) {
             found = search(vec![disk.clone()]);
+        }
+        if let (Ok(found), Some(archive)) = (&mut found, &archive)
+            && found.place == archive.label()
+            && Conflict::is_open(&**archive, &identity).is_ok_and(|it| it)
+        {
+            disks.extend(step.skips_disk.then(|| disk.clone()));
+            let others = furthest_with(&Sources { sources: disks }, &anchor, &wanted);
+            pass_over_disputed(found, others.ok());
         }
         if let Some(ahead) = ahead {
             *self.searches.expected.lock() = Some(ahead.expected());

@@ -231,8 +231,15 @@ impl Machine {
                 true => it.log.committed.max(it.signed.committed.seqno),
                 false => it.signed.committed.seqno,
             });
-        let points = self.commit_points(is_fenced);
+        let points = self.witnessed(is_fenced);
         let shown = points.iter().filter(|it| is_held(it)).map(|it| it.seqno);
+        // Only what is committed is uploaded. If that is another history, it is among the forks.
+        let searches = self.rounds.searches.answers.values();
+        let shown = shown.chain(searches.filter_map(|it| {
+            let end = it.found.as_ref().ok()?.signed.end;
+            let archived = *it.archived.as_ref()?.as_ref().ok()?;
+            is_held(&end).then_some(archived.min(end.seqno))
+        }));
         let committed = on_nodes
             .chain(shown)
             .fold(signed.committed.seqno, Seqno::max);
@@ -243,10 +250,7 @@ impl Machine {
             point.seqno <= signed.end.seqno
                 && self.compared(signed.end, *point) == Some(Some(false))
         };
-        partings.extend(
-            (found.forks.is_empty() && self.witnessed(is_fenced).iter().any(conflicts))
-                .then_some(None),
-        );
+        partings.extend((found.forks.is_empty() && points.iter().any(conflicts)).then_some(None));
         let known = |parting: Option<Seqno>| parting.unwrap_or_else(|| self.inherited());
         let partings =
             (partings.into_iter().map(known)).chain(found.forks.iter().map(|it| it.after));

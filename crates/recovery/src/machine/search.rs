@@ -13,7 +13,7 @@ use kedge_protocol::steps::{CompareRoots, Found, Merge, Prefetch, Searched};
 use kedge_protocol::{DiskReport, Refusal};
 use kedge_rules::fence::Ballot;
 use kedge_store::ReplicaId;
-use kedge_trust::{Checkpoint, Seqno};
+use kedge_trust::{Checkpoint, Code, Seqno};
 
 use super::choose::Choice;
 use super::mirrors::{MOST_CLAIMS, Tip};
@@ -141,7 +141,17 @@ impl Machine {
             self.learn_directory(&Choice::of_found(holder, best.clone()), is_fenced)?;
             self.ask_listed_mirrors()?;
         }
-        if !holds_all || lacks_floor {
+        // The archive's reader may have had no disk to set against a history that is disputed.
+        let is_disputed = self.sources.best_merge.is_none()
+            && !best.is_on_disk
+            && best
+                .warnings
+                .iter()
+                .any(|it| it.code == Code::HistoryDiverged)
+            && offers
+                .iter()
+                .any(|(id, one)| one.is_on_disk && *id != holder);
+        if !holds_all || lacks_floor || is_disputed {
             self.merge(Some(holder), &offers, is_fenced)?;
         }
 

@@ -25,21 +25,16 @@ pub struct Witnesses {
 }
 
 impl Machine {
-    /// Every commit point that a machine or a mirror shows under the identity's signature.
-    pub(super) fn commit_points(&self, is_fenced: bool) -> BTreeSet<Checkpoint> {
+    /// Every commit point that a machine or a mirror shows under the identity's signature, and each
+    /// mirror's end. A mirror is fed only what is committed, but cannot always show that.
+    pub(super) fn witnessed(&self, is_fenced: bool) -> BTreeSet<Checkpoint> {
         let reports = self.reports(is_fenced).answers.values();
         let on_nodes = reports.filter_map(|report| match report.signed_end {
             Some(signed) => Some(signed.committed),
             None => report.details()?.committed,
         });
-        let on_mirrors = self.sources.tips.values().filter_map(|tip| tip.committed);
+        let on_mirrors = self.sources.tips.values().flat_map(|tip| tip.points());
         on_nodes.chain(on_mirrors).collect()
-    }
-
-    /// Those, and each mirror's end. A mirror is fed only what is committed, but cannot always show that.
-    pub(super) fn witnessed(&self, is_fenced: bool) -> BTreeSet<Checkpoint> {
-        let tips = self.sources.tips.values().flat_map(|tip| tip.points());
-        tips.chain(self.commit_points(is_fenced)).collect()
     }
 
     /// Whether `best`, a disk's own log, holds every commit point and the operator's floor.

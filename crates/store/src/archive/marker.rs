@@ -1,10 +1,11 @@
 //! The file by which an archive is known, so that a bare mount point is never taken for it.
 
-use kedge_trust::LedgerId;
+use kedge_trust::{Fingerprint, LedgerId};
 use serde::{Deserialize, Serialize};
 
 use super::Archive;
 use crate::{
+    FileSource, Prefix, UnsealedName,
     error::{InFile, Result},
     note::{encode_note, read_note},
 };
@@ -16,6 +17,35 @@ pub struct Marker {
     /// 0 as replicas write it. An operator who vouches for the place as it is writes a higher one,
     /// and replicas then forget what they knew of its content.
     pub generation: u64,
+}
+
+/// A replica's note that another history of the ledger has been written to the archive.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Conflict {
+    /// The marker's. Under a later one, an operator has seen to it.
+    pub generation: u64,
+    /// Runs that raise no alarm again.
+    pub runs: Vec<String>,
+}
+
+impl Conflict {
+    pub const FILE: &str = "kedge-archive-conflict";
+
+    /// Whether `archive` has such a note about `identity`, which no operator has seen to.
+    pub fn is_open(archive: &dyn FileSource, identity: &Fingerprint) -> Result<bool> {
+        let Some(conflict) = read_note::<Self>(archive, Self::FILE)? else {
+            return Ok(false);
+        };
+        let marker = read_note::<Marker>(archive, Marker::FILE)?;
+        let mut runs = conflict
+            .runs
+            .iter()
+            .filter_map(|run| UnsealedName::parse(run));
+        Ok(
+            marker.is_none_or(|marker| conflict.generation >= marker.generation)
+                && runs.any(|run| run.identity == Prefix::from(identity)),
+        )
+    }
 }
 
 impl Marker {

@@ -507,11 +507,8 @@ fn a_backup_from_before_a_recovery_is_led_to_the_payments_that_a_mirror_took_sin
     let last = witness.pay(20);
     until_current(&cluster, last);
     empty_every_replica(&cluster);
-    let mut backup = Backup::of(&folder);
-    backup.restore(&nodes[0].data);
+    Backup::of(&folder).restore(&nodes[0].data);
 
-    let refusal = cluster.command("recover --dry-run").refused();
-    assert!(refusal.message.contains("service.opening"), "{refusal:?}");
     for node in &nodes {
         fs::copy(&first, node.data.with_file_name("service.pem")).unwrap();
     }
@@ -522,7 +519,6 @@ fn a_backup_from_before_a_recovery_is_led_to_the_payments_that_a_mirror_took_sin
     assert_eq!(refusal.code, "stale_identity", "{refusal:?}");
     assert!(refusal.message.contains("mirror1"), "{refusal:?}");
 
-    (backup.0).extend(Backup::of(&cluster.identity().with_extension("opening")).0);
-    backup.restore(&nodes[0].data);
+    // The command adds the opening that was kept beside the newest certificate.
     assert_eq!(error_of(cluster.command("recover --dry-run"))["last"], last);
 }
