@@ -14,8 +14,10 @@ def listed(service, kind):
     return {node["name"] for node in answer.get(kind, [])}
 
 
-@known_issue("an accepted loss brings a revoked key back unsaid, although a mirror knows better")
-@pytest.mark.parametrize("mirror", ["answers", "returns later"])
+LATE = known_issue("an accepted loss brings a revoked key back unsaid, if the mirror returns later")
+
+
+@pytest.mark.parametrize("mirror", ["answers", pytest.param("returns later", marks=LATE)])
 def test_a_stolen_key_stays_out_after_a_loss_if_a_mirror_knows(site, mirror):
     archive, away = site.dir / "store", site.dir / "away"
     archive.mkdir()

@@ -1,7 +1,8 @@
 # One judgement for a recovery
 
 Found by models that tested recovery, the operator's tools and the manual on 0.3.0. The tests are in
-`field/test_recorded_losses.py` and `field/test_recoveries_open.py`.
+`field/`, most in `test_recorded_losses.py` and `test_recoveries_open.py`. The command's model checks the deposed leader's
+tail and the mirror with another root, each with and without its safeguard.
 
 Three causes lay behind nearly all of these. The lossless way went by the count of disks, and skipped what the lossy way
 weighed. The dry run, the run and a rerun's report each worked things out again. And settings came from whatever directory
@@ -24,6 +25,8 @@ that is printed comes from its answer.
 | A mirror that only the ledger listed was not asked; spares from a file of their own had no archive | the operator's file was the only list | the directory's mirrors are asked; `init --add` takes the archive from `cluster.toml` | `mirror_that_the_operators_file_lacks_is_asked` |
 | `--import` skipped the count of disks | nothing checked for `--from` | refused | `import_is_refused_…` |
 | With one operator needed, an old plan accepted a later loss | its identity was checked only with approvals | always checked | `plan_of_an_earlier_disaster_…` |
+| A clone's test payment became real | by roots its history merely went on from the real one | while the archive's conflict note stands, disks and mirrors come first, and the archive is a fork | `a_clones_payment_does_not_become_real` |
+| "No acknowledged payment is missing", when 500 were | the lost replicas had lowered `sites_needed` unseen | the dry run no longer vouches for that | `sites_that_were_away_…` |
 
 ## What did not open
 
@@ -33,10 +36,13 @@ that is printed comes from its answer.
 | No plan could run after ransomware | the plan took a mirror's or a note's version, and the minter the ledger's | the plan names the highest, and the minter takes it from a listed node or a signed policy | `plan_runs_although_…` |
 | After a restart the plan had the last snapshot's sites and operators | unapplied changes were left out | they are applied to a copy of the directory | `sites_are_those_of_the_log_…` |
 | Files beyond a gap made a good backup `ledger_damaged` | the furthest history was never tried before the fence | it is, and the search is repeated short of the gap | `files_beyond_a_gap_…` |
-| A rerun closed its own successor | it fenced what its first run had published | under the same approvals it finishes the opening | `field/test_recoveries_finish.py` |
+| A rerun closed its own successor | it fenced what its first run had published | under the same approvals it finishes the opening | `a_rerun_does_not_close_its_own_successor` |
 | A lossless recovery dropped three replicas | the service shrank unasked | refused without `--onto`, a plan or `--disks-intact` | `lossless_recovery_drops_no_replica_unasked` |
 | A revoked key became the only operator | the `operator.pem` that `init` copied counted as root's word | only a changed file or `--hold` does, with a warning | `copied_operator_file_…`, `root_replaces_the_operators_…` |
 | A removed or lost machine got the new key | any machine that answered was seated | only listed ones that nobody removed, and those that never served | `replica_whose_removal_was_lost_…`, `machine_that_a_recovery_dropped_…` |
+| A machine with the name of a listed spare passed the dry run, and closed the service | only the minter compared names | refused before the fence | `a_name_that_the_ledger_gives_…` |
+| Spares that ransomware reached stayed listed | they were dropped only with a loss | dead spares go whenever a dead replica loses its seat | `spares_that_ransomware_reached_are_removed` |
+| A folder archive that hung, or a blocked log pipe, held a fenced service closed | such calls had no limit | they run on a thread that can be left behind | `field/test_stuck_recoveries.py` |
 
 ## Costs
 
@@ -45,6 +51,8 @@ that is printed comes from its answer.
 - The command ends up to 5 s after the opening if the archive is slow. Payments flow meanwhile.
 - A loss under load is recorded a few blocks earlier than before. A bank whose checkpoint the kept tail holds still follows.
 - A mirror that shows a signed block which the disks lack keeps a recovery from being lossless until it is stopped.
+- Each read of a folder archive and each line of the log takes a thread. Lines are dropped while the log is blocked.
+- A spare that is merely down while dead replicas are replaced must be added again.
 - Five messages gained a last field, which 0.3.0 passes over, and there is one new step, sent only where the recovery would refuse.
 
 ## Not taken
