@@ -1,5 +1,10 @@
 """A mirror serves on, comes back, and says what is wrong with it."""
 
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
 from rig import LONG, THREE, empty, expect, release, require, within
 
 
@@ -83,3 +88,24 @@ def test_a_mirror_says_so_while_no_replica_can_give_it_a_snapshot_to_rest_on(sit
         service.start(name)
         require(service.opens(LONG), f"{name} did not come back")
     expect(within(LONG, lambda: not has_alarm()), "the alarm to end", service.status("mirror1"))
+
+
+def test_a_mirror_that_appends_while_it_syncs_raises_no_alarm(site):
+    service = site.service(names=[*THREE, "mirror1"], snapshot_every=200_000)
+    deadline = time.monotonic() + 15
+    payment = {"from": "A", "to": "B", "amount": 1, "currency": "EUR"}
+
+    def pay(name):
+        node, sequence = service.connect(name, timeout=LONG), 1
+        with closing(node):
+            while time.monotonic() < deadline:
+                request = {"channel": name, "sequence": sequence, "payments": [payment]}
+                node.request("POST", "/v1/payments", json.dumps(request))
+                reply = node.getresponse()
+                reply.read()
+                sequence += reply.status == 200
+
+    with ThreadPoolExecutor() as payers:
+        list(payers.map(pay, THREE))
+    log = service.log("mirror1")
+    expect("cannot keep its log" not in log, "no alarm", log[-300:])

@@ -1,4 +1,4 @@
-# An emptied mirror stayed away, and a long query cut one off
+# An emptied mirror stayed away, a long query cut one off, and a busy one raised a false alarm
 
 ## An emptied mirror never found a service that had moved
 
@@ -28,3 +28,16 @@ a replica gives each mirror one slot. A page too large for a reply broke the sam
 bytes. **Cost:** none. A replica of 0.3.0 still hangs up.
 
 **Test.** `test_the_longest_query_gets_a_replicas_answer_from_a_mirror`, in the same file.
+
+## A busy mirror said that its log had been overwritten
+
+**Found by** a model, attacking the check that a node's log still has its name. No release had it.
+
+**How it showed.** Under plain load the mirror raised, now and then, its alarm that it cannot keep its log.
+
+**Cause.** It syncs through a second handle, so as not to hold up execution. A handle's sync had begun to check the file's
+length, and saw what the first handle had appended meanwhile.
+
+**Fix.** The disk syncs a file by its name, with no such check. **Cost:** none.
+
+**Test.** `test_a_mirror_that_appends_while_it_syncs_raises_no_alarm`, in the same file.

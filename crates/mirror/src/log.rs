@@ -258,7 +258,7 @@ impl Log {
                 if has_failed {
                     self.disk.rewrite(name)?;
                 }
-                self.disk.open(name)?.sync()?;
+                self.disk.sync_file(name)?;
                 self.disk.uncache(name);
             }
             self.note_commit()?;

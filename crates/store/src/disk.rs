@@ -50,6 +50,11 @@ pub trait Disk: FileSource {
     /// Removes a file.
     fn remove(&self, name: &str) -> io::Result<()>;
 
+    /// Makes durable what a file holds so far, while another handle may go on appending to it.
+    fn sync_file(&self, name: &str) -> io::Result<()> {
+        self.open(name)?.sync()
+    }
+
     /// Makes the names in `folder` durable. The top folder is `""`.
     fn sync_folder(&self, folder: &str) -> io::Result<()>;
 

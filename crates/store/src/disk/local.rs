@@ -214,6 +214,10 @@ impl Disk for LocalDisk {
         Ok(Box::new(NamedFile::open(self.path(name))?))
     }
 
+    fn sync_file(&self, name: &str) -> io::Result<()> {
+        DiskFile::sync(&mut File::options().append(true).open(self.path(name))?)
+    }
+
     fn rewrite(&self, name: &str) -> io::Result<()> {
         let path = self.path(name);
         let mut reader = io::BufReader::with_capacity(1 << 20, File::open(&path)?);
