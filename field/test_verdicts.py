@@ -1,5 +1,6 @@
 """A status, a drill and an audit claim what holds: no more, and no less."""
 
+from disks import hang_disks, mend_disks, use_faulty_disks
 from rig import LONG, SAMPLE, THREE, expect, kedge, require, sealed_ends, within
 
 ONE = ["replica1"]
@@ -95,3 +96,18 @@ def test_a_spare_fails_the_health_check(site):
     require(within(LONG, lambda: service.status("spare1").get("can_commit")), "a cold spare")
     status = service.call("spare1", "/v1/health")[0]
     expect(status == 503, "no caller sent to a spare", status)
+
+
+def test_a_replica_whose_disk_hangs_is_not_counted_as_working(site):
+    use_faulty_disks(site)
+    service = site.service()
+    hung = service.leader()
+    hang_disks(service, hung)
+    site.callback(mend_disks, service, hung)
+    service.pay(10)
+
+    def is_told():
+        status = kedge("status", "--dir", service.office).json
+        return status["failures_survived"] == 0 and service.status(hung).get("alarms")
+
+    expect(within(LONG, is_told), "an alarm, and no failure survived", service.status(hung))
