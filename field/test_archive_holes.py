@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from rig import LONG, empty, expect, known_issue, require, sealed_ends, within
+from rig import LONG, empty, expect, require, sealed_ends, within
 
 
 def archived_service(site, **settings):
@@ -69,7 +69,6 @@ def test_under_a_budget_a_replaced_disk_holds_the_state(site):
     expect(restored >= service.seqno, "the state from that disk alone", restored)
 
 
-@known_issue("a drill takes a lost branch's file for a missing segment with the same seqnos")
 def test_a_drill_sees_through_a_lost_branchs_file(site):
     service, archive = archived_service(site, names=["replica1"], snapshot_every=250)
     pay_into_archive(service, 4000)

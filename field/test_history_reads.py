@@ -1,5 +1,6 @@
 """Reads of history: what they give away, hold up, cost, and can do without."""
 
+import json
 import time
 
 from rig import LONG, expect, require, sealed_ends, within
@@ -117,3 +118,23 @@ def test_an_account_exists_with_its_first_limit_and_with_todays(site):
     results = service.ask("/v1/accounts", accounts, "operator", LONG)[1]["results"]
     got = [result["status"] for result in results]
     expect(got == ["exists", "exists", "rejected"], "two that exist", got)
+
+
+def test_an_account_that_is_often_named_and_never_moves_has_a_past(site):
+    """Each of 6,400 mentions is a read of its own, which is more than any search may make."""
+    service = site.service(names=ONE, snapshot_every=200_000)
+    open_accounts(service, "bank", "T")
+    mark = post(service, [payment("A", "T")])
+    part = [payment("A", "T"), payment("T", "B")] + [payment("A", "B")] * 510
+    payments, node = json.dumps(part * 16), service.connect("replica1", timeout=LONG)
+    site.callback(node.close)
+    sequence = 1
+    while sequence <= 400:
+        body = f'{{"channel": "bulk", "sequence": {sequence}, "payments": {payments}}}'
+        node.request("POST", "/v1/payments", body)
+        reply = node.getresponse()
+        require(reply.read() and reply.status in (200, 503, 504), reply.status)
+        sequence += reply.status == 200
+    require(is_indexed(service), "no index")
+    account = service.ask(f"/v1/accounts/T?as_of={mark}", seconds=LONG)[1]
+    expect(account.get("balance") == 1, "a balance of 1", account)

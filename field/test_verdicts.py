@@ -1,5 +1,8 @@
 """A status, a drill and an audit claim what holds: no more, and no less."""
 
+import json
+from contextlib import closing
+
 from disks import hang_disks, mend_disks, use_faulty_disks
 from rig import LONG, SAMPLE, THREE, expect, kedge, require, sealed_ends, within
 
@@ -111,3 +114,50 @@ def test_a_replica_whose_disk_hangs_is_not_counted_as_working(site):
         return status["failures_survived"] == 0 and service.status(hung).get("alarms")
 
     expect(within(LONG, is_told), "an alarm, and no failure survived", service.status(hung))
+
+
+def test_what_a_cut_off_leader_wrote_is_neither_confirmed_nor_mourned(site):
+    service = site.service(names=[f"replica{n}" for n in range(1, 6)], snapshot_every=200)
+    service.pay(50)
+    backup = site.dir / "backup"
+
+    def refresh(name):
+        done = kedge("backup", "--data", service.data(name), "--to", backup)
+        require(done.ok, done)
+
+    def lone_leader():
+        """On a busy machine it may step down before the request comes, and then takes none."""
+        require(service.opens(LONG), "not current")
+        leader = service.leader()
+        others = [name for name in service.names if name != leader]
+        payments = [{"from": "A", "to": "B", "amount": 1, "currency": "EUR"}] * 250
+        request = {"channel": "lone", "sequence": 1, "payments": payments}
+        with closing(service.connect(leader, timeout=LONG)) as node:
+            node.connect()
+            service.kill(*others)
+            node.request("POST", "/v1/payments", json.dumps(request))
+            node.getresponse()
+        service.stop(leader)
+        if len(list(service.data(leader).glob("ledger/*-open-*"))) == 2:
+            return leader
+        service.start()
+        return None
+
+    require(leader := within(LONG, lone_leader), "no leader took the request alone")
+    refresh(leader)
+    drill = service.offline("rehearse", backup)
+    expect(drill.names("were committed"), "word of the uncommitted end", drill.text)
+
+    service.start(*(name for name in service.names if name != leader))
+    service.pay(30)
+    service.start(leader)
+    service.pay(500)
+    require(service.opens(LONG) and service.recover().ok, "no recovery")
+    service.pay(500)
+    require(service.opens(LONG), "not current")
+    refresh("replica1")
+    service.restore(backup)
+    require(service.recover_as_advised().ok and service.opens(LONG), "no restore")
+    require(service.balance() == service.paid, "payments are lost")
+    false = within(5, lambda: [alarm for alarm in service.alarms() if "are lost" in alarm])
+    expect(not false, "no alarm", false)

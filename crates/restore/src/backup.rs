@@ -245,7 +245,9 @@ impl Copier<'_> {
             if name.is_open_under(&own) {
                 return !(tail.segments.iter()).any(|segment| segment.head.open_name() == **name);
             }
-            let seals = |other: &SegmentName| !is_open(&other) && other.first() == name.first();
+            // A leader that was cut off may have begun a segment that the ledger never had. Kept
+            // without the one before it, that would pass for proof of lost commits.
+            let seals = |other: &SegmentName| matches!(*other, SegmentName::Sealed { first, last, .. } if (first..=last).contains(&name.first()));
             !current.contains(name) && held.iter().any(seals)
         };
         let outdated = Vec::from_iter(held.iter().filter(is_open).filter(is_outdated));

@@ -37,6 +37,7 @@ use self::scan::Scan;
 pub use self::unread::Unread;
 use self::unread::Watched;
 use crate::branches::Trunk;
+use crate::missing::unlinked_history;
 use crate::own_log::without_a_log;
 use crate::{Error, Finished, Options, Sources, Warning, missing_history, restore};
 
@@ -250,7 +251,22 @@ pub fn drill(
     // The restore has counted the tail's bytes, and a read for each of its segments.
     finished.report.reads += meter.reads().saturating_sub(end.tail.segments.len() as u64);
     finished.report.warnings.splice(..0, end.warnings);
-    (finished.report.warnings).extend(missing_history(sources, end.tail.head()));
+    (finished.report.warnings).extend(unlinked_history(sources, &end.tail));
+    // A leader that is cut off goes on writing what nobody else takes. An archive holds no such end.
+    let SignedEnd {
+        end: last,
+        committed,
+        ..
+    } = end.signed;
+    if committed.seqno < last.seqno && data.is_some_and(|data| data.label() == end.place) {
+        let message = format!(
+            "nothing here shows that seqnos {} to {} were committed, so the service may never have \
+             had this state; a recovery from these files would keep them",
+            committed.seqno.next(),
+            last.seqno
+        );
+        (finished.report.warnings).push(Warning::new(Code::NotChecked, message));
+    }
     Ok(finished)
 }
 

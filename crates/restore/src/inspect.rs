@@ -3,7 +3,7 @@
 //! Unlike a restore, an inspection never refuses: it goes on past whatever is wrong and reports it.
 //! Its verdicts come from the same code as a recovery's, and nothing is decided by them.
 
-mod gaps;
+pub(crate) mod gaps;
 mod lineage;
 
 use kedge_store::{FileSource, HighWaterMark, Tail};

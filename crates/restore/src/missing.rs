@@ -1,26 +1,43 @@
-//! Which sealed segments no source has, by their names alone.
+//! Which sealed segments no source has.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kedge_ledger::{read_all, segment_names};
-use kedge_store::{FileSource, Head, SegmentName};
+use kedge_store::{FileSource, Head, SegmentName, Tail};
 use kedge_trust::{Code, Seqno};
 
-use crate::{Sources, Warning};
+use crate::{Sources, Warning, inspect};
 
 /// A warning names this many gaps.
 const GAPS_NAMED: usize = 8;
 
-/// Warns of the transactions before `head` that are in no segment on any source. A restore skips
-/// most segments, so a drill asks this besides. It lists every name.
+/// Warns of the transactions before `head` that are in no segment on any source, by their names
+/// alone, which is all that a recovery has time for.
 pub fn missing_history(sources: &Sources, head: &Head) -> Option<Warning> {
     let list = |source: &Arc<dyn FileSource>| {
         Vec::from_iter(segment_names(&**source, Seqno(0)).map_while(Result::ok))
     };
-    let gaps = gaps(read_all(&sources.sources, list).concat(), head);
+    warning(
+        sources,
+        gaps(read_all(&sources.sources, list).concat(), head),
+    )
+}
+
+/// The same for a drill, whose restore skips most segments. It reads each one's head, since a lost
+/// branch's file can have the very seqnos of one that is missing.
+pub(crate) fn unlinked_history(sources: &Sources, tail: &Tail) -> Option<Warning> {
+    let (_, gaps) = inspect::gaps::find(None, sources, Some(tail));
+    let sealed = gaps.iter().filter(|gap| gap.is_sealed);
+    warning(
+        sources,
+        sealed.filter_map(|gap| Some((gap.first, gap.last?))),
+    )
+}
+
+fn warning(sources: &Sources, gaps: impl IntoIterator<Item = (Seqno, Seqno)>) -> Option<Warning> {
     let gaps = Vec::from_iter(
-        gaps.iter()
+        gaps.into_iter()
             .map(|(first, last)| format!("{first} to {last}")),
     );
     let more = if gaps.len() > GAPS_NAMED { ", …" } else { "" };
@@ -34,7 +51,7 @@ pub fn missing_history(sources: &Sources, head: &Head) -> Option<Warning> {
     (!gaps.is_empty()).then(|| Warning::new(Code::HistoryIncomplete, message))
 }
 
-/// The first and last seqno of the newest gap before `head`. `None` also if any source cannot be
+/// The first and last seqno of the newest gap before `head`, by names alone. `None` also if any source cannot be
 /// listed, since that one may fill it.
 pub fn last_gap(sources: &Sources, head: &Head) -> Option<(Seqno, Seqno)> {
     let list = |source: &Arc<dyn FileSource>| segment_names(&**source, Seqno(0)).collect();

@@ -19,7 +19,7 @@ pub struct Gap {
     pub message: String,
     /// Whether it lies among the sealed segments, and not at the log's end.
     #[serde(skip)]
-    pub(super) is_sealed: bool,
+    pub(crate) is_sealed: bool,
 }
 
 /// Where a sealed segment ends: its last seqno, and the tree's root there.
@@ -31,7 +31,7 @@ fn start(head: &Head) -> End {
 
 /// Follows the segments back from the log's start, or with no log from the newest one. Returns how
 /// many there are, and the gaps in ledger order.
-pub(super) fn find(
+pub(crate) fn find(
     reach: Option<HighWaterMark>,
     sources: &Sources,
     tail: Option<&Tail>,
