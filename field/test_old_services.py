@@ -32,6 +32,18 @@ def any_answers(service, names):
     return within(WATCH, lambda: [n for n in names if service.call(n, "/v1/accounts/B")[0] == 200])
 
 
+def wrong_balances(service, names, seconds=WATCH):
+    """A cut can leak the last entries as it is moved, and a true answer is then no fault."""
+
+    def wrong():
+        replies = (service.call(name, "/v1/accounts/B") for name in names)
+        return [
+            it["balance"] for code, it in replies if code == 200 and it["balance"] != service.paid
+        ]
+
+    return within(seconds, wrong)
+
+
 @pytest.mark.parametrize("founders", [THREE[:1], THREE])
 def test_founders_that_are_rolled_back_do_not_reopen_by_themselves(site, founders):
     service = site.service(names=founders)
@@ -139,7 +151,7 @@ def test_two_rollbacks_behind_a_cut_lose_nothing_while_some_keep_running(isolate
     network.cut(service.ports_of(*near), service.ports_of(*rolled, *crashed, *far))
     service.signal(signal.SIGCONT, *near, *far)
     service.start(*rolled, *crashed)
-    stale = any_answers(service, rolled + crashed + far)
+    stale = wrong_balances(service, rolled + crashed + far)
     expect(not stale, "no answer without the payments", stale)
     network.heal()
     assert service.opens(LONG)
@@ -216,3 +228,49 @@ def test_lost_replicas_stay_shut_after_a_recovery_from_the_archive_alone(site, i
     service.start(*THREE)
     stale = any_answers(service, THREE)
     expect(not stale, "no answer under the ended identity", stale)
+
+
+def test_a_roll_call_does_not_pass_over_the_only_holder_that_answers(isolated_site):
+    names = [f"replica{n}" for n in range(1, 8)]
+    service, network = isolated_site.service(names=names), isolated_site.network
+    ports = service.ports_of
+    names.sort(key=service.leader().__ne__)
+    (dark, mute), rolled, crashed, far = names[:2], names[2:4], names[4:6], names[6:]
+    put_back = [image(service, name, service.data(name)) for name in rolled]
+    network.cut(ports(dark, mute, *rolled), ports(*crashed, *far))
+    service.pay(100)
+    time.sleep(WATCH)
+
+    service.kill(mute, *crashed)
+    for one in put_back:
+        one()
+    service.signal(signal.SIGSTOP, dark, *far)
+    network.heal()
+    network.cut(ports(dark), ports(mute, *rolled, *crashed, *far))
+    network.block(ports(*rolled, *crashed, *far), callers=ports(mute))
+    service.signal(signal.SIGCONT, dark, *far)
+    service.start(mute, *rolled, *crashed)
+    stale = wrong_balances(service, rolled + crashed + far, 2 * WATCH)
+    expect(not stale, "no answer without the payments", stale)
+    network.heal()
+    assert service.opens(LONG)
+    assert service.balance() == 100
+
+
+def test_marks_of_a_history_that_every_disk_left_hold_up_no_later_roll_call(site):
+    service = site.service()
+    put_back = [image(service, name, service.data(name)) for name in THREE]
+    for _ in range(3):
+        service.kill()
+        service.start()
+        require(service.opens(LONG), "closed")
+    time.sleep(WATCH / 2)
+    service.kill()
+    for one in put_back:
+        one()
+    service.start()
+    require(service.opens(LONG), "closed")
+
+    service.kill(*THREE[:2])
+    service.start(*THREE[:2])
+    expect(service.try_to_pay(seconds=LONG), "payments", service.status("replica1").get("message"))

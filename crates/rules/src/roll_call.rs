@@ -151,14 +151,21 @@ pub fn decide(answers: &BTreeMap<ReplicaId, Presence>) -> Verdict {
     }
 }
 
-/// Whether the best log among `answers` lacks an entry that one of them has `reached`, while some
+/// Whether the `candidate`'s log lacks an entry that one of `answers` has `reached`, while some
 /// replica has kept running. The extra disk makes up for one rollback, and is for total restarts.
 ///
 /// Three replicas are cut off, and two of them crash. Two of the four that went on are rolled back,
 /// and come up on their side. Those five have a roll call, and none of the last payments.
-pub fn lacks_a_commit(answers: &BTreeMap<ReplicaId, Presence>, reached: Option<EntryId>) -> bool {
+pub fn lacks_a_commit(
+    answers: &BTreeMap<ReplicaId, Presence>,
+    candidate: ReplicaId,
+    reached: Option<EntryId>,
+) -> bool {
+    let log = answers
+        .get(&candidate)
+        .and_then(|it| it.log_summary.as_ref());
     answers.values().any(Presence::is_cleared)
-        && furthest(answers) < reached
+        && log.and_then(|log| log.last) < reached
         && Safeguard::ProgressIsMarked.is_kept()
 }
 

@@ -135,6 +135,12 @@ impl Clearing<'_> {
         self.replica.host.peers.lock().recovery_is_over();
         let (core, identity) = (self.engine.core.clone(), self.identity);
         offload(move || {
+            // Every disk was put back on purpose. The old history's mark may have a later term than
+            // the new one reaches for long, and would hold up every roll call until then.
+            let applied = core.applied.borrow().entry;
+            if let Some(entry) = applied.filter(|_| applied < core.host.marks.reached(&identity)) {
+                core.host.marks.note_reached(identity, entry)?;
+            }
             // A drill retires nothing: the identity that it copied serves on.
             let links =
                 (core.chain.links().iter()).filter(|link| !link.claims().completeness.is_drill());
@@ -254,20 +260,19 @@ impl Clearing<'_> {
             return true;
         }
         let own = self.replica.answer_roll(&self.identity);
-        let mut answers = roll::presences(rolls, (host.id, own.presence.clone()));
+        let answers = roll::presences(rolls, (host.id, own.presence.clone()));
         let everyone = || rolls.values().map(|(_, roll)| roll).chain([&own]);
         let reached = everyone().filter_map(|roll| roll.reached.0).max();
-        let is_short = roll_call::lacks_a_commit(&answers, reached);
         let is_behind_mark = !self.engine.may_promise(roll_call::furthest(&answers));
         let is_under_way =
             everyone().any(|roll| roll.promised_ago.is_some_and(|ago| ago < ROLL_CALL_TIME));
-        let mut verdict = roll_call::decide(&answers);
+        let (mut verdict, mut able) = (roll_call::decide(&answers), answers.clone());
         while let Verdict::Call { candidacy, .. } = verdict
             && candidacy.replica != host.id
             && deferred.is_in_vain(candidacy.replica, is_under_way)
         {
-            answers.remove(&candidacy.replica);
-            match roll_call::decide(&answers) {
+            able.remove(&candidacy.replica);
+            match roll_call::decide(&able) {
                 call @ Verdict::Call { .. } => verdict = call,
                 _ => break,
             }
@@ -279,10 +284,14 @@ impl Clearing<'_> {
                  answers has that change. Start today's replicas, and check that this one can reach \
                  them; if their disks are lost, run a recovery",
             ),
-            Verdict::Call { .. } if is_short => Refusal::catching_up(format!(
-                "disks were rolled back, and no replica that answers has all that was committed. \
+            Verdict::Call { candidacy, .. }
+                if roll_call::lacks_a_commit(&answers, candidacy.replica, reached) =>
+            {
+                Refusal::catching_up(format!(
+                    "disks were rolled back, and no replica that could lead has all that was committed. \
                  This one waits for the others. {WAY_ON}"
-            )),
+                ))
+            }
             Verdict::Call {
                 candidacy,
                 all_present,
