@@ -177,7 +177,11 @@ def test_a_founder_that_is_rolled_back_is_no_proof_that_a_recovery_loses_nothing
     assert service.balance() == 100
 
 
-def test_a_good_disk_that_returns_after_a_recovery_alarms_the_service_that_went_on(site):
+GOES_ON = known_issue("a good disk that returns after a recovery does not stop the service")
+
+
+@pytest.mark.parametrize("must_stop", [False, pytest.param(True, marks=GOES_ON)])
+def test_a_good_disk_that_returns_after_a_recovery_alarms_the_service(site, must_stop):
     names = [f"replica{n}" for n in range(1, 6)]
     service, rolled = site.service(names=names), names[:4]
     put_back = [image(service, name, service.data(name)) for name in rolled]
@@ -199,6 +203,9 @@ def test_a_good_disk_that_returns_after_a_recovery_alarms_the_service_that_went_
     expect(told, "an alarm under the new certificate", alarms())
     assert told[0].startswith("committed transactions are lost")
     assert f"from seqno {fork} " in told[0]
+    if must_stop:
+        has_stopped = within(WATCH, lambda: not service.try_to_pay())
+        expect(has_stopped, "no payment until the loss is accepted", f"seqno {service.seqno}")
 
 
 UNPROVED = known_issue(
