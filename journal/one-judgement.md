@@ -44,6 +44,16 @@ that is printed comes from its answer.
 | Spares that ransomware reached stayed listed | they were dropped only with a loss | dead spares go whenever a dead replica loses its seat | `spares_that_ransomware_reached_are_removed` |
 | A folder archive that hung, or a blocked log pipe, held a fenced service closed | such calls had no limit | they run on a thread that can be left behind | `field/test_stuck_recoveries.py` |
 
+## What the fixes broke
+
+Found by a model that attacked them. The tests are in `field/test_kept_tails.py`.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| An approved plan was refused once its mirror was down | only the mirror knew that the spares' last block was committed | the plan's floor covers its number, and then stands in for the witness |
+| A replica that joined after the backup got no seat | it had served, and the recovered directory did not list it | it is seated if it served this identity, and no roster has ever named it. The seqno in its note of the operators was tried first, but dates from its catching up |
+| `kedge lost --after` called payments lost that the kept tail holds | a seqno alone cannot say how much beyond it was kept | open: it now says "may be lost", and is exact only on a node that has run under the new certificate |
+
 ## Costs
 
 - A lossless recovery waits for the mirrors before its fence, 0.5 s if one is dark, and makes one more round trip to compare roots.

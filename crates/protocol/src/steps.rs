@@ -184,6 +184,8 @@ pub struct Outlook {
     pub inherited: Seqno,
     pub spares: Vec<Member>,
     pub mirrors: Vec<Member>,
+    /// The key of every replica that its rosters have ever named.
+    pub rostered: BTreeSet<Fingerprint>,
 }
 
 /// What a plan must know of the directory.
@@ -418,7 +420,7 @@ pub struct DiskDetails {
     pub committed: Option<Checkpoint>,
     /// If the state is loaded.
     pub outlook: Option<Outlook>,
-    /// Its note of the operators.
+    /// Its note of the operators. That of another identity has the seqno 0.
     pub operators: Option<OperatorsAt>,
     /// The ways that it has noted from this identity to later ones, opened or not.
     pub onward: Vec<Lineage>,

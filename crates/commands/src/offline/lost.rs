@@ -198,9 +198,11 @@ fn describe(branch: &LostBranch) -> String {
         true => "The operators accepted their loss.",
         false => "NO RECOVERY ADMITS THEIR LOSS.",
     };
-    let mut text = format!("Seqnos {first} to {last} of identity {identity} are lost. {how}");
+    let are = if branch.is_exact { "are" } else { "may be" };
+    let mut text = format!("Seqnos {first} to {last} of identity {identity} {are} lost. {how}");
     if !branch.is_exact {
-        text += " This node has not read the new ledger, so the two may part elsewhere.";
+        text += " This node has not read the new ledger, which MAY HAVE KEPT some of them: look \
+                 each up there before it is paid again.";
     }
     text
 }

@@ -187,6 +187,9 @@ pub(super) fn foresee<'a>(
         inherited: link.map_or(Seqno(0), |link| link.claims().last),
         spares: directory.spares().cloned().collect(),
         mirrors: directory.mirrors().cloned().collect(),
+        rostered: (directory.lineage().rosters().iter())
+            .flat_map(|it| it.statement.keys())
+            .collect(),
     };
     (Settings::of(&directory), outlook)
 }

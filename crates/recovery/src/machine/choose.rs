@@ -254,7 +254,12 @@ impl Machine {
         let known = |parting: Option<Seqno>| parting.unwrap_or_else(|| self.inherited());
         let partings =
             (partings.into_iter().map(known)).chain(found.forks.iter().map(|it| it.after));
-        let committed = committed.max(self.inherited());
+        // The dry run's witness may be gone. The plan's floor ties its number to this history.
+        let planned = (self.plan.approval.as_ref().and(self.plan.floor))
+            .and_then(|floor| Some(self.plan.attestation.accept_loss_after?.min(floor.seqno)));
+        let committed = committed
+            .max(self.inherited())
+            .max(planned.unwrap_or_default());
         choice::loss_begins_after(&logs, (&found.log, committed), partings)
     }
 

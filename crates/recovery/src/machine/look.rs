@@ -1,13 +1,13 @@
 //! The first step: whatever can be refused without stopping a service that may be healthy.
 
 use kedge_books::{Member, Proposal};
-use kedge_protocol::Refusal;
 use kedge_protocol::steps::{Look, RaiseFence};
+use kedge_protocol::{DiskReport, Refusal};
 use kedge_rules::admission::{dismissed_spares, may_be_seated};
 use kedge_rules::approvals::{self, Subject};
 use kedge_rules::fence::Ballot;
 use kedge_store::ReplicaId;
-use kedge_trust::Code;
+use kedge_trust::{Code, Seqno};
 
 use super::choose::{Choice, enough_disks};
 use super::{Action, Ending, Machine, Phase, Step, Stop, Topic, require};
@@ -151,13 +151,22 @@ impl Machine {
 
     pub(super) fn seating_for(&self, choice: &Choice) -> Seating {
         let (looks, listed) = (&self.rounds.looks, self.settings().sites);
+        // A replica of this very identity that the history has never heard of joined after its end.
+        let has_joined_since = |member: &Member, report: &DiskReport| {
+            let noted = report.details().and_then(|it| it.operators.as_ref());
+            let rostered = self.outlook().map(|it| &it.rostered);
+            self.plan.contacts.contains(member)
+                && noted.is_some_and(|note| note.seqno > Seqno(0))
+                && rostered.is_some_and(|keys| !keys.is_empty() && !keys.contains(&member.key))
+        };
         let ready = self.plan.machines().filter_map(|member| {
             let report = looks.answers.get(&id_of(member))?;
             let is_unfit =
                 |why| matches!(Obstacle::of(why), Obstacle::Storage | Obstacle::Replaced);
             let is_removed = (looks.answers.values()).any(|it| it.departed.contains(&member.key));
             let is_listed = choice.replicas.iter().any(|one| one.key == member.key)
-                || listed.iter().any(|(id, _)| *id == id_of(member));
+                || listed.iter().any(|(id, _)| *id == id_of(member))
+                || has_joined_since(member, report);
             let has_served =
                 (report.details()).map_or(report.threshold.is_some(), |it| it.has_served);
             let is_fit = may_be_seated(is_listed, is_removed, has_served)

@@ -279,8 +279,16 @@ impl Machine {
 
     pub(super) fn preview(&self, choice: &Choice, onto: Vec<Member>) -> Preview {
         let threshold = self.settings().threshold;
-        let floor = choice.signed.map(|signed| signed.committed);
         let (seqno, completeness) = choice.ending();
+        // It is never below the seqno that the plan takes to be committed.
+        let floor = choice.signed.map(|signed| match completeness {
+            Completeness::LossAccepted { after, .. } if after > signed.committed.seqno => {
+                let is_held = |it: &_| self.compared(signed.end, *it) == Some(Some(true));
+                let mut held = self.witnessed(false).into_iter().filter(is_held);
+                held.find(|it| it.seqno >= after).unwrap_or(signed.end)
+            }
+            _ => signed.committed,
+        });
         Preview {
             identity: self.plan.anchor.fingerprint(),
             seqno,
@@ -348,6 +356,8 @@ impl Machine {
             lost: Vec::new(),
             sites_needed: self.sites_needed_before(),
         });
+        // The note may be an old one, from a run that was killed once its identity had opened.
+        (done.lost).retain(|name| replicas.iter().chain(&spares).all(|one| one.name != *name));
         let is_new = |name: &String| !done.lost.contains(name);
         let lost = Vec::from_iter(lost.map(|one| one.name.clone()).filter(is_new));
         done.lost.extend(lost);
@@ -373,8 +383,10 @@ impl Machine {
             .map(|since| since.links)
             .unwrap_or_default();
         let grounds = steps.iter().map(|link| link.claims().completeness);
-        let completeness =
-            earliest_loss(grounds.chain(self.unreported_loss())).unwrap_or(completeness);
+        let earliest = earliest_loss(grounds.chain(self.unreported_loss()));
+        // If that identity has served since, this is another disaster, with a loss of its own.
+        let own = earliest_loss([completeness].into_iter()).filter(|_| self.has_opened());
+        let completeness = own.or(earliest).unwrap_or(completeness);
         let is_approved = steps.iter().any(|link| !link.claims().may_be_followed())
             && (lineage.opened.iter()).any(|it| it.statement.certificate == lineage.certificate);
         let mut findings = self.findings(choice, completeness, true);
@@ -404,6 +416,12 @@ impl Machine {
                 Following::ByHand
             }
         };
+        if let Some(Completeness::LossAccepted { after, .. }) =
+            earliest.filter(|it| *it != completeness)
+        {
+            let message = format!("an earlier recovery has accepted a loss after seqno {after}");
+            warn(Code::LossAccepted, message);
+        }
         if let Completeness::LossAccepted { after, .. } = completeness {
             let next = match findings.following {
                 Following::Approved => "A bank that was told of any of it stops; the others go on",

@@ -161,7 +161,8 @@ fn a_spare_that_forgets_its_fence_does_not_give_the_old_service_a_third_site() {
                 .map(|place| world.machines[place].member.clone())
                 .collect(),
         );
-        plan.attestation.accept_loss_after = (5..9).map(|place| world.synced(place)).max();
+        let offer = world.dry_run(&plan).unwrap_err().loss.unwrap();
+        plan.attestation.accept_loss_after = Some(offer.last);
         world.operator.begin(plan, Some(Milestone::Fence));
         world.expect("the command dies", |world| !world.operator.is_busy());
         let said = world.status(8).message.unwrap();
