@@ -12,7 +12,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
 
-from kedge import liveness
+from kedge import liveness, sharing
 from kedge.errors import Halted
 from kedge.identity import CANNOT_FOLLOW, Identity, identity_in
 from kedge.model import Checkpoint, Json
@@ -22,6 +22,7 @@ from kedge.trust.folder import Ticket, Withheld
 
 if not CANNOT_FOLLOW:
     from cryptography import x509
+    from cryptography.exceptions import InvalidSignature
     from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
     from kedge import follower
@@ -63,24 +64,29 @@ class Caller:
 
         In the handshake its own key has signed this caller's fresh random bytes, and the reply
         comes over that session.
+
+        Each URL is called once, however many identities were left and nodes are being checked.
         """
-
-        def confirms(url: str, identity: Identity, keys: list[str]) -> bool | None:
-            with suppress(Answered, Halted), self.connect(url, identity) as node:
-                if _key_of(node) in keys:
-                    return bool(follower.signed_in(node.send("/v1/checkpoint"), _anchor(identity)))
-            return None
-
         # A bank that slept through a lossless recovery holds none of those that may live.
         parents = [(identity_in(pem), roster) for pem, roster in successor.forsaken]
-        if (pinned := (held.identity, held.pins["roster"])) not in parents and pinned[1]:
-            parents.append(pinned)
-        questions = [
-            (url, partial(confirms, url, identity, [one["key"] for one in roster["replicas"]]))
-            for identity, roster in parents
-            for url in self._ways_to(roster["replicas"])
-        ]
-        return bool(liveness.first_answer(questions, self.pulses))
+        if pinned := held.pins["roster"]:
+            parents.append((held.identity, pinned))
+        replicas = [(identity, one) for identity, roster in parents for one in roster["replicas"]]
+        listed = frozenset((identity, one["key"]) for identity, one in replicas)
+        urls = frozenset(self._ways_to([one for _, one in replicas]))
+
+        def confirms(url: str) -> bool | None:
+            with suppress(Answered, Halted), self.connect(url, None) as node:
+                key = _key_of(node)
+                for identity, own in listed:
+                    if own == key and _is_under(node, identity):
+                        reply = node.send("/v1/checkpoint")
+                        return bool(follower.signed_in(reply, _anchor(identity)))
+            return None
+
+        questions = [(url, partial(confirms, url)) for url in urls]
+        ask = partial(liveness.first_answer, questions, self.pulses)
+        return bool(sharing.shared((self.pulses, listed, urls), ask))
 
     def is_revoked(self, node: Link) -> bool:
         """Whether a replica says that the service no longer lists `node`.
@@ -197,6 +203,8 @@ class Check:
             raise NotSent(f"{self.url} is not under the identity that its lineage leads to")
         if successor:
             self._open(identity)
+            if trust.folder.state.anchor != held.identity:
+                return False
         newest = owed = None
         if identity.names_roster or (identity.can_verify and held.checkpoints):
             seen = held.checkpoints
@@ -308,6 +316,14 @@ class Check:
 
 def _anchor(identity: Identity) -> "Anchor":
     return Anchor.from_pem(identity.pem.encode())
+
+
+def _is_under(node: Link, identity: Identity) -> bool:
+    issuer = x509.load_pem_x509_certificate(identity.pem.encode())
+    with suppress(InvalidSignature, ValueError, TypeError):
+        x509.load_der_x509_certificate(node.certificate).verify_directly_issued_by(issuer)
+        return True
+    return False
 
 
 def _key_of(node: Link) -> str:

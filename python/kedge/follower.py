@@ -4,12 +4,15 @@ in docs/formats/succession.md. It has no I/O and no clock of its own.
 Nothing that a node says is believed unless it is signed. Only a node that is open can stop a bank.
 """
 
+import json
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import lru_cache, partial
 
 from kedge.errors import Halted
 from kedge.model import Checkpoint, Json
+from kedge.sharing import shared
 from kedge.transport import Answered, NotSent, Response
 from kedge.verifier import Anchor, Rejected
 from kedge.verifier.checkpoint import holds, verified
@@ -44,7 +47,8 @@ def trace(ask: Ask, held: Anchor, pins: Json, is_vouched: bool) -> Followed | No
         raise _if_open(ask, Halted("succession_invalid", why, None))
     lineage = _json(response, "certificate")
     try:
-        return verify(lineage, held.pem, pins)
+        case = response.body, held.pem, json.dumps(pins)
+        return shared(case, partial(_verify, *case))
     except Rejected as why:
         # A replica that has just started may not have its rosters yet.
         if is_vouched and not lineage.get("links") and not pins.get("roster"):
@@ -109,6 +113,12 @@ def anchor_in(lineage: Json) -> Anchor | None:
     with suppress(Rejected, *MALFORMED):
         return Anchor.from_pem(lineage["certificate"].encode())
     return None
+
+
+@lru_cache(maxsize=4)
+def _verify(lineage: bytes, held: str, pins: str) -> Followed:
+    """Every node gives the same lineage, and a long one has many signatures."""
+    return verify(json.loads(lineage), held, json.loads(pins))
 
 
 def _json(response: Response, field: str) -> Json:

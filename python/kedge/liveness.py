@@ -34,7 +34,7 @@ class Pulses:
 
 def first_answer(questions: Sequence[Question], pulses: Pulses, gap: float = 0) -> bool | None:
     """Asks one question more after each `gap`, until one has an answer other than None."""
-    answers: queue.SimpleQueue[tuple[int, bool | None]] = queue.SimpleQueue()
+    answers: queue.SimpleQueue[tuple[int, bool | None, bool]] = queue.SimpleQueue()
     began, unasked = time.monotonic(), list(enumerate(questions))
     waiting: dict[int, tuple[str, float]] = {}
 
@@ -42,19 +42,22 @@ def first_answer(questions: Sequence[Question], pulses: Pulses, gap: float = 0) 
         answer = None
         with suppress(NotSent, Broken, ValueError, LookupError, TypeError):
             answer = question()
-        answers.put((number, answer))
+        answers.put((number, answer, threads.is_called_off()))
 
     while (unasked or waiting) and (now := time.monotonic()) < began + LONGEST_WAIT:
         while unasked and now >= began + gap * unasked[0][0]:
             number, (url, question) = unasked.pop(0)
-            waiting[number] = url, pulses.asked_since.get(url, now)
+            waiting[number] = url, pulses.asked_since.get(url, time.monotonic())
             threads.start(partial(ask, number, question))
         try:
-            number, answer = answers.get(timeout=POLL)
+            number, answer, is_called_off = answers.get(timeout=POLL)
         except queue.Empty:
             waiting = {at: each for at, each in waiting.items() if pulses.silence(*each) < DARK}
         else:
             if answer is not None:
                 return answer
+            # A fork cuts off the question to a living replica, which would be taken for dead.
+            if is_called_off:
+                raise NotSent("the process forked while the replicas were being asked")
             waiting.pop(number, None)
     return None

@@ -51,6 +51,10 @@ def uses(connection: socket.socket) -> None:
             raise ConnectionAbortedError("the process has forked")
 
 
+def is_called_off() -> bool:
+    return isinstance(worker := threading.current_thread(), _Worker) and worker.is_called_off
+
+
 def _before_fork() -> None:
     for worker in _workers.copy():
         _wait_for(worker, worker.awaited_until)
