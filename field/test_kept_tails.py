@@ -58,12 +58,18 @@ def needs_mirror(dry_run):
     return any(search["merged"] for search in dry_run.json["searches"])
 
 
-@known_issue("`kedge lost --after` also lists the payments that a recovery kept beyond that seqno")
-def test_lost_lists_only_what_was_lost(site):
+BARE = known_issue("`kedge lost --after` alone also lists what a recovery kept beyond that seqno")
+
+
+@pytest.mark.parametrize("has_note", [True, pytest.param(False, marks=BARE)])
+def test_lost_lists_only_what_was_lost(site, has_note):
     service = spares_miss_the_last_commit(site)
     recovery = service.recover("--approved", planned(service, "--accept-loss")[1])
     require(recovery.ok, recovery)
-    lost = kedge("lost", "--data", service.data("replica1"), "--after", loss_after(recovery))
+    flags = ["--after", loss_after(recovery)]
+    flags += ["--recovery", *service.office.glob("service.recovery-*.json")] if has_note else []
+    lost = kedge("lost", "--data", service.data("replica1"), *flags)
+    require(lost.ok, lost)
     listed = lost.text.count("KEPT")
     expect(listed == 150 - kept(service), "only lost payments", f"{listed} listed")
 

@@ -9,8 +9,9 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use kedge_books::{Transaction, changes_bank, parties};
 use kedge_local::lost::{Listing, Log};
+use kedge_recovery::Publication;
 use kedge_store::{LEDGER, LocalDisk, LostBranch, SET_ASIDE};
-use kedge_trust::{Code, Fingerprint, Seqno};
+use kedge_trust::{BlockHeader, Code, Fingerprint, Link, Seqno};
 use serde::Serialize;
 use serde_json::json;
 
@@ -52,6 +53,9 @@ pub struct Arguments {
     /// With --after: an identity that began at that same loss, and was given up in its turn
     #[arg(long, value_name = "FINGERPRINT", requires = "after")]
     abandoned: Vec<Fingerprint>,
+    /// With --after: the recovery's `service.recovery-….json`, to leave out what it kept beyond that
+    #[arg(long, value_name = "FILE", requires = "after")]
+    recovery: Option<PathBuf>,
     /// Save them in this file
     #[arg(long, value_name = "FILE")]
     csv: Option<PathBuf>,
@@ -80,12 +84,20 @@ impl Arguments {
         let disk = Arc::new(LocalDisk::new(&self.data));
         let (mut found, mut branches, mut text) = (Found::default(), Vec::new(), String::new());
         let Listing {
-            logs,
+            mut logs,
             unread: mut doubts,
         } = match self.after {
             Some(after) => Listing::beyond(disk, Seqno(after), &self.abandoned)?,
             None => Listing::noted(disk)?,
         };
+        if let Some(path) = &self.recovery {
+            let note: Publication = serde_json::from_slice(&folder::read(path)?)
+                .with_context(|| format!("{} is no recovery's note", path.display()))?;
+            let link = (note.link).with_context(|| format!("{} has no link", path.display()))?;
+            logs.iter_mut()
+                .try_for_each(|log| leave_out_kept(log, &link))?;
+            logs.retain(|log| log.branch.last > log.branch.after);
+        }
         for log in &logs {
             let (branch, held) = (&log.branch, self.read(log, &mut found)?);
             let unread = (branch.last.0.saturating_sub(branch.after.0)).saturating_sub(held);
@@ -170,6 +182,24 @@ impl Arguments {
     }
 }
 
+/// Begins the loss in `log` where `link` ended the identity, if the log has that very root there.
+///
+/// A recovery keeps a block that it cannot show to be committed, and dates its loss before it. A bank
+/// that is given that block as lost pays it again.
+fn leave_out_kept(log: &mut Log, link: &Link) -> anyhow::Result<()> {
+    let (end, mut is_shared) = (link.claims(), false);
+    log.read(|identity, block| {
+        let header = BlockHeader::peek(&block.signature)?;
+        is_shared |= identity == end.previous.fingerprint()
+            && (header.size, header.root) == (end.last, end.root);
+        anyhow::Ok(())
+    })?;
+    if is_shared {
+        (log.branch.after, log.branch.is_exact) = (end.last.max(log.branch.after), true);
+    }
+    Ok(())
+}
+
 /// Each transaction once, though several logs may hold it.
 #[derive(Default)]
 struct Found {
@@ -201,8 +231,8 @@ fn describe(branch: &LostBranch) -> String {
     let are = if branch.is_exact { "are" } else { "may be" };
     let mut text = format!("Seqnos {first} to {last} of identity {identity} {are} lost. {how}");
     if !branch.is_exact {
-        text += " This node has not read the new ledger, which MAY HAVE KEPT some of them: look \
-                 each up there before it is paid again.";
+        text += " This node has not read the new ledger, which MAY HAVE KEPT some of them: add \
+                 --recovery to --after, and look each up there before it is paid again.";
     }
     text
 }

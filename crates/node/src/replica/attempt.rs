@@ -15,7 +15,7 @@ use kedge_protocol::{DiskReport, Minted, Prepare, RecoveryStep, Reply, Request};
 use kedge_restore::{Finished, FirstSegment};
 use kedge_rules::admission::OperatorsView;
 use kedge_rules::fence::Ballot;
-use kedge_store::{Draft, Manifest};
+use kedge_store::{Draft, Manifest, ReplicaId};
 use kedge_tasks::offload;
 use kedge_trust::{Anchor, Chain, Code, Completeness, Fingerprint, Signature};
 use tokio::task::JoinHandle;
@@ -159,9 +159,9 @@ impl Attempt {
         operator: Fingerprint,
         mut step: Mint,
     ) -> Result<Minted, Refusal> {
-        let (this, views) = (replica.clone(), self.later_views(replica, &step).await);
+        let (this, (views, version)) = (replica.clone(), self.later_views(replica, &step).await);
         let minting = self.with_restored(&replica.host, step.ballot, move |restored| {
-            let operators = this.operators_after(
+            let mut operators = this.operators_after(
                 operator,
                 (&restored.finished, &restored.log.0),
                 (
@@ -169,6 +169,7 @@ impl Attempt {
                     (step.witnessed.0.as_ref()).and_then(|it| it.mirrored.as_ref()),
                 ),
             )?;
+            operators.witnessed = operators.witnessed.max(version);
             let approval =
                 this.approval_for((&restored.finished, restored.log.1), &step, &operators)?;
             step.changes.extend(approval);
@@ -187,27 +188,31 @@ impl Attempt {
 
     /// What the fenced machines know of the operators, if that may be more than the restored ledger
     /// does. The operator names the machines, so only those that the ledger lists are believed.
-    async fn later_views(&mut self, replica: &Replica, step: &Mint) -> Vec<OperatorsView> {
+    /// The new replicas are believed as to the directory's version too, since the plan names them.
+    async fn later_views(&mut self, replica: &Replica, step: &Mint) -> (Vec<OperatorsView>, u64) {
         let Some(RestoredLog { finished, log, .. }) = &self.restored else {
-            return Vec::new();
+            return Default::default();
         };
-        let (directory, identity) = (
-            finished.executor.committed().directory(),
-            log.0.fingerprint(),
-        );
+        let directory = finished.executor.committed().directory();
+        let identity = log.0.fingerprint();
         let is_ahead = |it: Proposal| it.version > directory.threshold().version;
         let may_know_more = matches!(step.completeness, Completeness::LossAccepted { .. })
             || replica.approved(&identity).is_some_and(is_ahead);
         let is_witness = |source: &&Member| {
-            source.key != replica.host.setup.key
-                && directory.log_holders().any(|node| node.key == source.key)
+            let mut believed = directory.log_holders().chain(&step.replicas);
+            source.key != replica.host.setup.key && believed.any(|node| node.key == source.key)
         };
-        let witnesses = self
-            .sources
-            .iter()
-            .filter(|it| may_know_more && is_witness(it));
-        let views = replica.consult(identity, witnesses.cloned().collect(), |_| false);
-        views.await.into_values().collect()
+        let witnesses = (self.sources.iter()).filter(|it| may_know_more && is_witness(it));
+        let mut views = replica
+            .consult(identity, witnesses.cloned().collect(), |_| false)
+            .await;
+        let version = views.values().map(|view| view.threshold.version).max();
+        views.retain(|id, _| {
+            directory
+                .log_holders()
+                .any(|node| ReplicaId::of(&node.key) == *id)
+        });
+        (views.into_values().collect(), version.unwrap_or_default())
     }
 
     async fn install(

@@ -276,10 +276,12 @@ impl Machine {
             Fate::NoneRecorded => (None, None),
         };
         // A number that is too low may be a slip, unless more can have come to light since it was named.
-        let lowest = match is_fenced || (plan.approval.is_some() && plan.floor.is_some()) {
-            true => Seqno(0),
-            false => (adopted.and_then(|it| it.claims().lost_after())).unwrap_or(last),
-        };
+        let is_moving = last < found.log.seqno && lost.is_none() && found.forks.is_empty();
+        let lowest =
+            match is_fenced || is_moving || (plan.approval.is_some() && plan.floor.is_some()) {
+                true => Seqno(0),
+                false => (adopted.and_then(|it| it.claims().lost_after())).unwrap_or(last),
+            };
         // The refusal has more to tell where there is another way on, or where more is known to be lost.
         let is_plain = lost.is_none()
             && self.partings_of_successors(fate).is_empty()

@@ -4,6 +4,7 @@ use kedge_books::Member;
 use kedge_protocol::steps::{Outlook, Rehearse, Settings, signed_policy};
 use kedge_protocol::{DiskReport, Refusal, Trailing};
 use kedge_rules::admission::{self, OperatorsAt};
+use kedge_store::ReplicaId;
 use kedge_trust::{BanksFollow, Code, Fingerprint, Lineage, Policy, Seqno};
 
 use super::choose::Choice;
@@ -175,6 +176,31 @@ impl Machine {
                  is left, root can replace them all, by starting the machines with --hold"
             );
             return Err(Refusal::new(Code::NotAdmitted, message));
+        }
+        let (version, listed) = (settings.threshold.version, &settings.sites);
+        let is_believed = |id: &ReplicaId| {
+            listed.iter().any(|(it, _)| it == id) || members.iter().any(|it| id_of(it) == *id)
+        };
+        let knows = |report: &DiskReport| report.threshold.is_some_and(|it| it.version == version);
+        let witnesses =
+            Vec::from_iter(self.rounds.looks.answers.iter().filter(|(_, it)| knows(it)));
+        let mirrored = self.mirrored_policy().map(|(_, policy)| policy.version);
+        let recovered = self
+            .recovered
+            .as_ref()
+            .map(|it| it.settings.threshold.version);
+        if let Some((id, _)) = witnesses.first()
+            && settings.threshold.needed > 1
+            && mirrored.max(recovered) < Some(version)
+            && !witnesses.iter().any(|(id, _)| is_believed(id))
+        {
+            let message = format!(
+                "{} knows of changes to the directory that the recovered ledger lacks, and that \
+                 ledger does not list it, so no plan could suit both. Name it with --onto, or stop \
+                 it until the service is open",
+                plan.name(id)
+            );
+            return Err(Refusal::new(Code::UnknownNode, message));
         }
         let mut others =
             (self.outlook().into_iter()).flat_map(|it| it.spares.iter().chain(&it.mirrors));

@@ -93,9 +93,19 @@ impl Machine {
     /// How banks would come by the certificate of a recovery on these grounds.
     fn following(&self, completeness: Completeness) -> Following {
         let settings = self.settings();
+        // Only its own plan's approvals lead banks through a loss whose identity never opened.
+        let is_new_plan =
+            (self.plan.approval.as_ref()).is_none_or(|it| it.identity == self.held.fingerprint());
+        let is_stranded = self
+            .plan
+            .unreported
+            .as_ref()
+            .is_some_and(|it| it.loss.is_some())
+            && is_new_plan
+            && !self.has_opened();
         match self.unreported_loss().unwrap_or(completeness) {
             _ if self.held.roster().is_none() || self.plan.import.is_some() => Following::ByHand,
-            _ if self.replacing_operator().is_some() => Following::ByHand,
+            _ if self.replacing_operator().is_some() || is_stranded => Following::ByHand,
             Completeness::Quorum { .. } | Completeness::MajorityRunning { .. } => {
                 Following::Replicas
             }
@@ -384,9 +394,9 @@ impl Machine {
             .unwrap_or_default();
         let grounds = steps.iter().map(|link| link.claims().completeness);
         let earliest = earliest_loss(grounds.chain(self.unreported_loss()));
-        // If that identity has served since, this is another disaster, with a loss of its own.
-        let own = earliest_loss([completeness].into_iter()).filter(|_| self.has_opened());
-        let completeness = own.or(earliest).unwrap_or(completeness);
+        // If that identity has served since, this is another recovery.
+        let is_another = self.has_opened() && !self.rounds.mints.answers.is_empty();
+        let completeness = earliest.filter(|_| !is_another).unwrap_or(completeness);
         let is_approved = steps.iter().any(|link| !link.claims().may_be_followed())
             && (lineage.opened.iter()).any(|it| it.statement.certificate == lineage.certificate);
         let mut findings = self.findings(choice, completeness, true);
