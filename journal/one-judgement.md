@@ -53,6 +53,7 @@ Found by a model that attacked them. The tests are in `field/test_kept_tails.py`
 | An approved plan was refused once its mirror was down | only the mirror knew that the spares' last block was committed | the plan's floor covers its number, and then stands in for the witness |
 | A replica that joined after the backup got no seat | it had served, and the recovered directory did not list it | it is seated if it served this identity, and no roster has ever named it. The seqno in its note of the operators was tried first, but dates from its catching up |
 | `kedge lost --after` called payments lost that the kept tail holds | a seqno alone cannot say how much beyond it was kept | `--recovery` compares the log with the link's root; without it, or if the log is shorter, the list says "may be lost" |
+| With a conflict noted, a loss was dated from the disk's end, and not from the parting; the simulation found it | the archive had been searched without that disk | they are ranked together first |
 | A number that a dry run offered was refused a moment later | more of the tail had become known to be committed | while a tail remains, a lower number is taken, and the true one recorded |
 | No plan ran if only a node that joined after the backup knew the later version | the command believed it, and the minter did not | the minter believes the plan's machines; any other is refused before the fence |
 | The next recovery reported the loss of a command that was killed after its opening | the note outlived an identity that served | it is then only a warning |

@@ -152,7 +152,9 @@ fn beginning(log: &Tail, count: usize) -> Hash {
 fn pass_over_disputed(archived: &mut Furthest, others: Option<Furthest>) {
     let (place, end) = (archived.place.clone(), archived.signed.end);
     if let Some(mut others) = others {
-        let after = others.signed.end.seqno.min(end.seqno);
+        // The archive has won against them, so it holds at least what they know to be committed.
+        let partings = archived.forks.iter().map(|fork| fork.after);
+        let after = partings.fold(others.signed.committed.seqno.min(end.seqno), Ord::min);
         let fork = Fork {
             place: place.clone(),
             after,
@@ -236,12 +238,16 @@ impl Replica {
         let mut found = search(disks.clone());
         // What is wrong with the archive is judged against all of this disk's files.
         let is_clean = |found: &Furthest| found.warnings.len() == found.unread.len();
-        if step.skips_disk && archive.is_some() && !found.as_ref().is_ok_and(is_clean) {
+        let is_disputed = |found: &Furthest| {
+            let holder = archive.as_ref().filter(|it| found.place == it.label());
+            holder.is_some_and(|it| Conflict::is_open(&**it, &identity).is_ok_and(|it| it))
+        };
+        let is_plain = |found: &Furthest| is_clean(found) && !is_disputed(found);
+        if step.skips_disk && archive.is_some() && !found.as_ref().is_ok_and(is_plain) {
             found = search(vec![disk.clone()]);
         }
-        if let (Ok(found), Some(archive)) = (&mut found, &archive)
-            && found.place == archive.label()
-            && Conflict::is_open(&**archive, &identity).is_ok_and(|it| it)
+        if let Ok(found) = &mut found
+            && is_disputed(found)
         {
             disks.extend(step.skips_disk.then(|| disk.clone()));
             let others = furthest_with(&Sources { sources: disks }, &anchor, &wanted);
