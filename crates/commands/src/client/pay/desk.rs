@@ -64,7 +64,7 @@ pub struct Desk {
     folder: Option<PathBuf>,
     /// Begins the name of each free lane's file. No copy of the folder or the machine has the same.
     mark: Option<String>,
-    patience: Duration,
+    pub patience: Duration,
 }
 
 impl Desk {
@@ -163,14 +163,21 @@ impl Desk {
         }
     }
 
-    /// Notes that this very request is about to be sent. False if an earlier command has noted it.
-    pub fn begin(&self, channel: &str, sequence: u64, payment: &Payment) -> anyhow::Result<bool> {
-        let note = self.note(channel, sequence, payment);
-        let note = note.context("there is no folder in which to note the payment; give --state")?;
+    /// Notes that this very request is about to be sent. False if an earlier command has noted it,
+    /// and `None` if this machine keeps no notes.
+    pub fn begin(
+        &self,
+        channel: &str,
+        sequence: u64,
+        payment: &Payment,
+    ) -> anyhow::Result<Option<bool>> {
+        let Some(note) = self.note(channel, sequence, payment) else {
+            return Ok(None);
+        };
         match files::create(&note, &[], Readers::Owner) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(Some(false)),
             made => made
-                .map(|()| true)
+                .map(|()| Some(true))
                 .with_context(|| format!("cannot write {}", note.display())),
         }
     }

@@ -1,5 +1,7 @@
 //! A file of any length: read the ledger, [plan](super::plan), send, and on a conflict begin again.
 
+use std::time::Instant;
+
 use anyhow::bail;
 use kedge_client::wire::{MAX_BODY_BYTES, MAX_ITEMS};
 use kedge_client::{Client, Payment};
@@ -40,6 +42,8 @@ pub async fn pay(
         true => Some(desk.turn(client, &own).await?),
         false => None,
     };
+    // Since when other files have taken every number that this one tried.
+    let mut overtaken: Option<Instant> = None;
     'planning: loop {
         reader.read(asked).await?;
         let (parts, record) = (&reader.parts, &reader.record);
@@ -70,6 +74,9 @@ pub async fn pay(
             refused => bail!(refusal(refused, results, record.channels[SHARED].last + 1)),
         };
         let (name, next) = (&channel.name, channel.last + 1);
+        if run.len() < parts.len() && overtaken.is_some_and(|it| it.elapsed() > desk.patience) {
+            bail!(crowded_out(name, results));
+        }
         let first = results.request.get_or_insert((name.clone(), next)).1;
         for (number, request) in (next..).zip(&requests[run.len()..]) {
             out.say(format_args!(
@@ -79,13 +86,32 @@ pub async fn pay(
             // Whatever this attempt meets, an earlier run's may be on its way under that number.
             results.in_doubt = true;
             match client.pay(name, number, request).await {
-                Err(error) if error.code() == Code::SequenceConflict => continue 'planning,
+                Err(error) if error.code() == Code::SequenceConflict => {
+                    overtaken.get_or_insert_with(Instant::now);
+                    continue 'planning;
+                }
                 answers => results.answers.extend(answers?),
             }
+            overtaken = None;
         }
         results.in_doubt = false;
         return Ok(());
     }
+}
+
+fn crowded_out(channel: &str, results: &Results<'_>) -> Refusal {
+    let (unpaid, flag) = match &results.request {
+        None => ("nothing was paid now".into(), "without --sequence".into()),
+        Some((_, first)) => (
+            format!("none after the first {} was sent", results.answers.len()),
+            format!("with --sequence {first}"),
+        ),
+    };
+    let message = format!(
+        "other files took every number on the channel {channel} until the timeout, so {unpaid}. Run \
+         the same command {flag} when the bank's other desks are quiet"
+    );
+    Refusal::new(Code::SequenceConflict, message)
 }
 
 fn refusal(step: Step, results: &Results<'_>, next: u64) -> Refusal {
@@ -99,8 +125,13 @@ fn refusal(step: Step, results: &Results<'_>, next: u64) -> Refusal {
         Step::Unfinished => format!(
             "the first {} of these payments were sent before, by a run of this file that was cut \
              short or by another file that began alike, so nothing was paid now. --sequence {first} \
-             sends the rest. Only if all are due once more, give --again with the number {next}",
-            results.answers.len()
+             {}sends the rest. Only if all are due once more, give --again with the number {next}",
+            results.answers.len(),
+            if channel == SHARED_CHANNEL {
+                ""
+            } else {
+                "without --again "
+            },
         ),
         Step::Settled(rows) => settled(&rows, results),
         Step::NumberGone => {

@@ -105,7 +105,8 @@ pub fn plan<'a>(parts: &[Vec<Value>], record: &'a Record, asked: Asked) -> Plan<
                 .iter()
                 .any(|it| Some(it.sequence) == asked.sequence)
         })
-        .filter(|&at| runs[at][0].channel == SHARED || !is_anew)
+        // 0.3.0 refused `--again` with a number. Its run under that one is last month's rent.
+        .filter(|&at| runs[at][0].channel == SHARED || !asked.again)
         .min_by_key(|&at| runs[at][0].channel);
     if let Some(at) = numbered {
         // Only `--again` can have begun a run after a finished one.
@@ -114,28 +115,38 @@ pub fn plan<'a>(parts: &[Vec<Value>], record: &'a Record, asked: Asked) -> Plan<
         return go_on(runs.swap_remove(at), &repeated);
     }
 
-    let run = runs.pop().unwrap_or_default();
+    let is_paid = |run: &[&Request]| is_finished(run) && run.iter().any(|it| it.moved_money());
     // 0.3.0 had a run of `--again` repeated with `--sequence` alone.
-    let is_former_repeat =
-        !asked.again && is_next(FORMER) && is_finished(&run) && run[0].channel == FORMER;
+    let is_former_repeat = !asked.again
+        && is_next(FORMER)
+        && (runs.last()).is_some_and(|run| is_paid(run) && run[0].channel == FORMER);
+    // Last week's file stays paid, although this week's began alike.
+    let run = match runs.iter().rposition(|run| !asked.again && is_paid(run)) {
+        Some(at) => runs.swap_remove(at),
+        None => runs.pop().unwrap_or_default(),
+    };
     let refusal = match run.last() {
         Some(last) if !is_finished(&run) => {
             let channel = &record.channels[last.channel];
             // A daily file whose first 8,192 rows never change looks like yesterday's, cut short.
-            let is_this_file = match asked.again {
-                true => last.sequence == channel.last,
+            // Whatever follows the run on its channel may be the rest of yesterday's.
+            let may_be_another = !channel.is_own && last.sequence != channel.last;
+            let is_in_reach = match asked.again {
+                true => last.channel == SHARED && !may_be_another,
                 false => channel.is_own || record.is_recent(&run[0].rows[0].1),
             };
-            if is_this_file {
-                return go_on(run, &[]);
+            if is_in_reach {
+                let mut plan = go_on(run, &[]);
+                if may_be_another && matches!(plan.step, Step::Send(_)) {
+                    plan.step = Step::Unfinished;
+                }
+                return plan;
             }
             (!is_anew).then_some(Step::Unfinished)
         }
-        Some(_) if !asked.again && !is_former_repeat => {
-            run.iter().any(|it| it.moved_money()).then_some(Step::Sent)
-        }
+        Some(_) if !asked.again && !is_former_repeat => is_paid(&run).then_some(Step::Sent),
         Some(last) if asked.again && asked.sequence.is_some_and(|it| it < last.sequence) => {
-            (!is_anew).then_some(Step::Sent)
+            (!is_anew && last.channel == SHARED).then_some(Step::Sent)
         }
         _ => None,
     };
@@ -150,7 +161,7 @@ pub fn plan<'a>(parts: &[Vec<Value>], record: &'a Record, asked: Asked) -> Plan<
     };
     let step = refusal.unwrap_or(if asked.again || !is_next(FORMER) {
         Step::Send(SHARED)
-    } else if is_former_repeat || !is_next(SHARED) && record.channels[FORMER].last > 0 {
+    } else if !is_next(SHARED) && record.channels[FORMER].last > 0 {
         Step::Send(FORMER)
     } else {
         // Either release may have printed this number, each for its own channel.

@@ -89,9 +89,17 @@ impl<'a> Reader<'a> {
             return Ok(());
         }
         self.take_in(&search::since(end.lately)).await?;
+        let runs = plan::runs(&self.parts, &self.record);
+        let is_known = runs.iter().any(|run| {
+            asked.again
+                || run.len() == self.parts.len()
+                || run.iter().any(|it| Some(it.sequence) == asked.sequence)
+        });
+        // A recent beginning may be another file's, and so may any number of older ones.
+        let is_oldest = !runs.is_empty();
         if !is_new_run
-            && plan::runs(&self.parts, &self.record).is_empty()
-            && let Some(begun) = self.older_run(asked).await?
+            && !is_known
+            && let Some(begun) = self.older_run(asked, is_oldest).await?
         {
             self.take_in(&search::since(begun)).await?;
         }
@@ -165,8 +173,8 @@ impl<'a> Reader<'a> {
         Ok(true)
     }
 
-    /// When the last run of this very file began, however long ago. One of its rows leads to it.
-    async fn older_run(&self, asked: Asked) -> Result<Option<Time>, Error> {
+    /// When this file's first request was last sent before `since`, or first. One row leads to it.
+    async fn older_run(&self, asked: Asked, is_oldest: bool) -> Result<Option<Time>, Error> {
         let channels = &self.record.channels;
         let is_searched = |at: usize| {
             channels[at].last > 0
@@ -194,7 +202,11 @@ impl<'a> Reader<'a> {
             }
         };
         search::find_one(self.client, row, &search::since(since), &note).await?;
-        for (time, channel, sequence) in found.into_inner().into_iter().rev() {
+        let mut found = Vec::from_iter(found.into_inner());
+        if !is_oldest {
+            found.reverse();
+        }
+        for (time, channel, sequence) in found {
             let Some(time) = time else {
                 return Ok(Some(Time::UNSET));
             };

@@ -46,7 +46,7 @@ fn is_plain(reference: &str) -> bool {
     reference.trim() == reference && !reference.contains(['\r', '\n'])
 }
 
-/// Whether asking for its reference finds every payment that equals it.
+/// Whether asking for its reference finds it, unless it was sent with spaces around that.
 pub fn can_look_up(payment: &Payment) -> bool {
     (1..=LONGEST_LOOKED_UP).contains(&payment.reference.len()) && is_plain(&payment.reference)
 }
@@ -112,8 +112,8 @@ fn position(cursor: &str) -> anyhow::Result<Seqno> {
 
 /// Shows every payment in `span` that equals one of `rows`, among others.
 ///
-/// A busy payer has millions of payments a day, and a long file has millions of references. Neither
-/// number is known to be the smaller, so both ways are tried, and the first to finish will do.
+/// Looking up references would be quicker for a busy payer, but finds only the very same text. A
+/// file sent with padded references, and saved without the spaces, would be paid twice.
 pub async fn find(
     client: &Client,
     rows: &[Payment],
@@ -121,25 +121,18 @@ pub async fn find(
     note: Note<'_>,
     out: Output,
 ) -> Result<(), Error> {
-    let by_reference = async {
+    let notice = async {
         tokio::time::sleep(BUSY_AFTER).await;
-        out.say(
-            "Still looking for these payments in the ledger. For a busy payer that is slow, above \
-             all for a row with no reference of its own.",
-        );
-        let (known, others): (Vec<_>, Vec<_>) = rows.iter().partition(|row| can_look_up(row));
-        for reference in BTreeSet::from_iter(known.iter().map(|row| &row.reference)) {
-            look_up(client, reference, span, note).await?;
-        }
-        by_payer(client, others, span, note).await
+        out.say("Still looking for these payments in the ledger. For a busy payer that is slow.");
+        std::future::pending().await
     };
     tokio::select! {
         found = by_payer(client, rows.iter().collect(), span, note) => found,
-        found = by_reference => found,
+        never = notice => never,
     }
 }
 
-/// The same for one row.
+/// Shows every payment in `span` that is this very row, among others.
 pub async fn find_one(
     client: &Client,
     row: &Payment,

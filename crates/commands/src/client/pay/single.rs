@@ -64,13 +64,16 @@ impl Single<'_> {
             }
         };
         let _turn = self.desk.turn(self.client, channel).await?;
+        let mut won = None;
         while results.answers.is_empty() {
             let next = self.client.sequence(channel).await? + 1;
-            if self.desk.begin(channel, next, self.payment)? {
+            // Without notes, only the number after this command's own void is known to be free.
+            let is_free = self.desk.begin(channel, next, self.payment)?;
+            if is_free.unwrap_or(won == Some(next)) {
                 self.send(&Place::on(channel, next), true, results).await?;
             } else {
-                // A killed command has this number, and its rerun would take this payment for its own.
-                desk::void(self.client, channel, next).await?;
+                // A killed command may have this number. Its rerun would take this payment for its own.
+                won = (desk::void(self.client, channel, next).await?).then_some(next + 1);
             }
             self.desk.end(channel, next, self.payment);
         }

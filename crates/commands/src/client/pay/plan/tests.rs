@@ -129,6 +129,11 @@ fn no_row_is_paid_twice_however_runs_of_similar_files_interleave() {
 fn a_run_goes_on_past_other_files_unless_they_paid_its_rest() {
     let file = [1, 2, 3, 4, 5];
     let ledger = Ledger::shared(&[&[1, 2], &[9], &[3, 4], &[8]]);
+    // That is also what the finished file 1, 2, 3, 4, 8 leaves.
+    assert_eq!(ledger.plan(&file, PLAIN), (2, Step::Unfinished));
+    let resumed = ledger.plan(&file, numbered(PLAIN, 1));
+    assert_eq!(resumed, (2, Step::Send(SHARED)));
+    let ledger = Ledger::shared(&[&[1, 2], &[9], &[3, 4]]);
     assert_eq!(ledger.plan(&file, PLAIN), (2, Step::Send(SHARED)));
     let ledger = Ledger::shared(&[&[1, 2], &[5, 9]]);
     for asked in [PLAIN, numbered(PLAIN, 1), numbered(AGAIN, 1)] {
