@@ -28,3 +28,13 @@ clocks are behind that time, payments can be dated before it.
 
 **Found by** a model, testing reads. A replica whose clock was a day behind took any quiet hour for a leap into the future, since it
 judged by its own clock. It now has the leader's reading of all the clocks, from the same call. The test is in the same file.
+
+## A change of leader made a past time a 400
+
+**Found by** a model, testing the fix above, which caused it. On a ledger that had been quiet for over a minute, a read for a past
+time was told, as a final answer, that the time was still to come. A new leader that had heard no clock took the last payment's time
+for now. By reading, the same followed when it had heard two of three clocks and one was slow.
+
+**Fix.** Such a leader first confirms itself, and the answers carry readings. If it still has no majority's, or the time lies between
+clocks that disagree, the read is a 503. **Cost:** one more round trip in the first case, and in the second, pages `until` such a time
+wait too. **Test:** `field/test_times_in_elections.py`.

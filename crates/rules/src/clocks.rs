@@ -25,7 +25,12 @@ impl Clocks {
 
     /// Whether no clock that is yet to be heard could move the median much.
     pub fn agree(&self) -> bool {
-        self.0[self.0.len() - 1].millis() - self.0[0].millis() <= AGREEMENT
+        self.latest().millis() - self.0[0].millis() <= AGREEMENT
+    }
+
+    /// The latest that it can be, whatever the unheard clocks read.
+    pub fn latest(&self) -> Time {
+        self.0[self.0.len() - 1]
     }
 
     /// The earliest, unless the ledger's `last` time shows that one to be wrong.

@@ -57,13 +57,17 @@ impl Engine {
     }
 
     async fn settle(&self, time: Time) -> Result<Horizon, Refusal> {
-        let horizon = self.horizon().await;
+        if self.core.clocks().is_none() {
+            // The answers carry readings.
+            self.confirm().await?;
+        }
+        let horizon = self.horizon(time).await?;
         let ahead = Duration::from_millis(time.millis().saturating_sub(horizon.now.millis()));
         if time <= horizon.settled || ahead > SOON {
             return Ok(horizon);
         }
         sleep(ahead + PAYMENT_TIMEOUT).await;
-        let horizon = self.horizon().await;
+        let horizon = self.horizon(time).await?;
         if time <= horizon.settled || time > horizon.now {
             return Ok(horizon);
         }
@@ -73,7 +77,7 @@ impl Engine {
         stored.map_err(|_| Refusal::no_leader())?;
         self.barrier().await?;
         self.core.stamps.note_settled(time);
-        Ok(self.horizon().await)
+        self.horizon(time).await
     }
 
     async fn store_floor(&self, time: Time) {
@@ -84,11 +88,23 @@ impl Engine {
         }
     }
 
-    async fn horizon(&self) -> Horizon {
+    /// Refuses if the clocks that were heard do not show whether `time` has passed.
+    ///
+    /// Without this: a new leader has heard no clock; it takes the last payment's time for now; and
+    /// a bank is told, as a final answer, that half an hour ago is still to come.
+    async fn horizon(&self, time: Time) -> Result<Horizon, Refusal> {
         let last = self.view(|view| view.time()).await;
-        Horizon {
-            now: self.core.clock(last),
-            settled: last.max(self.core.stamps.settled()),
+        let unknown = || {
+            Refusal::catching_up(format!(
+                "the leader has heard too few clocks that agree to tell whether {time} has passed; \
+                 try again"
+            ))
+        };
+        let clocks = self.core.clocks().ok_or_else(unknown)?;
+        let (now, settled) = (clocks.choose(last), last.max(self.core.stamps.settled()));
+        if !clocks.agree() && now.max(settled) < time && time <= clocks.latest() {
+            return Err(unknown());
         }
+        Ok(Horizon { now, settled })
     }
 }

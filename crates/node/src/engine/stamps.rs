@@ -98,15 +98,11 @@ impl Core {
         self.reading_of(replica)?.floor.0
     }
 
-    /// The time by the voters' clocks, on a ledger whose last is `last`.
-    pub(super) fn clock(&self, last: Time) -> Time {
-        self.clocks().map_or(last, |clocks| clocks.choose(last))
-    }
-
     /// The stamp for a block that follows one whose time is `last`.
     pub(super) fn stamp(&self, last: Time) -> Stamp {
+        let now = self.clocks().map_or(last, |clocks| clocks.choose(last));
         Stamp {
-            time: self.clock(last).max(self.host.time_floor.get()),
+            time: now.max(self.host.time_floor.get()),
             secret: self.stamps.secrets.lock().random(),
         }
     }
@@ -142,7 +138,7 @@ impl Core {
     }
 
     /// The clocks of the voters that have been heard.
-    fn clocks(&self) -> Option<Clocks> {
+    pub(super) fn clocks(&self) -> Option<Clocks> {
         let voters = self.voters();
         let readings = voters.iter().filter_map(|id| self.reading_of(*id));
         Clocks::of(voters.len(), readings.map(|reading| reading.time))
