@@ -6,6 +6,7 @@ for the alarms', which is beside their code.
 | how it showed | cause | fix |
 | --- | --- | --- |
 | A copy of a backup with 38 of 41 segments missing passed the drill | `reach` gave only the end, and a disk budget explains any gap | The drill refuses a backup with a gap, unless its `reach` says that it was made so |
+| So did one whose older segments were cut short or empty, as `cp` leaves them on a full disk (a model, testing that fix; `field/test_cut_copies.py`) | The new check went by names | A segment counts only if its summary is sound and fits its name and length. That costs a read for every segment. Damage inside one is still for `audit` to find |
 | A drill missed a deleted segment, since a lost branch's file ended at the same seqno | It went by the seqnos in names | It follows each segment's head, as `inspect` does. That costs a read for every segment |
 | A drill of a cut-off leader's backup gave balances that never were | Its uncommitted end was taken for ledger, unsaid | A recovery from it would keep that end, so the drill does too, and names the seqnos |
 | A restored backup raised the alarm of lost commits, with none lost | A refresh removed the first of that leader's two open files, and kept the second for ever | It sets aside each one whose start the ledger has sealed |

@@ -2,8 +2,10 @@
 //!
 //! Without this: `tar` takes files in no set order; the stream is cut after the snapshots and the
 //! newest segments; the drill, which skips the older ones, passes; and the original is given up.
+//! Nor do names show it: `cp` onto a disk that fills makes every file, and leaves some empty.
 
-use kedge_store::{FileSource, HighWaterMark};
+use kedge_ledger::read_all;
+use kedge_store::{FileSource, HighWaterMark, Sealed, SegmentName};
 use kedge_trust::Seqno;
 
 use super::{Backup, newest_log, unbroken_from};
@@ -31,16 +33,16 @@ impl Backup {
         };
         let (mut names, mut unbroken) = (Vec::new(), tail.head().first());
         for source in &sources.sources {
-            names.extend(names_on(&**source)?);
+            names.extend(whole_on(&**source, unbroken)?);
             unbroken = unbroken.min(unbroken_from(&names, &tail));
             if unbroken <= start {
                 return Ok(());
             }
         }
         let problem = format!(
-            "the segment that ends there is missing, though the backup should have all from seqno \
-             {start}; if it was made under a disk budget by release 0.3.0 or earlier, refresh it or \
-             name the archive, and otherwise this copy is not whole"
+            "the segment that ends there is missing, cut short or unreadable, though the backup \
+             should have all from seqno {start}; if it was made under a disk budget by release \
+             0.3.0 or earlier, refresh it or name the archive, and otherwise this copy is not whole"
         );
         Err(Error::damaged(
             data.label(),
@@ -48,4 +50,15 @@ impl Backup {
             problem,
         ))
     }
+}
+
+/// The sealed segments that begin before `end`, and end as they were written. Each costs a small read.
+fn whole_on(source: &dyn FileSource, end: Seqno) -> Result<Vec<SegmentName>, Error> {
+    let mut names = names_on(source)?;
+    names.retain(|name| matches!(*name, SegmentName::Sealed { first, .. } if first < end));
+    let whole = read_all(&names, |name| {
+        let sealed = Sealed::open_end(source, &name.to_string());
+        sealed.is_ok().then_some(*name)
+    });
+    Ok(whole.into_iter().flatten().collect())
 }
