@@ -14,3 +14,5 @@ All were **found by** models, testing reads and the clients. The tests are in `f
 
 A limit of one second on every proof would have been simpler. But a client goes on without a proof that cannot be read, so a busy
 disk would have switched off its check for rollbacks.
+
+**Still open.** Many of the largest pages at once grow a replica by more than the stated 256 MiB. `field/test_page_memory.py` shows it.
