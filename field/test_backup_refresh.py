@@ -2,6 +2,7 @@
 
 import random
 import shutil
+import signal
 
 import pytest
 from rig import LONG, empty, expect, kedge, require, sealed_ends, within
@@ -147,3 +148,41 @@ def test_whatever_a_backup_has_held_it_holds_for_ever(site, seed):
             expect(copies(backup, reference) >= count, f"{reference} in {backup.name}", event)
         drill = service.offline("rehearse", backups[-1])
         expect(drill.ok and drill.json["seqno"] >= service.seqno, "a whole backup", drill)
+
+
+def leader_with_an_uncommitted_cut(service):
+    """Pauses the followers. It tries again if the leader's lease runs out before the request."""
+    payments = [{"from": "A", "to": "B", "amount": 1, "currency": "EUR"}] * 250
+    for attempt in range(20):
+        require(service.opens(LONG), "a replica lags")
+        leader = service.leader()
+        others = [name for name in service.names if name != leader]
+        service.signal(signal.SIGSTOP, *others)
+        request = {"channel": f"lone{attempt}", "sequence": 1, "payments": payments}
+        service.call(leader, "/v1/payments", request)
+        if len(list(service.data(leader).glob("ledger/*-open-*"))) == 2:
+            return leader, others
+        service.signal(signal.SIGCONT, *others)
+    raise RuntimeError("no request closed a segment")
+
+
+def test_an_uncommitted_end_that_a_backup_once_held_raises_no_alarm(site):
+    names = [f"replica{number}" for number in range(1, 6)]
+    service, backup = site.service(snapshot_every=200, names=names), site.dir / "backup"
+    service.pay(50)
+    leader, others = leader_with_an_uncommitted_cut(service)
+    require(kedge("backup", "--data", service.data(leader), "--to", backup).ok, "no backup")
+    stray = max(backup.glob("ledger/*-open-*"))
+    service.kill()
+    service.start(*others)
+    service.pay(30)
+    service.start(leader)
+    service.pay(500)
+    require((recovery := service.recover()).ok, recovery)
+    service.pay(500)
+    require((done := refresh(service, backup)).ok, done)
+    expect(not stray.exists(), "the deposed leader's log to be gone", stray.name)
+
+    service.restore(backup)
+    require((recovery := service.recover_as_advised()).ok and service.opens(LONG), recovery)
+    expect(not service.alarms(), "no alarm", service.alarms())

@@ -8,6 +8,8 @@
 2. It deleted the snapshots of another ledger's archive, or of another ledger's backup whose `reach` note was damaged.
 3. It deleted its own good snapshot because the replica's copy had rotted.
 4. It deleted its open segment when the sealed form of that had rotted on the replica, or been dropped under a disk budget.
+5. Of a deposed leader's two open files it removed the first and kept the second, so that a restored backup raised a false alarm of
+   lost transactions. An ended identity's log now goes whole.
 
 **Cause.** The two logs were compared by epoch, term and index, which a restart raises. Whatever could not be read counted as an
 empty folder, and files were removed because of their names.

@@ -236,21 +236,32 @@ impl Copier<'_> {
     }
 
     /// Removes the open segments that the log has left behind, and those of earlier identities that
-    /// are now sealed and that the replica does not hold.
+    /// the replica does not hold, once it has sealed or replaced part of their log. The newest goes
+    /// first: left alone, it would pass all before it for committed.
     fn remove_outdated(&mut self, tail: &Tail) -> Result<(), Error> {
         let (own, held) = (tail.head().key.fingerprint(), names_on(self.to)?);
         let current = names_on(self.from)?;
-        let is_open = |name: &&SegmentName| matches!(name, SegmentName::Open { .. });
+        let identity = |name: &SegmentName| match name {
+            SegmentName::Open { identity, .. } => Some(*identity),
+            SegmentName::Sealed { .. } => None,
+        };
+        let (open, sealed): (Vec<_>, Vec<_>) = held.iter().partition(|it| identity(it).is_some());
+        let has_gone_on = |name: &SegmentName| {
+            current.contains(name)
+                || sealed
+                    .iter()
+                    .any(|it: &SegmentName| it.first() == name.first())
+        };
         let is_outdated = |name: &&SegmentName| {
             if name.is_open_under(&own) {
                 return !(tail.segments.iter()).any(|segment| segment.head.open_name() == **name);
             }
-            // A leader that was cut off may have begun a segment that the ledger never had. Kept
-            // without the one before it, that would pass for proof of lost commits.
-            let seals = |other: &SegmentName| matches!(*other, SegmentName::Sealed { first, last, .. } if (first..=last).contains(&name.first()));
-            !current.contains(name) && held.iter().any(seals)
+            let mut log = open
+                .iter()
+                .filter(|other| identity(other) == identity(name));
+            !current.contains(name) && log.any(has_gone_on)
         };
-        let outdated = Vec::from_iter(held.iter().filter(is_open).filter(is_outdated));
+        let outdated = Vec::from_iter(open.iter().rev().filter(is_outdated));
         (outdated.iter()).try_for_each(|name| self.give_up(**name, &[], tail))?;
         self.remove(LEDGER, outdated.iter().map(ToString::to_string))
     }

@@ -18,12 +18,49 @@ use crate::output::Refusal;
 
 /// Beside the node's key: the mount point of `data`, if that has a disk of its own.
 const NOTE: &str = "data-mount";
+/// Begins the note if that mount is on the same device as the folder above it.
+const BOUND: &[u8] = b"bind:";
+
+#[derive(Clone, Copy, PartialEq)]
+struct Mount<'a> {
+    path: &'a Path,
+    is_device: bool,
+}
+
+impl<'a> Mount<'a> {
+    fn decode(note: &'a [u8]) -> Self {
+        let bound = note.strip_prefix(BOUND);
+        Self {
+            path: Path::new(std::ffi::OsStr::from_bytes(bound.unwrap_or(note))),
+            is_device: bound.is_none(),
+        }
+    }
+
+    fn encode(self) -> Vec<u8> {
+        let kind = if self.is_device { &[] } else { BOUND };
+        [kind, self.path.as_os_str().as_bytes()].concat()
+    }
+
+    fn at(path: &'a Path) -> io::Result<Option<Self>> {
+        let Some(parent) = path.parent() else {
+            return Ok(None);
+        };
+        let is_device = fs::metadata(parent)?.dev() != fs::metadata(path)?.dev();
+        Ok((is_device || is_mount_root(path)?).then_some(Self { path, is_device }))
+    }
+
+    /// systemd binds a service's folder whether or not its disk is mounted, so a bare bind mount
+    /// does not stand for a device.
+    fn stands_for(self, noted: Self) -> bool {
+        self.path == noted.path && (self.is_device || !noted.is_device)
+    }
+}
 
 /// Refuses if the disk that `data` last lay on is not mounted, and otherwise notes today's.
 pub fn check_mounted(data: &Path, key: &Path) -> anyhow::Result<()> {
     let note = key.with_file_name(NOTE);
     let noted = if_present(fs::read(&note)).map_err(unreadable(&note))?;
-    let noted = (noted.as_deref()).map(|bytes| Path::new(std::ffi::OsStr::from_bytes(bytes)));
+    let noted = noted.as_deref().map(Mount::decode);
     // The folder itself may lie below the mount point, and so be missing.
     let found = (data.ancestors()).find_map(|path| if_present(path.canonicalize()).transpose());
     let Some(data) = found.transpose().map_err(unreadable(data))? else {
@@ -31,27 +68,26 @@ pub fn check_mounted(data: &Path, key: &Path) -> anyhow::Result<()> {
     };
     let mut mounts = Vec::new();
     for path in data.ancestors() {
-        if is_mount_point(path).map_err(unreadable(path))? {
-            mounts.push(path);
-        }
+        mounts.extend(Mount::at(path).map_err(unreadable(path))?);
     }
     if let Some(noted) = noted
-        && data.starts_with(noted)
-        && !mounts.contains(&noted)
+        && data.starts_with(noted.path)
+        && !mounts.iter().any(|mount| mount.stands_for(noted))
     {
         let message = format!(
             "the node's data was on a disk at {}, and none is mounted there. Mount that disk, or \
              an empty one in its place. To keep the data without it, delete {}",
-            noted.display(),
+            noted.path.display(),
             note.display()
         );
         bail!(Refusal::new(Code::IoError, message));
     }
-    let mount = mounts.first().copied();
     // A node whose keys are on the same disk cannot start without it anyway.
     let keys = key.canonicalize().unwrap_or_else(|_| PathBuf::from(key));
-    if let Some(mount) = mount.filter(|&mount| !keys.starts_with(mount) && noted != Some(mount))
-        && let Err(error) = folder::replace(&note, mount.as_os_str().as_bytes())
+    mounts.retain(|mount| !keys.starts_with(mount.path));
+    let mount = mounts.iter().find(|it| it.is_device).or(mounts.first());
+    if let Some(mount) = mount.filter(|&&mount| noted != Some(mount))
+        && let Err(error) = folder::replace(&note, &mount.encode())
     {
         warn!("{error:#}; this node will not notice if its disk is not mounted");
     }
@@ -74,13 +110,6 @@ fn if_present<T>(found: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         found => found.map(Some),
     }
-}
-
-fn is_mount_point(path: &Path) -> io::Result<bool> {
-    let Some(parent) = path.parent() else {
-        return Ok(false);
-    };
-    Ok(fs::metadata(parent)?.dev() != fs::metadata(path)?.dev() || is_mount_root(path)?)
 }
 
 /// A bind mount can be on the same device as the folder above it.

@@ -63,7 +63,11 @@ impl History {
         let (low, high) = (bounds.start, bounds.end);
         let rest = self.select(Seqno(low)..=Seqno(high - 1), |_, _| true)?;
         let earlier = rest.partition_point(|leaf| time_in(leaf) < Some(time));
-        for (seqno, leaf) in (low..).zip(&rest).skip(earlier.saturating_sub(1)).take(2) {
+        for (seqno, leaf) in (low..high)
+            .zip(&rest)
+            .skip(earlier.saturating_sub(1))
+            .take(2)
+        {
             self.note_time(Seqno(seqno), leaf);
         }
         Ok(Seqno(low + earlier as u64))

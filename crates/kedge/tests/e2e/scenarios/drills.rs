@@ -39,14 +39,16 @@ fn drill_files(cluster: &Cluster) -> Vec<PathBuf> {
     folders.filter(|folder| folder.exists()).collect()
 }
 
-/// The certificate, notes and keys that lie beside each spare's data directory.
+/// The certificate, notes and keys that lie beside each spare's data directory. `marks` is left out,
+/// since it moves on with the real service.
 fn beside_the_data(cluster: &Cluster) -> Vec<(PathBuf, Vec<u8>)> {
     let files_of = |spare: Node| {
         let folder = spare.data.parent().unwrap().to_owned();
         let files = fs::read_dir(folder)
             .unwrap()
             .map(|file| file.unwrap().path());
-        files.filter(|path| path.is_file() && path.extension() != Some("log".as_ref()))
+        (files.filter(|path| path.is_file() && path.extension() != Some("log".as_ref())))
+            .filter(|path| path.file_stem() != Some("marks".as_ref()))
     };
     let mut files = Vec::from_iter(spares(cluster).into_iter().flat_map(files_of));
     files.sort();
@@ -103,7 +105,11 @@ fn a_drill_with_approvals_and_a_bank_leaves_each_machine_as_it_was() {
     assert_eq!(Vec::from_iter(left), [""; 0]);
     assert_eq!(beside_the_data(&cluster), before);
     until_warm(&cluster, last);
+    let drilled: kedge_trust::Fingerprint =
+        report["fingerprint"].as_str().unwrap().parse().unwrap();
     for spare in spares(&cluster) {
+        let marks = fs::read(spare.data.with_file_name("marks")).unwrap();
+        assert!(!marks.windows(32).any(|bytes| bytes == drilled.0));
         spare.offline("audit", &cluster.identity()).ok();
     }
     witness.check();
